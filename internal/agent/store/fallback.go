@@ -23,7 +23,8 @@ func (s *state) isWithdrawn(image Image) bool {
 func (s *state) isAwaitingUntriedVersion(p Pointer) bool {
 	version := s.Tags[p.Active.Reference].Version
 	isRejected := slices.ContainsFunc(p.Rejections, func(r Rejection) bool { return r.Version == version })
-	return (p.Phase == PhaseHealthy || !s.isChecked(p.Active.Reference)) && !isRejected && version != p.Fallback.Version
+	isRepeatingSteps := p.Failure == "" && slices.ContainsFunc(p.PassedImages, p.Active.hasContentOf)
+	return (p.Phase == PhaseHealthy || isRepeatingSteps || !s.isChecked(p.Active.Reference)) && !isRejected && version != p.Fallback.Version
 }
 
 func (s *state) isUsableFallback(p *Pointer, image Image) bool {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 const modelReference = "app:stable"
@@ -177,27 +178,45 @@ func newModelWithHistory(t *testing.T, count, failingVersion byte) *activationMo
 
 func TestHealthyImageStaysUntilTheUntriedTargetOfARollbackIsReady(t *testing.T) {
 	t.Parallel()
-	m, skipped := newModelWithHistory(t, 3, 3), object.Digest{9}
-	m.releases = slices.Insert(m.releases, 1, skipped)
-	m.withdrawVersion()
-	m.withdrawVersion()
-	m.activatePending()
-	require.Equal(t, object.Digest{2}, m.getPointer().Active.Version)
+	for _, phase := range []Phase{PhaseHealthy, PhaseApplying, PhaseChecking} {
+		m, skipped := newModelWithHistory(t, 3, 3), object.Digest{9}
+		p := m.getPointer()
+		p.Phase = phase // The image repeats its steps after the robot's own rollback.
+		m.state.Pointers[modelReference], m.releases = p, slices.Insert(m.releases, 1, skipped)
+		m.withdrawVersion()
+		m.withdrawVersion()
+		m.activatePending()
+		require.Equal(t, object.Digest{2}, m.getPointer().Active.Version, phase)
 
-	m.finishDownload()
-	m.activatePending()
-	require.Equal(t, skipped, m.getPointer().Active.Version)
+		m.finishDownload()
+		m.activatePending()
+		require.Equal(t, skipped, m.getPointer().Active.Version)
+	}
 }
 
-func TestPassIsRememberedWhileItsImageIsStored(t *testing.T) {
-	t.Parallel()
-	m := newModelWithHistory(t, 3+maxPassedImageCount, 2)
-	for len(m.releases) > 2 {
-		m.withdrawVersion()
+// rollBackCandidates returns the active version after version 1 has passed, version 2 has failed, and count later ones have
+// passed and been withdrawn.
+func rollBackCandidates(t *testing.T, count byte) object.Digest {
+	m := newModelWithHistory(t, 2+count, 2)
+	for _, version := range m.releases[2:] {
+		m.record.Withdrawn, _ = m.record.Withdrawn.AppendPrefixes(protocol.FormatVersionPrefix(version[:]))
 	}
+	m.releases = m.releases[:2]
+	m.recordRelease(false)
 	m.finishDownload()
 	m.activatePending()
 	m.runSteps(errors.New("exit status 1"))
 	m.activatePending()
-	require.Equal(t, object.Digest{1}, m.getPointer().Active.Version)
+	return m.getPointer().Active.Version
+}
+
+func TestPassIsRememberedWhileItsImageIsStored(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, object.Digest{1}, rollBackCandidates(t, 1+maxPassedImageCount))
+}
+
+func TestKnownIssueRollbackOfNineCandidatesStartsOneOfThem(t *testing.T) {
+	t.Parallel()
+	active := rollBackCandidates(t, 9)
+	testenv.ExpectFailure(t, active == object.Digest{1}, "active version:", active[0])
 }
