@@ -86,8 +86,20 @@ func copyMissingFiles(ctx context.Context, imageStore *store.Store, batch *store
 		return 0, err
 	}
 
-	err = imported.ReadFiles(ctx, missing, func(_ object.Info, content io.Reader) error {
-		_, err := batch.PutObject(ctx, content)
+	var writtenBytes, writtenCount atomic.Int64
+	release, err := imageStore.ReserveSpace(store.SpaceRequest{Required: space}, func() store.Space {
+		return store.Space{Bytes: max(0, space.Bytes-writtenBytes.Load()), Inodes: space.Inodes - writtenCount.Load()}
+	})
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+
+	err = imported.ReadFiles(ctx, missing, func(info object.Info, content io.Reader) error {
+		var holes sparse.Counter
+		_, err := batch.PutObject(ctx, io.TeeReader(content, &holes))
+		writtenBytes.Add(store.ComputeSpace([]int64{info.Size}).Bytes - holes.HoleSize)
+		writtenCount.Add(1)
 		return err
 	})
 	if err != nil {

@@ -14,7 +14,6 @@ reservation. The estimate of temporary files covers four concurrent groups and t
 Reserving the plan's output size for its segments was rejected: a delta is often a thousandth of that, and updates that fit would wait. A part's size
 is known only from its descriptor, so an update may start and then wait. Its segments stay, and are not downloaded again.
 
-**Cost.** One `statfs` for each descriptor. Incompressible updates wait unless they fit twice above the margin. Reservations cover one process, so a
-concurrent `wisp adopt` does not see them.
+**Cost.** One `statfs` for each descriptor. Incompressible updates wait unless they fit twice above the margin. [Other processes](reservation-binds-one-process.md) see them too.
 
 **Tests.** `TestUpdateWaitsUntilItsSegmentsAndFilesFitTogether`, `TestConcurrentCopiesDoNotCountTheSameFreeSpace`.

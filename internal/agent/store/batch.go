@@ -57,13 +57,17 @@ func (s *Store) NewBatch() (*Batch, error) {
 	if err := s.createLayout(); err != nil {
 		return nil, fmt.Errorf("create batch: %w", err)
 	}
-	directory, err := createLockedEntry(s.getPath(batchDirectory)+"/", func(path string) error {
-		return errors.Join(os.Mkdir(path, privateMode), ignoreAbsence(s.applyStoreOwner(path)))
-	})
+	directory, err := s.createBatchDirectory("")
 	if err != nil {
 		return nil, fmt.Errorf("create batch: %w", err)
 	}
 	return &Batch{store: s, directory: directory, stagedPaths: map[object.Digest]string{}}, nil
+}
+
+func (s *Store) createBatchDirectory(namePrefix string) (*os.File, error) {
+	return createLockedEntry(s.getPath(batchDirectory)+"/"+namePrefix, func(path string) error {
+		return errors.Join(os.Mkdir(path, privateMode), ignoreAbsence(s.applyStoreOwner(path)))
+	})
 }
 
 // SpoolDirectory returns a directory for temporary files, which is removed with the batch.

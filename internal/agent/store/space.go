@@ -148,6 +148,8 @@ type spaceReservations struct {
 	admissionMutex sync.Mutex
 	// functions has keys of type *func() Space.
 	functions sync.Map
+	// namePrefix starts the names under which they are published.
+	namePrefix string
 }
 
 func (r *spaceReservations) sumSpace() (total Space) {
@@ -157,7 +159,7 @@ func (r *spaceReservations) sumSpace() (total Space) {
 	return total
 }
 
-// ReserveSpace calls CheckSpace. If that succeeds, the checks of this Store deduct the current result of getRemaining from the
+// ReserveSpace calls CheckSpace. If that succeeds, the checks of all processes deduct the current result of getRemaining from the
 // free space until release is called.
 func (s *Store) ReserveSpace(request SpaceRequest, getRemaining func() Space) (release func(), err error) {
 	s.reservations.admissionMutex.Lock()
@@ -165,8 +167,18 @@ func (s *Store) ReserveSpace(request SpaceRequest, getRemaining func() Space) (r
 	if err := s.CheckSpace(request); err != nil {
 		return nil, err
 	}
+
+	// Of two concurrent processes, at least one sees the other in this second check. A lock would let a paused one block the other.
+	withdraw := s.publishReservation(getRemaining)
+	if err := s.CheckSpace(request); err != nil {
+		withdraw()
+		return nil, err
+	}
 	s.reservations.functions.Store(&getRemaining, nil)
-	return func() { s.reservations.functions.Delete(&getRemaining) }, nil
+	return func() {
+		s.reservations.functions.Delete(&getRemaining)
+		withdraw()
+	}, nil
 }
 
 // CheckSpace returns an error that wraps ErrInsufficientSpace unless request fits within the stored Limits. It collects nothing.
@@ -207,7 +219,7 @@ func (s *Store) assessSpace(request SpaceRequest) (*CollectOptions, error) {
 	}
 	required := request.Required
 	if !request.IgnoresReservations { // They are read before the free space, so that no concurrent write is missed.
-		required = required.Add(s.reservations.sumSpace())
+		required = required.Add(s.reservations.sumSpace()).Add(s.sumForeignReservations())
 	}
 	options, free, err := s.resolveLimits(current.Limits)
 	if err != nil {

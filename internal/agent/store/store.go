@@ -11,6 +11,7 @@ package store
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -138,7 +139,10 @@ func GetStatePath(dataDirectory string) string {
 func newStore(dataDirectory string) (*Store, error) {
 	directory, err := filepath.Abs(GetDirectory(dataDirectory))
 	getMountID := sync.OnceValue(func() object.Digest { return computeMountID(directory) })
-	return &Store{directory: directory, getMountID: getMountID, suspects: suspectSet{suspects: map[object.Digest]suspect{}}}, err
+	return &Store{
+		directory: directory, getMountID: getMountID, suspects: suspectSet{suspects: map[object.Digest]suspect{}},
+		reservations: spaceReservations{namePrefix: sharedSpacePrefix + rand.Text()},
+	}, err
 }
 
 // createLayout also restores deleted directories, so that their objects can be repaired.
