@@ -47,6 +47,7 @@ var errInUse = errors.New("conflict")
 type engine struct {
 	client     *http.Client
 	socketPath string
+	loads      *loadMonitor
 }
 
 func newEngine(socketPath string) engine {
@@ -55,7 +56,7 @@ func newEngine(socketPath string) engine {
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return (&net.Dialer{}).DialContext(ctx, "unix", socketPath)
 		},
-	}}, socketPath}
+	}}, socketPath, &loadMonitor{}}
 }
 
 // sendRequest passes the body of a successful response to consume.
@@ -198,8 +199,11 @@ func (e engine) removeTag(ctx context.Context, name string) error {
 func (e engine) loadArchive(ctx context.Context, writeArchive func(io.Writer) error) error {
 	reader, writer := io.Pipe()
 	writeResult := make(chan error, 1)
+	defer e.loads.clearDeadline()
 	go func() {
-		err := writeArchive(writer)
+		output := &monitoredWriter{output: writer, monitor: e.loads}
+		err := writeArchive(output)
+		e.loads.setDeadline(output.byteCount)
 		writer.CloseWithError(err)
 		writeResult <- err
 	}()

@@ -2,40 +2,50 @@ package dockerimport
 
 import (
 	"context"
+	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
-	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/notify"
 )
+
+func serveEngine(t *testing.T, handler http.HandlerFunc) (socketPath string) {
+	listener, err := net.Listen("unix", filepath.Join(t.TempDir(), "socket"))
+	require.NoError(t, err)
+	server := &http.Server{Handler: handler}
+	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
+	t.Cleanup(func() { server.Close() })
+	return listener.Addr().String()
+}
 
 func TestEngineHasEveryTagChangeBeforeItAnswersOne(t *testing.T) {
 	t.Parallel()
 	changes := []tagChange{{"arm:stable", "first"}, {"base:stable", "second"}, {name: "camera:stable"}}
 	var received sync.WaitGroup
 	received.Add(len(changes))
-	listener, err := net.Listen("unix", filepath.Join(t.TempDir(), "socket"))
-	require.NoError(t, err)
-	server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+	socketPath := serveEngine(t, func(http.ResponseWriter, *http.Request) {
 		received.Done()
 		received.Wait()
-	})}
-	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
-	defer server.Close()
+	})
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	require.NoError(t, newEngine(listener.Addr().String()).changeTags(ctx, changes))
+	require.NoError(t, newEngine(socketPath).changeTags(ctx, changes))
 }
 
 // hungTransport answers only the paths that it has a body for.
@@ -76,11 +86,57 @@ func TestUpdateReportsAnEngineThatHangsDuringTheLoad(t *testing.T) {
 	require.Less(t, measureFailedUpdate(t, newHungLoadTransport(t)), 2*time.Minute)
 }
 
-func TestKnownIssueHungLoadOfAResponsiveEngineIsReportedLate(t *testing.T) {
+func TestUpdateReportsAResponsiveEngineThatReadsNoArchive(t *testing.T) {
 	transport := newHungLoadTransport(t)
 	transport["/_ping"] = "OK"
-	duration := measureFailedUpdate(t, transport)
-	testenv.ExpectFailure(t, duration < 2*time.Minute, duration.String())
+	require.Less(t, measureFailedUpdate(t, transport), 2*time.Minute)
+}
+
+// slowLoadTransport is an engine that needs slowLoadDuration to unpack an archive.
+type slowLoadTransport struct {
+	rootDirectory string
+	imageName     atomic.Value
+}
+
+const slowLoadDuration = 5 * time.Minute
+
+func (s *slowLoadTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	body := `{"DockerRootDir": "` + s.rootDirectory + `"}`
+	switch request.URL.Path {
+	case "/images/load":
+		archive, err := io.ReadAll(request.Body)
+		if err := errors.Join(err, notify.Sleep(request.Context(), slowLoadDuration)); err != nil {
+			return nil, err
+		}
+		s.imageName.Store(regexp.MustCompile(holdingRepository + `:\w+`).FindString(string(archive)))
+	case "/images/json":
+		name, _ := s.imageName.Load().(string)
+		body = `[{"ID": "loaded", "RepoTags": ["` + name + `"]}]`
+	}
+	return hungTransport{request.URL.Path: body}.RoundTrip(request)
+}
+
+func TestSlowLoadIsReportedAndStillFinishes(t *testing.T) {
+	socketPath := serveEngine(t, func(http.ResponseWriter, *http.Request) {})
+	synctest.Test(t, func(t *testing.T) {
+		imageStore, err := store.Open(t.TempDir())
+		require.NoError(t, err)
+		importer, err := New(Config{SocketPath: socketPath, Directory: t.TempDir(), Store: imageStore, Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		importer.engine.client.Transport = &slowLoadTransport{rootDirectory: t.TempDir()}
+		image, start := storetest.NewImage("file").MakeReady(t, imageStore, "app:stable", 1), time.Now()
+
+		var readyCount atomic.Int64
+		for range 2 {
+			require.ErrorIs(t, importer.PrepareImage(t.Context(), image, func() error {
+				readyCount.Add(1)
+				return assert.AnError
+			}), errLoadOverdue)
+		}
+		require.Less(t, time.Since(start), 2*time.Minute)
+		time.Sleep(slowLoadDuration)
+		require.EqualValues(t, 1, readyCount.Load())
+	})
 }
 
 func TestPodmanNeedsRoomForTwoCopies(t *testing.T) {

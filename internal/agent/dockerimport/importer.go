@@ -83,8 +83,13 @@ func formatName(reference string) string {
 	return namePrefix + strings.Replace(reference, "@sha256:", ":sha256-", 1)
 }
 
-// PrepareImage imports image, calls setReady, and moves the tag if that has activated the image.
+// PrepareImage imports image, calls setReady, and moves the tag if that has activated the image. If it fails because
+// a load is overdue, those steps continue until ctx ends.
 func (i *Importer) PrepareImage(ctx context.Context, image store.Image, setReady func() error) error {
+	return i.engine.loads.runUntilOverdue(func() error { return i.importAndSetReady(ctx, image, setReady) })
+}
+
+func (i *Importer) importAndSetReady(ctx context.Context, image store.Image, setReady func() error) error {
 	if err := i.engine.checkResponse(ctx); err != nil {
 		return i.wrapError(image.Reference, err)
 	}
