@@ -6,8 +6,8 @@
 
 **Cause.** Snapshots, digest references and the members' version names identified an image by its version alone, and selected the newest platform.
 
-**Fix.** A snapshot's labels and name include its manifest, so a stopped container keeps its platform too. Digest references and version names prefer the active platform.
+**Fix.** A snapshot's labels include its manifest, as does the name of [a second platform's](failed-self-update-breaks-containerd.md), so a stopped container keeps its platform too. Digest references and version names prefer the active platform.
 
-**Cost.** After an upgrade from release 2, each image is registered again and gets another image ID in containerd. Existing containers keep their snapshots.
+**Cost.** After an upgrade from release 2, each image is registered again. Existing containers keep their snapshots.
 
 **Test.** `TestStartsIgnoreAPlatformThatIsOnlyReady`.

@@ -7,10 +7,11 @@
 **Cause.** The new agent had pointed the records to [snapshots with another name](containerd-mixes-platforms.md), which release 2 does not mount.
 Release 2 found the expected version label and its own snapshot, so it did not rewrite them.
 
-**Fix.** A record has its version in the label `wisp.version`, so release 2 registers the image again.
+**Fix.** A record has its version in the label `wisp.version`, so release 2 registers the image again. The first platform of a version has release 2's snapshot name again,
+with a label that binds it to its manifest, so release 2 also restarts its containers. The agent gives release 2's own snapshots that label at its start.
 
 **Cost.** The label's key changes. Records with either key are read.
 
-**Open.** Release 2 cannot mount the snapshot of a container that was created under the new agent, so after a reboot that container must be created again.
+**Open.** Release 2 mounts one snapshot name for each version. A second platform of that version needs another name, or its containers would share the files of the first, so no fix exists for them.
 
-**Tests.** `TestRelease2StartsContainersAfterADowngrade`, `TestKnownIssueRelease2CannotRestartAContainerOfALaterRelease`.
+**Tests.** `TestRelease2StartsContainersAfterADowngrade`, `TestKnownIssueRelease2CannotRestartAContainerOfASecondPlatform`.

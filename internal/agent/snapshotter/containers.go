@@ -12,6 +12,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/activation"
 )
 
+// NewRuntime returns a client of containerd, without contacting it.
+func NewRuntime(options Options) (activation.Runtime, error) {
+	connection, err := newConnection(options.Address)
+	return &Service{options: options, containerd: connection}, err
+}
+
 func (s *Service) addNamespace(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, "containerd-namespace", s.options.Namespace)
 }

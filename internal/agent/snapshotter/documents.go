@@ -16,6 +16,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/flatimage"
 )
@@ -32,7 +33,11 @@ func (s *Service) buildDocuments(ctx context.Context, image target) (documents f
 	if err != nil {
 		return documents, layer, 0, err
 	}
-	layer.Content = formatLayer(image.getLabels())
+	if image.getSnapshotName() != image.Version.String() {
+		layer.Content = formatLayer(image.getLabels())
+	} else if layer.Content, err = object.ReadAll(ctx, s.snapshotter.store, image.Version, manifest.MaxVersionSize); err != nil {
+		return documents, layer, 0, err
+	}
 
 	// ctr and CRI show the size in the layer's descriptor. Docker adds the snapshot's usage to that.
 	info := object.Info{Digest: object.ComputeDigest(layer.Content), Size: max(diskBytes, int64(len(layer.Content)))}

@@ -71,7 +71,11 @@ func (s *Service) registerImages(ctx context.Context, isSelected func(target) bo
 	var kept []target
 	var isFound bool
 	imageIDs = map[string]string{}
-	targetsByReference, listErr := s.listTargets(ctx)
+	owners, err := s.snapshotter.listOwners(ctx)
+	if err != nil {
+		return nil, err
+	}
+	targetsByReference, listErr := s.listTargets(ctx, owners)
 	for _, reference := range slices.Sorted(maps.Keys(targetsByReference)) {
 		if kept = append(kept, targetsByReference[reference]...); !slices.ContainsFunc(targetsByReference[reference], isSelected) {
 			continue
@@ -135,14 +139,14 @@ func (s *Service) findRegistered(ctx context.Context, targets []target) (_ manif
 	if err != nil {
 		return nil, nil, err
 	}
-	manifests, snapshotNames, isNeeded := manifestsBySnapshot{}, map[string]string{}, map[string]bool{}
+	manifests, snapshotNames, owners := manifestsBySnapshot{}, map[string]string{}, snapshotOwners{}
 	for _, image := range targets {
-		isNeeded[image.getSnapshotName()] = true
+		owners[image.getSnapshotName()] = image.Manifest.String()
 	}
 
 	for _, record := range response.GetImages() {
 		snapshotName := formatSnapshotName(record.GetLabels())
-		if !isNeeded[snapshotName] || record.GetLabels()[nameLabel] != record.GetName() {
+		if owner, isNeeded := owners[snapshotName]; !isNeeded || owner != getManifestLabel(record.GetLabels()) || record.GetLabels()[nameLabel] != record.GetName() {
 			continue
 		}
 		if known := manifests[snapshotName]; known == nil || known.descriptor.GetDigest() != record.GetTarget().GetDigest() {

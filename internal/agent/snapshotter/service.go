@@ -76,10 +76,7 @@ func Start(ctx context.Context, dataDirectory string, options Options, followed 
 		return nil, err
 	}
 	s.members, s.refreshRequests = store.NewMemberView(s.snapshotter.store, followed), make(chan chan struct{})
-	s.containerd, err = grpc.NewClient("unix:"+options.Address, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff: backoff.Config{BaseDelay: pollInterval, Multiplier: 1, MaxDelay: pollInterval}, MinConnectTimeout: time.Minute,
-		}))
+	s.containerd, err = newConnection(options.Address)
 	if err != nil {
 		return nil, errors.Join(err, s.snapshotter.Close())
 	}
@@ -91,10 +88,20 @@ func Start(ctx context.Context, dataDirectory string, options Options, followed 
 	if err := s.snapshotter.updateRetainedVersions(ctx); err != nil {
 		logger.Warn("release the versions of removed snapshots", "error", err)
 	}
+	if err := s.snapshotter.bindSnapshots(ctx); err != nil {
+		logger.Warn("record the platforms of release 2's snapshots", "error", err)
+	}
 	snapshotsapi.RegisterSnapshotsServer(s.server, snapshotservice.FromSnapshotter(s.snapshotter))
 	s.tasks.Go(func() { _ = s.server.Serve(flaggingListener{listener, &s.needsAnnouncement}) }) // It returns when the server is stopped.
 	s.tasks.Go(func() { s.followActiveImages(ctx, logger) })
 	return s, nil
+}
+
+func newConnection(address string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("unix:"+address, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff: backoff.Config{BaseDelay: pollInterval, Multiplier: 1, MaxDelay: pollInterval}, MinConnectTimeout: time.Minute,
+		}))
 }
 
 func openSnapshotter(ctx context.Context, dataDirectory, directory string) (_ *snapshotter, err error) {

@@ -26,8 +26,9 @@ import (
 const (
 	// versionLabel marks an image snapshot. containerd passes only labels with this prefix to a snapshotter.
 	versionLabel = "containerd.io/snapshot/wisp.version"
-	// manifestLabel selects the platform. A snapshot of release 2 lacks it.
-	manifestLabel = "containerd.io/snapshot/wisp.manifest"
+	// manifestLabel selects the platform if that is part of the snapshot's name, and boundManifestLabel otherwise.
+	manifestLabel      = "containerd.io/snapshot/wisp.manifest"
+	boundManifestLabel = manifestLabel + ".bound"
 	// memberLabel selects a member if the version is a release.
 	memberLabel = "containerd.io/snapshot/wisp.member"
 	// sizeLabel has the total size of the files of an image snapshot.
@@ -144,7 +145,7 @@ func (s *snapshotter) mountBaseImage(ctx context.Context, key string) error {
 		}
 		// The annotations of a pulled layer can set the label, but not the name, which containerd puts last in key.
 		if formatSnapshotName(info.Labels) == path.Base(key) {
-			reference := store.FormatHeldReference(info.Labels[versionLabel], info.Labels[manifestLabel])
+			reference := store.FormatHeldReference(info.Labels[versionLabel], getManifestLabel(info.Labels))
 			return s.mountImage(ctx, reference, info.Labels[memberLabel], info.Labels[directoryLabel])
 		}
 		key = info.Parent

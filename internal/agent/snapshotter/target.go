@@ -22,11 +22,13 @@ type target struct {
 	isVersionName bool
 	// isShared means that an activation of another reference may have released the name.
 	isShared bool
+	// hasManifestInName means that another platform has had the snapshot name without the manifest.
+	hasManifestInName bool
 }
 
 // listTargets returns the records that each reference needs. Those with a version name are first, because they keep an
 // image when the other names leave it. The error reports images that are omitted.
-func (s *Service) listTargets(ctx context.Context) (map[string][]target, error) {
+func (s *Service) listTargets(ctx context.Context, owners snapshotOwners) (map[string][]target, error) {
 	pointers, err := s.members.ListPointers(ctx)
 	for _, pointer := range maps.Clone(pointers) {
 		// Without a record, a rollback would have to create a snapshot, which needs disk space.
@@ -44,7 +46,8 @@ func (s *Service) listTargets(ctx context.Context) (map[string][]target, error) 
 			if pointer := pointers[name]; pointer.IsVersionName == isVersionName && !pointer.Active.Version.IsZero() {
 				origin, member := s.members.GetOrigin(pointer.Active)
 				image := store.Image{Reference: pointer.Owner, Version: pointer.Active.Version, Manifest: origin.Manifest}
-				targets[pointer.Owner] = append(targets[pointer.Owner], target{image, member, name, isVersionName, len(pointer.DisplacedImages) > 0})
+				named := owners.assignName(target{Image: image, member: member, name: name, isVersionName: isVersionName, isShared: len(pointer.DisplacedImages) > 0})
+				targets[pointer.Owner] = append(targets[pointer.Owner], named)
 			}
 		}
 	}
@@ -88,7 +91,12 @@ func (t target) formatName() string { return namePrefix + t.name }
 func (t target) getSeries() string { return t.Reference + " " + t.member }
 
 func (t target) getLabels() map[string]string {
-	labels := map[string]string{versionLabel: t.Version.String(), manifestLabel: t.Manifest.String()}
+	labels := map[string]string{versionLabel: t.Version.String()}
+	if t.hasManifestInName {
+		labels[manifestLabel] = t.Manifest.String()
+	} else {
+		labels[boundManifestLabel] = t.Manifest.String()
+	}
 	if t.member != "" {
 		labels[memberLabel] = t.member
 	}
@@ -102,8 +110,12 @@ func getVersionLabel(labels map[string]string) string {
 	return cmp.Or(labels[versionLabel], labels[recordVersionLabel])
 }
 
+func getManifestLabel(labels map[string]string) string {
+	return cmp.Or(labels[manifestLabel], labels[boundManifestLabel])
+}
+
 // formatSnapshotName returns the only name that an image snapshot with labels may have: the digest of its placeholder
-// layer. That is the result of formatLayer or, for an image of release 2 that is no member, the version object.
+// layer. That is the result of formatLayer or, without manifestLabel and memberLabel, the version object.
 func formatSnapshotName(labels map[string]string) string {
 	if labels[memberLabel] == "" && labels[manifestLabel] == "" {
 		return getVersionLabel(labels)

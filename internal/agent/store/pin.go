@@ -70,13 +70,13 @@ func (s *Store) verifyFiles(ctx context.Context, image *manifest.Manifest) error
 // pinImage creates the pin and then rereads the state. Collect writes the state and then rereads the
 // pins. So either Collect sees the pin, or pinImage sees that the image was removed.
 func (s *Store) pinImage(reference string) (*PinnedImage, error) {
-	image, err := s.resolveImage(reference)
+	image, err := s.ResolveImage(reference)
 	for err == nil {
 		pinned := &PinnedImage{Image: image}
 		if pinned.pin, err = s.createPin(image.Manifest); err != nil {
 			return nil, fmt.Errorf("pin image %s: %w", reference, err)
 		}
-		if image, err = s.resolveImage(reference); image == pinned.Image {
+		if image, err = s.ResolveImage(reference); image == pinned.Image {
 			return pinned, nil
 		}
 		err = errors.Join(err, pinned.Close())
@@ -84,7 +84,8 @@ func (s *Store) pinImage(reference string) (*PinnedImage, error) {
 	return nil, err
 }
 
-func (s *Store) resolveImage(reference string) (Image, error) {
+// ResolveImage returns the image that OpenImage would open, without verifying it.
+func (s *Store) ResolveImage(reference string) (Image, error) {
 	current, err := s.readState()
 	if err != nil {
 		return Image{}, err

@@ -45,13 +45,22 @@ func TestRelease2StartsContainersAfterADowngrade(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.upgradeAndDowngrade(t)
-	require.Equal(t, "image", f.runProgram("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", "old-image"))
+	for _, content := range []string{"image", "member"} {
+		for _, prefix := range []string{"new-", "old-"} {
+			require.Equal(t, content, f.runProgram("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", prefix+content))
+		}
+	}
 }
 
-func TestKnownIssueRelease2CannotRestartAContainerOfALaterRelease(t *testing.T) {
+func TestKnownIssueRelease2CannotRestartAContainerOfASecondPlatform(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.upgradeAndDowngrade(t)
-	output, err := f.newCommand("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", "new-image").Output()
-	testenv.ExpectFailure(t, string(output) == "image", err)
+	killDaemon(f.createPlatformContainers(t, []string{"linux/amd64", "linux/amd64/v2"}))
+	require.NoError(t, mount.UnmountRecursive(f.directory+"/data", unix.MNT_DETACH))
+	f.prefixes["wisp"][0] = testenv.BuildRelease2(t)
+	f.startAgent()
+	f.waitForOutput("Committed", "ctr", "snapshots", "--snapshotter", "wisp", "list")
+
+	output, err := f.newCommand("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", "v2").Output()
+	testenv.ExpectFailure(t, string(output) == "linux/amd64/v2", err)
 }

@@ -3,6 +3,8 @@ package runtimes_test
 import (
 	"crypto/rand"
 	"errors"
+	"os/exec"
+	"path"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -77,15 +79,25 @@ func (f *fixture) waitForContainerdPlatform(expected string) {
 	f.waitUntil(func(t *assert.CollectT) { require.Equal(t, expected+"\n"+expected, f.readContainerdPlatform()) })
 }
 
-func TestContainerdFollowsAnotherPlatformOfTheSameVersion(t *testing.T) {
-	t.Parallel()
-	f, platforms := newFixture(t), []string{"linux/amd64", "linux/amd64/v2"}
+// createPlatformContainers activates each of platforms, and creates a container that is named by its last element.
+func (f *fixture) createPlatformContainers(t *testing.T, platforms []string) (agent *exec.Cmd) {
 	images := f.storePlatforms(t, platforms)
 	f.startDaemon("containerd")
-	f.startAgent()
+	agent = f.startAgent()
 	for index, image := range images {
 		require.NoError(t, f.store.SetReady(t.Context(), image))
 		f.waitForContainerdPlatform(platforms[index])
+		f.runProgram("ctr", "containers", "create", "--snapshotter", "wisp", "localhost/other:stable", path.Base(platforms[index]), "/bin/busybox", "cat", "/version")
+	}
+	return agent
+}
+
+func TestContainerdFollowsAnotherPlatformOfTheSameVersion(t *testing.T) {
+	t.Parallel()
+	f, platforms := newFixture(t), []string{"linux/amd64", "linux/amd64/v2"}
+	f.createPlatformContainers(t, platforms)
+	for _, platform := range platforms {
+		require.Equal(t, platform, f.runProgram("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", path.Base(platform)))
 	}
 }
 

@@ -1,0 +1,68 @@
+package snapshotter
+
+import (
+	"context"
+	"errors"
+	"path"
+
+	"github.com/containerd/containerd/v2/core/snapshots"
+	"github.com/containerd/errdefs"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+)
+
+// Release 2 mounts a snapshot only under a name that omits the manifest. So the first platform of a version gets that
+// name, and boundManifestLabel keeps the snapshot to that platform. Any other gets a name that includes its manifest.
+
+func (s *snapshotter) listImageSnapshots(ctx context.Context) (images []snapshots.Info, err error) {
+	err = s.Walk(ctx, func(_ context.Context, info snapshots.Info) error {
+		if formatSnapshotName(info.Labels) == path.Base(info.Name) {
+			images = append(images, info)
+		}
+		return nil
+	})
+	if errdefs.IsNotFound(err) { // The database has never had a snapshot.
+		return nil, nil
+	}
+	return images, err
+}
+
+// bindSnapshots gives each snapshot of release 2 the boundManifestLabel of the platform that it shows now.
+func (s *snapshotter) bindSnapshots(ctx context.Context) error {
+	images, err := s.listImageSnapshots(ctx)
+	for _, info := range images {
+		if getManifestLabel(info.Labels) != "" {
+			continue
+		}
+		if image, resolveErr := s.store.ResolveImage(store.FormatHeldReference(info.Labels[versionLabel], "")); resolveErr == nil {
+			info.Labels[boundManifestLabel] = image.Manifest.String()
+			err = errors.Join(err, s.changeDatabase(func() error {
+				_, err := s.Update(ctx, info, "labels."+boundManifestLabel)
+				return err
+			}))
+		}
+	}
+	return err
+}
+
+// snapshotOwners maps the name of an image snapshot to the digest of its manifest.
+type snapshotOwners map[string]string
+
+func (s *snapshotter) listOwners(ctx context.Context) (snapshotOwners, error) {
+	images, err := s.listImageSnapshots(ctx)
+	owners := snapshotOwners{}
+	for _, info := range images {
+		owners[path.Base(info.Name)] = getManifestLabel(info.Labels)
+	}
+	return owners, err
+}
+
+// assignName sets image.hasManifestInName, and records the resulting name.
+func (o snapshotOwners) assignName(image target) target {
+	owner, isTaken := o[image.getSnapshotName()]
+	image.hasManifestInName = true
+	_, exists := o[image.getSnapshotName()]
+	image.hasManifestInName = exists || isTaken && owner != image.Manifest.String()
+	o[image.getSnapshotName()] = image.Manifest.String()
+	return image
+}
