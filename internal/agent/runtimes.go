@@ -114,7 +114,7 @@ func startRuntimeServices(ctx context.Context, config *Config) (*runtimeServices
 	}
 
 	if len(services.registrars) > 0 {
-		config.Activation.RegisterImage = services.registerImage
+		config.Activation.RegisterImage, config.Activation.TerminatorArguments = services.registerImage, formatTerminatorArguments(config.Runtimes)
 		services.names = store.NewMemberView(imageStore, config.formatFollowed())
 	}
 	return services, nil
@@ -193,7 +193,7 @@ func (r *runtimeServices) startImporters(ctx context.Context, config *Config, im
 			return fmt.Errorf("start imports into %s: %w", name, err)
 		}
 		config.Runtimes.importers, r.registrars = append(config.Runtimes.importers, importer), append(r.registrars, importer.RegisterImage)
-		config.Activation.Runtimes = append(config.Activation.Runtimes, importer)
+		config.Activation.Runtimes = append(config.Activation.Runtimes, dockerimport.NewRuntime(socketPath))
 		r.tasks.Go(func() { importer.Run(ctx) })
 	}
 	return nil

@@ -39,6 +39,8 @@ type Options struct {
 	RegisterImage func(ctx context.Context, reference string) error
 	// Runtimes are those in which a command may start a container.
 	Runtimes []Runtime
+	// TerminatorArguments, followed by the ID of a process group, make this program call TerminateProcessGroup with Runtimes.
+	TerminatorArguments []string
 }
 
 // StepFunc performs the step of step.Phase. failure is its result, and err states why it has none.

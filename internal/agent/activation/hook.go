@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"time"
 
@@ -21,8 +22,11 @@ const (
 
 	// startScript sends its process group to the watchdog, and then becomes the script $1.
 	startScript = `echo $$ >&3 && exec /bin/sh -c "$1" 3>&-`
-	// watchdogScript reads a process group, and terminates it at the end of its input, with SIGKILL after $1 seconds.
-	watchdogScript = `trap "" TERM; read -r group || exit; read -r _; kill -TERM "-$group"; seconds=$1
+	// watchdogScript reads a process group, and terminates it at the end of its input, with SIGKILL after $1 seconds. Further
+	// arguments are a command that also kills the group's containers. It is repeated once, because a SIGTERM can end it while it starts.
+	watchdogScript = `trap "" TERM; read -r group || exit; read -r _; seconds=$1; shift
+[ $# -gt 0 ] && { "$@" "$group" || "$@" "$group"; } && exit
+kill -TERM "-$group"
 while kill -0 "-$group"; do
 	if [ $((seconds -= 1)) -lt 0 ]; then kill -KILL "-$group"; exit; fi
 	sleep 1
@@ -45,7 +49,7 @@ func (s *Supervisor) runHook(ctx context.Context, h hook, image store.Image) err
 	}
 	ctx, cancel := notify.WithPausableTimeout(ctx, s.Timeout)
 	defer cancel()
-	watchdogInput, stopWatchdog, err := startWatchdog(h.lock)
+	watchdogInput, stopWatchdog, err := startWatchdog(h.lock, s.TerminatorArguments)
 	if err != nil {
 		return err
 	}
@@ -64,17 +68,17 @@ func (s *Supervisor) runHook(ctx context.Context, h hook, image store.Image) err
 	select {
 	case err := <-exit:
 		if !h.mayStartDaemons {
-			s.terminateProcessGroup(ctx, command.Process.Pid)
+			s.TerminateProcessGroup(ctx, command.Process.Pid)
 		}
 		return err
 	case <-ctx.Done():
-		s.terminateProcessGroup(ctx, command.Process.Pid)
+		s.TerminateProcessGroup(ctx, command.Process.Pid)
 		return fmt.Errorf("no success within %s", s.Timeout)
 	}
 }
 
 // startWatchdog starts a process that holds lock, and that terminates a hook if the agent ends before it has called stop.
-func startWatchdog(lock *os.File) (input *os.File, stop func(), err error) {
+func startWatchdog(lock *os.File, terminatorArguments []string) (input *os.File, stop func(), err error) {
 	reader, input, err := os.Pipe()
 	if err != nil {
 		return nil, nil, err
@@ -83,6 +87,12 @@ func startWatchdog(lock *os.File) (input *os.File, stop func(), err error) {
 
 	command := exec.Command("/bin/sh", "-c", watchdogScript, "wisp-hook-watchdog", fmt.Sprint(terminationDelay.Seconds()))
 	command.Stdin, command.ExtraFiles, command.SysProcAttr = reader, []*os.File{lock}, &syscall.SysProcAttr{Setsid: true}
+	if executable, err := os.Open("/proc/self/exe"); err == nil {
+		defer executable.Close()
+		if len(terminatorArguments) > 0 { // The descriptor remains valid if an upgrade replaces the program.
+			command.Args, command.ExtraFiles = slices.Concat(command.Args, []string{"/proc/self/fd/4"}, terminatorArguments), []*os.File{lock, executable}
+		}
+	}
 	if err := command.Start(); err != nil {
 		input.Close()
 		return nil, nil, err
@@ -94,9 +104,9 @@ func startWatchdog(lock *os.File) (input *os.File, stop func(), err error) {
 	}, nil
 }
 
-// terminateProcessGroup sends SIGTERM, which a runtime's client forwards to its container, and SIGKILL after
+// TerminateProcessGroup sends SIGTERM, which a runtime's client forwards to its container, and SIGKILL after
 // terminationDelay, which the container must get from its runtime.
-func (s *Supervisor) terminateProcessGroup(ctx context.Context, groupID int) {
+func (s *Supervisor) TerminateProcessGroup(ctx context.Context, groupID int) {
 	if waitForProcessGroup(groupID, 0) {
 		return
 	}

@@ -8,10 +8,13 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/activation"
 )
 
+// NewRuntime returns a client of the engine at socketPath, without contacting it.
+func NewRuntime(socketPath string) activation.Runtime { return newEngine(socketPath) }
+
 // ListContainers implements activation.Runtime.
-func (i *Importer) ListContainers(ctx context.Context) (containers []activation.Container, err error) {
+func (e engine) ListContainers(ctx context.Context) (containers []activation.Container, err error) {
 	var summaries []struct{ ID string }
-	err = i.engine.callEndpoint(ctx, http.MethodGet, "/containers/json", &summaries)
+	err = e.callEndpoint(ctx, http.MethodGet, "/containers/json", &summaries)
 	for _, summary := range summaries {
 		var details struct {
 			Created time.Time
@@ -21,12 +24,12 @@ func (i *Importer) ListContainers(ctx context.Context) (containers []activation.
 			}
 		}
 		path := "/containers/" + summary.ID
-		if i.engine.callEndpoint(ctx, http.MethodGet, path+"/json", &details) != nil {
+		if e.callEndpoint(ctx, http.MethodGet, path+"/json", &details) != nil {
 			continue // The container has been removed.
 		}
 		containers = append(containers, activation.Container{
 			ID: summary.ID, Image: details.Config.Image, Command: details.Config.Cmd, CreationTime: details.Created,
-			Kill: func(ctx context.Context) error { return i.engine.callEndpoint(ctx, http.MethodPost, path+"/kill", nil) },
+			Kill: func(ctx context.Context) error { return e.callEndpoint(ctx, http.MethodPost, path+"/kill", nil) },
 		})
 	}
 	return containers, err

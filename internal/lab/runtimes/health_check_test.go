@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // sleepCommand ignores SIGTERM as a container's PID 1.
@@ -52,14 +50,15 @@ func TestHealthCheckTimeoutKillsOnlyTheContainerOfTheCheck(t *testing.T) {
 	})
 }
 
-func TestKnownIssueKilledAgentLeavesTheContainerOfItsHealthCheck(t *testing.T) {
-	forEachEngine(t, func(t *testing.T, e *engine) {
-		killDaemon(e.startBlockedHealthCheck("10m"))
+func TestContainerOfAHealthCheckEndsWithAKilledAgent(t *testing.T) {
+	forEachEngine(t, func(_ *testing.T, e *engine) {
+		agent := e.startBlockedHealthCheck("10m")
+		e.runProgram(e.name+" run", "--detach", "--name", "application", containerdName, sleepCommand)
 		defer e.killContainers()
-		e.startAgent("--containerd-address=", "--"+e.name+"-address", e.socketPath, "--health-check", "touch repeated-check")
-		e.waitForOutput("repeated-check", "ls")
+		require.NoError(e.t, agent.Process.Kill())
 
-		names := e.runProgram(e.name, "ps", "--format", "{{.Names}}")
-		testenv.ExpectFailure(t, names == "", "running containers:", names)
+		e.waitUntil(func(t *assert.CollectT) {
+			require.Equal(t, "application", e.runProgram(e.name, "ps", "--all", "--format", "{{.Names}}"))
+		})
 	})
 }
