@@ -2,11 +2,15 @@ package agent_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestHolesNeedNoDiskSpace(t *testing.T) {
@@ -47,4 +51,25 @@ func TestHolesNeedNoDiskSpace(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueUpdateOfASparseExecutableNeedsItsApparentSize(t *testing.T) {
+	s, directory := startSite(t), t.TempDir()
+	content, err := os.ReadFile("/bin/true")
+	require.NoError(t, err)
+	pushExecutable := func(suffix string) {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "program"), append(content, suffix...), 0o600))
+		require.NoError(t, os.Truncate(filepath.Join(directory, "program"), 33*mebibyte))
+		s.pushSource("rootfs:"+directory, otherTag)
+	}
+	pushExecutable("first")
+	robot := s.startSmallRobot(4 * mebibyte)
+	robot.pullImage(otherTag)
+
+	pushExecutable("other")
+	output, err := exec.CommandContext(t.Context(), testenv.BuildWisp(t), "pull", otherTag, "--data-dir", robot.directory).CombinedOutput()
+	if err != nil {
+		require.Contains(t, string(output), store.ErrInsufficientSpace.Error())
+	}
+	testenv.ExpectFailure(t, err == nil, string(output))
 }

@@ -12,4 +12,8 @@ measures them. The decoder's copies of bundles, repeats and siblings are sparse.
 **Cost.** One optional field of plans, and one peer route. Planning reads up to 16 samples of each file of 1 MiB or more, and the whole file if one is zeros.
 Holes that the samples miss still count as data, as do those in plans, archives and peers of release 2.
 
+**Open.** A second tester found two remaining cases. Docker and podman write the zeros when they unpack a layer, so that space is really needed
+(`TestKnownIssueEngineStoresTheHolesOfASparseFile`). The estimate for a large executable's delta counts its whole base and target
+(`TestKnownIssueUpdateOfASparseExecutableNeedsItsApparentSize`); a plan does not state the holes of a base.
+
 **Tests.** `TestHolesNeedNoDiskSpace`, `TestDirectPullNeedsNoSpaceForHoles`, `TestCountedHolesEqualWrittenHolesForAnyWriteSize`.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -142,4 +143,19 @@ func TestDirectPullNeedsNoSpaceForHoles(t *testing.T) {
 	command.Stderr = nil
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, string(output))
+}
+
+func TestKnownIssueEngineStoresTheHolesOfASparseFile(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		const holeSize = 4 << 20
+		image := storetest.NewImage()
+		image.AddFile(manifest.Entry{Path: "lastlog", Mode: 0o644}, "root"+string(make([]byte, holeSize)))
+		require.NoError(t, e.importImage(e.newImporter(e.socketPath), image, reference))
+		copies, err := filepath.Glob(e.layerPattern + "/lastlog")
+		require.NoError(t, err)
+		require.Len(t, copies, 1)
+
+		diskBytes := e.measureDiskUsage(copies[0])
+		testenv.ExpectFailure(t, diskBytes < holeSize, "allocated bytes:", diskBytes)
+	})
 }
