@@ -21,7 +21,8 @@ import (
 const (
 	// maxRenewalInterval limits the uplink traffic of a robot whose renewal keeps failing.
 	maxRenewalInterval = time.Hour
-	// urgentRenewalInterval replaces it while the robot's sessions are refused, and after a restore.
+	// urgentRenewalInterval replaces it while the robot's sessions are refused, after a restore, and while a robot
+	// that isExcludedFromSite cannot reach the registry.
 	urgentRenewalInterval = 30 * time.Second
 )
 
@@ -48,7 +49,11 @@ func (k *trustStore) maintainIdentity(ctx context.Context) error {
 		case !k.needsRegistry():
 			delays.Reset()
 		}
-		if k.waitForRetry(ctx, delays.NextBackOff(), inputs) != nil {
+		delay := delays.NextBackOff()
+		if inputs.isExcludedFromSite && isRegistryUnavailable(err) {
+			delay = min(delay, urgentRenewalInterval)
+		}
+		if k.waitForRetry(ctx, delay, inputs) != nil {
 			break
 		}
 	}
@@ -56,10 +61,19 @@ func (k *trustStore) maintainIdentity(ctx context.Context) error {
 }
 
 // renewalInputs change when a failed renewal is worth repeating.
-type renewalInputs struct{ refusalCount, counterFloor uint64 }
+type renewalInputs struct {
+	refusalCount, counterFloor uint64
+	isExcludedFromSite         bool
+}
 
 func (k *trustStore) getRenewalInputs() renewalInputs {
-	return renewalInputs{k.refusalCount.Load(), k.current.Load().getRevocationList().CounterFloor}
+	return renewalInputs{k.refusalCount.Load(), k.current.Load().getRevocationList().CounterFloor, k.isExcludedFromSite()}
+}
+
+// isExcludedFromSite reports whether the robot cannot join its configured site until it enrolls or replaces a retired certificate.
+func (k *trustStore) isExcludedFromSite() bool {
+	current := k.current.Load()
+	return k.needsEnrollment() || !current.hasCertificateFrom(current.Enrollment.Trust.Authorities)
 }
 
 // waitForRetry waits for delay, or for only urgentRenewalInterval once previous is outdated. It returns the error of ctx.
@@ -154,8 +168,12 @@ func (i *identity) hasNewestCertificate() bool {
 	for block, remainder := pem.Decode(i.Enrollment.Trust.Authorities); block != nil; block, remainder = pem.Decode(remainder) {
 		newestAuthority = pem.EncodeToMemory(block)
 	}
+	return i.hasCertificateFrom(newestAuthority)
+}
+
+func (i *identity) hasCertificateFrom(authorities []byte) bool {
 	chain, err := x509.ParseCertificates(i.Enrollment.Certificate)
-	return err == nil && transport.VerifyChain(chain, newCertificatePool(newestAuthority)) == nil
+	return err == nil && transport.VerifyChain(chain, newCertificatePool(authorities)) == nil
 }
 
 func (k *trustStore) renewIdentity(ctx context.Context) error {
