@@ -265,3 +265,43 @@ func (c *clusterProcess) restoreOnEmptyDisk(backupDirectory string) {
 	c.startAllNodes()
 	c.requireSuccess("backup", "restore", backupDirectory)
 }
+
+// restoreWithOutdatedKeys returns a cluster that was restored with keysDirectory, and a stopped robot that has a later rotation.
+func restoreWithOutdatedKeys(t *testing.T) (_ *clusterProcess, keysDirectory string, _ *robotProcess) {
+	directory, backupDirectory, outdatedKeys := t.TempDir(), t.TempDir(), t.TempDir()
+	cluster, keysDirectory := startCluster(t, directory, "--nodes", "1"), filepath.Join(directory, "config")
+	robot := cluster.startRobot("picker", cluster.requireSuccess("token", "create", "--site", "depot"))
+	waitForImage(cluster.pushFile("one", "app:stable"), robot)
+	cluster.requireSuccess("backup", "create", backupDirectory)
+	require.NoError(t, os.CopyFS(outdatedKeys, os.DirFS(keysDirectory)))
+	cluster.requireSuccess("keys", "rotate", "--cluster-dir", keysDirectory)
+	cluster.stopAllNodes()
+	cluster.startAllNodes()
+	waitForImage(cluster.pushFile("two", "app:stable"), robot)
+	stopProcess(t, robot.command)
+
+	require.NoError(t, os.RemoveAll(keysDirectory))
+	require.NoError(t, os.CopyFS(keysDirectory, os.DirFS(outdatedKeys)))
+	cluster.restoreOnEmptyDisk(backupDirectory)
+	return cluster, keysDirectory, robot
+}
+
+func TestKnownIssueOutdatedKeysAreRotatedBeforeARobotConnects(t *testing.T) {
+	t.Parallel()
+	cluster, outdatedKeys, _ := restoreWithOutdatedKeys(t)
+	_, err := cluster.runWisp("keys", "rotate", "--cluster-dir", outdatedKeys)
+	testenv.ExpectFailure(t, err != nil, "the rotation forked the trust chain")
+}
+
+func TestRotationIsRefusedOnceARobotProvesNewerKeys(t *testing.T) {
+	t.Parallel()
+	cluster, outdatedKeys, robot := restoreWithOutdatedKeys(t)
+	robot.startAgent()
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		rotatedKeys := t.TempDir()
+		require.NoError(attempt, os.CopyFS(rotatedKeys, os.DirFS(outdatedKeys)))
+		output, err := cluster.runWisp("keys", "rotate", "--cluster-dir", rotatedKeys)
+		require.Error(attempt, err)
+		require.Contains(attempt, fmt.Sprint(output, err), "it has trust number 0, but a robot has reported 1")
+	}, waitTimeout, pollInterval)
+}

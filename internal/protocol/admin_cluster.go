@@ -62,7 +62,7 @@ type NodeStatus struct {
 	Metadata MetadataStatus `cbor:"20,keyasint,omitzero" json:"metadata"`
 	// FormatVersion is that of the node's metadata records. Releases 1 and 2 omit it.
 	FormatVersion int `cbor:"25,keyasint,omitempty" json:"-"`
-	// RobotTrustNumber is the highest Trust.Number that a robot has reported to the node since its start.
+	// RobotTrustNumber is the highest Trust.Number that a robot has proved to the node since its start.
 	RobotTrustNumber int `cbor:"30,keyasint,omitempty" json:"-"`
 }
 

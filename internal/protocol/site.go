@@ -17,9 +17,16 @@ import (
 // being stalled, then by the size of their groups, then by reaching holders for which the leader waits.
 var OpenSession = NewRoute[Stream, Stream]("session", ScopeSite)
 
-// CheckLeaseService succeeds if the registry could answer a LeaseRequest. It changes nothing, and returns what a robot at
+// CheckLeaseService succeeds if the registry could answer a LeaseRequest. It stores nothing, and returns what a robot at
 // the given version lacks. A node of release 2 returns nothing.
-var CheckLeaseService = NewRoute[TrustVersion, TrustUpdate]("lease/check", ScopeSite)
+var CheckLeaseService = NewRoute[LeaseCheckRequest, TrustUpdate]("lease/check", ScopeSite)
+
+// LeaseCheckRequest states which rotations and revocations a robot knows.
+type LeaseCheckRequest struct {
+	TrustVersion
+	// Chain answers LeaseDecision.MissingTrustNumber. Its earlier elements are empty.
+	Chain TrustChain `cbor:"10,keyasint,omitempty"`
+}
 
 // LeaderMessage is one frame from a robot. Any combination of fields may be set.
 type LeaderMessage struct {
@@ -121,6 +128,8 @@ type LeaseDecision struct {
 	Transfers []Transfer         `cbor:"5,keyasint,omitempty"`
 	// TrustUpdate has what LeaseRequest.TrustVersion lacks, whether or not the lease is granted.
 	TrustUpdate *TrustUpdate `cbor:"20,keyasint,omitempty"`
+	// MissingTrustNumber, unless 0, is the first Trust.Number of LeaseRequest.TrustVersion that the node lacks.
+	MissingTrustNumber int `cbor:"25,keyasint,omitempty"`
 }
 
 // ProbeReply shows that the leader is alive.

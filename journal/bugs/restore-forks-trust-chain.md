@@ -9,9 +9,9 @@ no release.
 
 **Fix.** A snapshot has the number of key changes, and a restore refuses a cluster with fewer. `--accept-outdated-keys` keeps the data
 reachable if the newest keys are lost. The backup has no record of changes after the newest snapshot, but robots report their number with each
-session, and `keys rotate` refuses a directory with fewer. Nodes keep that number only in memory, so that a stolen robot cannot block rotations for good.
-A rotation before any such robot has connected cannot be refused: no reachable machine knows of the change, so no test can expect another result.
+session, and `keys rotate` refuses a directory with fewer. A number counts only [with a proof](false-report-blocks-rotation.md).
+A rotation before any such robot has connected cannot be refused: no reachable machine knows of the change.
 
 **Cost.** Two fields and one flag.
 
-**Test.** `TestRestoreRefusesOutdatedKeys`, `TestRotationIsRefusedOnceARobotReportsNewerKeys`.
+**Test.** `TestRestoreRefusesOutdatedKeys`, `TestRotationIsRefusedOnceARobotProvesNewerKeys`, `TestKnownIssueOutdatedKeysAreRotatedBeforeARobotConnects`.

@@ -125,7 +125,7 @@ func (c *Coordinator) applyLeaseDecision(decision protocol.LeaseDecision) {
 // CheckRegistry performs a site.CheckRegistry, and applies the trust update in its answer. The
 // connection remains for the lease request that may follow.
 func (c *Coordinator) CheckRegistry(ctx context.Context) error {
-	update, err := client.Call(ctx, c.config.Registry, protocol.CheckLeaseService, c.config.TrustStore.GetUpdate().Version())
+	update, err := client.Call(ctx, c.config.Registry, protocol.CheckLeaseService, protocol.LeaseCheckRequest{TrustVersion: c.config.TrustStore.GetUpdate().Version()})
 	time.AfterFunc(checkConnectionTimeout, func() {
 		if !needsSession(c.Snapshot()) {
 			c.config.Registry.Close()

@@ -79,6 +79,9 @@ func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseReq
 	switch {
 	case err == nil:
 		c.requests.recordDecision(request, session.Decision)
+		if number := session.Decision.MissingTrustNumber; number > 0 {
+			go c.sendTrustChain(ctx, number)
+		}
 	case protocol.HasCode(err, protocol.CodeUnauthenticated):
 		trustStore.ReportUnknownToken()
 	case protocol.HasCode(err, protocol.CodeConflict):
@@ -93,6 +96,22 @@ func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseReq
 		return nil, err
 	}
 	return session, nil
+}
+
+// sendTrustChain proves the key changes from firstNumber to a node that lacks them. It outlasts a refused session. After
+// a failure, the node asks again with the next session.
+func (c *Coordinator) sendTrustChain(ctx context.Context, firstNumber int) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
+	defer cancel()
+	update := c.config.TrustStore.GetUpdate()
+	missing := update.Subtract(protocol.TrustVersion{ChainLength: firstNumber - 1})
+	if missing == nil {
+		return
+	}
+	request := protocol.LeaseCheckRequest{TrustVersion: update.Version(), Chain: missing.Chain}
+	if _, err := client.Call(ctx, c.config.Registry, protocol.CheckLeaseService, request); err != nil {
+		c.config.Logger.Debug("send key changes to the registry", "error", err)
+	}
 }
 
 // runTrustChecks calls checkRegistry on some follower of the site about once a day, until ctx ends, because a leader

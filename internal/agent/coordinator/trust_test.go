@@ -88,8 +88,8 @@ func TestRegistryCheckAppliesTheRevocationsInItsAnswer(t *testing.T) {
 	t.Parallel()
 	signer, _ := newSigner(t)
 	expected := protocol.TrustUpdate{Revocations: protocol.Sign(signer, protocol.RevocationList{})}
-	server := httptest.NewUnstartedServer(protocol.CheckLeaseService.NewHandler(func(_ context.Context, known protocol.TrustVersion) (protocol.TrustUpdate, error) {
-		assert.Zero(t, known)
+	server := httptest.NewUnstartedServer(protocol.CheckLeaseService.NewHandler(func(_ context.Context, request protocol.LeaseCheckRequest) (protocol.TrustUpdate, error) {
+		assert.Zero(t, request.TrustVersion)
 		return expected, nil
 	}))
 	server.EnableHTTP2 = true

@@ -74,12 +74,16 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.CheckLeaseService, s.checkService)
 }
 
-func (s *Service) checkService(ctx context.Context, known protocol.TrustVersion) (update protocol.TrustUpdate, err error) {
+func (s *Service) checkService(ctx context.Context, request protocol.LeaseCheckRequest) (update protocol.TrustUpdate, err error) {
 	caller := access.GetPrincipal(ctx)
 	if caller.Robot == "" {
 		return update, errNotEnrolled
 	}
-	if missing := s.config.Metadata.GetTrustUpdate(caller.Site).Subtract(known); missing != nil {
+	current := s.config.Metadata.GetTrustUpdate(caller.Site)
+	if len(request.Chain) > len(current.Chain) {
+		s.config.Metadata.RecordRobotTrustNumber(s.config.InitialTrust.ApplyChain(current.Chain).ApplyChain(request.Chain).Number)
+	}
+	if missing := current.Subtract(request.TrustVersion); missing != nil {
 		update = *missing
 	}
 	return update, s.mirror.Sync(ctx)

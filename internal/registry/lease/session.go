@@ -83,9 +83,9 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	if err := s.config.Fleet.SyncUplinkSettings(ctx); err != nil {
 		return err
 	}
-	s.config.Metadata.RecordRobotTrustNumber(first.Lease.TrustVersion.ChainLength)
 	trust := s.config.Metadata.GetTrustUpdate(caller.Site)
-	if number := first.Lease.TrustVersion.ChainLength; number > len(trust.Chain) {
+	if number := first.Lease.TrustVersion.ChainLength; number > max(len(trust.Chain), s.config.Metadata.GetRobotTrustNumber()) {
+		decision.MissingTrustNumber = len(trust.Chain) + 1
 		s.config.Logger.Warn("a robot reports key changes that this node lacks", "site", caller.Site, "robot", caller.Robot, "trust_number", number)
 	}
 	decision.TrustUpdate, current.trustVersion = trust.Subtract(first.Lease.TrustVersion), trust.Version()

@@ -1,6 +1,7 @@
 package lease_test
 
 import (
+	"crypto/ed25519"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,16 +10,15 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
-func TestRotationIsRefusedOnceARobotReportsNewerKeys(t *testing.T) {
+func TestUnprovenTrustNumberBlocksNoRotation(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)
 	robot := enrollRobot(cluster, "picker")
-	rotateAfterReport := func(chainLength int) error {
-		_, err := robot.OpenSession(t.Context(), protocol.LeaseRequest{TrustVersion: protocol.TrustVersion{ChainLength: chainLength}})
-		require.NoError(t, err)
-		return cluster.Directory.RotateKeys(servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.GetClusterStatus, protocol.Empty{}))
-	}
-	require.NoError(t, rotateAfterReport(0))
-	require.NoError(t, rotateAfterReport(1))
-	require.ErrorContains(t, rotateAfterReport(3), "it has trust number 2, but a robot has reported 3")
+	_, err := robot.OpenSession(t.Context(), protocol.LeaseRequest{TrustVersion: protocol.TrustVersion{ChainLength: 1}})
+	require.NoError(t, err)
+	forged := servertest.CallRoute(t, robot, protocol.GetTrust, protocol.Empty{})
+	forged.Number++
+	signer := protocol.Signer{ClusterID: forged.ClusterID, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	servertest.CallRoute(t, robot, protocol.CheckLeaseService, protocol.LeaseCheckRequest{Chain: protocol.TrustChain{protocol.Sign(signer, forged)}})
+	require.NoError(t, cluster.Directory.RotateKeys(servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.GetClusterStatus, protocol.Empty{})))
 }

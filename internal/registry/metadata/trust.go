@@ -66,15 +66,15 @@ func (s *Store) WaitForTrustChange(ctx context.Context, site string, known proto
 	}
 }
 
-// RecordRobotTrustNumber takes the protocol.Trust.Number that a robot has reported.
+// RecordRobotTrustNumber takes the protocol.Trust.Number of a robot's chain, after the verification of its signatures.
 func (s *Store) RecordRobotTrustNumber(number int) {
 	s.identities.mutex.Lock()
 	defer s.identities.mutex.Unlock()
 	s.identities.robotTrustNumber = max(s.identities.robotTrustNumber, number)
 }
 
-// GetRobotTrustNumber returns the highest argument of RecordRobotTrustNumber in this process. It is not stored, so
-// that a restart clears the false report of a stolen robot.
+// GetRobotTrustNumber returns the highest argument of RecordRobotTrustNumber in this process. Robots repeat
+// their proofs after a restart.
 func (s *Store) GetRobotTrustNumber() int {
 	s.identities.mutex.RLock()
 	defer s.identities.mutex.RUnlock()

@@ -13,7 +13,7 @@ func (d ClusterDirectory) RotateKeys(status protocol.ClusterStatus) error {
 		for _, node := range status.Nodes {
 			if number := secrets.Keys.Trust.Number; node.RobotTrustNumber > number {
 				return fmt.Errorf("directory %s is outdated: it has trust number %d, but a robot has reported %d to node %s and would not follow a rotation: "+
-					`use a current copy or repeat a missing "wisp keys retire"; if the report is false, revoke the robot in that node's log and restart the node`, d, number, node.RobotTrustNumber, node.Name)
+					`use a current copy or repeat a missing "wisp keys retire"`, d, number, node.RobotTrustNumber, node.Name)
 			}
 		}
 		return secrets.Keys.RotateKeys()
