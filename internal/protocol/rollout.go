@@ -67,6 +67,9 @@ type Rollout struct {
 	// FailedKeys has, by site, the robots on which Candidate had failed at a pause or resume. A robot whose site has
 	// returned to the tag's version does not report that failure, and may never report again.
 	FailedKeys map[string][]KeyID `cbor:"10,keyasint,omitempty" json:"-"`
+	// FailedReleaseSequence is the TagEvent.ReleaseSequence that FailedKeys describes, because a node of release 2 keeps
+	// both while it starts another rollout.
+	FailedReleaseSequence uint64 `cbor:"11,keyasint,omitempty" json:"-"`
 }
 
 // CountWithheldFailures returns the number of FailedKeys at those of sites from which a pause withholds the candidate.

@@ -84,6 +84,7 @@ func (c rolloutChange) applyChange(event *protocol.TagEvent, source object.Diges
 	default:
 		return protocol.Errorf(protocol.CodeInvalid, "unknown rollout action %q", c.Action)
 	}
+	rollout.FailedReleaseSequence = event.ReleaseSequence
 	return nil
 }
 

@@ -299,3 +299,21 @@ func TestFailedRobotCountsOnceAfterAWipeOrAMove(t *testing.T) {
 	f.reportVersion("depot", "failed")
 	require.False(t, f.checkRollout().Tag.Rollout.IsPaused)
 }
+
+func TestRolloutOfRelease2InheritsNoFailures(t *testing.T) {
+	f := newRolloutFleet(t, "push v1", "start v2 @lab @depot")
+	f.reportVersion("lab", "failed")
+	require.True(t, f.checkRollout().Tag.Rollout.IsPaused)
+
+	start := protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutStart, Tag: stableTag, Source: f.pushVersion("v3", "")}
+	_, err := f.store.ChangeRollout(t.Context(), start, func(event *protocol.TagEvent, source object.Digest) error {
+		rollout := &event.Rollout // A node of release 2 keeps the fields that it lacks.
+		rollout.Candidate, rollout.MaxFailureCount, rollout.IsPaused, rollout.PauseReason = source, 1, false, ""
+		return nil
+	})
+	require.NoError(t, err)
+	f.reportVersion("depot", "failed")
+	require.False(t, f.checkRollout().Tag.Rollout.IsPaused)
+	f.reportVersion("lab", "failed")
+	require.True(t, f.checkRollout().Tag.Rollout.IsPaused)
+}

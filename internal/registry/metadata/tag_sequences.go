@@ -18,6 +18,9 @@ func (t *tagState) Expand() {
 	if t.StoredSiteSequences.EventSequence == t.Event.Sequence {
 		t.Event.SiteSequences = t.StoredSiteSequences.Table
 	}
+	if rollout := &t.Event.Rollout; rollout.FailedReleaseSequence != t.Event.ReleaseSequence {
+		rollout.FailedKeys, rollout.FailedReleaseSequence = nil, 0
+	}
 }
 
 // maxEarlierVersions is how far back a move of a tag is recognized as a rollback.
