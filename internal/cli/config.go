@@ -31,7 +31,8 @@ func prepareFlags(command *cobra.Command, _ []string) error {
 	if err := applyConfigFile(command); err != nil {
 		return err
 	}
-	if flag := command.Flag("platform"); flag != nil && flag.Value.String() != flag.DefValue {
+	// A push selects by a prefix, such as "linux", and fails if its source has no such platform.
+	if flag := command.Flag("platform"); flag != nil && flag.Value.String() != flag.DefValue && command.Name() != "push" {
 		if err := manifest.ValidatePlatform(flag.Value.String()); err != nil {
 			return fmt.Errorf("invalid --platform: %w", err)
 		}

@@ -79,3 +79,11 @@ func TestInvalidPortsAreRefused(t *testing.T) {
 		cancel()
 	}
 }
+
+func TestPushAcceptsAPlatformPrefix(t *testing.T) {
+	t.Parallel()
+	command, _, err := NewRootCommand().Find([]string{"push"})
+	require.NoError(t, err)
+	require.NoError(t, command.ParseFlags([]string{"--config-file", os.DevNull, "--platform", "linux"}))
+	require.NoError(t, prepareFlags(command, nil))
+}
