@@ -1,11 +1,14 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -51,13 +54,24 @@ func (s *Store) updateReadFailure() {
 	s.notifyLocalChange()
 }
 
-// probeReads returns the error of reading back a new part file. A download reports failing writes.
-func (s *Store) probeReads() (err error) {
+// detectReadFailure probes the disk, unless it is known to fail.
+func (s *Store) detectReadFailure() {
+	if s.GetReadFailure() == "" {
+		s.updateReadFailure()
+	}
+}
+
+// probeReads returns the error of syncing and reading back a new part file. A download reports failing writes and a full disk.
+func (s *Store) probeReads() error {
 	path := filepath.Join(s.partDirectory, object.Digest{}.Hex())
 	defer os.Remove(path)
-	if writeFileAt(path, []byte{0}, 0) == nil {
-		_, err = os.ReadFile(path)
+	if writeFileAt(path, []byte{0}, 0) != nil {
+		return nil //nolint:nilerr // The probe has no result.
 	}
+	if err := durable.SyncDirectory(path); err != nil && !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	_, err := os.ReadFile(path)
 	return err
 }
 

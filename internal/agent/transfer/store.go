@@ -81,9 +81,8 @@ func Open(config Config) *Store {
 		transfers: map[object.Digest]*Transfer{}, parts: map[object.Digest]*part{}, removed: map[object.Digest]bool{},
 		unsynced: newSyncBatch(), orphans: map[object.Digest]string{}, checkSpace: func(*Transfer) error { return nil },
 	}
-	if s.loadTransfers(); s.GetReadFailure() == "" {
-		s.updateReadFailure()
-	}
+	s.loadTransfers()
+	s.detectReadFailure()
 	if s.mesh != nil {
 		peer.Handle(s.mesh, planRoute, s.servePlan)
 		peer.HandleStream(s.mesh, itemsRoute, s.serveItems)

@@ -286,15 +286,40 @@ func TestReadErrorsDuringARestartAreAReadFailure(t *testing.T) {
 	require.Contains(t, openStore(t, directory).GetReadFailure(), "does not return")
 }
 
-func TestFailingReadsAreDetectedWithoutAStoredSegment(t *testing.T) {
-	t.Parallel()
+func mountFailingDisk(t *testing.T) (directory string, disk *damage.Filesystem) {
+	t.Helper()
 	testenv.RequireRoot(t)
-	directory := filepath.Join(t.TempDir(), "mount")
+	directory = filepath.Join(t.TempDir(), "mount")
 	disk, err := damage.Mount(t.TempDir(), directory)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, disk.Unmount()) })
+	return directory, disk
+}
 
-	disk.StartFailing(damage.Access{Operation: damage.Read, Kind: damage.GetKind("v1/parts/" + object.ComputeDigest(nil).Hex())})
+var partKind = damage.GetKind("v1/parts/" + object.ComputeDigest(nil).Hex())
+
+func TestFailingSyncsStopDownloads(t *testing.T) {
+	t.Parallel()
+	directory, disk := mountFailingDisk(t)
+	disk.StartFailing(damage.Access{Operation: damage.Sync, Kind: partKind})
+	store := openStore(t, directory)
+	require.Contains(t, store.GetReadFailure(), "sync")
+	disk.StopFailing()
+	testenv.WaitUntil(t, func() bool { return store.GetReadFailure() == "" })
+
+	disk.StartFailing(damage.Access{Operation: damage.Sync, Kind: partKind})
+	plan := newTestPlan("plan", segmentSize)
+	transfer := plan.addTo(t, store)
+	plan.putMissing(t, transfer)
+	peertest.RunInBackground(t, store.Run)
+	testenv.WaitUntil(t, func() bool { return transfer.Progress().LocalBytes == 0 })
+	require.Contains(t, store.GetReadFailure(), "sync")
+}
+
+func TestFailingReadsAreDetectedWithoutAStoredSegment(t *testing.T) {
+	t.Parallel()
+	directory, disk := mountFailingDisk(t)
+	disk.StartFailing(damage.Access{Operation: damage.Read, Kind: partKind})
 	store := openStore(t, directory)
 	require.Contains(t, store.GetReadFailure(), "does not return")
 	disk.StopFailing()

@@ -70,7 +70,9 @@ func (s *Store) syncBatches(ctx context.Context) {
 		s.unsynced = newSyncBatch()
 		s.mutex.Unlock()
 
-		err = errors.Join(err, batch.syncFiles())
+		if err = errors.Join(err, batch.syncFiles()); err != nil {
+			s.detectReadFailure() // A leader would request the segments again as soon as they are missing.
+		}
 		s.finishBatch(batch, err)
 		if needsRewrite = err != nil; needsRewrite {
 			s.logger.Warn("sync transfers", "error", err)
