@@ -56,7 +56,7 @@ func removeObjects(bases []*manifest.Manifest, isRemoved map[object.Digest]bool)
 	remaining := slices.Clone(bases)
 	for index, base := range bases {
 		if len(isRemoved) > 0 && slices.ContainsFunc(base.Entries, hasRemovedContent) {
-			remaining[index] = &manifest.Manifest{Entries: slices.DeleteFunc(slices.Clone(base.Entries), hasRemovedContent)}
+			remaining[index] = &manifest.Manifest{Config: base.Config, Entries: slices.DeleteFunc(slices.Clone(base.Entries), hasRemovedContent)}
 		}
 	}
 	return remaining
@@ -74,7 +74,7 @@ func BuildContentOnly(ctx context.Context, source object.Source, target *manifes
 		isAbsent[current.Digest] = true
 	}
 
-	bases = selectManifests(target, bases)
+	bases = selectIncompleteManifests(target, bases, isAbsent)
 	bundles, err := buildBundles(ctx, source, files, target, removeObjects(bases, isAbsent), codecs)
 	if err != nil {
 		return nil, err
@@ -95,6 +95,17 @@ func selectManifests(target *manifest.Manifest, bases []*manifest.Manifest) (sel
 	}
 	for _, index := range AddEarlierVersions(SelectBases(comparisons), comparisons) {
 		selected = append(selected, bases[index])
+	}
+	return selected
+}
+
+// selectIncompleteManifests is selectManifests, followed by the bases that are useful only because others lack isAbsent.
+func selectIncompleteManifests(target *manifest.Manifest, bases []*manifest.Manifest, isAbsent map[object.Digest]bool) []*manifest.Manifest {
+	selected, remaining := selectManifests(target, bases), removeObjects(bases, isAbsent)
+	for _, base := range selectManifests(target, remaining) {
+		if original := bases[slices.Index(remaining, base)]; !slices.Contains(selected, original) {
+			selected = append(selected, original)
+		}
 	}
 	return selected
 }

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -16,11 +17,7 @@ import (
 func TestComparisonStatesWhatEachSharedBundleSaves(t *testing.T) {
 	f := startFixture(t, 1)
 	createPlan := func(sizes map[string]int, bases ...object.Digest) protocol.Plan {
-		directory := t.TempDir()
-		for path, size := range sizes {
-			require.NoError(t, os.WriteFile(filepath.Join(directory, path), testenv.GenerateContent(path, size), 0o600))
-		}
-		request := f.pushDirectory("stable", directory)
+		request := f.pushDirectory("stable", writeGeneratedFiles(t, sizes))
 		request.Bases = bases
 		plan, err := servertest.CallRoute(t, f.registry, protocol.CreatePlan, request).Plan.DecodeUnverified()
 		require.NoError(t, err)
@@ -45,4 +42,32 @@ func TestComparisonStatesWhatEachSharedBundleSaves(t *testing.T) {
 	require.Len(t, shares, 3)
 	require.Zero(t, shares[2].Permille)
 	require.Less(t, shares[2].DeltaBytes, int64(1000))
+}
+
+func TestIncompleteBaseDoesNotDisplaceTheBasesOfItsMissingFiles(t *testing.T) {
+	f := startFixture(t, 1)
+	pushBuild := func(sizes map[string]int) protocol.PlanRequest { return f.pushDirectory("stable", writeGeneratedFiles(t, sizes)) }
+	ready := pushBuild(map[string]int{"map": 200_000})
+	cancelled := pushBuild(map[string]int{"map": 200_100, "tool": 100})
+
+	for name, mapSize := range map[string]int{"equal file": 200_100, "edited file": 200_200} {
+		request := pushBuild(map[string]int{"map": mapSize, "tool": 100, "version": 1})
+		request.Mode, request.Bases = protocol.PlanContentOnly, []object.Digest{cancelled.Manifest, ready.Manifest}
+		request.Excluded = protocol.NewIndexSet(3, func(index int) bool { return index == 1 })
+		if name == "edited file" {
+			request.Lost = map[object.Digest]protocol.IndexSet{cancelled.Manifest: protocol.NewIndexSet(2, func(index int) bool { return index == 0 })}
+		}
+		plan, err := servertest.CallRoute(t, f.registry, protocol.CreatePlan, request).Plan.DecodeUnverified()
+		require.NoError(t, err)
+		assert.Contains(t, plan.Bases, ready.Manifest, name)
+	}
+}
+
+func writeGeneratedFiles(t *testing.T, sizes map[string]int) (directory string) {
+	t.Helper()
+	directory = t.TempDir()
+	for path, size := range sizes {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, path), testenv.GenerateContent(path, size), 0o600))
+	}
+	return directory
 }

@@ -131,7 +131,7 @@ func (s *Service) newPlanJob(ctx context.Context, request protocol.PlanRequest) 
 	request.InlineBytes = 0
 	request.Epoch, request.Repository, request.Version, request.Codecs = 0, "", object.Digest{}, protocol.ListCodecIDs(selectCodecs(request.Codecs))
 	if len(request.Bases) > 1 && request.Base == nil {
-		request.Bases, err = s.selectBases(ctx, request.Manifest, request.Bases)
+		request.Bases, err = s.selectRequestBases(ctx, request)
 	}
 	return job{Key: object.ComputeDigest(protocol.Marshal(request)), Request: &request}, err
 }
