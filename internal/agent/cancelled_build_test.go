@@ -2,8 +2,14 @@ package agent_test
 
 import (
 	"fmt"
+	"os"
+	"slices"
 	"syscall"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestLaterUpdatesDoNotDownloadTheManifestOfARolledBackBuild(t *testing.T) {
@@ -46,4 +52,72 @@ func TestLeaderNeedsNoSpaceForTheCancelledDownloadOfAPeer(t *testing.T) {
 		s.requireImage(followedTag, s.pushImage(followedTag, files), files, leader, holder)
 		s.requireUplinkBytes(3 * mebibyte / 2)
 	}
+}
+
+func TestPruneRemovesCancelledDownloadsOnRequest(t *testing.T) {
+	t.Parallel()
+	for _, hasAgent := range []bool{true, false} {
+		t.Run(fmt.Sprint("agent=", hasAgent), func(t *testing.T) {
+			s := startSite(t)
+			robot, _ := s.startRolledBackRobot()
+			if !hasAgent {
+				robot.stopAgent(syscall.SIGTERM)
+			}
+			s.runAdmin("prune", "--data-dir", robot.directory)
+			require.NotZero(t, robot.countParts())
+			s.runAdmin("prune", "--downloads", "--data-dir", robot.directory)
+			require.Zero(t, robot.countParts())
+		})
+	}
+}
+
+func (r *testRobot) hasAnyPart(paths []string) bool {
+	return slices.ContainsFunc(r.listParts(), func(path string) bool { return slices.Contains(paths, path) })
+}
+
+func TestDiskBudgetDeletesOnlyAbandonedDownloads(t *testing.T) {
+	s := startSite(t)
+	robot, _ := s.startRolledBackRobot("--disk-budget", "1MiB")
+	s.requireImage(otherTag, s.pushImage(otherTag, fileSizes{"map": 1}), fileSizes{"map": 1}, robot)
+	s.waitForSilence()
+	abandoned := robot.listParts()
+
+	s.isUplinkSlow.Store(true)
+	s.uplinkBytes.Store(0)
+	s.pushImage(otherTag, generateLargeBuild("map", 12*mebibyte))
+	s.waitForUplinkBytes(3 * mebibyte)
+	s.upstreamMutex.Lock()
+	s.runAdmin("rollout", "rollback", otherTag) // To a robot, this is a pause.
+	s.upstreamMutex.Unlock()
+
+	s.pushImage("video:next", generateLargeBuild("video", 12*mebibyte))
+	s.uplinkBytes.Store(0)
+	pull := s.buildCommand(t.Context(), robot.endpoint, robot.token, "pull", "video:next", "--data-dir", robot.directory)
+	require.NoError(t, pull.Start())
+	s.waitForUplinkBytes(4 * mebibyte)
+	require.NoError(t, pull.Process.Kill())
+	require.Error(t, pull.Wait())
+	kept := slices.DeleteFunc(robot.listParts(), func(path string) bool {
+		info, err := os.Stat(path)
+		return err != nil || info.Size() < controlBytes || slices.Contains(abandoned, path) // Plans without bundles are not kept.
+	})
+	require.NotEmpty(t, kept)
+
+	digest := s.pushImage(followedTag, fileSizes{"fix": 1})
+	s.waitUntil("the abandoned download is deleted", func() bool { return robot.hasImage(digest) && !robot.hasAnyPart(abandoned) })
+	require.Subset(t, robot.listParts(), kept)
+}
+
+// A robot that did not request a download cannot tell whether its peer has abandoned it or is switched off.
+func TestKnownIssueDiskBudgetKeepsReplicasOfAbandonedDownloads(t *testing.T) {
+	s := startSite(t)
+	follower := s.newRobot().startAgent("--follow", followedTag, "--disk-budget", "1MiB")
+	replica := s.newRobot().startAgent("--disk-budget", "1MiB", follower.formatPeersFlag())
+	s.waitUntil("the agents are connected", func() bool { return follower.getStatus().PeerCount == 1 })
+	s.rollBackDownload(follower, generateLargeBuild("model", 16*mebibyte), 5*mebibyte)
+	paths := follower.listParts()
+
+	s.pushImage(followedTag, fileSizes{"fix": 1})
+	s.waitUntil("the follower has deleted the download", func() bool { return !follower.hasAnyPart(paths) })
+	testenv.ExpectFailure(t, replica.countParts() == 0, replica.countParts(), "parts remain")
 }

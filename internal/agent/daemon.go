@@ -193,6 +193,7 @@ func (d *daemon) newHandler() http.Handler {
 	repairOperation.registerRoute(mux, d)
 	loadOperation.registerRoute(mux, d)
 	removeOperation.registerRoute(mux, d)
+	removeDownloadsOperation.registerRoute(mux, d)
 	return mux
 }
 

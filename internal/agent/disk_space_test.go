@@ -130,8 +130,8 @@ func TestRobotWithoutSpaceLeavesTheUplinkIdle(t *testing.T) {
 }
 
 // startRolledBackRobot returns a small robot that has received at least 5 MiB of files before their rollback.
-func (s *testSite) startRolledBackRobot() (robot *testRobot, files fileSizes) {
-	robot, files = s.startSmallRobot(48*mebibyte, "--follow", followedTag, "--follow", otherTag), generateLargeBuild("model", 16*mebibyte)
+func (s *testSite) startRolledBackRobot(arguments ...string) (robot *testRobot, files fileSizes) {
+	robot, files = s.startSmallRobot(48*mebibyte, append(arguments, "--follow", followedTag, "--follow", otherTag)...), generateLargeBuild("model", 16*mebibyte)
 	s.rollBackDownload(robot, files, 5*mebibyte)
 	return robot, files
 }
@@ -154,8 +154,10 @@ func (s *testSite) rollBackDownload(robot *testRobot, files fileSizes, byteCount
 func TestCancelledDownloadOutlivesABuildThatCannotFit(t *testing.T) {
 	s := startSite(t)
 	robot, files := s.startRolledBackRobot()
+	paths := robot.listParts()
 	s.pushImage(otherTag, generateLargeBuild("map", 64*mebibyte))
 	robot.waitForStallReason("insufficient disk space")
+	require.Subset(t, robot.listParts(), paths)
 	s.requireImage(otherTag, s.pushImage(otherTag, fileSizes{"map": 1}), fileSizes{"map": 1}, robot)
 
 	s.uplinkBytes.Store(0)
@@ -183,17 +185,12 @@ func TestCancelledDownloadBlocksNoSmallUpdateAndRespectsMinFree(t *testing.T) {
 	})
 }
 
-func (r *testRobot) countParts() int {
+func (r *testRobot) countParts() int { return len(r.listParts()) }
+
+func (r *testRobot) listParts() []string {
 	paths, err := filepath.Glob(filepath.Join(r.directory, "agent/transfers/*/parts/*"))
 	require.NoError(r.site, err)
-	return len(paths)
-}
-
-func TestKnownIssuePruneKeepsCancelledDownloads(t *testing.T) {
-	s := startSite(t)
-	robot, _ := s.startRolledBackRobot()
-	s.runAdmin("prune", "--data-dir", robot.directory)
-	testenv.ExpectFailure(t, robot.countParts() == 0, robot.countParts(), "parts remain")
+	return paths
 }
 
 func TestSegmentsDoNotEnlargeTheDefaultMargin(t *testing.T) {

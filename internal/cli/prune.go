@@ -7,6 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/agent"
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 )
@@ -14,13 +15,16 @@ import (
 func init() { registerCommand(newPruneCommand) }
 
 func newPruneCommand() *cobra.Command {
-	return addJSONFlag(&cobra.Command{
+	var removesDownloads bool
+	command := addJSONFlag(&cobra.Command{
 		Use:   "prune",
 		Short: "Remove a robot's older images now",
 		Long: `Remove a robot's older and adopted images now.
 
 The ready, previous, active and fallback image of each reference stay, and so do
-images in use and the files of an unfinished update.`,
+images in use and the files of an unfinished update. Paused, interrupted and
+cancelled downloads stay unless you pass --downloads, because their bytes may
+have to cross the uplink again. The result does not count them.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			dataDirectory, err := getDataDirectory(command)
@@ -28,6 +32,9 @@ images in use and the files of an unfinished update.`,
 				return err
 			}
 			result, err := pruneImages(command.Context(), dataDirectory)
+			if err == nil && removesDownloads {
+				err = agent.RemoveDownloads(command.Context(), dataDirectory)
+			}
 			if err != nil {
 				return err
 			}
@@ -35,6 +42,8 @@ images in use and the files of an unfinished update.`,
 				[]any{"removed objects", result.ObjectCount}, []any{"freed", humanize.IBytes(uint64(result.FreedBytes))})
 		},
 	})
+	command.Flags().BoolVar(&removesDownloads, "downloads", false, "also remove downloads that are not running")
+	return command
 }
 
 func pruneImages(ctx context.Context, dataDirectory string) (store.CollectResult, error) {

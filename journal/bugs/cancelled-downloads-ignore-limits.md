@@ -6,11 +6,13 @@
 
 **Cause.** Only a failed update deleted the plans that a robot keeps.
 
-**Fix.** Below a configured `--min-free`, the agent deletes them, oldest first. Still open: `wisp prune`, `--disk-budget`, the default margin and `wisp status` ignore them.
+**Fix.** Below a configured `--min-free`, the agent deletes them, oldest first. `wisp prune --downloads` deletes all. A plain `wisp prune` leaves them, because an operator may prune to make room for an interrupted pull. A robot records each update that a move of its tag has cancelled. Once another version of that tag is ready, a configured `--disk-budget` applies to it. A paused or interrupted download never qualifies.
 
 **Cost.** A paused download crosses the uplink again if every robot is below that limit.
 
-**Test.** `TestCancelledDownloadBlocksNoSmallUpdateAndRespectsMinFree`.
+**Test.** `TestCancelledDownloadBlocksNoSmallUpdateAndRespectsMinFree`, `TestPruneRemovesCancelledDownloadsOnRequest`, `TestDiskBudgetDeletesOnlyAbandonedDownloads`.
+
+**What remains.** A robot that only copied the download has no such record (`TestKnownIssueDiskBudgetKeepsReplicasOfAbandonedDownloads`).
 
 **Failed attempt.** cfd4af9 applied an explicit `--disk-budget` to cancelled downloads. An independent tester (a model) of the site engine showed that it also deleted
 interrupted ones: a killed `wisp pull` repeated 9.9 of 16 MB. That is worse than this bug, so the change was reverted.

@@ -118,6 +118,12 @@ func (s *Store) EnforceLimits(ctx context.Context) (CollectResult, error) {
 	return s.Collect(ctx, options)
 }
 
+// ExceedsConfiguredBudget reports whether Limits.BudgetBytes is set, readable and less than byteCount.
+func (s *Store) ExceedsConfiguredBudget(byteCount int64) bool {
+	current, err := s.readState()
+	return err == nil && current.Limits.BudgetBytes != nil && byteCount > *current.Limits.BudgetBytes
+}
+
 // ShouldFreeSpace reports whether less than the minimum is free while the store holds an older image. It costs little.
 func (s *Store) ShouldFreeSpace() (bool, error) {
 	current, err := s.readState()

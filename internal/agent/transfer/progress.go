@@ -64,6 +64,25 @@ func (s *Store) ListPlans() (plans []site.Plan) {
 	return plans
 }
 
+// CountStoredBytes returns the size of the stored segments of plans. A part that they share counts once.
+func (s *Store) CountStoredBytes(plans []site.Plan) (byteCount int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isCounted := map[*part]bool{}
+	for _, plan := range plans {
+		t := s.transfers[plan.ID]
+		if t == nil {
+			continue
+		}
+		for _, described := range t.parts {
+			if !isCounted[described.part] {
+				isCounted[described.part], byteCount = true, byteCount+described.countBytes(described.present)
+			}
+		}
+	}
+	return byteCount
+}
+
 // getStartTimeLocked returns the value of site.Plan.StartTime.
 func (t *Transfer) getStartTimeLocked() int64 {
 	var byteCount int64

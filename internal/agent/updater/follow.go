@@ -149,7 +149,9 @@ func (u *Updater) installRelease(ctx context.Context, release coordinator.Releas
 	defer cancel()
 
 	// A successor stays published until it is installed, so the leader never sees a gap between the two requests.
-	if err = u.installImage(ctx, image); !errors.Is(err, errSuperseded) {
+	if err = u.installImage(ctx, image); errors.Is(err, errSuperseded) {
+		u.saveCancellation(release.Reference, image.Manifest)
+	} else {
 		u.publishSuccessor(release.Reference)
 	}
 	return err

@@ -123,6 +123,8 @@ func (u *Updater) watchInventory(ctx context.Context) {
 			return
 		}
 		u.evictPlansBelowMinFree()
+		u.evictPlansBeyondBudget()
+		u.removeObsoleteCancellations()
 		if err := u.publishInventory(ctx, true); err != nil && ctx.Err() == nil {
 			u.config.Logger.Warn("read the store's inventory", "error", err)
 		}
