@@ -1,4 +1,4 @@
-# After nine candidates, a rollback starts the first (open)
+# After nine candidates, a rollback started the first
 
 **Found by** an independent tester (a model), testing one robot.
 
@@ -6,7 +6,11 @@
 
 **Cause.** A tag's record lists only eight withdrawn versions.
 
-**Fix.** None yet. `UnlistedWithdrawalSequence` does not help, because it is later than both v1 and that candidate: using it would leave the robot on the failing v2.
-The record must say more, such as the sequence at which the withdrawn rollout began.
+**Fix.** If that list is incomplete, an image also counts as withdrawn if it arrived after the robot had rejected the tag's version.
+`UnlistedWithdrawalSequence` alone would also exclude v1, and leave the robot on the failing v2.
 
-**Test.** `TestKnownIssueRollbackOfNineCandidatesStartsOneOfThem`.
+**Cost.** None.
+
+**Open.** `tag set` retries its target, which ends the rejection, and a robot that skipped the target never had one. For those, the record would have to say when the site first had the target.
+
+**Tests.** `TestRollbackOfNineCandidatesReturnsToTheEarlierImage`, `TestKnownIssueFailedRetryStartsOneOfNineWithdrawnVersions`.

@@ -16,7 +16,12 @@ func (s *state) isWithdrawn(image Image) bool {
 		return false
 	}
 	record, err := resolution.Record.DecodeUnverified()
-	return err == nil && record.Withdrawn.HasVersion(image.Version)
+	// The list may lack an image that came after the version to which the site has returned. That version's rejection dates it.
+	isUnlisted := image.Version != record.Version && image.Sequence < record.UnlistedWithdrawalSequence &&
+		slices.ContainsFunc(s.Pointers[image.Reference].Rejections, func(r Rejection) bool {
+			return r.Version == record.Version && r.Sequence != 0 && r.Sequence < image.Sequence
+		})
+	return err == nil && (record.Withdrawn.HasVersion(image.Version) || isUnlisted)
 }
 
 // isAwaitingUntriedVersion reports whether p.Active works while the tag names a version that has not failed and is not p.Fallback.

@@ -196,13 +196,16 @@ func TestHealthyImageStaysUntilTheUntriedTargetOfARollbackIsReady(t *testing.T) 
 
 // rollBackCandidates returns the active version after version 1 has passed, version 2 has failed, and count later ones have
 // passed and been withdrawn.
-func rollBackCandidates(t *testing.T, count byte) object.Digest {
+func rollBackCandidates(t *testing.T, count byte, isRetry bool) object.Digest {
 	m := newModelWithHistory(t, 2+count, 2)
 	for _, version := range m.releases[2:] {
 		m.record.Withdrawn, _ = m.record.Withdrawn.AppendPrefixes(protocol.FormatVersionPrefix(version[:]))
 	}
-	m.releases = m.releases[:2]
-	m.recordRelease(false)
+	if !m.record.Withdrawn.HasVersion(m.releases[2]) {
+		m.record.UnlistedWithdrawalSequence = m.record.Sequence + 1
+	}
+	m.releases, m.record.RetrySequence = m.releases[:2], 2
+	m.recordRelease(isRetry)
 	m.finishDownload()
 	m.activatePending()
 	m.runSteps(errors.New("exit status 1"))
@@ -212,11 +215,16 @@ func rollBackCandidates(t *testing.T, count byte) object.Digest {
 
 func TestPassIsRememberedWhileItsImageIsStored(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, object.Digest{1}, rollBackCandidates(t, 1+maxPassedImageCount))
+	require.Equal(t, object.Digest{1}, rollBackCandidates(t, 1+maxPassedImageCount, true))
 }
 
-func TestKnownIssueRollbackOfNineCandidatesStartsOneOfThem(t *testing.T) {
+func TestRollbackOfNineCandidatesReturnsToTheEarlierImage(t *testing.T) {
 	t.Parallel()
-	active := rollBackCandidates(t, 9)
+	require.Equal(t, object.Digest{1}, rollBackCandidates(t, 9, false))
+}
+
+func TestKnownIssueFailedRetryStartsOneOfNineWithdrawnVersions(t *testing.T) {
+	t.Parallel()
+	active := rollBackCandidates(t, 9, true)
 	testenv.ExpectFailure(t, active == object.Digest{1}, "active version:", active[0])
 }
