@@ -121,3 +121,19 @@ func TestKnownIssueDiskBudgetKeepsReplicasOfAbandonedDownloads(t *testing.T) {
 	s.waitUntil("the follower has deleted the download", func() bool { return !follower.hasAnyPart(paths) })
 	testenv.ExpectFailure(t, replica.countParts() == 0, replica.countParts(), "parts remain")
 }
+
+func TestSmallEditUsesTheCancelledDownloadOfAPeer(t *testing.T) {
+	s := startSite(t)
+	holder := s.startAgents(1)[0]
+	s.rollBackDownload(holder, buildSmallFiles("tile", 100, 100_000), 3*mebibyte)
+	holder.stopAgent(syscall.SIGTERM)
+	leader := s.startAgents(1)[0]
+	holder.startAgent("--follow", followedTag, leader.formatPeersFlag())
+	s.waitUntil("the leader has the first image", func() bool { return len(leader.getStatus().Images) == 1 && leader.getStatus().PeerCount == 1 })
+	s.waitForSilence()
+
+	files := fileSizes{"tile0": 100_001, "tile1": 100_001, "tile10": 100_001}
+	s.uplinkBytes.Store(0)
+	s.requireImage(followedTag, s.pushImage(followedTag, files), files, leader, holder)
+	s.requireUplinkBytes(0)
+}

@@ -82,8 +82,8 @@ type ComparisonRequest struct {
 	Others []object.Digest `cbor:"3,keyasint"`
 	// Started has the segments of Plan that have crossed the site's uplink.
 	Started SegmentSet `cbor:"4,keyasint,omitempty"`
-	// StalePlans are those of Others for which the site needs SharedParts.HasNoBases.
-	StalePlans []object.Digest `cbor:"5,keyasint,omitempty"`
+	// EstimatedPlans are those of Others for which the site needs SharedParts.BaseGain.
+	EstimatedPlans []object.Digest `cbor:"5,keyasint,omitempty"`
 }
 
 // SharedParts are sets of bundles of a plan. Each set can be decoded without the other bundles.
@@ -100,8 +100,8 @@ type SharedParts struct {
 	// StartedFiles has parts of the compared plan: those of its files in ComparisonRequest.Started for which Plan has no
 	// equal or similar file.
 	StartedFiles FileParts `cbor:"7,keyasint,omitzero"`
-	// HasNoBases reports that the files of Plan, as delta bases, would save the compared plan less than their manifest costs.
-	HasNoBases bool `cbor:"8,keyasint,omitempty"`
+	// BaseGain, unless nil, estimates the bytes that the files of Plan save as delta bases, less the cost of their manifest.
+	BaseGain *int64 `cbor:"8,keyasint,omitempty"`
 }
 
 // FileParts describes the bundles that yield some files of a plan.

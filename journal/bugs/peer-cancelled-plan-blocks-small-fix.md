@@ -6,10 +6,10 @@
 
 **Cause.** The received files of a cancelled build were possible delta bases, however small the update.
 
-**Fix.** A plan of at most one window uses them only if the leader stores them.
+**Fix.** A plan of at most one window uses them only if the leader stores them, or if the registry estimates that they save more than 64 KiB. The same kind of tester showed that without the estimate, an edit of such files cost 803 KB instead of 8.
 
-**Cost.** Such an update may send its edited small files whole.
+**Cost.** An update that gains from the copy still waits for it.
 
-**Test.** `TestSimulatedSmallUpdateCopiesNoCancelledPlanFromPeers`.
+**Test.** `TestSimulatedSmallUpdateCopiesNoCancelledPlanFromPeers`, `TestSmallEditUsesTheCancelledDownloadOfAPeer`.
 
 **What remains.** Larger updates were [fixed later](later-updates-repeat-cancelled-manifest.md).

@@ -31,7 +31,7 @@ func (l *leader) comparePlan(d *download) {
 		if l.isPlanStarted(d) {
 			request.Started = l.listRequestedSegments(p.state)
 		}
-		request.StalePlans = l.listStaleBasePlans(d)
+		request.EstimatedPlans = l.listEstimatedPlans(d)
 		p.isComparing, p.comparedPlans = true, append(p.comparedPlans, request.Others...)
 		l.startDownloadAction(d, ComparePlans{request})
 	}

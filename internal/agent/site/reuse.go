@@ -114,20 +114,33 @@ func (l *leader) selectReusedParts(d *download, found overlap, state PlanState) 
 	return reused
 }
 
-// mayHaveBases reports whether d takes all received files of the stopped plan of record as bases, because the registry
-// samples only a few large ones. Only a large plan is worth the manifest's diff after another build, or a copy from peers.
+// mayHaveBases reports whether d takes all received files of the stopped plan of record as bases. Without an estimate,
+// only a large plan is worth the manifest's diff after another build, or a copy from peers.
 func (l *leader) mayHaveBases(record protocol.Transfer, d *download, found overlap) bool {
-	state, isStored := l.plans[record.Plan]
-	isLocal := isStored && state.countBytes(state.listStoredSegments().Difference(state.Copies[l.view[0].Name].Present)) <= WindowSize
-	return !l.isPlanStarted(d) && !found.HasNoBases && record.Series == d.target.computeSeries() && (isLocal && !record.IsStale || found.maxBytes > WindowSize)
+	switch {
+	case l.isPlanStarted(d) || record.Series != d.target.computeSeries():
+		return false
+	case l.isLikelyBase(record, found.maxBytes):
+		return true
+	case found.BaseGain != nil:
+		return *found.BaseGain > maxSharedBytes
+	default:
+		return found.maxBytes > WindowSize
+	}
 }
 
-// listStaleBasePlans returns the value of protocol.ComparisonRequest.StalePlans. Without it, each update of the series
-// would download the manifests of those plans.
-func (l *leader) listStaleBasePlans(d *download) (planIDs []object.Digest) {
-	found := overlap{maxBytes: d.progress.state.countMaxBytes(d.progress.listMissing())}
+// isLikelyBase reports whether record is the latest build of its series, and a plan of maxBytes is worth copying it.
+func (l *leader) isLikelyBase(record protocol.Transfer, maxBytes int64) bool {
+	state, isStored := l.plans[record.Plan]
+	isLocal := isStored && state.countBytes(state.listStoredSegments().Difference(state.Copies[l.view[0].Name].Present)) <= WindowSize
+	return !record.IsStale && (isLocal || maxBytes > WindowSize)
+}
+
+// listEstimatedPlans returns the plans for which mayHaveBases needs an estimate.
+func (l *leader) listEstimatedPlans(d *download) (planIDs []object.Digest) {
+	maxBytes := d.progress.state.countMaxBytes(d.progress.listMissing())
 	for _, record := range l.transfers {
-		if l.isStaleRecord(record) && l.mayHaveBases(record, d, found) {
+		if record.IsSuspended && record.Series == d.target.computeSeries() && !l.isLikelyBase(record, maxBytes) {
 			planIDs = append(planIDs, record.Plan)
 		}
 	}

@@ -43,11 +43,12 @@ func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonR
 
 		indexed := other.indexOutputs()
 		parts := s.findSharedParts(ctx, compared, indexed, request.Started)
-		if slices.Contains(request.StalePlans, otherID) {
-			gain, err := s.estimateBaseGain(ctx, stored, indexed) // Without an estimate, the site keeps its bases.
-			parts.HasNoBases = err == nil && gain <= manifestBytesPerFile*int64(len(indexed.outputs))
+		if slices.Contains(request.EstimatedPlans, otherID) {
+			if gain, err := s.estimateBaseGain(ctx, stored, indexed); err == nil { // Without an estimate, the site decides by size.
+				parts.BaseGain = new(gain - manifestBytesPerFile*int64(len(indexed.outputs)))
+			}
 		}
-		if parts.Plan = otherID; !parts.Parts.IsEmpty() || !parts.BaseParts.IsEmpty() || len(parts.PossibleBases) > 0 || parts.HasNoBases {
+		if parts.Plan = otherID; !parts.Parts.IsEmpty() || !parts.BaseParts.IsEmpty() || len(parts.PossibleBases) > 0 || parts.BaseGain != nil {
 			shared = append(shared, parts)
 		}
 	}
