@@ -42,10 +42,24 @@ and 227,207 versions.
 | Retention compares the version's revision | 292 |
 | Write quorum of 2 | 1 |
 
-The default 100 schedules miss the two guards with later seeds.
+The default 100 schedules missed the two guards with later seeds.
 
 Not covered: a pause between two local system calls, and therefore the rule that replica names are never reused
-(`TestCommittedObjectSurvivesLossOfWritingNode` checks the names); loss of unsynced writes; process restarts.
+(`TestCommittedObjectSurvivesLossOfWritingNode` checks the names).
+
+## Restarts, lost writes and mutations in CI
+
+Since fa3184c, a node can restart without its index and with its recent deletions undone, or on an earlier copy of its disk, which counts as the schedule's lost disk.
+Each process has its own directory, so the goroutines of a killed one change nothing, while its messages can still arrive. The model does not drop a replica that was
+written but not synced; `pack-fsync` of the [fault runs](guard-mutations.md) covers that. In three schedules of five, a third of the transactions on one table
+wait for up to a second, which widens the races that the revision guards close.
+
+Seeds 81,000,000 to 81,003,999 at 72599c1: no violation in 20,354 pushes, 20,215 collections and 4,002 restarts. The default 100 passed 13 times with `-race`.
+100,000 schedules have not run again.
+
+The mutation test was skipped without a flag, because one guard needed 1,865 schedules. All 14 removals now fail within 179, in each of seven runs, so it is part of CI.
+It costs about 90 s of CPU, or 7 minutes with its compilations, in 14 parallel subtests. The two mutations of orphan cleanup that be03b4f removed have no replacement:
+by reading, neither guard alone protects data any more, because a file is deleted only with a record of its retirement or after its adoption.
 
 ## Defects found
 

@@ -58,3 +58,6 @@ Two other mutations no longer failed their checkers. A push verifies its replica
 25 power losses; it now also reads through the page cache, and fails in its first run. Without `segment-verification`, an update finishes by downloading
 everything again, so its checker is `single-transfer`, which failed in all three runs; `convergence` failed in one. `read-barrier` needed all four runs, at a load
 average of 250. The other guards were detected in their first run, `connection-watchdog` under that load, which is weak evidence.
+
+At 72599c1, with the stricter `single-transfer` and seed 74000000, `object-fsync`, `directory-fsync`, `state-fsync`, `pack-fsync` and `segment-verification` were each
+detected in their first run, with 73, 72, 48, 347 and 3 violations. The other guards were not run again.

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,8 +12,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/lab/buildoverlay"
 )
-
-var runsMutations = flag.Bool("mutations", false, "rebuild the simulation without each guard, and expect a violation")
 
 // mutations replace the only occurrence of original in a file of the registry.
 var mutations = map[string]struct{ path, original, replacement string }{
@@ -35,9 +32,6 @@ var mutations = map[string]struct{ path, original, replacement string }{
 }
 
 func TestRemovingAnyGuardViolatesAnInvariant(t *testing.T) {
-	if !*runsMutations {
-		t.Skip("this test compiles the registry once for each guard; select it with -mutations")
-	}
 	for name, mutation := range mutations {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
