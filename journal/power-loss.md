@@ -34,6 +34,9 @@ Seed 3 ran at 6a4e16d, and seed 2 with a draft of the test a few commits earlier
 
 Each run had 206 cuts inside activations and binary switches. One container ran throughout 23 and 21 uninterrupted self-updates.
 
+Those robots were alone at their sites (`-site-size 1`). The default run now has a site of three and one lone robot, so that cuts also hit a leader and its followers.
+On the product of 0cbde00, `-cuts 100 -robots 6 -seed 81000000 -hook-timeout 20s` passed with two sites of three: 167 cuts, 103 of them inside activations and binary switches.
+
 ## What the default run detects
 
 | Removed from the agent | Result |
@@ -43,7 +46,7 @@ Each run had 206 cuts inside activations and binary switches. One container ran 
 | `fsync` of new objects | Passes, against my guess: a root agent's `syncfs` for the image's layers precedes the state write |
 | That `fsync` and that `syncfs` | Fails: the release is incomplete |
 
-Not covered: agents without root, the members' tags in Docker and containerd, sites of several robots, torn sectors, and systemd
+Not covered: agents without root, the members' tags in Docker and containerd, torn sectors, and systemd
 itself, whose restart rule the testbed imitates. Correct binaries are adopted, so no cut hits their download.
 
 ## What the virtual robot did not cover

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/lab/link"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
@@ -22,6 +23,7 @@ import (
 var (
 	cutCount    = flag.Int("cuts", 4, "minimum number of power losses inside activations and binary switches")
 	robotCount  = flag.Int("robots", 4, "number of robots, which run concurrently and share -cuts")
+	siteSize    = flag.Int("site-size", 3, "number of robots at each site; the last site has the remainder")
 	seed        = flag.Uint64("seed", 1, "seed of the updates, and of the target phase and delay of each power loss")
 	hookTimeout = flag.Duration("hook-timeout", 0, "--hook-timeout of the agents; 0 keeps the default and omits the updates that fail by timeout")
 	executable  = flag.String("wisp", "", "path of the wisp binary (default: built from the working tree)")
@@ -67,10 +69,24 @@ func TestPowerLossesLeaveACompleteReleaseAndAWorkingAgent(t *testing.T) {
 	defer func() { require.NoError(t, bed.Close()) }()
 
 	counts := &counters{values: map[string]int{}}
+	var site *testbed.Site
+	var robots []*robot
+	for index := range *robotCount {
+		if index%*siteSize == 0 {
+			site, err = bed.AddSite(bed.Context(), fmt.Sprint("site", index), link.UplinkConfig{}, link.LANConfig{})
+			require.NoError(t, err)
+		}
+		robots = append(robots, newRobot(t, bed, site, index, counts))
+		defer robots[index].removeRobot(t) // It outlives its subtest, because its peers may wait for it.
+	}
+
 	var group sync.WaitGroup
-	for index := range *robotCount { // Unlike t.Parallel, this does not depend on the number of cores.
+	for index, r := range robots { // Unlike t.Parallel, this does not depend on the number of cores.
 		group.Go(func() {
-			t.Run(fmt.Sprint("robot", index), func(t *testing.T) { startRobot(t, bed, index, counts).runUpdates(index) })
+			t.Run(fmt.Sprint("robot", index), func(t *testing.T) {
+				r.startFirstRelease(t)
+				r.runUpdates(index)
+			})
 		})
 	}
 	group.Wait()

@@ -19,7 +19,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/lab/fault/disk"
-	"github.com/wisp-registry/wisp/internal/lab/link"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -34,7 +33,7 @@ const (
 	containerScript = `while /busybox cat /own /shared > /dev/null; do : > /volume/heartbeat; /busybox sleep 0.2; done`
 )
 
-// robot is alone at its site, and follows its own release and its own image of the agent.
+// robot follows its own release and its own image of the agent, which its site's leader downloads.
 type robot struct {
 	*testbed.Robot
 	t      *testing.T
@@ -53,13 +52,12 @@ type robot struct {
 	containerExit chan error
 }
 
-// startRobot returns a robot that runs a container of its first release.
-func startRobot(t *testing.T, bed *testbed.Testbed, index int, counts *counters) *robot {
-	name := fmt.Sprint("site", index)
+// newRobot returns a stopped robot. The caller must call removeRobot.
+func newRobot(t *testing.T, bed *testbed.Testbed, site *testbed.Site, index int, counts *counters) *robot {
+	name := fmt.Sprint("robot", index)
 	r := &robot{t: t, bed: bed, counts: counts, directory: t.TempDir(), releaseReference: name + "/stack:stable", agentReference: name + "/agent:stable"}
 	r.healthyBinary = object.ComputeDigest(readFile(t, *executable))
-	site, err := bed.AddSite(bed.Context(), name, link.UplinkConfig{}, link.LANConfig{})
-	require.NoError(t, err)
+	var err error
 	r.Robot, err = site.AddRobot("--follow", r.releaseReference, "--self-update", r.agentReference,
 		"--on-activate", fmt.Sprintf(hookScript, r.directory, "activate"), "--health-check", fmt.Sprintf(hookScript, r.directory, "check"))
 	require.NoError(t, err)
@@ -68,26 +66,29 @@ func startRobot(t *testing.T, bed *testbed.Testbed, index int, counts *counters)
 	}
 	r.disk, err = disk.Create(r.DataDirectory)
 	require.NoError(t, err)
-	t.Cleanup(r.removeRobot)
+	return r
+}
 
+// startFirstRelease starts the agent and a container. Later failures of the robot belong to t.
+func (r *robot) startFirstRelease(t *testing.T) {
+	r.t = t
 	r.healthyRelease = r.pushVersion(correctRelease)
 	r.publishVersion(r.healthyRelease)
 	r.startAgent()
 	r.waitForPhase(r.healthyRelease, phaseFinished)
 	r.startContainer()
-	return r
 }
 
-func (r *robot) removeRobot() {
+func (r *robot) removeRobot(t *testing.T) {
 	if r.t.Failed() {
 		log, _ := os.ReadFile(r.LogPath) // The agent may never have started.
-		r.t.Logf("the agent's log:\n%s", log)
+		t.Logf("the agent's log:\n%s", log)
 	}
 	if r.IsActive() {
-		require.NoError(r.t, r.Kill(context.Background()))
+		require.NoError(t, r.Kill(context.Background()))
 	}
 	r.terminateProcesses(syscall.SIGTERM)
-	require.NoError(r.t, r.disk.Close())
+	require.NoError(t, r.disk.Close())
 }
 
 func (r *robot) waitUntil(interval time.Duration, check func() error) {
