@@ -223,12 +223,17 @@ func (x *identityIndex) listByKeyLocked(robot Robot) (records []Record[Robot]) {
 }
 
 // listPredecessors returns the enrollments with the key of robot and, if isNewStore, the unremoved ones with its store location.
+// A removed disk that returns with another site or store location counts as a new store.
 func (x *identityIndex) listPredecessors(robot Robot, isNewStore bool) []Record[Robot] {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 
 	robot.KeyID = protocol.ComputeKeyID(robot.PublicKey)
 	records := x.listByKeyLocked(robot)
+	// Without a move or rename, two running robots with one store location would displace each other indefinitely.
+	if latest := findLatestEnrollment(records, robot).Value; latest.IsRemoved && (latest.Site != robot.Site || latest.StoreLocation != robot.StoreLocation) {
+		isNewStore = true
+	}
 	for _, key := range x.robotsByLocation[robot.StoreLocation] {
 		if record := x.robots[key]; isNewStore && !record.Value.hasKeyOf(robot) && !record.Value.IsRemoved {
 			records = append(records, record)

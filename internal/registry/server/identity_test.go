@@ -319,3 +319,22 @@ func TestKnownIssueRevocationMissesADiskWithAnotherSiteAndAdapter(t *testing.T) 
 	err := renewAfterRevokingReplacement(t, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{3}, IsNewStore: true})
 	testenv.ExpectFailure(t, err != nil, "the earlier disk renewed its identity")
 }
+
+func TestEarlierDiskTakesItsEntryBackAfterAMoveOrRename(t *testing.T) {
+	t.Parallel()
+	for site, request := range map[string]protocol.EnrollRequest{
+		"harbor": {Robot: "robot", StoreLocation: object.Digest{1}}, "depot": {Robot: "renamed", StoreLocation: object.Digest{2}},
+	} {
+		cluster, firstKey, secondKey := servertest.Start(t, 1), generateKey(t), generateKey(t)
+		original, current := newEnroller(t, cluster, "depot"), newEnroller(t, cluster, site)
+		for _, key := range []ed25519.PrivateKey{firstKey, secondKey} {
+			original.enrollRobot(key, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{1}, IsNewStore: true})
+		}
+		second := current.enrollRobot(secondKey, request)
+		current.enrollRobot(firstKey, request)
+		require.Equal(t, []string{site + "/" + request.Robot}, listActiveRobots(t, cluster))
+
+		servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: site, Robot: request.Robot})
+		require.ErrorContains(t, renewIdentity(t, cluster, secondKey, second), "is revoked")
+	}
+}
