@@ -266,15 +266,19 @@ func (c *clusterProcess) restoreOnEmptyDisk(backupDirectory string) {
 	c.requireSuccess("backup", "restore", backupDirectory)
 }
 
-// restoreWithOutdatedKeys returns a cluster that was restored with keysDirectory, and a stopped robot that has a later rotation.
-func restoreWithOutdatedKeys(t *testing.T) (_ *clusterProcess, keysDirectory string, _ *robotProcess) {
+// restoreWithOutdatedKeys returns a cluster that was restored with keysDirectory, and a stopped robot that has the later
+// change of "wisp keys" with lostCommand.
+func restoreWithOutdatedKeys(t *testing.T, lostCommand string) (_ *clusterProcess, keysDirectory string, _ *robotProcess) {
 	directory, backupDirectory, outdatedKeys := t.TempDir(), t.TempDir(), t.TempDir()
 	cluster, keysDirectory := startCluster(t, directory, "--nodes", "1"), filepath.Join(directory, "config")
 	robot := cluster.startRobot("picker", cluster.requireSuccess("token", "create", "--site", "depot"))
 	waitForImage(cluster.pushFile("one", "app:stable"), robot)
 	cluster.requireSuccess("backup", "create", backupDirectory)
-	require.NoError(t, os.CopyFS(outdatedKeys, os.DirFS(keysDirectory)))
 	cluster.requireSuccess("keys", "rotate", "--cluster-dir", keysDirectory)
+	require.NoError(t, os.CopyFS(outdatedKeys, os.DirFS(keysDirectory)))
+	cluster.stopAllNodes()
+	cluster.startAllNodes()
+	cluster.requireSuccess("keys", lostCommand, "--cluster-dir", keysDirectory)
 	cluster.stopAllNodes()
 	cluster.startAllNodes()
 	waitForImage(cluster.pushFile("two", "app:stable"), robot)
@@ -288,20 +292,34 @@ func restoreWithOutdatedKeys(t *testing.T) (_ *clusterProcess, keysDirectory str
 
 func TestKnownIssueOutdatedKeysAreRotatedBeforeARobotConnects(t *testing.T) {
 	t.Parallel()
-	cluster, outdatedKeys, _ := restoreWithOutdatedKeys(t)
+	cluster, outdatedKeys, _ := restoreWithOutdatedKeys(t, "rotate")
 	_, err := cluster.runWisp("keys", "rotate", "--cluster-dir", outdatedKeys)
 	testenv.ExpectFailure(t, err != nil, "the rotation forked the trust chain")
 }
 
 func TestRotationIsRefusedOnceARobotProvesNewerKeys(t *testing.T) {
 	t.Parallel()
-	cluster, outdatedKeys, robot := restoreWithOutdatedKeys(t)
+	cluster, outdatedKeys, robot := restoreWithOutdatedKeys(t, "rotate")
 	robot.startAgent()
+	waitForRefusedRotation(t, cluster, outdatedKeys)
+	cluster.requireFailure("a robot has reported 2", "keys", "retire", "--cluster-dir", outdatedKeys)
+}
+
+func TestRetirementThatARobotProvesCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	cluster, outdatedKeys, robot := restoreWithOutdatedKeys(t, "retire")
+	robot.startAgent()
+	waitForRefusedRotation(t, cluster, outdatedKeys)
+	cluster.requireSuccess("keys", "retire", "--cluster-dir", outdatedKeys)
+	cluster.requireSuccess("keys", "rotate", "--cluster-dir", outdatedKeys)
+}
+
+func waitForRefusedRotation(t *testing.T, cluster *clusterProcess, outdatedKeys string) {
 	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
 		rotatedKeys := t.TempDir()
 		require.NoError(attempt, os.CopyFS(rotatedKeys, os.DirFS(outdatedKeys)))
 		output, err := cluster.runWisp("keys", "rotate", "--cluster-dir", rotatedKeys)
 		require.Error(attempt, err)
-		require.Contains(attempt, fmt.Sprint(output, err), "it has trust number 0, but a robot has reported 1")
+		require.Contains(attempt, fmt.Sprint(output, err), "a robot has reported 2")
 	}, waitTimeout, pollInterval)
 }

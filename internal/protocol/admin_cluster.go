@@ -62,8 +62,8 @@ type NodeStatus struct {
 	Metadata MetadataStatus `cbor:"20,keyasint,omitzero" json:"metadata"`
 	// FormatVersion is that of the node's metadata records. Releases 1 and 2 omit it.
 	FormatVersion int `cbor:"25,keyasint,omitempty" json:"-"`
-	// RobotTrustNumber is the highest Trust.Number that a robot has proved to the node since its start.
-	RobotTrustNumber int `cbor:"30,keyasint,omitempty" json:"-"`
+	// RobotTrustSignatures are the signatures of the longest TrustChain that a robot has proved to the node since its start.
+	RobotTrustSignatures [][]byte `cbor:"35,keyasint,omitempty" json:"-"`
 }
 
 // ReplicationStatus counts live packs by the replicas that reachable nodes confirm.

@@ -80,8 +80,9 @@ func (s *Service) checkService(ctx context.Context, request protocol.LeaseCheckR
 		return update, errNotEnrolled
 	}
 	current := s.config.Metadata.GetTrustUpdate(caller.Site)
-	if len(request.Chain) > len(current.Chain) {
-		s.config.Metadata.RecordRobotTrustNumber(s.config.InitialTrust.ApplyChain(current.Chain).ApplyChain(request.Chain).Number)
+	if len(request.Chain) > len(current.Chain) && len(current.Chain) >= s.config.InitialTrust.Number {
+		copy(request.Chain, current.Chain)
+		s.config.Metadata.RecordRobotTrustChain(request.Chain[:s.config.InitialTrust.ApplyChain(request.Chain).Number])
 	}
 	if missing := current.Subtract(request.TrustVersion); missing != nil {
 		update = *missing

@@ -84,7 +84,7 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 		return err
 	}
 	trust := s.config.Metadata.GetTrustUpdate(caller.Site)
-	if number := first.Lease.TrustVersion.ChainLength; number > max(len(trust.Chain), s.config.Metadata.GetRobotTrustNumber()) {
+	if number := first.Lease.TrustVersion.ChainLength; number > max(len(trust.Chain), len(s.config.Metadata.GetRobotTrustSignatures())) {
 		decision.MissingTrustNumber = len(trust.Chain) + 1
 		s.config.Logger.Warn("a robot reports key changes that this node lacks", "site", caller.Site, "robot", caller.Robot, "trust_number", number)
 	}

@@ -63,8 +63,8 @@ type identityIndex struct {
 	// revokedNames has the protocol.RevocationList.Names of each site.
 	revokedNames map[string]map[string]Record[nameRevocation]
 	counterFloor uint64
-	// robotTrustNumber is the result of Store.GetRobotTrustNumber.
-	robotTrustNumber int
+	// robotTrustSignatures is the result of Store.GetRobotTrustSignatures.
+	robotTrustSignatures [][]byte
 }
 
 func (s *Store) openIdentityIndex(ctx context.Context) (err error) {

@@ -66,17 +66,23 @@ func (s *Store) WaitForTrustChange(ctx context.Context, site string, known proto
 	}
 }
 
-// RecordRobotTrustNumber takes the protocol.Trust.Number of a robot's chain, after the verification of its signatures.
-func (s *Store) RecordRobotTrustNumber(number int) {
+// RecordRobotTrustChain takes the chain of a robot, after the verification of its signatures.
+func (s *Store) RecordRobotTrustChain(chain protocol.TrustChain) {
+	var signatures [][]byte
+	for _, signed := range chain {
+		signatures = append(signatures, signed.Signature)
+	}
 	s.identities.mutex.Lock()
 	defer s.identities.mutex.Unlock()
-	s.identities.robotTrustNumber = max(s.identities.robotTrustNumber, number)
+	if len(signatures) > len(s.identities.robotTrustSignatures) {
+		s.identities.robotTrustSignatures = signatures
+	}
 }
 
-// GetRobotTrustNumber returns the highest argument of RecordRobotTrustNumber in this process. Robots repeat
-// their proofs after a restart.
-func (s *Store) GetRobotTrustNumber() int {
+// GetRobotTrustSignatures returns the signatures of the longest argument of RecordRobotTrustChain in this process. Robots
+// repeat their proofs after a restart.
+func (s *Store) GetRobotTrustSignatures() [][]byte {
 	s.identities.mutex.RLock()
 	defer s.identities.mutex.RUnlock()
-	return s.identities.robotTrustNumber
+	return s.identities.robotTrustSignatures
 }

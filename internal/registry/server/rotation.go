@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -9,15 +10,7 @@ import (
 // RotateKeys replaces all keys in d and rewrites the directories of the nodes in status. Each node uses the new
 // keys from its next start, and works with nodes that have not been restarted.
 func (d ClusterDirectory) RotateKeys(status protocol.ClusterStatus) error {
-	return d.modifySecrets(status, func(secrets *clusterSecrets) error {
-		for _, node := range status.Nodes {
-			if number := secrets.Keys.Trust.Number; node.RobotTrustNumber > number {
-				return fmt.Errorf("directory %s is outdated: it has trust number %d, but a robot has reported %d to node %s and would not follow a rotation: "+
-					`use a current copy or repeat a missing "wisp keys retire"`, d, number, node.RobotTrustNumber, node.Name)
-			}
-		}
-		return secrets.Keys.RotateKeys()
-	})
+	return d.modifySecrets(status, func(secrets *clusterSecrets) error { return secrets.Keys.RotateKeys() })
 }
 
 // RetireKeys ends the trust in all earlier keys. It refuses while a node may still use one, because the other
@@ -42,6 +35,13 @@ func (d ClusterDirectory) modifySecrets(status protocol.ClusterStatus, modify fu
 	}
 	if err := modify(&secrets); err != nil {
 		return err
+	}
+	chain := secrets.Keys.Chain
+	for _, node := range status.Nodes { // A repeated retirement has the same signature.
+		if index := min(len(chain), len(node.RobotTrustSignatures)) - 1; index >= 0 && !bytes.Equal(chain[index].Signature, node.RobotTrustSignatures[index]) {
+			return fmt.Errorf("directory %s is outdated: a robot has reported %d key changes to node %s and would not follow this one: "+
+				`use a current copy or repeat a missing "wisp keys retire"`, d, len(node.RobotTrustSignatures), node.Name)
+		}
 	}
 	return d.writeFiles(secrets, listAddresses(status))
 }

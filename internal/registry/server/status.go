@@ -42,7 +42,7 @@ func (n *Node) getNodeStatus(ctx context.Context, _ protocol.Empty) (protocol.No
 	status := protocol.NodeStatus{State: protocol.NodeJoining, Error: n.getWaitReason()}
 	_ = n.useServices(ctx, func(ctx context.Context) error { // Without services, the node is joining.
 		status = n.probeQuorum(ctx)
-		status.RobotTrustNumber = n.Metadata.GetRobotTrustNumber()
+		status.RobotTrustSignatures = n.Metadata.GetRobotTrustSignatures()
 		if err := n.Packs.CheckHealth(); err != nil {
 			status.StorageError = err.Error()
 		}
