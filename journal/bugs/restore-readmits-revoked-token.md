@@ -16,3 +16,7 @@ the list.
 
 **Test.** `TestRestoredTokensOnlyReadUntilTheyAreConfirmed`, `TestRestoredSiteTokenEnrollsNoRobotUntilItIsConfirmed`,
 `TestRevocationListHasEveryRevokedToken`.
+
+**Still open.** Such a token can read until a robot reports (`TestKnownIssueTokenThatIsRevokedAfterTheSnapshotCanRead`). The backup is the same
+whether or not the token was revoked later, so a restored registry must treat revoked and valid tokens alike. The only fix is to refuse the reads
+of all restored tokens until they are confirmed, which stops every pull client and monitor meanwhile. That is not done.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestRestartedNodeRecoversUplinkCountsFromAnotherNode(t *testing.T) {
@@ -33,4 +34,15 @@ func TestRestartedNodeRecoversUplinkCountsFromAnotherNode(t *testing.T) {
 		require.EqualValues(t, 1001, pollUplinkBytes(restarted, cursor))
 		require.EqualValues(t, 1001, restarted.activity.sumActivity("depot", time.Now()).MonthBytes)
 	}
+}
+
+func TestKnownIssueCrashOfTheOnlyNodeLosesUplinkCounts(t *testing.T) {
+	t.Parallel()
+	crashing := newTestFleet(t)
+	crashing.addRobot("leader")
+	crashing.activity.updateSite("depot", func(activity *siteActivity) { activity.addBytes(1000, formatMonth(time.Now())) })
+	require.EqualValues(t, 1000, crashing.getStatus().Sites[0].UplinkBytes)
+
+	actual := openTestFleet(t, crashing.store, "node").getStatus().Sites[0].UplinkBytes
+	testenv.ExpectFailure(t, actual == 1000, "uplink bytes after the restart:", actual)
 }

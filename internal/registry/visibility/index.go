@@ -37,6 +37,8 @@ func (v *version) UnmarshalCBOR(encoded []byte) error {
 type Index struct {
 	metadata *metadata.Store
 	packs    *packstore.Store
+	// pages is the source of the manifests that a search reads.
+	pages object.Source
 	// versions has the existing versions, and deletedVersions those that sites may still hold.
 	versions, deletedVersions *metadata.Mirror[version]
 
@@ -49,7 +51,7 @@ type Index struct {
 
 // NewIndex returns an Index that stays current until store closes.
 func NewIndex(ctx context.Context, store *metadata.Store, packs *packstore.Store) (_ *Index, err error) {
-	x := &Index{metadata: store, packs: packs, repositories: map[object.Digest][]string{}, firstVersions: map[object.Digest]metadata.Version{}}
+	x := &Index{metadata: store, packs: packs, pages: packs, repositories: map[object.Digest][]string{}, firstVersions: map[object.Digest]metadata.Version{}}
 	if x.versions, err = metadata.NewMirror(ctx, metadata.NewView[version](store.Versions())); err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func (x *Index) FindHiddenObjects(ctx context.Context, digests []object.Digest, 
 	versions := slices.Concat(required, x.listVersions(caller.Repositories, sources))
 	// The first version usually has nearly all objects, and reading it is faster than looking them up.
 	requiredCount := min(max(len(required), 1), len(versions))
-	s := newSearch(x.packs, digests)
+	s := newSearch(x.pages, digests)
 	s.searchVersions(ctx, versions[:requiredCount], func() bool { return true })
 
 	origins, err := x.packs.FindOrigins(ctx, slices.Collect(maps.Keys(s.isPending)), caller.TokenID)

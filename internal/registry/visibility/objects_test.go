@@ -1,0 +1,59 @@
+package visibility_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/client/push"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/registry/visibility"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+type countingSource struct {
+	object.Source
+	readCount atomic.Int64
+}
+
+func (s *countingSource) OpenObject(ctx context.Context, digest object.Digest) (object.Reader, error) {
+	s.readCount.Add(1)
+	return s.Source.OpenObject(ctx, digest)
+}
+
+func TestKnownIssueSearchEffortRevealsAFileOfAnotherRepository(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	for _, repository := range []string{"acme/first", "acme/second", "other/app"} {
+		directory := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "name"), []byte(repository), 0o600))
+		source, err := ociimage.Open(t.Context(), "rootfs:"+directory, "")
+		require.NoError(t, err)
+		defer source.Close()
+		_, err = push.PublishImages(t.Context(), cluster.NewClient(cluster.AdminToken), source.Images, protocol.Reference{Repository: repository, Tag: "stable"}, push.Options{})
+		require.NoError(t, err)
+	}
+	node := cluster.Nodes[0]
+	index, err := visibility.NewIndex(t.Context(), node.Metadata, node.Packs)
+	require.NoError(t, err)
+
+	ctx := access.WithPrincipal(t.Context(), access.Principal{Scope: protocol.ScopePush, TokenID: "builder", Repositories: []string{"acme/*"}})
+	countPageReads := func(content string) int64 {
+		pages, digest := &countingSource{Source: node.Packs}, object.ComputeDigest([]byte(content))
+		index.SetPages(pages)
+		isHidden, err := index.FindHiddenObjects(ctx, []object.Digest{digest})
+		require.NoError(t, err)
+		require.True(t, isHidden[digest])
+		return pages.readCount.Load()
+	}
+	storedCount, absentCount := countPageReads("other/app"), countPageReads("absent")
+	testenv.ExpectFailure(t, storedCount == absentCount, "page reads for a stored and an absent file:", storedCount, absentCount)
+}
