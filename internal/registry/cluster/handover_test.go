@@ -133,3 +133,38 @@ func TestEndedPairDoesNotExcludeTheThirdNode(t *testing.T) {
 	states[0].IsPairEnded = true
 	require.Len(t, omitExcludedNode(states), 3, "node a refuses every fence for a pair")
 }
+
+func TestWitnessesFormAPairAfterAHandover(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.execute(0, clientv3.OpPut("key", "value"))
+	c.waitUntilEqual()
+	c.stopMembers(2)
+	pair := c.members[:2]
+	for _, member := range pair {
+		member.stop()
+		member.background.Wait()
+	}
+	var starter *Member
+	require.Eventually(t, func() bool {
+		for _, starter = range pair {
+			states := starter.queryStatesUntil(t.Context(), func([]memberState) bool { return false })
+			if len(states) == 2 && starter.fenceAndStart(t.Context(), starter.getRecoveryRule(), states) == nil {
+				return true
+			}
+		}
+		return false
+	}, testTimeout, stepInterval)
+
+	// Node c has answered once, which allows the handover, and fails again.
+	starter.abandonGeneration(starter.instance.Load())
+	require.True(t, starter.directory.IsPairEnded())
+	starter.mutex.Lock()
+	starter.logExpiryTime = time.Now()
+	starter.mutex.Unlock()
+	for _, member := range pair {
+		member.startBackgroundTasks(t.Context())
+	}
+	c.waitForPair()
+	require.Equal(t, map[string]string{"key": "value"}, c.readAll(1))
+}

@@ -210,7 +210,8 @@ func (m *Member) getLocalState() memberState {
 	if fenced := m.stored.FencedLineage; fenced.HistoryID == lineage.HistoryID && fenced.Epoch == state.Position.Epoch {
 		state.CommittedRevision = max(state.CommittedRevision, m.stored.FencedRevision)
 	}
-	state.IsPairEnded = m.instance.Load() == nil && m.directory.IsPairEnded()
+	// Only a generation of all nodes relies on the end of a pair, and its fence ends the witness.
+	state.IsPairEnded = m.instance.Load() == nil && m.witness == nil && m.directory.IsPairEnded()
 	state.Nodes = m.stored.Nodes // Reading the log may have replaced them.
 	return state
 }
