@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -357,4 +358,24 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 	require.Equal(t, http.StatusOK, sendSnapshot())
 	flipMatches(t, c.findFile(0, databasePattern), "value-40")
 	require.Equal(t, http.StatusServiceUnavailable, sendSnapshot())
+}
+
+// The member runs in a child process, because etcd cannot stop after a fatal error.
+func TestDamagedBucketNameReachesTheFatalErrorHandler(t *testing.T) {
+	t.Parallel()
+	const childVariable, handlerExitCode = "WISP_TEST_DAMAGED_BUCKET", 42
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1", "TMPDIR="+t.TempDir())
+		output, _ := child.CombinedOutput()
+		require.Equal(t, handlerExitCode, child.ProcessState.ExitCode(), string(output))
+		return
+	}
+
+	c := startTestCluster(t, 1, func(config *Config) { config.HandleFatalError = func() { os.Exit(handlerExitCode) } })
+	c.waitForStoredChecksums()
+	c.execute(0, clientv3.OpPut("name", "value"))
+	flipMatches(t, c.findFile(0, databasePattern), string(schema.Key.Name()))
+	time.Sleep(time.Second) // The periodic commit finds the damage, unless it preceded the flip.
+	c.execute(0, clientv3.OpPut("name", "value"))
 }

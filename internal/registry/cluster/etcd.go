@@ -105,9 +105,9 @@ func startEtcd(config Config, path string, staged raftlog.StagedMember, authoriz
 	instance.confirmation.lock = semaphore.NewWeighted(1)
 	instance.checksums = checksum.NewTracker(instance.EtcdServer, staged.History)
 	instance.GoAttach(func() { instance.reportDamage(instance.recoverFromPanic(instance.checksums.Run)) })
-	instance.GoAttach(func() {
-		instance.reportDamage(instance.recoverFromPanic(func() error { instance.runDiskProbes(); return nil }))
-	})
+	for _, run := range []func(){instance.runDiskProbes, instance.checksums.RunCommits} {
+		instance.GoAttach(func() { instance.reportDamage(instance.recoverFromPanic(func() error { run(); return nil })) })
+	}
 	instance.GoAttach(func() { raftlog.RecordRevisions(path, instance.waitForRevision) })
 	go instance.runScrubs()
 
@@ -139,6 +139,7 @@ func buildEtcdConfig(config Config, path string) *embed.Config {
 	result.TlsMinVersion = "TLS1.3"
 	result.TickMs, result.ElectionMs = uint(heartbeatInterval/time.Millisecond), uint(electionTimeout/time.Millisecond)
 	result.AutoCompactionMode, result.AutoCompactionRetention = embed.CompactorModePeriodic, compactionRetention
+	result.BackendBatchInterval = time.Hour // See checksum.Tracker.RunCommits.
 	// At its own quota, etcd refuses every transaction that writes a key, and each deletion here does. See Member.IsFull.
 	result.QuotaBackendBytes = -1
 	// Only stopped members are removed, so the check would merely delay a rejoin by 5 seconds.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -20,6 +21,9 @@ import (
 
 // storeInterval is how soon the checksum of the Raft state follows an entry that writes no row.
 const storeInterval = 50 * time.Millisecond
+
+// commitInterval is the default of etcd.
+const commitInterval = 100 * time.Millisecond
 
 // ErrUnknownRow reports a row that was not written as it was read, or that a compaction has just removed.
 var ErrUnknownRow = errors.New("a metadata record does not match its checksum")
@@ -37,6 +41,8 @@ type Tracker struct {
 	stored storedRange
 	// pending is the next checkpoint to store, once history has reached it.
 	pending checkpoint
+	// needsCommit is set after each applied entry, once its checksums are stored.
+	needsCommit atomic.Bool
 }
 
 // storedRange is the Raft index and the revisions whose checksums are in the database.
@@ -143,6 +149,22 @@ func (t *Tracker) storeChecksums() {
 		}
 	}
 	t.stored = storedRange{index: index, firstRevision: firstRevision, lastRevision: t.history.revision}
+	t.needsCommit.Store(true)
+}
+
+// RunCommits commits applied entries until the server stops. It replaces the periodic commits of etcd, in whose
+// goroutine nothing can recover from bbolt's panic at a damaged page. Call it through EtcdServer.GoAttach.
+func (t *Tracker) RunCommits() {
+	for {
+		select {
+		case <-t.server.StoppingNotify():
+			return
+		case <-time.After(commitInterval):
+		}
+		if t.needsCommit.Swap(false) {
+			t.server.Backend().ForceCommit()
+		}
+	}
 }
 
 // WaitForChecksum returns the checksum of revision. isKnown is false if revision was compacted or ctx ends first.
