@@ -52,6 +52,24 @@ func TestKnownIssueTarOfHeldSmallFilesIsSentWhole(t *testing.T) {
 	robot.expectExpensivePull()
 }
 
+func TestKnownIssueSmallRevertedRangeIsSentAgain(t *testing.T) {
+	s := startSite(t)
+	robot, directory := s.startAgents(1)[0], t.TempDir()
+	pushBuild := func(seed int, suffix byte) {
+		content := testenv.GenerateContent(0, 8*mebibyte)
+		copy(content[mebibyte:], testenv.GenerateContent(seed, 250_000))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "map"), append(content, suffix), 0o644))
+		s.pushSource("rootfs:"+directory, followedTag)
+	}
+	for _, seed := range []int{1, 2} {
+		pushBuild(seed, 0)
+		robot.pullImage(followedTag)
+	}
+
+	pushBuild(1, 1)
+	robot.expectExpensivePull()
+}
+
 func TestKnownIssueFileWithCollectedBaseIsSentWhole(t *testing.T) {
 	s := startSite(t)
 	robot, base := s.newRobot(), s.pushImage(followedTag, fileSizes{"map": 300_000})

@@ -1,12 +1,15 @@
 package recipe
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -71,12 +74,42 @@ func HasReplacedFile(ctx context.Context, source object.Source, selected []int, 
 	}
 	_ = set.reads.Wait() // No read returns an error.
 	return slices.ContainsFunc(targets, func(target object.Info) bool {
-		threshold := minStrongSimilarity
-		if target.Size >= minLargeSize {
-			threshold = len(sketch{}) * 7 / 8
-		}
-		return !slices.ContainsFunc(bases[target], func(base object.Info) bool { return set.measureSimilarity(target, base) >= threshold })
+		return !slices.ContainsFunc(bases[target], func(base object.Info) bool {
+			similarity := set.measureSimilarity(target, base)
+			if target.Size < minLargeSize {
+				return similarity >= minStrongSimilarity
+			}
+			return similarity >= len(sketch{})*7/8 && !hasReplacedRange(ctx, source, target, base)
+		})
 	})
+}
+
+// hasReplacedRange reports whether base lacks several evenly spaced samples of target near their offsets. It detects any
+// replaced sixteenth of target, whereas a sketch covers only the start, the middle and the end.
+func hasReplacedRange(ctx context.Context, source object.Source, target, base object.Info) bool {
+	const sampleCount, sampleSize, maxShift = 32, 128, 32 << 10
+	var missingCount atomic.Int32
+	var group parallel.Group
+	group.SetLimit(readConcurrency)
+	readExtent := func(info object.Info, extent bundle.Extent) (content []byte) {
+		if extent = intersectExtents(extent, bundle.Extent{Length: info.Size}); extent.Length > 0 {
+			// An unreadable base matches nothing, and an unreadable target fails the encoding of its bundle.
+			content, _ = bundle.ReadBase(ctx, source, bundle.Base{Digest: info.Digest, Extents: []bundle.Extent{extent}})
+		}
+		return content
+	}
+	for index := range int64(sampleCount) {
+		group.Go(func() error {
+			offset := (2*index + 1) * target.Size / (2 * sampleCount)
+			window := readExtent(base, bundle.Extent{Offset: offset - maxShift, Length: sampleSize + 2*maxShift})
+			if !bytes.Contains(window, readExtent(target, bundle.Extent{Offset: offset, Length: sampleSize})) {
+				missingCount.Add(1)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // No read returns an error.
+	return missingCount.Load() > 1
 }
 
 // addVersions adds to selected the bases with the first versionCount versions of each missing file, among those with minScore.

@@ -1,0 +1,16 @@
+# A reverted range between the samples of a sketch was sent again
+
+**Found by** an independent tester (a model), part: robots.
+
+**How it showed.** Build 2 replaced 18 MiB of a 40 MiB file from offset 1 MiB, and build 3 was build 1 with one changed byte. It cost 18.9 MB, and now costs 1.1 KB.
+
+**Cause.** [The earlier fix](partly-reverted-file-is-resent.md) compared sketches, which cover only the start, the middle and the end of a file.
+
+**Fix.** If the sketches of a file of 1 MiB or more agree, 32 evenly spaced samples are searched in the base, within 32 KiB of their offsets. If two are
+missing, earlier versions are compared. That detects every replaced range of a sixteenth. Chunk lists would be exact, but would read up to 64 whole
+files and their bases before a plan could be looked up.
+
+**Cost.** Each such file and base takes 64 reads, of 2 MiB in all, once for each set of bases. A larger shift, or an edit within a gzip or zstd file,
+also counts as a replacement, so sites with different histories share fewer plans.
+
+**Test.** `TestReplacedRangeIsDetectedAtEveryOffset`. `TestKnownIssueSmallRevertedRangeIsSentAgain` shows what remains.
