@@ -1,7 +1,6 @@
 package recipe
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -10,8 +9,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// streamPrefixSize is the number of plain bytes by which streams are compared.
-const streamPrefixSize = 1 << 20
+const (
+	// Streams are compared by their first minStreamPrefixSize plain bytes, and if that is inconclusive, by up to
+	// maxStreamPrefixSize. That is the largest shift which the base ranges of listContainerPieces always cover.
+	minStreamPrefixSize = 1 << 20
+	maxStreamPrefixSize = (maxWholeArchiveSize - maxWholeSize) / 2
+	// streamPrefixFactor limits a prefix relative to the target stream, so that the work is linear in the file's size.
+	streamPrefixFactor = 8
+)
 
 func findNearestStream(streams []*container.Index, offset int64) *container.Index {
 	return slices.MinFunc(streams, func(left, right *container.Index) int {
@@ -30,35 +35,46 @@ func listStreamCandidates(baseStreams []*container.Index, stream *container.Inde
 	return slices.Compact([]*container.Index{bySize, findNearestStream(baseStreams, center), baseStreams[min(streamIndex, len(baseStreams)-1)]})
 }
 
-// selectSimilarStream returns the first of candidates whose prefix has the most samples of the prefix of stream.
+// selectSimilarStream returns the first of candidates whose prefix has the most anchors of the prefix of stream.
 func (s splitter) selectSimilarStream(ctx context.Context, current *file, stream *container.Index, candidates []*container.Index) *container.Index {
-	const sampleSize, sampleInterval = 128, 16 << 10
 	best, bestCount := candidates[0], 0
 	if len(candidates) == 1 {
 		return best
 	}
-	target := s.readStreamPrefix(ctx, current.Digest, stream)
-	for _, candidate := range candidates {
-		base, matchCount := s.readStreamPrefix(ctx, current.base.Digest, candidate), 0
-		for offset := 0; offset+sampleSize <= len(target); offset += sampleInterval {
-			if bytes.Contains(base, target[offset:offset+sampleSize]) {
-				matchCount++
+	longPrefixSize := int(min(max(streamPrefixFactor*stream.ExpandedSize(), minStreamPrefixSize), maxStreamPrefixSize))
+	for _, prefixSize := range slices.Compact([]int{minStreamPrefixSize, longPrefixSize}) {
+		targetAnchors := s.readStreamAnchors(ctx, current.Digest, stream, prefixSize)
+		for _, candidate := range candidates {
+			matchCount := 0
+			for anchor := range s.readStreamAnchors(ctx, current.base.Digest, candidate, prefixSize) {
+				if targetAnchors[anchor] {
+					matchCount++
+				}
+			}
+			if matchCount > bestCount {
+				best, bestCount = candidate, matchCount
 			}
 		}
-		if matchCount > bestCount {
-			best, bestCount = candidate, matchCount
+		if bestCount*minMeanChunkSize > prefixSize/2 {
+			break
 		}
 	}
 	return best
 }
 
-// readStreamPrefix returns nil for an unreadable object, which fails the encoding of its bundle.
-func (s splitter) readStreamPrefix(ctx context.Context, digest object.Digest, stream *container.Index) []byte {
+// readStreamAnchors returns the chunk anchors of the first prefixSize plain bytes of stream. It returns nil for an
+// unreadable object, which fails the encoding of its bundle.
+func (s splitter) readStreamAnchors(ctx context.Context, digest object.Digest, stream *container.Index, prefixSize int) map[uint64]bool {
 	reader, err := s.source.OpenObject(ctx, digest)
 	if err != nil {
 		return nil
 	}
 	defer reader.Close()
-	plain := stream.InflatePrefix(reader, streamPrefixSize)
-	return plain[:min(len(plain), streamPrefixSize)]
+
+	plain, anchors := stream.InflatePrefix(reader, prefixSize), map[uint64]bool{}
+	for plain = plain[:min(len(plain), prefixSize)]; len(plain) > 0; {
+		length, anchor := findChunkEnd(plain, minMeanChunkSize/2)
+		plain, anchors[anchor] = plain[length:], true
+	}
+	return anchors
 }

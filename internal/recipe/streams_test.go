@@ -15,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 	"github.com/wisp-registry/wisp/internal/delta/gpu/gputest"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func planUpdate(t *testing.T, target, base fileContents) []bundle.Spec {
@@ -96,4 +97,32 @@ func TestResizedStreamIsNotPairedWithAnotherOfItsSize(t *testing.T) {
 		return fileContents{"firmware": slices.Concat(other, noise, archivetest.BuildGzip(t, plain))}
 	}
 	require.Less(t, measureUpdate(t, buildFile(append([]byte("edit"), text[:len(text)-400_000]...)), buildFile(text)), 100_000)
+}
+
+// measureStreamUpdate returns the cost of replacing one stream of a large file, in which another stream has the size of target.
+func measureStreamUpdate(t *testing.T, target, base []byte) int {
+	prefix := slices.Concat(archivetest.BuildGzip(t, archivetest.GenerateText(2, len(target))), archivetest.GenerateNoise(1, 33<<20))
+	buildFile := func(plain []byte) fileContents {
+		return fileContents{"firmware": slices.Concat(prefix, archivetest.BuildGzip(t, plain))}
+	}
+	return measureUpdate(t, buildFile(target), buildFile(base))
+}
+
+func TestStreamWithAnotherStartFindsItsBase(t *testing.T) {
+	t.Parallel()
+	const startSize = 1_100_000
+	text := archivetest.GenerateText(1, 2<<20)
+	for name, target := range map[string][]byte{"removed": text[startSize:], "added": append(make([]byte, startSize), text...)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.Less(t, measureStreamUpdate(t, target, text), 100_000)
+		})
+	}
+}
+
+func TestKnownIssueShortSuffixOfAStreamGetsAnUnrelatedBase(t *testing.T) {
+	t.Parallel()
+	text := archivetest.GenerateText(1, 4<<20)
+	size := measureStreamUpdate(t, text[len(text)-300_000:], text)
+	testenv.ExpectFailure(t, size < 50_000, "downloaded bytes:", size)
 }

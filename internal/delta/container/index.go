@@ -81,19 +81,17 @@ func (i *Index) ListStreams() (streams []*Index) {
 }
 
 // InflatePrefix returns the first blocks of i, a result of ListStreams for file: at least minSize plain bytes, unless
-// the stream is shorter or unreadable.
+// the stream is shorter or unreadable, and at most maxBlockPlainSize.
 func (i *Index) InflatePrefix(file io.ReaderAt, minSize int) []byte {
-	start := i.points[1].offset - i.points[1].lookback
 	_, end := i.GetRange()
-	window := fileWindow{file: file, size: min(end, start+maxBlockSize)}
-	data := window.readFrom(start)
-	var inflater deflate.Inflater
-	for !inflater.IsFinished && len(inflater.Plain) < minSize {
-		if window.err != nil || inflater.ReadBlock(data, maxBlockPlainSize) != nil {
-			return nil
+	cursor := streamCursor{offset: i.points[1].offset - i.points[1].lookback}
+	window := fileWindow{file: file, size: min(end, cursor.offset+int64(minSize)+maxBlockSize)}
+	for !cursor.IsFinished && len(cursor.Plain) < minSize {
+		if cursor.readBlock(&window) != nil {
+			break
 		}
 	}
-	return inflater.Plain
+	return cursor.Plain
 }
 
 // SelectSuffix returns the argument for Split that covers the file from offset, which must be before its end and outside of streams.
@@ -161,13 +159,21 @@ type streamCursor struct {
 	offset, plainSize int64
 }
 
-func (c *streamCursor) skipBlock(window *fileWindow) error {
+// readBlock appends the next block to c.Plain.
+func (c *streamCursor) readBlock(window *fileWindow) error {
 	data := window.readFrom(c.offset)
 	if err := cmp.Or(window.err, c.ReadBlock(data[:min(len(data), maxBlockSize)], maxBlockPlainSize)); err != nil {
 		return err
 	}
-	c.plainSize += int64(len(c.Plain) - c.HistorySize)
 	c.offset, c.BitOffset = c.offset+int64(c.BitOffset/8), c.BitOffset%8
+	return nil
+}
+
+func (c *streamCursor) skipBlock(window *fileWindow) error {
+	if err := c.readBlock(window); err != nil {
+		return err
+	}
+	c.plainSize += int64(len(c.Plain) - c.HistorySize)
 	c.TrimHistory()
 	return nil
 }
