@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/scratch"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -59,6 +62,26 @@ func TestJobBeyondItsBoundsFallsBack(t *testing.T) {
 			return ctx.Err()
 		}))
 	require.Zero(t, s.workers.measureLoad())
+}
+
+func TestKnownIssueFileOfAJobBeyondItsMemoryBudgetIsSentWhole(t *testing.T) {
+	t.Parallel()
+	s, source := newBoundedService(metadatatest.NewStore(t), "node1", map[string]string{}), &object.MemoryStore{}
+	content := testenv.GenerateContent(1, 100_000)
+	spec := bundle.Spec{Items: []bundle.Item{bundle.NewItem(source.Add(content), source.Add(content[1:]))}}
+	measureBundle := func(memory int64) int {
+		var encoded bytes.Buffer
+		listTiers(t, s, boundedTask{memory: memory, timeLimit: time.Hour}, func(ctx context.Context, tier encodingTier, _ func(int64) error) error {
+			_, err := bundle.Encode(ctx, &encoded, reduceSpec(spec, tier), source, reduceCodecs(bundle.SupportedCodecs(), tier))
+			return err
+		})
+		return encoded.Len()
+	}
+	const maxDeltaSize = 1000
+	require.Less(t, measureBundle(testMemoryBudget), maxDeltaSize)
+
+	size := measureBundle(testMemoryBudget + 1)
+	testenv.ExpectFailure(t, size < maxDeltaSize, "bundle size for one added byte:", size)
 }
 
 func TestJobWaitsForMemoryThatOthersUse(t *testing.T) {
