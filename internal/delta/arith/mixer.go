@@ -75,9 +75,17 @@ type Mixer struct {
 // NewMixer returns a Mixer with groupCount groups, and counters of tableSize bytes, a power of two up to 64 MiB.
 // The features take as much again, up to 4 MiB.
 func NewMixer(coder *Coder, groupCount, tableSize int) *Mixer {
-	m := &Mixer{
+	m := &Mixer{weights: make([][mixerSelectorCount]mixerWeights, groupCount), bitRates: make([][32][256]int16, groupCount)}
+	m.Reset(coder, tableSize)
+	return m
+}
+
+// Reset makes m equal to a result of NewMixer with the same groups, whose memory it reuses.
+func (m *Mixer) Reset(coder *Coder, tableSize int) {
+	clear(m.bitRates)
+	*m = Mixer{
 		Coder: coder, counters: MakeTable[mixerCounter](tableSize / 4), features: MakeTable[feature](min(tableSize/4, maxFeatureCount)),
-		weights: make([][mixerSelectorCount]mixerWeights, groupCount), bitRates: make([][32][256]int16, groupCount),
+		weights: m.weights, bitRates: m.bitRates,
 	}
 	var initial mixerWeights
 	for input := range initial {
@@ -88,7 +96,6 @@ func NewMixer(coder *Coder, groupCount, tableSize int) *Mixer {
 			m.weights[group][selector] = initial
 		}
 	}
-	return m
 }
 
 // Combine hashes two Mixer contexts into one.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/delta/deflate"
+	"github.com/wisp-registry/wisp/internal/delta/recompress"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
@@ -32,6 +33,8 @@ type layoutReader struct {
 	// scratch is the unused part of Buffers.Scratch.
 	scratch []byte
 	buffers Buffers
+	// frameCoder is nil before the first frame. Allocating one takes several times as long as rebuilding a small frame.
+	frameCoder *recompress.Coder
 }
 
 func splitRecord(record []byte, growthBudget int) (base, target layoutReader, isImage bool) {

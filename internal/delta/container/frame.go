@@ -28,7 +28,7 @@ const (
 	knownFrameTimePerByte   = 15 * time.Nanosecond
 	unknownFrameTimePerByte = 60 * time.Nanosecond
 	// frameSetupTime is spent on the models of each frame, whatever its size.
-	frameSetupTime = 400 * time.Microsecond
+	frameSetupTime = 100 * time.Microsecond
 )
 
 func (f framing) isFrame() bool { return f == framingZstd || f == framingLZ4 }
@@ -136,12 +136,12 @@ func newFrameStream(format lz.Format, plain []byte, arena *scratch.Arena, loadBa
 	}}
 }
 
-func newFrameCoder(coder *arith.Coder, plain []byte) *recompress.Coder {
+func selectFrameTableSize(plain []byte) int {
 	tableSize := 16 << 10
 	for tableSize < min(len(plain), 4<<20) {
 		tableSize *= 2
 	}
-	return recompress.NewCoder(coder, tableSize)
+	return tableSize
 }
 
 // computeFrameRecord sets s.record, unless s is not worth its description, and returns the time to rebuild s.
@@ -149,7 +149,8 @@ func (s *stream) computeFrameRecord(ctx context.Context, losses recompress.Match
 	var arena scratch.Arena
 	defer arena.Close()
 	plain, output := s.content.data, arith.NewEncoder()
-	coder, description := newFrameCoder(output, plain), newFrameStream(s.framing.getFormat(), plain, &arena, func() (frameBase, error) { return base, nil })
+	coder := recompress.NewCoder(output, selectFrameTableSize(plain))
+	description := newFrameStream(s.framing.getFormat(), plain, &arena, func() (frameBase, error) { return base, nil })
 	coder.Losses = losses
 	analysis, err := coder.Analyze(description, data[s.getStartOffset():s.getEndOffset()])
 	if err != nil {
@@ -222,5 +223,9 @@ func (r *layoutReader) rebuildFrame(output, plain, record []byte, streamFraming 
 	})
 	limit := max(maxSize, len(output))
 	output = slices.Grow(output, limit-len(output))[:len(output):limit]
-	return newFrameCoder(arith.NewDecoder(input), plain).Decode(context.Background(), description, output)
+	if r.frameCoder == nil {
+		r.frameCoder = new(recompress.Coder)
+	}
+	r.frameCoder.Reset(arith.NewDecoder(input), selectFrameTableSize(plain))
+	return r.frameCoder.Decode(context.Background(), description, output)
 }

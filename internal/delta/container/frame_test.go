@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
@@ -147,4 +148,22 @@ func TestDecodeTimeIncludesTheSetupOfEachFrame(t *testing.T) {
 	expansion := expandFiles(t, buildZstd(t, sharedText), bytes.Repeat(buildZstd(t, oldText[:300]), frameCount))
 	require.NotNil(t, expansion)
 	require.GreaterOrEqual(t, expansion.DecodeTime, frameCount*minSetupTime)
+}
+
+// The test is not parallel, because it measures the allocations of the process.
+func TestSmallFramesAreRebuiltFasterThanTheyAreDownloaded(t *testing.T) {
+	const frameCount, plainSize, linkTimePerByte, maxBytesPerFrame = 50, 300, 1600 * time.Nanosecond, 256 << 10
+	var base, target []byte
+	for plain := range slices.Chunk(archivetest.GenerateText(1, frameCount*plainSize), plainSize) {
+		base, target = append(base, buildZstd(t, plain)...), append(target, buildZstd(t, plain[1:])...)
+	}
+	expansion := expandFiles(t, base, target)
+	require.NotNil(t, expansion)
+	assert.Less(t, expansion.DecodeTime, linkTimePerByte*time.Duration(len(target)))
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	requireDecodes(t, expansion, newInput(base), target)
+	runtime.ReadMemStats(&after)
+	assert.Less(t, (after.TotalAlloc-before.TotalAlloc)/frameCount, uint64(maxBytesPerFrame))
 }

@@ -73,8 +73,21 @@ type Coder struct {
 
 // NewCoder returns a Coder whose statistics take twice tableSize bytes, a power of two.
 func NewCoder(coder *arith.Coder, tableSize int) *Coder {
-	mixer := arith.NewMixer(coder, groupCount, tableSize)
-	return &Coder{mixer: mixer, sequences: sequenceModel{Mixer: mixer}, lastCompressor: 1}
+	c := new(Coder)
+	c.Reset(coder, tableSize)
+	return c
+}
+
+// Reset makes c, which may be zero, equal to a result of NewCoder. It reuses most of the memory of c.
+func (c *Coder) Reset(coder *arith.Coder, tableSize int) {
+	mixer := c.mixer
+	if mixer == nil {
+		mixer = arith.NewMixer(coder, groupCount, tableSize)
+	} else {
+		mixer.Reset(coder, tableSize)
+	}
+	*c = Coder{mixer: mixer, lastCompressor: 1}
+	c.sequences.Mixer = mixer
 }
 
 // Encode appends the description of the stream that analysis was made of.
