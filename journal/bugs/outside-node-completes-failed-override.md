@@ -9,6 +9,9 @@
 **Fix.** A minority must include every node of the override. That first fix was partial: a majority of all nodes that joined within 10 minutes still established it, even after the command was cancelled.
 Now only the node that runs the command establishes a forced generation, and only while the command runs. No outside node is admitted before that. A command that ends tells its nodes to return to their previous logs.
 
+A tester (a model) found two regressions. A cancellation during the fence still started the generation, which admitted nobody for 10 minutes; starts and joins now check the override again
+(`TestOverrideThatEndsDuringItsFenceStartsNoGeneration`). And a command for a node that had never joined could not finish; it is refused (`TestNodeOutsideTheNewestListRefusesAnOverride`).
+
 **Cost.** If a node of an override fails, the command must be repeated. If the node of the command crashes, the others wait up to 10 minutes for that.
 A node of release 2 that is part of an override still establishes it by itself.
 

@@ -50,6 +50,7 @@ func newRaftMember(n metadata.Node, memberID uint64, isLearner bool) membership.
 
 // joinAsLearner keeps the previous log on disk until the copy from source is durable.
 func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
+	rule := m.getRecoveryRule()
 	promised, err := m.stopForJoin(source)
 	if err != nil {
 		return fmt.Errorf("join through node %s: %w", source.Node.Name, err)
@@ -80,7 +81,7 @@ func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 	if !m.hasNodeSource {
 		m.storeNodes(source.Nodes)
 	}
-	if m.stored.PromisedGeneration != promised {
+	if m.stored.PromisedGeneration != promised || m.hasOverrideEnded(rule) {
 		return errSuperseded
 	}
 	if err := m.keepUnrelatedLog(staged.Lineage); err != nil {

@@ -35,6 +35,9 @@ func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
 	}
 	nodes := listReportingNodes(slices.DeleteFunc(omitFormerNodes(states), isForeign))
 	names := metadata.ListNodeNames(nodes)
+	if !slices.Contains(names, m.config.Self.Name) {
+		return nil, protocol.Errorf(protocol.CodeConflict, "node %s has not joined the cluster, or was removed: run the command for one of the nodes %v", m.config.Self.Name, names)
+	}
 	responses := collectStates(ctx, m, nodes, allowRecovery, m.allowRecovery, names, includesServingNode)
 
 	m.mutex.Lock()
@@ -47,9 +50,12 @@ func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
 	return names, nil
 }
 
-func (m *Member) allowRecovery(_ context.Context, nodeNames []string) (memberState, error) {
+func (m *Member) allowRecovery(ctx context.Context, nodeNames []string) (memberState, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if ctx.Err() != nil {
+		return memberState{}, ctx.Err() // endOverride may have preceded this call.
+	}
 	m.config.Logger.Warn("the operator has overridden the recovery rule", "nodes", nodeNames)
 	m.stopInstance()
 	m.forcedNodeNames, m.overrideExpiryTime = nodeNames, time.Now().Add(OverrideTimeout)
@@ -91,6 +97,11 @@ func (m *Member) discardOverride() {
 		instance.skipsTransfer.Store(true)
 		m.stopInstance()
 	}
+}
+
+// hasOverrideEnded reports whether rule has an override that was since discarded or replaced. It needs m.mutex.
+func (m *Member) hasOverrideEnded(rule recoveryRule) bool {
+	return len(rule.forcedNodeNames) > 0 && !slices.Equal(rule.forcedNodeNames, m.forcedNodeNames)
 }
 
 // checkOverrideAdmission keeps other nodes out of a forced generation that may never be established.

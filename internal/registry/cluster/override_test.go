@@ -66,3 +66,35 @@ func TestOverrideIsNotEstablishedAfterTheNodeOfItsCommandCrashed(t *testing.T) {
 	c.startStopped()
 	require.Equal(t, "later", c.readAll(2)["key"])
 }
+
+func TestOverrideThatEndsDuringItsFenceStartsNoGeneration(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.stopAll()
+	member, err := NewMember(c.configs[0])
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	_, err = member.ForceQuorum(ctx)
+	require.NoError(t, err)
+	rule := member.getRecoveryRule()
+	fenced, fence := member.fenceNodes(ctx, rule, member.queryStates(ctx))
+
+	cancel()
+	require.Eventually(t, func() bool { return len(member.getRecoveryRule().forcedNodeNames) == 0 }, testTimeout, stepInterval)
+	defer member.stopInstance()
+	require.ErrorIs(t, member.startGeneration(rule, fenced, fence), errSuperseded)
+}
+
+func TestNodeOutsideTheNewestListRefusesAnOverride(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.stopMembers(1, 2)
+	require.Eventually(t, func() bool { return !c.members[0].instance.Load().hasLeader() }, testTimeout, stepInterval)
+	config := c.configs[1]
+	config.Directory, config.Self.Name = t.TempDir(), "d"
+	added, err := NewMember(config)
+	require.NoError(t, err)
+
+	_, err = added.ForceQuorum(t.Context())
+	require.ErrorContains(t, err, "run the command for one of the nodes [a]")
+}

@@ -106,7 +106,7 @@ func (m *Member) fenceNodes(ctx context.Context, rule recoveryRule, states []mem
 func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, fence fenceRequest) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.stored.PromisedGeneration != fence.Generation {
+	if m.stored.PromisedGeneration != fence.Generation || m.hasOverrideEnded(rule) {
 		return errSuperseded
 	}
 	log, err := m.getStoppedLog()
