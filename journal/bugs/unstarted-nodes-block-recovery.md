@@ -13,7 +13,8 @@ In the model, the rule without its condition on promises loses a write in 13 ste
 Two with wider bounds ended unfinished at 201 million states, without a violation.
 
 That left three cases: three unstarted nodes of six, a recovery that was interrupted after its fence, and one in which the node with the newest log kept running.
-So `cluster add` now marks the record as unstarted, and members omit such nodes from their lists. The node's first request to a serving node clears the mark in a commit.
+So `cluster add` now marks the record as unstarted, and members omit such nodes from their lists. Serving nodes poll it, and clear the mark in a commit once it answers.
+A first version waited for its request instead, which a node with outdated addresses of its peers never sent (`TestAddedNodeJoinsWithOutdatedAddresses`).
 For Raft and recoveries, that equals an addition at that later time, so no rule changes.
 
 Still open: release 2 would admit a marked node, so nodes that are added before the upgrade is complete get no mark, and have only the first rule.

@@ -23,7 +23,7 @@ type Node struct {
 	RaftAddress string `cbor:"4,keyasint,omitempty"`
 	// FormatVersion is that of the release with which the node last started, or 0 for release 1.
 	FormatVersion int `cbor:"5,keyasint,omitempty"`
-	// IsUnstarted is set from a node's addition until its first request. Until then, Raft does not admit it and no recovery counts it.
+	// IsUnstarted is set from a node's addition until it first answers. Until then, Raft does not admit it and no recovery counts it.
 	IsUnstarted bool `cbor:"6,keyasint,omitempty"`
 }
 

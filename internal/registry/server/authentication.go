@@ -26,12 +26,7 @@ func (n *Node) authenticateRequest(request *http.Request) (access.Principal, err
 		if cluster.IsOpenToRemovedNodes(request.URL.Path) {
 			return access.Principal{Scope: protocol.ScopeNode}, nil
 		}
-		name := request.TLS.PeerCertificates[0].Subject.CommonName
-		err := n.authorizeNode(name)
-		if err != nil {
-			_ = n.recordFirstRequest(request.Context(), name) // A refused node repeats its request.
-		}
-		return access.Principal{Scope: protocol.ScopeNode}, err
+		return access.Principal{Scope: protocol.ScopeNode}, n.authorizeNode(request.TLS.PeerCertificates[0].Subject.CommonName)
 	}
 	token := getToken(request)
 	if token == "" {

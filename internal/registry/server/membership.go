@@ -1,9 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -64,20 +66,23 @@ func (n *Node) recordNode(ctx context.Context) error {
 	return n.Metadata.CompleteUpgrade(ctx)
 }
 
-// recordFirstRequest lets the node with the given name join, if it was added and has not started before.
-func (n *Node) recordFirstRequest(ctx context.Context, name string) error {
-	isUnstarted := func(node metadata.Node) bool { return node.Name == name && node.IsUnstarted }
-	if nodes := n.nodes.Load(); nodes == nil || !slices.ContainsFunc(*nodes, isUnstarted) {
-		return nil
-	}
-	return n.useServices(ctx, func(ctx context.Context) error {
-		return n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
-			if index := slices.IndexFunc(nodes, isUnstarted); index >= 0 {
-				nodes[index].IsUnstarted = false
+// recordStartedNodes lets each added node join that answers for the first time.
+func (n *Node) recordStartedNodes(ctx context.Context) {
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	for _, added := range *cmp.Or(n.nodes.Load(), new([]metadata.Node)) {
+		queries.Go(func() {
+			if !added.IsUnstarted || n.queryNodeStatus(ctx, added).State == protocol.NodeUnreachable {
+				return
 			}
-			return nodes, nil
+			_ = n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) { // The next call repeats it.
+				if index := slices.Index(nodes, added); index >= 0 {
+					nodes[index].IsUnstarted = false
+				}
+				return nodes, nil
+			})
 		})
-	})
+	}
 }
 
 // authorizeNode refuses a removed node, whose certificate stays valid until the keys are retired.

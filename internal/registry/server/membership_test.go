@@ -178,3 +178,19 @@ func TestAddedNodeCountsFromItsFirstStart(t *testing.T) {
 	waitUntilServing()
 	require.EqualValues(t, 5, advanceTag(t, registry))
 }
+
+func TestAddedNodeJoinsWithOutdatedAddresses(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.New(t, 4)
+	added := cluster.Configs[0].Nodes[3]
+	for index := range 3 {
+		cluster.Configs[index].Nodes = cluster.Configs[index].Nodes[:3]
+		moveNode(t, cluster, index, 0, 1, 2)
+	}
+	cluster.LaunchNodes(0, 1, 2)()
+	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.AddNode, protocol.AddNodeRequest(added))
+
+	cluster.StartStoppedNodes()
+	_, err := cluster.Nodes[3].Metadata.ReadRevision(t.Context())
+	require.NoError(t, err)
+}

@@ -35,6 +35,7 @@ func (n *Node) detectRelease1Nodes(ctx context.Context, nodes []metadata.Node) e
 }
 
 // maintainOwnRecord repeats recordNode whenever another node has lowered this one's format version, until stop is called.
+// It also polls the added nodes.
 func (n *Node) maintainOwnRecord() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var task sync.WaitGroup
@@ -44,6 +45,7 @@ func (n *Node) maintainOwnRecord() (stop func()) {
 			if err != nil || n.isOwnRecordOutdated() {
 				err = n.recordNode(ctx)
 			}
+			n.recordStartedNodes(ctx)
 		}
 	})
 	return func() { cancel(); task.Wait() }
