@@ -10,6 +10,9 @@
 release and release 2 find ended mounts. So the probe's empty directory is that layer. The overlay that holds the lock on a full disk gets file handles, which an index needs.
 The test passes on Linux 7.3 and 6.1. On 5.10 its mounts are right only on a full disk.
 
+An independent tester (a model) found a regression: in a copied data directory, the probe failed with `ESTALE` or `ENODATA`, so an ended mount was never removed.
+Both errors follow the lock, and now count as "not mounted" (`TestCopyOfAnEndedMountIsRemoved`).
+
 **Cost.** One more empty layer.
 
 **Open.** An index needs file handles of every layer, and an overlay with `metacopy=on` has none. That rules it out above such an overlay: in containerd's snapshots, and on

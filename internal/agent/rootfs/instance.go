@@ -172,6 +172,8 @@ func isMountedAnywhere(directory string) (bool, error) {
 		return false, nil
 	case errors.Is(err, unix.ENOSPC), errors.Is(err, unix.EDQUOT): // The kernel takes the lock before it writes.
 		return false, nil
+	case errors.Is(err, unix.ESTALE), errors.Is(err, unix.ENODATA): // It also does before it finds that an index has been copied.
+		return false, nil
 	}
 	return false, err
 }

@@ -153,6 +153,18 @@ func TestKnownIssueIsolatedCollectionMissesAMountWithoutItsPinHolder(t *testing.
 	testenv.ExpectFailure(t, err == nil, fmt.Sprint(err))
 }
 
+func TestCopyOfAnEndedMountIsRemoved(t *testing.T) {
+	t.Parallel()
+	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))
+	require.NoError(t, unix.Unmount(f.mountImage(t, rootfs.MountOptions{}), unix.MNT_DETACH))
+	for _, option := range []string{"--preserve=xattr", "--no-preserve=xattr"} {
+		for _, directory := range []string{t.TempDir(), testenv.CreateLoopFilesystem(t, "16M").MountPoint} {
+			testenv.RunCommand(t, exec.CommandContext(t.Context(), "cp", "-a", option, f.dataDirectory+"/.", directory))
+			newFixtureAt(t, directory, storetest.NewImage("first")).waitUntilReleased(t)
+		}
+	}
+}
+
 func TestStartWorksAfterFilesystemError(t *testing.T) {
 	t.Parallel()
 	filesystem := testenv.CreateLoopFilesystem(t, "16M", "-e", "remount-ro")
