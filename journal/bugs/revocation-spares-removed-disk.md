@@ -6,7 +6,7 @@
 
 **Cause.** [An earlier fix](revocation-spares-earlier-disk.md) linked only the enrollments that a new disk displaced. A removed one matched only by its store location, which the rename changed.
 
-**Fix.** A new disk's enrollment also links the removed enrollments with its store location, in the same transaction. So does an enrollment or renewal that leaves a store location, because a node of release 2 links nothing. An enrollment that takes a removed robot's name records that in a second field, which covers a disk that was replaced together with an adapter. Only revocations follow that field: to a rollout, two machines with one name are two robots.
+**Fix.** A new disk's enrollment also links the removed enrollments with its store location, in the same transaction. So does an enrollment or renewal that leaves a store location, because a node of release 2 links nothing. An enrollment that takes a removed robot's name records that in a second field, which covers a disk that was replaced together with an adapter. Only revocations [at the same site](revoked-spare-locks-out-repaired-robot.md) follow that field: to a rollout, two machines with one name are two robots.
 
 **Cost.** One more write in such an enrollment. One more key in a displaced record.
 

@@ -53,7 +53,7 @@ func (x *identityIndex) listSuccessorsLocked(robot Robot) []Robot {
 }
 
 // listEarlierDisks returns the removed enrollments, at any site, that the machine of robot had with other keys, and
-// those whose names it has taken. The result may have duplicates.
+// those of its site whose names it has taken. The result may have duplicates.
 func (x *identityIndex) listEarlierDisks(robot Robot) (disks []Robot) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
@@ -66,6 +66,9 @@ func (x *identityIndex) listEarlierDisks(robot Robot) (disks []Robot) {
 		}
 		if disk.hasLocationOf(robot) {
 			disk.SuccessorKey = robot.PublicKey
+		}
+		if disk.Site != robot.Site { // A spare machine takes the names of robots at many sites.
+			disk.NameSuccessorKey = nil
 		}
 		for _, key := range []string{string(disk.SuccessorKey), string(disk.NameSuccessorKey)} {
 			predecessors[key] = append(predecessors[key], disk)

@@ -338,3 +338,16 @@ func TestEarlierDiskTakesItsEntryBackAfterAMoveOrRename(t *testing.T) {
 		require.ErrorContains(t, renewIdentity(t, cluster, secondKey, second), "is revoked")
 	}
 }
+
+func TestRevocationOmitsAFormerNamesakeAtAnotherSite(t *testing.T) {
+	t.Parallel()
+	cluster, originalKey, spareKey := servertest.Start(t, 1), generateKey(t), generateKey(t)
+	depot, admin := newEnroller(t, cluster, "depot"), cluster.NewClient(cluster.AdminToken)
+	original := depot.enrollRobot(originalKey, protocol.EnrollRequest{Robot: "picker", StoreLocation: object.Digest{1}, IsNewStore: true})
+	servertest.CallRoute(t, admin, protocol.RemoveRobot, protocol.RobotRequest{Site: "depot", Robot: "picker"})
+	depot.enrollRobot(spareKey, protocol.EnrollRequest{Robot: "picker", StoreLocation: object.Digest{2}, IsNewStore: true})
+	newEnroller(t, cluster, "harbor").enrollRobot(spareKey, protocol.EnrollRequest{Robot: "packer", StoreLocation: object.Digest{3}})
+
+	servertest.CallRoute(t, admin, protocol.RevokeRobot, protocol.RobotRequest{Site: "harbor", Robot: "packer"})
+	require.NoError(t, renewIdentity(t, cluster, originalKey, original))
+}
