@@ -9,6 +9,9 @@
 **Fix.** The replica directory times each disk operation. While one is overdue, all its calls fail at once, it answers no pings, and the node fails its readiness check and refuses Wisp clients
 (`replica/hang.go`). A blocked call continues in its own goroutine, with its own buffer. Shorter timeouts would take overloaded disks out of service together.
 
-**Cost.** One goroutine for each local call. The requests that meet the hang first still wait 10 s.
+The first requests still waited 10 s for that. So after 2 s, a local read continues in the background while the other replicas are read, and further reads try those first.
+Still open: a node without its own replica waits up to 10 s for a hung one. The same rule there would repeat reads on slow links, which are congested already.
 
-**Test.** `TestHungDiskCountsAsANodeThatIsDown`.
+**Cost.** Two goroutines for each local read, and one for any other local call.
+
+**Test.** `TestHungDiskCountsAsANodeThatIsDown`, `TestReadsDoNotWaitUntilTheLocalDiskCountsAsHung`, `TestKnownIssueFirstReadFromAHungDiskExceedsTheStallLimit`.

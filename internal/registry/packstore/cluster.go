@@ -36,6 +36,8 @@ type cluster struct {
 	// readTimeouts maps a node name to the time.Time at which a read from it last timed out.
 	readTimeouts            sync.Map
 	readSpeeds, writeSpeeds nodeSpeeds
+	// overdueReadCount counts the running local reads that have exceeded localReadHedgeDelay.
+	overdueReadCount atomic.Int32
 
 	mutex   sync.Mutex
 	clients map[string]*replica.Client // by name and endpoint

@@ -2,6 +2,7 @@ package packstore
 
 import (
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,10 +23,26 @@ func blockReplicaReads(t *testing.T, path string) (resumeDisk func()) {
 	}
 }
 
-func TestKnownIssueFirstReadFromAHungDiskExceedsTheStallLimit(t *testing.T) {
+func TestReadsDoNotWaitUntilTheLocalDiskCountsAsHung(t *testing.T) {
 	t.Parallel()
 	nodes, _ := startClusterWithPack(t)
 	resumeDisk := blockReplicaReads(t, listReplicaFiles(t, nodes[0])[0])
+	defer resumeDisk()
+
+	for range 10 {
+		nodes[0].requireObjects(t, testContent)
+	}
+	require.NoError(t, nodes[0].WatchDisk().Err())
+}
+
+func TestKnownIssueFirstReadFromAHungDiskExceedsTheStallLimit(t *testing.T) {
+	t.Parallel()
+	nodes, _ := startClusterWithPack(t)
+	require.NoError(t, nodes[0].catalog.Sync(t.Context()))
+	firstRemote := nodes[0].rankReplicas(nodes[0].catalog.List()[0].Value.Replicas)[1]
+	hungIndex := slices.IndexFunc(nodes, func(node *testNode) bool { return node.cluster.localName == firstRemote.Node })
+	require.NoError(t, os.Remove(listReplicaFiles(t, nodes[0])[0]))
+	resumeDisk := blockReplicaReads(t, listReplicaFiles(t, nodes[hungIndex])[0])
 	defer resumeDisk()
 
 	start := time.Now()
@@ -43,7 +60,7 @@ func TestHungDiskCountsAsANodeThatIsDown(t *testing.T) {
 	deadline := time.AfterFunc(2*time.Minute, resumeDisk)
 
 	nodes[0].requireObjects(t, testContent)
-	require.Error(t, nodes[0].CheckReadiness())
+	testenv.WaitUntil(t, func() bool { return nodes[0].CheckReadiness() != nil })
 	for _, node := range nodes[:2] {
 		_, unchecked, err := node.VerifyReplicas(t.Context())
 		require.NoError(t, err)

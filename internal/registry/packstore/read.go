@@ -126,19 +126,24 @@ func (s *Store) findLocations(digests ...object.Digest) ([]index.Location, error
 func readPackRange[T any](ctx context.Context, s *Store, record catalog.Record, offset, length int64, decode func([]byte) (T, error)) (result T, err error) {
 	var failures error
 	cause, isDefinite := object.ErrNotFound, true
-	for _, listed := range s.rankReplicas(record.Value.Replicas) {
-		err := s.cluster.callNode(listed.Node, func(node replica.Node) error {
+	readReplica := func(listed catalog.Replica) (stored []byte, err error) {
+		err = s.cluster.callNode(listed.Node, func(node replica.Node) error {
 			startTime := time.Now()
-			stored, err := node.ReadRange(ctx, replica.Range{File: record.Value.GetFile(listed), Offset: offset, Length: length})
-			if err != nil {
-				return err
-			}
-			if listed.Node != s.cluster.localName {
+			stored, err = node.ReadRange(ctx, replica.Range{File: record.Value.GetFile(listed), Offset: offset, Length: length})
+			if err == nil && listed.Node != s.cluster.localName {
 				s.cluster.readSpeeds.recordTransfer(listed.Node, length, time.Since(startTime))
 			}
-			result, err = decode(stored)
 			return err
 		})
+		return stored, err
+	}
+	for attempt := range s.cluster.readReplicas(s.rankReplicas(record.Value.Replicas), readReplica) {
+		listed, err := attempt.listed, attempt.err
+		if err == nil {
+			if result, err = decode(attempt.stored); err != nil {
+				err = fmt.Errorf("node %s: %w", listed.Node, err)
+			}
+		}
 		switch {
 		case err == nil:
 			return result, nil
