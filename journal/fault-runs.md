@@ -268,8 +268,9 @@ A review of release 2 listed what these runs could not show. 0707161 and 72599c1
 | Seed 73020999 of the site simulation was not listed, and 12 regression seeds had been removed | All are in `TestSimulatedSchedulesThatHaveFailed`. The draws have changed since they failed, so they need not reach the cases that they describe |
 | Two scenarios had been removed or reduced | `idle-traffic.toml` and `fleet/2400-robots-medium.toml` restore them. Tests parse them, but neither has run again. One site had exceeded the former's limit |
 
-With seeds from 81000000 and 40 s each, `paused-rollouts`, `membership` and `corrupt-segments` passed with 36 faults. The stricter checker fails
-`retention` with seed 10 and 45 s, by 82 KB, at 72599c1.
+With seeds from 81000000 and 40 s each, `paused-rollouts`, `membership` and `corrupt-segments` passed with 36 faults. The stricter checker failed
+`retention` with seed 10 and 45 s, by 82 KB, at 72599c1. Seed 2, which CI runs, failed once in four runs, by 781 KB; that run's cause was not traced.
+After the [planner's fix](bugs/cancelled-base-displaces-complete-base.md) for seed 10, seed 2 passed 15 of 15 runs, at least 319 KB below the limit.
 
 ## Mistakes in the harness
 
