@@ -33,3 +33,17 @@ these changes checked both at 72599c1, by reading and by removing code with `go 
 | 65c58d6 | The revocations in the registry's answer | The test fails. The agent's half is in the table above |
 | 5802ff2 | The first alert and the short first delay | Both tests fail |
 | f5fd7e3 | The whole fix | The test fails |
+
+## Changes from 72599c1 to 61a1a77
+
+These were judged only by reading the hunks that remove or change an assertion or a test.
+
+| Change | Verdict |
+|---|---|
+| 6aa2fe4: `TestSealOutlastsUpdatesCollectionsAndItsWatcher` no longer requires a start without opened objects | Accepted. That shortcut was the bug. The test asserts the seal directly, and the start must still succeed |
+| 25c9e58: a hung disk fails readiness eventually, not by the end of a read | Accepted. The read no longer waits for that |
+| a9c063a: a rebuilt index of release 1 needs `--snapshot` | Accepted as a recorded cost. The restore must still be complete |
+| 6c49b86: the known issue expected plain `wisp prune` to remove cancelled downloads | A changed expectation: that still keeps them, and `--downloads` removes them |
+| 266597c, 6264720: a robot must prove newer keys | Accepted. The refusal is now tested with real processes |
+| 3c92fea, a3581ac, c927063: known issues became plain tests | Accepted. Each leaves a narrower known issue with its own test. In 3c92fea that is the former test's own case, so the plain test is of a simpler one |
+| The others | As strict or stricter |
