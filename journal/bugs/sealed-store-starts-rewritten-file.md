@@ -10,6 +10,8 @@
 in no other inode. Asking the agent would leave the bug whenever that is stopped.
 
 **Cost.** Every start takes as long as one in an unsealed store did: at 180,000 files, 0.63 s instead of 0.18 s, and 1.68 s instead of 0.35 s with cold caches.
-The snapshotter pays that for each of containerd's requests for a container's mounts. Updates are unchanged.
+The snapshotter pays that for each of containerd's requests for a container's mounts, so one `ctr run` takes 1.8 s instead of 0.2 s. Updates are unchanged.
+An independent tester (a model) found that ten concurrent starts took 16 s. Requests that are waiting when a check begins now share it
+(`TestOnlyWaitingRequestsShareAVerification`): 3.7 s on 4 cores, and 5.2 to 7.2 s with a fault run on the same cores.
 
 **Tests.** `TestSealedStoreRefusesImageWithRewrittenObject`. `TestContainerdRefusesCorruptImageUntilRepaired` corrupts the file in place again, and also replaces it.

@@ -105,7 +105,7 @@ func newConnection(address string) (*grpc.ClientConn, error) {
 }
 
 func openSnapshotter(ctx context.Context, dataDirectory, directory string) (_ *snapshotter, err error) {
-	s := &snapshotter{directory: directory, mountStamps: map[string]string{}}
+	s := &snapshotter{directory: directory, mountStamps: map[string]string{}, verifications: map[string]verification{}}
 	if s.store, err = store.Open(dataDirectory); err != nil {
 		return nil, err
 	}

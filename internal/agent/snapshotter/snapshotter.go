@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/containerd/containerd/v2/core/mount"
 	"github.com/containerd/containerd/v2/core/snapshots"
@@ -47,7 +48,11 @@ type snapshotter struct {
 	mutex sync.Mutex
 	// mountStamps has, for each mount point, its manifest and the store's quarantine stamp from before this process mounted it.
 	mountStamps map[string]string
-	directory   string
+	// requestCount numbers the calls of mountImage.
+	requestCount atomic.Uint64
+	// verifications has the latest successful one for each reference. It requires mutex.
+	verifications map[string]verification
+	directory     string
 	// databaseMutex keeps the database unchanged while it is copied.
 	databaseMutex sync.Mutex
 }
@@ -129,6 +134,7 @@ func (s *snapshotter) Remove(ctx context.Context, key string) error {
 	}
 	s.mutex.Lock()
 	delete(s.mountStamps, info.Labels[directoryLabel])
+	clear(s.verifications)
 	s.mutex.Unlock()
 	if err := s.changeDatabase(removeSnapshot); err != nil {
 		return err
@@ -153,20 +159,40 @@ func (s *snapshotter) mountBaseImage(ctx context.Context, key string) error {
 	return nil
 }
 
+// verification is a check of an image that began after the request lastRequestNumber had arrived.
+type verification struct {
+	lastRequestNumber uint64
+	manifest          object.Digest
+}
+
+// verifyImage returns the manifest of reference. Requests that were waiting when a check began share it. It requires mutex.
+func (s *snapshotter) verifyImage(ctx context.Context, reference string, requestNumber uint64) (object.Digest, error) {
+	if latest := s.verifications[reference]; latest.lastRequestNumber >= requestNumber {
+		return latest.manifest, nil
+	}
+	lastRequestNumber := s.requestCount.Load()
+	pinned, err := s.store.PinImage(ctx, reference)
+	if err != nil {
+		return object.Digest{}, err
+	}
+	s.verifications[reference] = verification{lastRequestNumber, pinned.Image.Manifest}
+	return pinned.Image.Manifest, pinned.Close()
+}
+
 // mountImage verifies an image, and mounts it unless mountPoint has a mount that is newer than every quarantine.
 func (s *snapshotter) mountImage(ctx context.Context, reference, member, mountPoint string) error {
+	requestNumber := s.requestCount.Add(1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stamp, err := s.store.GetQuarantineStamp()
 	if err != nil {
 		return err
 	}
-	pinned, err := s.store.PinImage(ctx, reference)
+	root, err := s.verifyImage(ctx, reference, requestNumber)
 	if err != nil {
 		return err
 	}
-	defer pinned.Close()
-	stamp += pinned.Image.Manifest.String()
+	stamp += root.String()
 
 	isMounted, err := mountinfo.Mounted(mountPoint)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

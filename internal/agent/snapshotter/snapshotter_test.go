@@ -60,3 +60,19 @@ func TestRegistrationLeasesSnapshotBeforeLookup(t *testing.T) {
 	require.ErrorIs(t, err, assert.AnError)
 	require.Equal(t, []string{"snapshots/wisp " + target{Image: image}.getSnapshotName()}, leasedResources)
 }
+
+func TestOnlyWaitingRequestsShareAVerification(t *testing.T) {
+	t.Parallel()
+	s := newTestSnapshotter(t)
+	image := storetest.NewImage("file").MakeReady(t, s.store, "app:stable", 1)
+	first, waiting := s.requestCount.Add(1), s.requestCount.Add(1)
+	_, err := s.verifyImage(t.Context(), image.Reference, first)
+	require.NoError(t, err)
+
+	storetest.CorruptObject(t, s.store, object.ComputeDigest([]byte("file")), false)
+	root, err := s.verifyImage(t.Context(), image.Reference, waiting)
+	require.NoError(t, err, "the check was repeated")
+	require.Equal(t, image.Manifest, root)
+	_, err = s.verifyImage(t.Context(), image.Reference, s.requestCount.Add(1))
+	require.ErrorIs(t, err, object.ErrNotFound)
+}
