@@ -35,6 +35,8 @@ type connection struct {
 	owner atomic.Pointer[Client]
 	// acceptsSlowNode reports that the client has returned to a slow target, so it has no better one.
 	acceptsSlowNode bool
+	// balancedNode is the protocol.BalancedNodeHeader of the latest session or, without one, of the alerts. It may be nil.
+	balancedNode atomic.Pointer[string]
 	// needsParallelism reports that a response had transport.ParallelHeader.
 	needsParallelism atomic.Bool
 	// striping is the latest protocol.Striping of this connection or its stripes.
@@ -78,6 +80,9 @@ func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
 	c.minLatency.Store(min(c.minLatency.Load(), int64(time.Since(startTime))))
 	if response.Header.Get(transport.ParallelHeader) != "" {
 		c.needsParallelism.Store(true)
+	}
+	if node := response.Header.Get(protocol.BalancedNodeHeader); node != "" && (request.URL.Path == protocol.OpenSession.Path || c.balancedNode.Load() == nil) {
+		c.balancedNode.Store(&node)
 	}
 	if response.Header.Get(protocol.SlowNodeHeader) != "" {
 		c.target.recordSlowness()

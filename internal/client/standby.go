@@ -21,23 +21,29 @@ const (
 	// The first lost standby connection is replaced after standbyDelay. Later delays double until a connection lasts for
 	// maxStandbyRetryDelay, because a NAT may drop each of them. The failure of a node resets them.
 	minStandbyRetryDelay, maxStandbyRetryDelay = 30 * time.Second, 4 * time.Hour
+	// maxSameNodeCount connections to the session's node show that its address leads to no other.
+	maxSameNodeCount = 5
 )
 
-var errNodeFailed = errors.New("another node has reported the failure of this one")
+var (
+	errNodeFailed = errors.New("another node has reported the failure of this one")
+	errOneAddress = errors.New("the registry has only one address")
+	errSameNode   = errors.New("the standby connection has reached the node of the session")
+)
 
 // keepStandby holds a protocol.WatchNodes stream on another node than that of primary, until ctx ends. Only that
 // node's pings keep it open, so a path with a short idle timeout gets none.
 func (c *Client) keepStandby(ctx context.Context, primary *connection) {
 	for delay := standbyDelay; primary.options.heartbeatInterval == 0 && primary.waitUntilIdle(ctx) == nil; delay = min(max(2*delay, minStandbyRetryDelay), maxStandbyRetryDelay) {
 		startTime := time.Now()
-		err := c.watchNodes(ctx, primary)
+		err := c.watchOtherNode(ctx, primary)
 		if _, isRefusal := findRefusal(err); isRefusal { // A node that is joining refuses. It now comes last.
-			err = c.watchNodes(ctx, primary)
+			err = c.watchOtherNode(ctx, primary)
 		}
 		if errors.Is(err, errNodeFailed) || time.Since(startTime) > maxStandbyRetryDelay {
 			delay = standbyDelay
 		}
-		if notify.Sleep(ctx, delay) != nil {
+		if errors.Is(err, errSameNode) || notify.Sleep(ctx, delay) != nil {
 			return
 		}
 	}
@@ -56,10 +62,20 @@ func (c *connection) waitUntilIdle(ctx context.Context) error {
 func (c *Client) dialOtherNode(ctx context.Context, current *connection, options dialOptions) (*connection, error) {
 	targets, err := c.endpoints.listTargets(ctx)
 	if targets = slices.DeleteFunc(targets, func(other target) bool { return other == current.target }); len(targets) == 0 {
-		return nil, cmp.Or(err, errors.New("the registry has only one address"))
+		return nil, cmp.Or(err, errOneAddress)
 	}
 	options.roundTrip = current.getMinRoundTrip()
 	return (&hedgedDial{options: options, targets: targets}).runDial(ctx)
+}
+
+// watchOtherNode repeats watchNodes while a load balancer selects the node of primary.
+func (c *Client) watchOtherNode(ctx context.Context, primary *connection) (err error) {
+	for range maxSameNodeCount {
+		if err = c.watchNodes(ctx, primary); !errors.Is(err, errSameNode) {
+			break
+		}
+	}
+	return err
 }
 
 // watchNodes lets primary and a standby connection each report the failure of the other's node, until the standby
@@ -68,6 +84,9 @@ func (c *Client) watchNodes(ctx context.Context, primary *connection) error {
 	options := primary.options
 	options.heartbeatInterval = transport.ServerPingInterval
 	standby, err := c.dialOtherNode(ctx, primary, options)
+	if errors.Is(err, errOneAddress) && primary.balancedNode.Load() != nil {
+		standby, err = options.dialConnection(ctx, primary.target)
+	}
 	if err != nil {
 		return err
 	}
@@ -98,6 +117,9 @@ func (c *Client) receiveAlerts(ctx context.Context, source, subject *connection,
 		return err
 	}
 	defer body.Close()
+	if node, other := source.balancedNode.Load(), subject.balancedNode.Load(); node != nil && other != nil && *node == *other {
+		return errSameNode
+	}
 	go handleAlert(false)
 	for input := bufio.NewReader(body); ; {
 		var alert protocol.NodeAlert

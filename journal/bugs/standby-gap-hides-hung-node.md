@@ -7,7 +7,7 @@
 **Cause.** A standby connection reports only the failures that follow its start, and a lost one was replaced after 30 s.
 
 **Fix.** Once the alerts of one connection flow, the leader pings the other, which covers every earlier failure. It replaces the first lost standby connection, and one whose node has failed, after 1 s.
-A site with only one address cannot select another node, and relies on the [heartbeat](../inherent-limits.md#the-state-of-a-silent-site-is-unknown).
+A site with only one address was [fixed later](load-balancer-hides-hung-node.md).
 
 **Cost.** Two pings for each standby connection.
 

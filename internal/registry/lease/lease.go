@@ -24,6 +24,9 @@ type robotID struct {
 
 // Config holds the dependencies of a Service.
 type Config struct {
+	// WrapSession, unless nil, wraps the handler of protocol.OpenSession.
+	WrapSession func(http.Handler) http.Handler
+
 	Metadata *metadata.Store
 	// Transport carries requests to all nodes, including this one.
 	Transport http.RoundTripper
@@ -68,7 +71,11 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 
 // RegisterRoutes serves site sessions and probes.
 func (s *Service) RegisterRoutes(router *access.Router) {
-	router.Handle(protocol.OpenSession.Pattern(), protocol.OpenSession.Scope, protocol.NewRawHandler(s.serveSession))
+	session := protocol.NewRawHandler(s.serveSession)
+	if s.config.WrapSession != nil {
+		session = s.config.WrapSession(session)
+	}
+	router.Handle(protocol.OpenSession.Pattern(), protocol.OpenSession.Scope, session)
 	access.Register(router, probeRoute, s.probeLocalSession)
 	access.Register(router, closeRoute, s.closeLocalEpoch)
 	access.Register(router, protocol.CheckLeaseService, s.checkService)

@@ -84,19 +84,19 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	dashboard.RegisterRoutes(router, fleetService.GetStatus)
 	n.Collector.AddRootProvider(gc.ImageLister(fleetService.ListReportedVersions))
 
+	standbyService, stopStandby := standby.NewService(standby.Config{ListEndpoints: n.listEndpoints, Transport: n.transport})
+	n.deferStop(stopStandby)
+	standbyService.RegisterRoutes(router)
+
 	leaseService, err := lease.NewService(ctx, lease.Config{
 		Metadata: n.Metadata, Transport: n.transport, Fleet: fleetService, Logger: n.logger,
-		Signer: n.credentials.Signer, InitialTrust: n.credentials.Trust,
+		Signer: n.credentials.Signer, InitialTrust: n.credentials.Trust, WrapSession: standbyService.IdentifyNode,
 	})
 	if err != nil {
 		return err
 	}
 	leaseService.RegisterRoutes(router)
 	n.Collector.AddRootProvider(gc.ImageLister(leaseService.ListTransferredManifests))
-
-	standbyService, stopStandby := standby.NewService(standby.Config{ListEndpoints: n.listEndpoints, Transport: n.transport})
-	n.deferStop(stopStandby)
-	standbyService.RegisterRoutes(router)
 
 	plannerService, err := planner.NewService(ctx, planner.Config{
 		NodeName: n.config.Name, Signer: n.credentials.Signer, Metadata: n.Metadata, Packs: n.Packs, SpoolDirectory: n.dataDirectory,

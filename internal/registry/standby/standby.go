@@ -3,9 +3,11 @@ package standby
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
@@ -32,6 +34,10 @@ type Config struct {
 type Service struct {
 	config  Config
 	alerted notify.Signal
+	// processID is the value of protocol.BalancedNodeHeader.
+	processID string
+	// endpoints is the latest result of Config.ListEndpoints, or nil.
+	endpoints atomic.Pointer[[]string]
 
 	mutex sync.Mutex
 	// failures has the latest failure of each endpoint.
@@ -46,7 +52,7 @@ type failure struct {
 
 // NewService returns a Service, which pings the nodes until stop is called.
 func NewService(config Config) (service *Service, stop func()) {
-	service = &Service{config: config, failures: map[string]failure{}}
+	service = &Service{config: config, processID: rand.Text(), failures: map[string]failure{}}
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { service.monitorNodes(ctx, &group) })
@@ -60,7 +66,17 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 
 // NewHandler returns the handler of protocol.WatchNodes.
 func (s *Service) NewHandler() http.Handler {
-	return protocol.WatchNodes.NewStreamHandler(s.sendAlerts)
+	return s.IdentifyNode(protocol.WatchNodes.NewStreamHandler(s.sendAlerts))
+}
+
+// IdentifyNode adds protocol.BalancedNodeHeader to the responses of next.
+func (s *Service) IdentifyNode(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if endpoints := s.endpoints.Load(); endpoints != nil && len(*endpoints) > 1 && !slices.Contains(*endpoints, "https://"+request.Host) {
+			writer.Header().Set(protocol.BalancedNodeHeader, s.processID)
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 func (s *Service) sendAlerts(ctx context.Context, _ protocol.Empty, output *protocol.ResponseStream) error {
@@ -101,6 +117,7 @@ func (s *Service) monitorNodes(ctx context.Context, group *sync.WaitGroup) {
 			continue
 		}
 
+		s.endpoints.Store(&endpoints)
 		for endpoint, cancel := range cancels {
 			if !slices.Contains(endpoints, endpoint) {
 				cancel()
