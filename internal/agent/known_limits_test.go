@@ -3,6 +3,7 @@ package agent_test
 import (
 	"archive/tar"
 	"bytes"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"net"
@@ -191,4 +192,39 @@ func TestKnownIssueDownloadBehindATCPProxyQueuesOverOneSecond(t *testing.T) {
 		return queuedBytes > slowProxyRate || len(robot.getStatus().Images) > 0
 	})
 	testenv.ExpectFailure(t, queuedBytes <= slowProxyRate, "queued bytes:", queuedBytes)
+}
+
+func TestKnownIssueCorruptBaseRepeatsTheOtherDeltasOfItsBundle(t *testing.T) {
+	s := startSite(t)
+	robot, directory := s.startAgents(1)[0], t.TempDir()
+	s.pushImage(followedTag, fileSizes{"library": 100_000, "map": 100_000})
+	robot.pullImage(followedTag)
+	writeTree(t, directory, fileSizes{"library": 100_001})
+	const addedBytes = 300_000
+	content := hex.AppendEncode(testenv.GenerateContent("map", 100_000), testenv.GenerateContent("added", addedBytes))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "map"), content, 0o644))
+	digest := s.pushSource("rootfs:"+directory, "app:next")
+
+	s.uplinkBytes.Store(0)
+	s.upstreamMutex.Lock()
+	s.moveTag(digest)
+	robot.waitForLogText("Version:" + digest.String()) // The request for the plan does not know of the damage.
+	robot.corruptFile("library", 100_000)
+	s.upstreamMutex.Unlock()
+	s.waitUntil("the update is ready", func() bool { return robot.hasImage(digest) })
+	byteCount := s.uplinkBytes.Load()
+	testenv.ExpectFailure(t, byteCount <= 100_000+addedBytes+controlBytes, "uplink bytes:", byteCount)
+}
+
+func TestKnownIssueLaterBuildRepeatsTheStartOfALargeDeltaBundle(t *testing.T) {
+	s := startSite(t)
+	robot := s.startAgents(1)[0]
+	s.rollBackDownload(robot, fileSizes{"base1": 4 * mebibyte, "base2": 11 * mebibyte}, 2*mebibyte)
+	s.waitForSilence()
+
+	files := fileSizes{"base1": 4 * mebibyte}
+	s.uplinkBytes.Store(0)
+	s.requireImage(followedTag, s.pushImage(followedTag, files), files, robot)
+	byteCount := s.uplinkBytes.Load()
+	testenv.ExpectFailure(t, byteCount <= 3*mebibyte, "uplink bytes:", byteCount)
 }

@@ -46,7 +46,9 @@ func TestComparisonStatesWhatEachSharedBundleSaves(t *testing.T) {
 
 func TestIncompleteBaseDoesNotDisplaceTheBasesOfItsMissingFiles(t *testing.T) {
 	f := startFixture(t, 1)
-	pushBuild := func(sizes map[string]int) protocol.PlanRequest { return f.pushDirectory("stable", writeGeneratedFiles(t, sizes)) }
+	pushBuild := func(sizes map[string]int) protocol.PlanRequest {
+		return f.pushDirectory("stable", writeGeneratedFiles(t, sizes))
+	}
 	ready := pushBuild(map[string]int{"map": 200_000})
 	cancelled := pushBuild(map[string]int{"map": 200_100, "tool": 100})
 
