@@ -12,7 +12,7 @@ Now only the node that runs the command establishes a forced generation, and onl
 A tester (a model) found two regressions. A cancellation during the fence still started the generation, which admitted nobody for 10 minutes; starts and joins now check the override again
 (`TestOverrideThatEndsDuringItsFenceStartsNoGeneration`). And a command for a node that had never joined could not finish; it is refused (`TestNodeOutsideTheNewestListRefusesAnOverride`).
 
-**Cost.** If a node of an override fails, the command must be repeated. If the node of the command crashes, the others wait up to 10 minutes for that.
+**Cost.** If a node of an override fails, the command must be repeated. If the node of the command crashes, the others discard the override once it reports again, or after 10 minutes.
 A node of release 2 that is part of an override still establishes it by itself.
 
 **Test.** `TestOutsideNodeDoesNotReplaceANodeOfAnOverride`, `TestCanceledOverrideReplacesNothing`, `TestOverrideIsNotEstablishedAfterTheNodeOfItsCommandCrashed`.

@@ -5,6 +5,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -38,7 +39,12 @@ func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
 	if !slices.Contains(names, m.config.Self.Name) {
 		return nil, protocol.Errorf(protocol.CodeConflict, "node %s has not joined the cluster, or was removed: run the command for one of the nodes %v", m.config.Self.Name, names)
 	}
-	responses := collectStates(ctx, m, nodes, allowRecovery, m.allowRecovery, names, includesServingNode)
+	// This node has the override before any other, and is its first name. See queryStatesAndCheckOverride.
+	isSelf := func(name string) bool { return name == m.config.Self.Name }
+	forcedNames := append([]string{m.config.Self.Name}, slices.DeleteFunc(slices.Clone(names), isSelf)...)
+	own, err := m.allowRecovery(ctx, forcedNames)
+	getOwnResponse := func(context.Context, []string) (memberState, error) { return own, err }
+	responses := collectStates(ctx, m, nodes, allowRecovery, getOwnResponse, forcedNames, includesServingNode)
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -79,6 +85,29 @@ func (m *Member) endOverride(context.Context, protocol.Empty) (memberState, erro
 	defer m.mutex.Unlock()
 	m.discardOverride()
 	return memberState{Node: m.config.Self}, nil
+}
+
+// queryStatesAndCheckOverride is queryStates, and discards an override that the node of its command has lost in a restart.
+func (m *Member) queryStatesAndCheckOverride(ctx context.Context) ([]memberState, error) {
+	m.mutex.Lock()
+	names, expiryTime := m.forcedNodeNames, m.overrideExpiryTime
+	m.mutex.Unlock()
+	states := m.queryStates(ctx)
+	if len(names) == 0 {
+		return states, nil
+	}
+	// A command of release 2 sorts the names, so any node of that release may be running it.
+	mayRunCommand := func(state memberState) bool { return !state.HasLineage }
+	if state, isFound := findState(states, names[0]); !isFound || state.HasOverride || state.IsEstablished || slices.ContainsFunc(states, mayRunCommand) {
+		return states, nil
+	}
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.overrideExpiryTime.Equal(expiryTime) {
+		m.discardOverride()
+	}
+	return nil, fmt.Errorf("the force-quorum of node %s has ended", names[0])
 }
 
 // expireOverride covers a node that abandonOverride has not reached.

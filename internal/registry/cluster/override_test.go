@@ -53,16 +53,18 @@ func TestCanceledOverrideReplacesNothing(t *testing.T) {
 func TestOverrideIsNotEstablishedAfterTheNodeOfItsCommandCrashed(t *testing.T) {
 	t.Parallel()
 	c, _ := startIncompleteOverride(t, 1)
+	starter := c.members[0]
+	starter.stop()
+	starter.background.Wait()
+	instance := starter.instance.Load()
 	c.launchMember(1)
-	require.Eventually(t, func() bool { return len(c.members[0].instance.Load().listVoterIDs()) == 2 }, testTimeout, stepInterval)
+	require.Eventually(t, func() bool {
+		return len(selectConfirmedVoters(starter.queryVoters(t.Context(), instance), instance.generation)) == 2
+	}, testTimeout, stepInterval)
 
+	starter.completeJoin(t.Context(), instance)
 	require.ErrorIs(t, c.startMembers(refusalTimeout, 2, 3, 4), context.DeadlineExceeded)
-	for _, member := range c.members[:2] {
-		member.mutex.Lock()
-		member.overrideExpiryTime = member.overrideExpiryTime.Add(-OverrideTimeout)
-		member.mutex.Unlock()
-		member.expireOverride()
-	}
+	starter.startBackgroundTasks(t.Context())
 	c.startStopped()
 	require.Equal(t, "later", c.readAll(2)["key"])
 }

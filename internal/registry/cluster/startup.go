@@ -97,7 +97,10 @@ func (m *Member) advanceMembership(ctx context.Context, timers *stallTimers) err
 		m.saveLineage(instance)
 		return m.excludeSilentNode(ctx)
 	}
-	states := m.queryStates(ctx)
+	states, err := m.queryStatesAndCheckOverride(ctx)
+	if err != nil {
+		return err
+	}
 	if timers.withoutPromotion.isExpired(instance, states, len(m.ListNodes())) {
 		m.abandonGeneration(instance)
 		return errNoPromotion

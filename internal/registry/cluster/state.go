@@ -101,6 +101,7 @@ type memberState struct {
 	HandedOverPosition raftlog.Position `cbor:"23,keyasint,omitzero"`
 	// PreviousPromise is PromisedGeneration before the fence that this report answers, if any. It is nil for releases 1 and 2.
 	PreviousPromise *uint64 `cbor:"24,keyasint,omitempty"`
+	HasOverride     bool    `cbor:"25,keyasint,omitempty"`
 	// isForeign is set by normalizeStates for a node that will not join this one's history.
 	isForeign bool
 }
@@ -180,7 +181,7 @@ func (m *Member) getLocalState() memberState {
 	lineage, _ := m.getLineage() // LogError has the error.
 	state := memberState{
 		Node: m.config.Self, PromisedGeneration: m.stored.PromisedGeneration, PreviousPromise: new(m.stored.PromisedGeneration), SaveDuration: m.saveDuration,
-		HasLineage: true, HistoryID: lineage.HistoryID, KnownEpochs: m.listEpochs(lineage),
+		HasLineage: true, HistoryID: lineage.HistoryID, KnownEpochs: m.listEpochs(lineage), HasOverride: len(m.forcedNodeNames) > 0,
 	}
 	if instance := m.instance.Load(); instance != nil {
 		if !isClosed(instance.StoppingNotify()) {
