@@ -166,6 +166,10 @@ func (p *planner) comparePlans(request protocol.ComparisonRequest) (results []pr
 		if !shared.Parts.IsEmpty() || !shared.BaseParts.IsEmpty() {
 			shared.Files, shared.StartedFiles = other.describeFiles(isEqual, compared), compared.describeFiles(isStarted, compared)
 			shared.BaseFiles = other.describeFiles(isSimilar, other)
+			for index, share := range shared.Files.Shares {
+				share.Permille = min(1000, share.Permille+shared.BaseFiles.Shares[index].Permille)
+				shared.Files.Shares[index], shared.BaseFiles.Shares[index] = share, share
+			}
 			results = append(results, shared)
 		}
 	}

@@ -99,8 +99,8 @@ func (s *Service) findSharedParts(ctx context.Context, compared, other indexedPl
 		}
 	}
 	parts := protocol.SharedParts{
-		Parts: other.selectParts(equal...), Files: other.describeFiles(equal, deltaSizes),
-		BaseParts: other.selectParts(similar...), BaseFiles: other.describeFiles(similar, nil), PossibleBases: other.listGroups(possible),
+		Parts: other.selectParts(equal...), Files: other.describeFiles(equal, deltaSizes, similar...),
+		BaseParts: other.selectParts(similar...), BaseFiles: other.describeFiles(similar, deltaSizes, equal...), PossibleBases: other.listGroups(possible),
 	}
 
 	if !started.IsEmpty() {
@@ -178,9 +178,10 @@ func (p *storedPlan) indexBases() map[object.Digest][]object.Digest {
 func (p indexedPlan) listFiles() []object.Digest { return slices.Collect(maps.Keys(p.outputs)) }
 
 // describeFiles returns the bundles of files. Another plan needs deltaSizes for some of them, and as much as p for the rest.
-func (p indexedPlan) describeFiles(files []object.Digest, deltaSizes map[object.Digest]int64) protocol.FileParts {
+// The shares include otherUsefulFiles, because finishing a bundle yields those too.
+func (p indexedPlan) describeFiles(files []object.Digest, deltaSizes map[object.Digest]int64, otherUsefulFiles ...object.Digest) protocol.FileParts {
 	isListed := map[object.Digest]bool{}
-	for _, file := range files {
+	for _, file := range slices.Concat(files, otherUsefulFiles) {
 		isListed[file] = true
 	}
 

@@ -73,3 +73,21 @@ func writeGeneratedFiles(t *testing.T, sizes map[string]int) (directory string) 
 	}
 	return directory
 }
+
+func TestEqualAndSimilarFilesOfABundleCountTogether(t *testing.T) {
+	f := startFixture(t, 1)
+	base := f.pushDirectory("stable", writeGeneratedFiles(t, map[string]int{"map": 1000, "model": 1000}))
+	createPlan := func(modelSize int) object.Digest {
+		request := f.pushDirectory("stable", writeGeneratedFiles(t, map[string]int{"map": 300_000, "model": modelSize}))
+		request.Bases = []object.Digest{base.Manifest}
+		plan, err := servertest.CallRoute(t, f.registry, protocol.CreatePlan, request).Plan.DecodeUnverified()
+		require.NoError(t, err)
+		return plan.ID
+	}
+	request := protocol.ComparisonRequest{Others: []object.Digest{createPlan(300_000)}, Plan: createPlan(300_064)}
+	shared := servertest.CallRoute(t, f.registry, protocol.ComparePlans, request)[0]
+
+	wholeBundle := protocol.FileParts{Groups: []protocol.SegmentSet{protocol.NewPartSet(1, 2)}}
+	require.Equal(t, wholeBundle, shared.Files)
+	require.Equal(t, wholeBundle, shared.BaseFiles)
+}
