@@ -32,7 +32,7 @@ func (m *Member) SetNodes(nodes []metadata.Node) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.hasNodeSource = true
-	m.storeNodes(selectStartedNodes(nodes))
+	m.storeNodes(nodes)
 }
 
 func selectStartedNodes(nodes []metadata.Node) []metadata.Node {
@@ -41,9 +41,11 @@ func selectStartedNodes(nodes []metadata.Node) []metadata.Node {
 
 // storeNodes records the current list, so each known node that it lacks was removed. It needs m.mutex.
 func (m *Member) storeNodes(nodes []metadata.Node) {
-	if !slices.Equal(nodes, m.stored.Nodes) || len(m.stored.OmittedNames) > 0 {
+	started := selectStartedNodes(nodes)
+	unstartedNames := selectUnlistedNames(started, metadata.ListNodeNames(nodes))
+	if !slices.Equal(started, m.stored.Nodes) || !slices.Equal(unstartedNames, m.stored.OmittedNames) {
 		m.stored.RemovedNames = selectUnlistedNames(nodes, metadata.ListNodeNames(m.stored.Nodes), m.stored.OmittedNames, m.stored.RemovedNames)
-		m.stored.Nodes, m.stored.OmittedNames = nodes, nil
+		m.stored.Nodes, m.stored.OmittedNames = started, unstartedNames
 		m.saveState()
 	}
 }

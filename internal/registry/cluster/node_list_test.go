@@ -130,3 +130,15 @@ func TestRecoveryNeedsNoNodesThatNeverStarted(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(t, c.startMembers(refusalTimeout, 0, 1, 2), context.DeadlineExceeded)
 }
+
+func TestNodeThatIsRemovedBeforeItsFirstStartIsRefused(t *testing.T) {
+	t.Parallel()
+	self := metadata.Node{Name: "a"}
+	member, err := NewMember(Config{Directory: t.TempDir(), Self: self})
+	require.NoError(t, err)
+	member.SetNodes([]metadata.Node{self, {Name: "x", IsUnstarted: true}})
+	require.NoError(t, member.AuthorizeNode("x"))
+
+	member.SetNodes([]metadata.Node{self})
+	require.Error(t, member.AuthorizeNode("x"))
+}

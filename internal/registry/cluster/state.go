@@ -56,7 +56,7 @@ type storedState struct {
 	// FencedRevision and FencedLineage are the CommittedRevision and Lineage of the last fenceRequest.
 	FencedRevision int64           `cbor:"6,keyasint,omitempty"`
 	FencedLineage  raftlog.Lineage `cbor:"7,keyasint,omitzero"`
-	// OmittedNames are the nodes that only adoptNodes has dropped. The next current list decides whether they were removed.
+	// OmittedNames are the unstarted nodes, and those that only adoptNodes has dropped. The next current list decides whether they were removed.
 	OmittedNames []string `cbor:"8,keyasint,omitempty"`
 }
 
