@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 var (
@@ -68,6 +69,26 @@ func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 	} {
 		assert.NoError(t, newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule(), description)
 	}
+}
+
+func TestKnownIssueResumedPlanWithSharedFilesDelaysItsUnsentFiles(t *testing.T) {
+	t.Parallel()
+	expectViolation(t, 99041352, "the uplink has been idle")
+}
+
+func TestKnownIssueSimulationDoesNotCountAnExtendedFault(t *testing.T) {
+	t.Parallel()
+	expectViolation(t, 99096149, "twice after 0 interruptions")
+}
+
+// expectViolation skips t if the schedule of seed fails with message, and fails t on any other result.
+func expectViolation(t *testing.T, seed uint64, message string) {
+	t.Helper()
+	err := newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule()
+	if err != nil {
+		require.ErrorContains(t, err, message)
+	}
+	testenv.ExpectFailure(t, err == nil, err)
 }
 
 // This is the schedule of seed 73020999, by its events, so that no change of the random draws alters it.
