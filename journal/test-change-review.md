@@ -47,3 +47,17 @@ These were judged only by reading the hunks that remove or change an assertion o
 | 266597c, 6264720: a robot must prove newer keys | Accepted. The refusal is now tested with real processes |
 | 3c92fea, a3581ac, c927063: known issues became plain tests | Accepted. Each leaves a narrower known issue with its own test. In 3c92fea that is the former test's own case, so the plain test is of a simpler one |
 | The others | As strict or stricter |
+
+## Second review of seven changes, at e28ef66
+
+Another model that had written none of them compared each test with 72599c1, and removed code with `go test -overlay`. None needed a repair.
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `TestHungDiskCountsAsANodeThatIsDown` | As strict | Readiness must fail within a minute of the read; the limit of 2 minutes for all calls remains. It fails if readiness ignores the disk |
+| `TestKnownIssueFirstReadFromAHungDiskExceedsTheStallLimit` | Narrowed to the open case | The limit is still 5 s, and the remote read takes 10 s. The former, local case is now `TestReadsDoNotWaitUntilTheLocalDiskCountsAsHung`, which bounds ten reads by 10 s, not the first by 5 s |
+| `TestInterruptedOverrideReplacesNothing` | As strict | Only the cancellation after the last assertion is gone. It loses its key if no log is provisional |
+| `TestIndexOfRelease1IsRebuilt` | A changed expectation, by reading | It requires the refusal, which names the latest snapshot, and then the same complete restore |
+| `TestRebuiltIndexHasIncompleteSnapshotsInOrder` | As strict, with the same refusal for release 1 | It fails if snapshots are ordered only by time |
+| `TestRotationIsRefusedOnceARobotProvesNewerKeys` | As strict, and adds the retirement | Without the guard, it still waited for the refusal when the run ended at 100 s. `TestUnprovenTrustNumberBlocksNoRotation` and `TestRetirementThatARobotProvesCanBeRepeated` have the permitted rotations |
+| 44f1466: the planner model adds the shares of equal and similar files | As strict, by reading | The registry does the same. The model rounds each share up separately, so its sum can be 0.1% of a bundle higher. No checker, limit or random draw changed |

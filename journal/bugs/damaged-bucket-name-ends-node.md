@@ -11,3 +11,9 @@
 **Cost.** None.
 
 **Test.** `TestDamagedBucketNameReachesTheFatalErrorHandler`.
+
+**Review.** A stop cannot close the database during such a commit, because etcd first waits for the goroutines of `GoAttach`. A Raft snapshot can, if its
+whole installation falls between `Backend()` and the lock in `ForceCommit()`. A commit on a closed backend panics in etcd's pre-commit hook, so the
+handler would restart the node. This has not been seen in a node, and the checksum writes and disk probes have the same race. It remains, because
+`KV().Commit()` can deadlock, by etcd's source: it waits for a write's shared store lock, the write waits for the watchers' lock, and a progress request
+holds that while it waits for the store lock.
