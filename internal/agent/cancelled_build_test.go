@@ -108,6 +108,30 @@ func TestDiskBudgetDeletesOnlyAbandonedDownloads(t *testing.T) {
 	require.Subset(t, robot.listParts(), kept)
 }
 
+func TestDiskBudgetKeepsAPausedDownloadOfARobotWithoutTheTagsVersion(t *testing.T) {
+	s := startSite(t)
+	baseFiles, files := fileSizes{"base": 1}, fileSizes{"model": 16 * mebibyte}
+	base, candidate := s.pushImage(followedTag, baseFiles), s.pushImage("app:next", files)
+	robot := s.newRobot()
+	s.runAdmin("rollout", "start", "app:next", followedTag, "--site", "depot")
+	s.isUplinkSlow.Store(true)
+	robot.startAgent("--follow", followedTag, "--follow", otherTag, "--disk-budget", "1MiB")
+	s.waitForUplinkBytes(5 * mebibyte)
+
+	s.upstreamMutex.Lock()
+	s.runAdmin("rollout", "pause", followedTag)
+	s.upstreamMutex.Unlock()
+	s.requireImage(followedTag, base, baseFiles, robot)
+	s.isUplinkSlow.Store(false)
+	s.requireImage(otherTag, s.pushImage(otherTag, fileSizes{"map": 1}), fileSizes{"map": 1}, robot)
+	s.waitForSilence()
+
+	s.uplinkBytes.Store(0)
+	s.runAdmin("rollout", "resume", followedTag)
+	s.requireImage(followedTag, candidate, files, robot)
+	s.requireUplinkBytes(12 * mebibyte)
+}
+
 // A robot that did not request a download cannot tell whether its peer has abandoned it or is switched off.
 func TestKnownIssueDiskBudgetKeepsReplicasOfAbandonedDownloads(t *testing.T) {
 	s := startSite(t)

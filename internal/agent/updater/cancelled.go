@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -13,12 +14,14 @@ import (
 
 const cancellationPrefix = "cancelled-v1-"
 
-// cancellation records that a move of a followed tag has ended this robot's update. A pause, a rollback and a skipped
-// build look alike until the tag has another ready image. An interrupted update has no such record.
+// cancellation records that a move of a followed tag has ended this robot's update. A pause and a rollback
+// look alike until the tag has a further ready image. An interrupted update has no such record.
 type cancellation struct {
 	Reference protocol.Reference `cbor:"1,keyasint"`
 	// ReadyVersion was ready for Reference at that time. It is zero if none was.
 	ReadyVersion object.Digest `cbor:"2,keyasint"`
+	// RollbackVersion is what a pause or rollback selected instead. It is zero for a skipped build.
+	RollbackVersion object.Digest `cbor:"3,keyasint"`
 }
 
 func (u *Updater) getCancellationPath(manifest object.Digest) string {
@@ -26,10 +29,14 @@ func (u *Updater) getCancellationPath(manifest object.Digest) string {
 }
 
 // saveCancellation does not sync, because a lost record only keeps a download.
-func (u *Updater) saveCancellation(reference protocol.Reference, manifest object.Digest) {
+func (u *Updater) saveCancellation(release coordinator.Release, manifest object.Digest) {
+	reference := release.Reference
 	references, err := u.store.ListReferences()
 	if err == nil {
 		record := cancellation{Reference: reference, ReadyVersion: references[reference.String()].Current.Version}
+		if latest := u.coordinator.Snapshot().Tags[reference]; latest.Record.RollbackSequence > release.Sequence {
+			record.RollbackVersion = latest.Digest
+		}
 		err = os.WriteFile(u.getCancellationPath(manifest), protocol.Marshal(record), 0o600)
 	}
 	if err != nil {
@@ -37,7 +44,7 @@ func (u *Updater) saveCancellation(reference protocol.Reference, manifest object
 	}
 }
 
-// isAbandoned reports whether another version of its tag has become ready since the update to manifest was cancelled.
+// isAbandoned reports whether a further version of its tag has become ready since the update to manifest was cancelled.
 func (u *Updater) isAbandoned(manifest object.Digest) bool {
 	var record cancellation
 	data, err := os.ReadFile(u.getCancellationPath(manifest))
@@ -45,7 +52,7 @@ func (u *Updater) isAbandoned(manifest object.Digest) bool {
 		return false
 	}
 	image, isReady := findReadyImage(u.coordinator.Snapshot(), protocol.ImageStatus{Reference: record.Reference})
-	return isReady && image.Digest != record.ReadyVersion
+	return isReady && image.Digest != record.ReadyVersion && image.Digest != record.RollbackVersion
 }
 
 // removeObsoleteCancellations deletes the records without a plan, and those of abandoned updates that the site has resumed.

@@ -150,7 +150,7 @@ func (u *Updater) installRelease(ctx context.Context, release coordinator.Releas
 
 	// A successor stays published until it is installed, so the leader never sees a gap between the two requests.
 	if err = u.installImage(ctx, image); errors.Is(err, errSuperseded) {
-		u.saveCancellation(release.Reference, image.Manifest)
+		u.saveCancellation(release, image.Manifest)
 	} else {
 		u.publishSuccessor(release.Reference)
 	}
