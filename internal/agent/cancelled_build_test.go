@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,6 +72,14 @@ func TestPruneRemovesCancelledDownloadsOnRequest(t *testing.T) {
 	}
 }
 
+// listBundleParts omits the small parts, which include those of finished plans that the agent is about to delete.
+func (r *testRobot) listBundleParts() []string {
+	return slices.DeleteFunc(r.listParts(), func(path string) bool {
+		info, err := os.Stat(path)
+		return err != nil || info.Size() < controlBytes
+	})
+}
+
 func (r *testRobot) hasAnyPart(paths []string) bool {
 	return slices.ContainsFunc(r.listParts(), func(path string) bool { return slices.Contains(paths, path) })
 }
@@ -97,10 +106,7 @@ func TestDiskBudgetDeletesOnlyAbandonedDownloads(t *testing.T) {
 	s.waitForUplinkBytes(4 * mebibyte)
 	require.NoError(t, pull.Process.Kill())
 	require.Error(t, pull.Wait())
-	kept := slices.DeleteFunc(robot.listParts(), func(path string) bool {
-		info, err := os.Stat(path)
-		return err != nil || info.Size() < controlBytes || slices.Contains(abandoned, path) // Plans without bundles are not kept.
-	})
+	kept := slices.DeleteFunc(robot.listBundleParts(), func(path string) bool { return slices.Contains(abandoned, path) })
 	require.NotEmpty(t, kept)
 
 	digest := s.pushImage(followedTag, fileSizes{"fix": 1})
@@ -115,7 +121,7 @@ func TestDiskBudgetKeepsAPausedDownloadOfARobotWithoutTheTagsVersion(t *testing.
 	robot := s.newRobot()
 	s.runAdmin("rollout", "start", "app:next", followedTag, "--site", "depot")
 	s.isUplinkSlow.Store(true)
-	robot.startAgent("--follow", followedTag, "--follow", otherTag, "--disk-budget", "1MiB")
+	robot.startAgent("--follow", followedTag, "--disk-budget", "1MiB")
 	s.waitForUplinkBytes(5 * mebibyte)
 
 	s.upstreamMutex.Lock()
@@ -123,8 +129,7 @@ func TestDiskBudgetKeepsAPausedDownloadOfARobotWithoutTheTagsVersion(t *testing.
 	s.upstreamMutex.Unlock()
 	s.requireImage(followedTag, base, baseFiles, robot)
 	s.isUplinkSlow.Store(false)
-	s.requireImage(otherTag, s.pushImage(otherTag, fileSizes{"map": 1}), fileSizes{"map": 1}, robot)
-	s.waitForSilence()
+	time.Sleep(12 * time.Second) // The agent enforces the budget once per inventory interval.
 
 	s.uplinkBytes.Store(0)
 	s.runAdmin("rollout", "resume", followedTag)

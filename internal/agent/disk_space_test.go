@@ -154,7 +154,8 @@ func (s *testSite) rollBackDownload(robot *testRobot, files fileSizes, byteCount
 func TestCancelledDownloadOutlivesABuildThatCannotFit(t *testing.T) {
 	s := startSite(t)
 	robot, files := s.startRolledBackRobot()
-	paths := robot.listParts()
+	paths := robot.listBundleParts()
+	require.NotEmpty(t, paths)
 	s.pushImage(otherTag, generateLargeBuild("map", 64*mebibyte))
 	robot.waitForStallReason("insufficient disk space")
 	require.Subset(t, robot.listParts(), paths)
