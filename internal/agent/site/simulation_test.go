@@ -52,6 +52,7 @@ func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 		92013838: "a download is queued behind one that waits for its own discarded plan",
 		94004102: "the robot with the withheld segments becomes a holder, and leaves again",
 		97026996: "an update shares an unsent file with one that waits for absent holders",
+		99096149: "a slow radio extends the firewall of an idle leader into a download",
 		22003522: "only an absent robot stores a recorded plan with shared files",
 		73020999: "a gap and an unrecorded plan are both repeated",
 		75799:    "a successor lacks a gap of one download, and its own lag in another",
@@ -74,11 +75,6 @@ func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 func TestKnownIssueResumedPlanWithSharedFilesDelaysItsUnsentFiles(t *testing.T) {
 	t.Parallel()
 	expectViolation(t, 99041352, "the uplink has been idle")
-}
-
-func TestKnownIssueSimulationDoesNotCountAnExtendedFault(t *testing.T) {
-	t.Parallel()
-	expectViolation(t, 99096149, "twice after 0 interruptions")
 }
 
 // expectViolation skips t if the schedule of seed fails with message, and fails t on any other result.
@@ -130,6 +126,20 @@ func TestSimulationDetectsRepeatedBytes(t *testing.T) {
 		}
 	}
 	t.Fatal("expected a schedule that violates single transfer without a holder timeout")
+}
+
+func TestSimulationDoesNotCountAConnectionDroppedBeforeADownload(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(0, 3, site.DefaultHolderTimeout)
+	s.advanceBy(15 * time.Second)
+	s.injectFault(slowRadio, s.robots[:1], forever)
+	s.injectFault(droppedConnection, s.robots[:1], forever)
+	s.advanceBy(30 * time.Second)
+
+	s.releaseTimes[firstImage] = s.now
+	s.advanceBy(20 * time.Second)
+	require.NotZero(t, s.crossed.countSegments())
+	require.Zero(t, s.interruptionCount)
 }
 
 func TestSimulationDetectsStall(t *testing.T) {

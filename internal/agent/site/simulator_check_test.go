@@ -68,7 +68,10 @@ func (s *simulation) isKnownDownload(receiver *robot, index int) bool {
 
 // countInterruption gives a fault its allowance once a download is exposed to it: bytes are on the uplink, or some robot
 // has not synced them. A fault lasts until endTime, and until the lease requests that it has caused are answered.
-func (s *simulation) countInterruption(endTime time.Duration) {
+func (s *simulation) countInterruption(endTime time.Duration, affected ...*robot) {
+	// A robot has one faultEndTime, so a slowRadio, which has no allowance of its own, can extend this fault.
+	affected = slices.DeleteFunc(slices.Clone(affected), func(r *robot) bool { return s.now >= r.faultEndTime })
+	isExtended := slices.ContainsFunc(affected, func(r *robot) bool { return r.isSlow })
 	isBehind := func(r *robot) bool {
 		return s.crossed.subtract(r.synced) != content{} && len(s.listOutdatedImages(r)) > 0
 	}
@@ -77,8 +80,8 @@ func (s *simulation) countInterruption(endTime time.Duration) {
 	}
 	if len(s.registry.queue) > 0 || slices.ContainsFunc(s.robots, isBehind) {
 		s.interruptionCount++
-	} else if s.now < endTime || slices.ContainsFunc(s.robots, isRecovering) {
-		s.schedule(tickDuration, func() { s.countInterruption(endTime) })
+	} else if s.now < endTime || isExtended || slices.ContainsFunc(s.robots, isRecovering) {
+		s.schedule(tickDuration, func() { s.countInterruption(endTime, affected...) })
 	}
 }
 

@@ -211,8 +211,12 @@ func (s *simulation) injectFault(kind faultKind, affected []*robot, drawDuration
 			r.lanSide, r.missesProbe = s.faultCount, kind == splitWithMissedProbe && r.name == s.registry.record.Leader
 		}
 	}
-	if len(affected) > 0 && kind != slowRadio {
+	switch {
+	case len(affected) == 0 || kind == slowRadio:
+	case kind == droppedConnection: // It has no duration that a slowRadio could extend.
 		s.countInterruption(endTime)
+	default:
+		s.countInterruption(endTime, affected...)
 	}
 }
 
