@@ -72,7 +72,7 @@ func TestPruneRemovesCancelledDownloadsOnRequest(t *testing.T) {
 	}
 }
 
-// listBundleParts omits the small parts, which include those of finished plans that the agent is about to delete.
+// listBundleParts omits the small parts, because plans without bundles are not kept.
 func (r *testRobot) listBundleParts() []string {
 	return slices.DeleteFunc(r.listParts(), func(path string) bool {
 		info, err := os.Stat(path)

@@ -1,6 +1,7 @@
 package updater
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -173,7 +174,7 @@ func (e *executor) runInBackground(ctx context.Context, action site.Action, perf
 		}
 		switch result.Outcome {
 		case site.DiskFull:
-			e.evictPlans(err)
+			e.evictPlans(cmp.Or(e.checkRequestedUpdateSpace(action.Manifest), err))
 			e.publishDiskFailure(result.Failure)
 		case site.ContentMissing, site.PlanExpired:
 			e.config.Logger.Warn("plan is unusable", "manifest", action.Manifest, "error", err)

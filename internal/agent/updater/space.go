@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -28,11 +29,16 @@ type spaceUsage struct {
 	source *transfer.Transfer
 }
 
+func sumHoleSizes(plan protocol.Plan) (byteCount int64) {
+	for _, size := range plan.HoleSizes {
+		byteCount += size
+	}
+	return byteCount
+}
+
 func estimateUsage(update *recipe.Update, plan protocol.Plan) spaceUsage {
 	files := store.ComputeSpace(update.ListObjectSizes())
-	for _, size := range plan.HoleSizes {
-		files.Bytes -= size
-	}
+	files.Bytes -= sumHoleSizes(plan)
 	return spaceUsage{files: files, headroom: store.ComputeSpace([]int64{update.EstimateTemporarySize(plan.HoleSizes)})}
 }
 
@@ -146,6 +152,26 @@ func (u *Updater) ensureSegmentSpace(ctx context.Context, source *transfer.Trans
 func (u *Updater) checkReplicationSpace(source *transfer.Transfer) error {
 	if err := u.store.CheckSpace(u.buildSegmentRequest(source)); isDiskFull(err) {
 		return err
+	}
+	return nil
+}
+
+// checkRequestedUpdateSpace returns the shortage for the files and the segments of a plan for manifest, if this robot requests
+// manifest and has not reserved those files. The shortage for the segments alone understates what an eviction must free.
+func (u *Updater) checkRequestedUpdateSpace(manifest object.Digest) error {
+	requests := u.coordinator.Snapshot().View[0].Requests
+	if !slices.ContainsFunc(requests, func(request site.Request) bool { return request.Target.Manifest == manifest }) {
+		return nil
+	}
+	for _, stored := range u.config.Transfers.List() {
+		plan := stored.Plan()
+		if _, isReserved := u.decodedPlans.Load(stored.ID()); plan.Manifest != manifest || isReserved || stored.Progress().IsComplete {
+			continue
+		}
+		usage := spaceUsage{files: store.Space{Bytes: plan.OutputSize - sumHoleSizes(plan)}, source: stored}
+		if err := u.store.CheckSpace(usage.buildRequest()); isDiskFull(err) {
+			return err
+		}
 	}
 	return nil
 }

@@ -1,0 +1,15 @@
+# A build that could not fit still deleted a cancelled download
+
+**Found by** an occasional failure of `TestCancelledDownloadOutlivesABuildThatCannotFit`.
+
+**Symptom.** A robot with 48 MiB deleted 7 MB of a cancelled download for a build that needed 109 MiB.
+
+**Cause.** A cancelled download is deleted only if that ends a shortage. The installation reported its whole need, but the leader's actions reported only the segments whose descriptors had arrived.
+
+**Fix.** If the robot requests that build, the eviction after a failed action also counts the build's files.
+
+**Cost.** A leader that cannot install a build yields to a robot that can, instead of deleting its cancelled downloads to relay it.
+
+**What remains.** By reading, the estimate is still a lower bound: if the files fit but later segments do not, the deletion can be in vain.
+
+**Test.** The same test, which now waits until the uplink is idle. The bug needs descriptors to arrive before the failed installation ends the download, so without the fix the test failed only 1 of 15 runs. With it, 21 of 21 passed.
