@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -19,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 	"github.com/wisp-registry/wisp/internal/testenv"
 	"github.com/wisp-registry/wisp/internal/testenv/browser"
 )
@@ -140,11 +140,9 @@ func TestUplinkLimitsHoldAndSlowDownloads(t *testing.T) {
 
 func TestFleetStatusPageAndMetrics(t *testing.T) {
 	s := startSite(t)
-	listener, err := net.Listen("tcp", "127.0.0.2:0") // No other test takes ports of this address.
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	agentURL, registryURL := "http://"+listener.Addr().String(), s.cluster.Nodes[0].Endpoint
-	robot := s.newRobot().startAgent("--follow", followedTag, "--name", "picker", "--metrics-listen", listener.Addr().String(), "--log-format", "json")
+	metricsAddress := servertest.FindFreeAddress(t)
+	agentURL, registryURL := "http://"+metricsAddress, s.cluster.Nodes[0].Endpoint
+	robot := s.newRobot().startAgent("--follow", followedTag, "--name", "picker", "--metrics-listen", metricsAddress, "--log-format", "json")
 	s.waitUntil("the empty robot is reported", func() bool { return s.getFleetStatus().Robots[0].IsReported })
 	code, _ := s.fetchURL(agentURL+"/readyz", "")
 	require.Equal(t, http.StatusServiceUnavailable, code)

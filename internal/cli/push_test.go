@@ -3,7 +3,6 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
-	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -45,16 +44,13 @@ func TestPushCommandMovesTagOnlyOnSuccess(t *testing.T) {
 	require.NoError(t, err, stderr)
 	require.Regexp(t, `(?s)scan: .*\(100%\)\nupload: .*\(100%\)\n$`, stderr)
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
 	valid := addImage("second", bytes.Clone)
 	for expected, arguments := range map[string][]string{
 		"truncated or corrupt blob": {addImage("truncated", func(blob []byte) []byte { return blob[:40] })},
 		"truncated or corrupt data": {addImage("corrupt", func(blob []byte) []byte { return append(blob[:40:40], make([]byte, len(blob)-40)...) })},
 		"token":                     {valid, "WISP_TOKEN=wrong"},
 		"scope":                     {valid, "WISP_TOKEN=" + cluster.CreateToken(protocol.ScopePull, "")},
-		"registry is unreachable":   {valid, "WISP_REGISTRY=https://" + listener.Addr().String()},
+		"registry is unreachable":   {valid, "WISP_REGISTRY=https://" + servertest.FindFreeAddress(t)},
 	} {
 		stdout, stderr, err := runCommand(arguments[0], arguments[1:]...)
 		require.Error(t, err)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -77,7 +76,7 @@ func newFixture(t testing.TB) *fixture {
 		require.NoError(t, mount.UnmountRecursive(directory, unix.MNT_DETACH))
 		require.NoError(t, immutable.RemoveAll(directory))
 	})
-	f := &fixture{t: t, directory: directory, cluster: servertest.Start(t, 1), ociAddress: findFreeAddress(t)}
+	f := &fixture{t: t, directory: directory, cluster: servertest.Start(t, 1), ociAddress: servertest.FindFreeAddress(t)}
 	f.store, err = store.Open(directory + "/data")
 	require.NoError(t, err)
 	f.registryHost = strings.TrimPrefix(f.cluster.Endpoints[0], "https://")
@@ -104,13 +103,6 @@ func newFixture(t testing.TB) *fixture {
 	f.writeFile("build/passwd", "root:x:0:0::/:/bin/sh\nrobot:x:1234:1234::/:/bin/sh\n")
 	f.runProgram("cp", testenv.RequireProgram(t, "busybox"), "build/")
 	return f
-}
-
-func findFreeAddress(t testing.TB) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
 }
 
 func (f *fixture) writeFile(name, content string) {

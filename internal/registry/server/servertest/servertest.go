@@ -68,6 +68,14 @@ func New(t testing.TB, nodeCount int) *Cluster {
 	return c
 }
 
+// FindFreeAddress returns a loopback address that stays free while no process listens on it. The kernel can give a
+// port that it chose for a closed listener to any other socket.
+func FindFreeAddress(t testing.TB) string {
+	addresses, err := server.FindFreeAddresses(1)
+	require.NoError(t, err)
+	return addresses[0]
+}
+
 // StartStoppedNodes starts every stopped node and waits until all are serving.
 func (c *Cluster) StartStoppedNodes() {
 	c.t.Helper()
