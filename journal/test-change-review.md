@@ -61,3 +61,12 @@ Another model that had written none of them compared each test with 72599c1, and
 | `TestRebuiltIndexHasIncompleteSnapshotsInOrder` | As strict, with the same refusal for release 1 | It fails if snapshots are ordered only by time |
 | `TestRotationIsRefusedOnceARobotProvesNewerKeys` | As strict, and adds the retirement | Without the guard, it still waited for the refusal when the run ended at 100 s. `TestUnprovenTrustNumberBlocksNoRotation` and `TestRetirementThatARobotProvesCanBeRepeated` have the permitted rotations |
 | 44f1466: the planner model adds the shares of equal and similar files | As strict, by reading | The registry does the same. The model rounds each share up separately, so its sum can be 0.1% of a bundle higher. No checker, limit or random draw changed |
+
+## Changes to the fault runs and the collection simulation
+
+A model that had written none of them read 0707161, fa3184c, e725eda and 0cbde00. No checker was weaker, but two workloads were.
+
+| Change | Lost coverage | Repair |
+|---|---|---|
+| 0707161 | A rollback to a stored image has no missing bytes, so the progress that triggers a fault divided by zero | Triggers use the changed bytes again. The checker's limit still uses the missing ones |
+| fa3184c | Restarts displaced a third of the erasures, isolations, corrupt reads and drains, and more schedules lost a disk | Half of the schedules draw the former faults alone, and CI runs twice as many |

@@ -223,10 +223,10 @@ func (s *site) waitForTrigger(ctx context.Context, drawn siteFault, update *work
 	return phase
 }
 
-// measurePhase also returns the payload of the update so far, as a fraction of its missing bytes.
+// measurePhase also returns the payload of the update so far, as a fraction of its changed bytes.
 func (s *site) measurePhase(robot *machine, update *workload.Update) (phase updatePhase, progress float64) {
 	payload := s.CountPayload() - update.InitialPayload
-	switch progress = float64(payload) / float64(update.MissingBytes); {
+	switch progress = float64(payload) / float64(update.ChangedBytes); {
 	case robot.hasImage(update.Sequence.Load()):
 		return phaseReady, progress
 	case payload < planPayloadBytes:

@@ -45,9 +45,10 @@ type SiteProbe interface {
 // Update describes a running update of a site.
 type Update struct {
 	// Sequence is that of the update's last release. It is math.MaxUint64 until that is acknowledged.
-	Sequence       atomic.Uint64
-	MissingBytes   int64
-	InitialPayload int64
+	Sequence atomic.Uint64
+	// ChangedBytes is the difference from the current release. MissingBytes excludes a release that the robots store.
+	ChangedBytes, MissingBytes int64
+	InitialPayload             int64
 	// HasDiskFault is set by the injector if a robot may have lost its previous image.
 	HasDiskFault bool
 }
@@ -76,13 +77,16 @@ func (r *Registry) NewSite(name string, probe SiteProbe) (*Site, error) {
 
 // RunUpdate moves the followed tag, calls injectFaults, and then waits until every robot is ready.
 func (s *Site) RunUpdate(ctx context.Context, injectFaults func(context.Context, *Update) error) error {
-	targets, missingBytes, err := s.prepareTargets(ctx)
+	targets, changedBytes, err := s.prepareTargets(ctx)
 	if err != nil {
 		return err
 	}
-	update := &Update{MissingBytes: missingBytes, InitialPayload: s.probe.CountPayload()}
+	update := &Update{ChangedBytes: changedBytes, InitialPayload: s.probe.CountPayload()}
+	if targets[0].reference != s.previous {
+		update.MissingBytes = changedBytes
+	}
 	update.Sequence.Store(math.MaxUint64)
-	operation := history.Operation{Kind: history.KindUpdate, Site: s.name, MissingBytes: missingBytes}
+	operation := history.Operation{Kind: history.KindUpdate, Site: s.name, MissingBytes: update.MissingBytes}
 	err = requireSuccess(s.recordCall(operation, func(operation *history.Operation) error {
 		defer func() { operation.PayloadBytes = s.probe.CountPayload() - update.InitialPayload }()
 		defer s.watchReadiness(ctx, update, operation)()
@@ -142,10 +146,7 @@ func (s *Site) prepareTargets(ctx context.Context) (targets []pushedVersion, mis
 	choice, count := s.random.IntN(10), len(s.releases)
 	if choice == 0 && count == 2 && !s.HasRetention {
 		s.releases[0], s.releases[1] = s.releases[1], s.releases[0]
-		if s.releases[1].reference != s.previous {
-			missingBytes = s.releases[1].files.countBytesMissingFrom(s.releases[0].files)
-		}
-		return s.releases[1:], missingBytes, nil
+		return s.releases[1:], s.releases[1].files.countBytesMissingFrom(s.releases[0].files), nil
 	}
 	missingBytes, err = s.pushBuild(ctx)
 	if (choice == 1 || s.HasOverlap) && err == nil {

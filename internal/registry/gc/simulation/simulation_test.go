@@ -29,7 +29,7 @@ import (
 
 var (
 	firstSeed     = flag.Uint64("first-seed", 0, "seed of the first schedule")
-	scheduleCount = flag.Uint64("schedules", 100, "number of schedules")
+	scheduleCount = flag.Uint64("schedules", 200, "number of schedules")
 	printsTraces  = flag.Bool("trace", false, "log the metadata writes of every schedule")
 
 	repositories = [...]string{"first", "second"}
@@ -153,7 +153,9 @@ func injectFault(ctx context.Context, n *node, random *rand.Rand) {
 		time.Sleep(drawDuration(random, time.Second))
 		isEnabled.Store(false)
 	}
-	switch random.IntN(9) {
+	// Half of the schedules have no restarts, which would displace other faults. 20 is the period of the seed's other choices.
+	kindCount := 6 + 3*int(n.simulation.seed/20%2)
+	switch random.IntN(kindCount) {
 	case 0:
 		n.eraseDisk()
 	case 1, 2:
@@ -161,9 +163,9 @@ func injectFault(ctx context.Context, n *node, random *rand.Rand) {
 	case 3:
 		n.simulation.hasCorruptedReads.Store(true)
 		enableFault(&n.simulation.corruptsReads)
-	case 4, 5:
+	case 6, 7:
 		n.losePower(random)
-	case 6:
+	case 8:
 		n.rollBackDisk(random)
 	default:
 		_, _ = n.metadata.Nodes().Update(ctx, "node0", func(member metadata.Node) metadata.Node {
