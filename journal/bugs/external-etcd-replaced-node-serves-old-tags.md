@@ -1,6 +1,6 @@
-# A node of a replaced cluster serves old tags (open)
+# A node of a replaced cluster serves old tags
 
-**Found by** an independent tester (a model), part: cluster, by reading. A Go test reproduces it; it was not run with separate processes.
+**Found by** an independent tester (a model), part: cluster, by reading.
 
 **Symptom.** Three nodes with an external etcd were stopped, and a backup was restored into a new cluster in the same etcd. One old node then restarted with its
 old configuration. It resolved a tag to the version from before the restore, although the new cluster had acknowledged a later push. It also acknowledged
@@ -10,13 +10,18 @@ The manual's procedure allows this: it stops the old nodes, but their systemd un
 
 **Cause.** [A restore uses a new key prefix](external-etcd-refuses-restore.md), and nothing marks the old one as replaced. The quorum is the etcd's, so a node needs no peer.
 
-**Remedy.** Disable the old nodes' services, or erase their node directories.
+**Fix.** The first step of a restore writes its key prefix to the key `current-instance` of the cluster ID. That replaces every instance that is older than the key.
+Each read and transaction compares the key's revision, so a replaced node waits at its start, and refuses requests if it was paused or cut off.
 
-**Sketch of a fix**, not attempted. The first step of a restore writes its resolved instance ID to one key for the cluster ID, outside every instance's prefix. Note that
-the prefix of the empty ID contains all others. A node with another ID refuses to start. Reads and transactions compare the key too, which fences running nodes.
+- Resolving an instance ID does not write the key: a move that starts with unmounted disks also selects a new prefix, and must be able to return.
+- A trial restore must not disable a working cluster. It is refused while a node of that cluster answers. The old keys stay, and writing their prefix to the key selects them again.
+- Releases 1 and 2 ignore the key, so the restore also raises the format version under their prefix, and they exit at their start. One that was never stopped, contrary to step 1 of a restore,
+  and that the restore cannot reach, still serves: only deleting its records would stop it.
 
-- `ResolveInstanceID` must not write the key. A move that starts with unmounted disks also selects a new prefix, and must be able to return (`TestRefusedStartKeepsTheInstanceIDOfThePacks`).
-- The old keys must stay, with a way to select them again: a trial or abandoned restore would otherwise disable the working cluster permanently.
-- Nodes of releases 1 and 2 would ignore the key.
+The same tester suspected two mistakes in `etcd-instance`, and both reproduced. A restored node without the file made a move select the metadata from before the restore; a move now never records a
+replaced instance. And a configuration without `instance_id` left an outdated file in place; it now writes the empty ID.
 
-**Test.** `TestKnownIssueReplacedNodeServesOldTagsFromExternalEtcd`.
+**Cost.** One comparison in each request to an external etcd, without another round trip. A cluster of release 1 or 2 that returns after an abandoned restore must be upgraded.
+
+**Test.** `TestReplacedNodeDoesNotStartOnExternalEtcd`, `TestRestoreFencesARunningNodeUntilTheOperatorSelectsIt`, `TestRestoreKeepsReplacedNodesOfEarlierReleasesFromStarting`, `TestMoveDoesNotSelectReplacedMetadata`,
+`TestConfigurationWithoutInstanceIDReplacesTheSavedOne`. Separate processes showed the same for a restarted and a paused node, and for a restarted one of release 2.

@@ -122,7 +122,11 @@ func (s *Store) beginRestore(ctx context.Context, previous Record[restoreState],
 		state.StartRevision, conditions = revision, []Condition{{key: s.versions.keyPrefix, isPrefix: true}}
 	}
 
-	_, err := s.Commit(ctx, Transaction{If: conditions, Then: []Operation{s.restores.Put(restoreStateKey, state), s.restores.Put(activeRestoreKey, state)}})
+	transaction := Transaction{If: conditions, Then: []Operation{s.restores.Put(restoreStateKey, state), s.restores.Put(activeRestoreKey, state)}}
+	if err := s.prepareReplacement(ctx, &transaction); err != nil {
+		return err
+	}
+	_, err := s.Commit(ctx, transaction)
 	return err
 }
 

@@ -59,6 +59,8 @@ type Options struct {
 	Signer protocol.Signer
 	// InstanceID, unless empty, separates the keys of registries with one ClusterID.
 	InstanceID string
+	// IsEtcdShared is set if other instances may use the same etcd. A restore into one of them then disables this one.
+	IsEtcdShared bool
 	// NodeName must be unique among the open stores of a cluster.
 	NodeName string
 	Logger   *slog.Logger
@@ -73,6 +75,8 @@ type Store struct {
 	keyPrefix     string
 	outcomeSlots  chan *outcomeSlot
 	unknownFields unknownFields
+	// fence is nil unless Options.IsEtcdShared is set.
+	fence *instanceFence
 	// conflictRetries lets one request at a time repeat its transaction after a conflict.
 	conflictRetries *semaphore.Weighted
 
@@ -121,6 +125,9 @@ func Open(ctx context.Context, backend Backend, options Options) (*Store, error)
 
 		conflictRetries: semaphore.NewWeighted(1),
 	}
+	if options.IsEtcdShared {
+		s.fence = newInstanceFence(options.Signer.ClusterID, options.InstanceID)
+	}
 	s.lifetime, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	s.outcomeSlots = newOutcomeSlots(s.keyPrefix + "receipts/" + options.NodeName + "/")
 	s.nodes = NewTable[Node](s, "nodes")
@@ -168,7 +175,7 @@ func (s *Store) executeOperation(ctx context.Context, operation clientv3.Op) (cl
 		if err != nil {
 			return clientv3.OpResponse{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
-		response, err := s.client.Do(attemptContext, operation)
+		response, err := s.fence.sendOperation(attemptContext, s.client, operation)
 		if errors.Is(attemptContext.Err(), context.DeadlineExceeded) {
 			timeoutCount++
 		}
@@ -176,7 +183,7 @@ func (s *Store) executeOperation(ctx context.Context, operation clientv3.Op) (cl
 		if err == nil || isPermanent(err) {
 			return response, err
 		}
-		if time.Now().After(deadline) || s.lifetime.Err() != nil {
+		if time.Now().After(deadline) || s.lifetime.Err() != nil || errors.Is(err, errReplaced) {
 			// The attempt's context error is not wrapped: it is not the caller's.
 			return response, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 		}

@@ -17,12 +17,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
 
-	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/backup"
-	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
-	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
@@ -153,7 +149,7 @@ func TestStatusWithAQuorumHasTheCurrentNodes(t *testing.T) {
 }
 
 // replaceConfigurations gives the nodes of cluster the configurations of "init --keys-from".
-func replaceConfigurations(t *testing.T, cluster *servertest.Cluster) {
+func replaceConfigurations(t *testing.T, cluster *servertest.Cluster) server.ClusterDirectory {
 	replacement := server.ClusterDirectory(t.TempDir())
 	require.NoError(t, replacement.InitializeFrom(cluster.Directory, cluster.Configs[0].Nodes, nil))
 	for index, previous := range cluster.Configs {
@@ -162,6 +158,7 @@ func replaceConfigurations(t *testing.T, cluster *servertest.Cluster) {
 		config.ExternalEtcd = previous.ExternalEtcd
 		cluster.Configs[index] = config
 	}
+	return replacement
 }
 
 func requireTagCount(t *testing.T, cluster *servertest.Cluster, expected int) {
@@ -214,11 +211,7 @@ func TestEmptyNodeWithANewInstanceIDWaitsForItsPeers(t *testing.T) {
 	replaceConfigurations(t, cluster)
 	cluster.DataDirectories[2] += "-replaced"
 
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	var err error
-	cluster.Nodes[2], err = server.Start(ctx, cluster.Configs[2], cluster.DataDirectories[2], slog.New(slog.DiscardHandler))
-	require.ErrorIs(t, err, context.DeadlineExceeded)
+	requireWaitingStart(t, cluster, 2)
 	requireTagCount(t, cluster, 1)
 }
 
@@ -241,43 +234,4 @@ func TestRefusedStartKeepsTheInstanceIDOfThePacks(t *testing.T) {
 	cluster.DataDirectories[0] = usedDirectory
 	replaceConfigurations(t, cluster)
 	requireTagCount(t, cluster, 1)
-}
-
-func TestKnownIssueReplacedNodeServesOldTagsFromExternalEtcd(t *testing.T) {
-	t.Parallel()
-	cluster, directory := startWithExternalEtcd(t, 3, nil), backup.Directory(t.TempDir())
-	pushImage := func(content string) {
-		image, node := gctest.NewImage(t, []byte("{}"), []byte(content)), cluster.Nodes[0]
-		require.NoError(t, image.Push(t.Context(), ingest.New(node.Metadata, node.Packs), node.Packs, stableTag))
-	}
-	pushImage("old")
-	_, err := directory.CreateSnapshot(t.Context(), cluster.NewClient(cluster.AdminToken))
-	require.NoError(t, err)
-	stopNodes(cluster, 0, 1, 2)
-
-	// The restored cluster has one node, at the address of node1.
-	replacement, previous, endpoints := server.ClusterDirectory(t.TempDir()), cluster.Configs[0], cluster.Endpoints
-	require.NoError(t, replacement.InitializeFrom(cluster.Directory, previous.Nodes[:1], nil))
-	cluster.Configs[0], err = server.LoadConfig(replacement.ConfigPath(previous.Name))
-	require.NoError(t, err)
-	cluster.Configs[0].ExternalEtcd, cluster.Endpoints = previous.ExternalEtcd, endpoints[:1]
-	cluster.DataDirectories[0] += "-restored"
-	cluster.LaunchNodes(0)()
-	adminToken, err := replacement.ReadAdminToken()
-	require.NoError(t, err)
-	_, err = directory.Restore(t.Context(), cluster.NewClientConfig(adminToken), backup.RestoreOptions{})
-	require.NoError(t, err)
-	pushImage("new")
-	expected := servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.Resolve, stableTag)
-
-	// node3 restarts with its old configuration. A refusal to start or to answer is correct.
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	cluster.Endpoints = endpoints[2:]
-	cluster.Nodes[2], err = server.Start(ctx, cluster.Configs[2], cluster.DataDirectories[2], slog.New(slog.DiscardHandler))
-	var actual protocol.Resolution
-	if err == nil {
-		actual, err = client.Call(ctx, cluster.NewClient(cluster.AdminToken), protocol.Resolve, stableTag)
-	}
-	testenv.ExpectFailure(t, err != nil || bytes.Equal(expected.Version, actual.Version), "node3 resolved the tag to the version from before the restore")
 }

@@ -30,7 +30,7 @@ func (n *Node) getInstancePath() string { return filepath.Join(n.dataDirectory, 
 
 // resolveInstanceID sets n.instanceID. A used data directory keeps its ID until the pack store has accepted the metadata.
 func (n *Node) resolveInstanceID(ctx context.Context) (err error) {
-	if !n.hasInstanceID() {
+	if n.config.ExternalEtcd == nil || n.config.InstanceID == "" {
 		return nil
 	}
 	n.instanceID, err = metadata.ResolveInstanceID(ctx, n.backend, n.config.ClusterID, n.config.InstanceID, func() (string, error) { return n.proposeInstanceID(ctx) })
@@ -40,11 +40,9 @@ func (n *Node) resolveInstanceID(ctx context.Context) (err error) {
 	return err
 }
 
-func (n *Node) hasInstanceID() bool { return n.config.ExternalEtcd != nil && n.config.InstanceID != "" }
-
 // saveInstanceID stores n.instanceID for the next change of addresses.
 func (n *Node) saveInstanceID() {
-	if !n.hasInstanceID() {
+	if n.config.ExternalEtcd == nil {
 		return
 	}
 	if err := durable.WriteJSON(n.getInstancePath(), savedInstance{ID: n.instanceID}, 0o644); err != nil {
@@ -74,18 +72,8 @@ func (n *Node) proposeInstanceID(ctx context.Context) (string, error) {
 	if id, err := n.getUsedInstanceID(ctx, protocol.Empty{}); err == nil {
 		return id, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, instanceQueryTimeout)
-	defer cancel()
-	ids, failures := make([]string, len(n.config.Nodes)), make([]error, len(n.config.Nodes))
-	var queries sync.WaitGroup
-	for index, node := range n.config.Nodes {
-		queries.Go(func() {
-			ids[index], failures[index] = getUsedInstanceID.Invoke(ctx, transport.RequirePeer(n.transport, node.Name), node.Endpoint(), protocol.Empty{})
-		})
-	}
-	queries.Wait()
-	// Releases 1 and 2 lack the route, and use the empty ID.
-	if index := slices.IndexFunc(failures, func(err error) bool { return err == nil || errors.Is(err, protocol.ErrUnknownRoute) }); index >= 0 {
+	ids, failures := n.queryInstanceIDs(ctx, n.config.listNodes())
+	if index := slices.Index(failures, nil); index >= 0 {
 		return ids[index], nil
 	}
 	for index, err := range failures {
@@ -94,4 +82,45 @@ func (n *Node) proposeInstanceID(ctx context.Context) (string, error) {
 		}
 	}
 	return n.config.InstanceID, nil
+}
+
+// queryInstanceIDs returns the result of getUsedInstanceID for each of nodes.
+func (n *Node) queryInstanceIDs(ctx context.Context, nodes []metadata.Node) (ids []string, failures []error) {
+	ctx, cancel := context.WithTimeout(ctx, instanceQueryTimeout)
+	defer cancel()
+	ids, failures = make([]string, len(nodes)), make([]error, len(nodes))
+	var queries sync.WaitGroup
+	for index, node := range nodes {
+		queries.Go(func() {
+			ids[index], failures[index] = getUsedInstanceID.Invoke(ctx, transport.RequirePeer(n.transport, node.Name), node.Endpoint, protocol.Empty{})
+			if errors.Is(failures[index], protocol.ErrUnknownRoute) {
+				failures[index] = nil // Releases 1 and 2 lack the route, and use the empty ID.
+			}
+		})
+	}
+	queries.Wait()
+	return ids, failures
+}
+
+// applyRestoreStep does not begin a restore that would disable a running cluster in the same external etcd.
+func (n *Node) applyRestoreStep(ctx context.Context, step protocol.RestoreStep) (protocol.RestoreStepResponse, error) {
+	if step.Index == 0 {
+		if err := n.requireStoppedPredecessor(ctx); err != nil {
+			return protocol.RestoreStepResponse{}, err
+		}
+	}
+	return n.Metadata.ApplyRestoreStep(ctx, step)
+}
+
+func (n *Node) requireStoppedPredecessor(ctx context.Context) error {
+	nodes, err := n.Metadata.ListReplaceableNodes(ctx)
+	ids, failures := n.queryInstanceIDs(ctx, nodes)
+	for index, node := range nodes {
+		// A node of this cluster may have the name and the address of a previous one.
+		if failures[index] == nil && ids[index] != n.instanceID || protocol.HasCode(failures[index], protocol.CodeForbidden) {
+			return protocol.Errorf(protocol.CodeConflict, "node %s of the previous cluster is running at %s, and a restore would disable it: "+
+				"stop it first, or restore into another etcd", node.Name, node.Endpoint)
+		}
+	}
+	return err
 }

@@ -132,7 +132,7 @@ func (n *Node) openMetadata(ctx context.Context) (err error) {
 	if err := n.resolveInstanceID(ctx); err != nil {
 		return err
 	}
-	options := metadata.Options{InstanceID: n.instanceID, Signer: n.credentials.Signer, NodeName: n.config.Name, Logger: n.logger}
+	options := metadata.Options{InstanceID: n.instanceID, IsEtcdShared: n.member == nil, Signer: n.credentials.Signer, NodeName: n.config.Name, Logger: n.logger}
 	n.Metadata, err = metadata.Open(ctx, n.backend, options)
 	if err != nil {
 		return err

@@ -1,0 +1,124 @@
+package metadata
+
+// A restore into an external etcd replaces every instance of the cluster ID that exists at its first step.
+//
+// The etcd keeps their keys and its quorum, so one of their nodes could serve them alone. The restore therefore writes its
+// key prefix to currentInstanceKey, and each operation of a Store compares the revision of that key.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const currentInstanceKey = "current-instance"
+
+var errReplaced = errors.New("a restore has replaced this cluster")
+
+// instanceFence refuses the operations of a replaced instance. It is safe for concurrent use.
+type instanceFence struct {
+	key            string
+	instancePrefix string
+	// acceptedRevision is a revision of key that does not replace the instance. It is 0 for an absent key.
+	acceptedRevision atomic.Int64
+}
+
+func newInstanceFence(clusterID, instanceID string) *instanceFence {
+	return &instanceFence{key: getKeyPrefix(clusterID, "") + currentInstanceKey, instancePrefix: getKeyPrefix(clusterID, instanceID)}
+}
+
+// buildReads returns the operations whose responses checkResponses needs.
+func (f *instanceFence) buildReads() []clientv3.Op {
+	return []clientv3.Op{clientv3.OpGet(f.key), clientv3.OpGet(f.instancePrefix + resolvedInstanceKey)}
+}
+
+// checkResponses accepts the current instance, and one that was created later, which the next restore needs.
+func (f *instanceFence) checkResponses(responses []*etcdserverpb.ResponseOp) error {
+	var revision int64
+	for _, current := range responses[0].GetResponseRange().Kvs {
+		revision = current.ModRevision
+		own := responses[1].GetResponseRange().Kvs
+		if string(current.Value) != f.instancePrefix && (len(own) == 0 || own[0].CreateRevision < revision) {
+			return fmt.Errorf("%w (expected key prefix %s, actual key prefix %s)", errReplaced, current.Value, f.instancePrefix)
+		}
+	}
+	f.acceptedRevision.Store(revision)
+	return nil
+}
+
+// sendOperation is client.Do for a read or a transaction. A nil fence refuses nothing.
+func (f *instanceFence) sendOperation(ctx context.Context, client *clientv3.Client, operation clientv3.Op) (clientv3.OpResponse, error) {
+	if f == nil {
+		return client.Do(ctx, operation)
+	}
+	for {
+		isAccepted := Condition{key: f.key, revision: f.acceptedRevision.Load()}.toComparison()
+		response, err := client.Do(ctx, clientv3.OpTxn([]clientv3.Cmp{isAccepted}, []clientv3.Op{operation}, f.buildReads()))
+		if err != nil {
+			return clientv3.OpResponse{}, err
+		}
+		if response.Txn().Succeeded {
+			return unwrapResponse(response.Txn()), nil
+		}
+		if err := f.checkResponses(response.Txn().Responses); err != nil {
+			return clientv3.OpResponse{}, fmt.Errorf("%w: stop this node, or abandon the restored cluster and its writes with \"etcdctl put %s %s\"", err, f.key, f.instancePrefix)
+		}
+	}
+}
+
+// unwrapResponse returns the response of the only operation of outer.
+func unwrapResponse(outer *clientv3.TxnResponse) clientv3.OpResponse {
+	if read := outer.Responses[0].GetResponseRange(); read != nil {
+		read.Header = outer.Header
+		return (*clientv3.GetResponse)(read).OpResponse()
+	}
+	transaction := outer.Responses[0].GetResponseTxn()
+	transaction.Header = outer.Header
+	return (*clientv3.TxnResponse)(transaction).OpResponse()
+}
+
+// getInstanceTable returns the counterpart of table in the instance with instancePrefix.
+func getInstanceTable[V any](table *Table[V], instancePrefix string) *Table[V] {
+	return &Table[V]{store: table.store, keyPrefix: instancePrefix + table.keyPrefix[len(table.store.keyPrefix):]}
+}
+
+// prepareReplacement adds to transaction the writes that replace all other instances.
+func (s *Store) prepareReplacement(ctx context.Context, transaction *Transaction) error {
+	if s.fence == nil {
+		return nil
+	}
+	transaction.Then = append(transaction.Then, Operation{request: clientv3.OpPut(s.fence.key, s.keyPrefix), isRaw: true})
+
+	// Releases 1 and 2 ignore the fence. They use the empty instance ID, and do not start on a later format version.
+	firstPrefix := getKeyPrefix(s.signer.ClusterID, "")
+	table := getInstanceTable(s.getFormatTable(), firstPrefix)
+	version, err := getForUpdate(ctx, transaction, table, formatVersionKey)
+	if firstPrefix != s.keyPrefix && version.Value < Release3FormatVersion {
+		transaction.Then = append(transaction.Then, table.Put(formatVersionKey, Release3FormatVersion))
+	}
+	return err
+}
+
+// ListReplaceableNodes returns the nodes of the instance that was restored last, or else of the one with the empty ID.
+// It returns none if that is this store's instance.
+func (s *Store) ListReplaceableNodes(ctx context.Context) ([]Node, error) {
+	if s.fence == nil {
+		return nil, nil
+	}
+	response, err := s.executeOperation(ctx, clientv3.OpGet(s.fence.key))
+	if err != nil {
+		return nil, err
+	}
+	currentPrefix := getKeyPrefix(s.signer.ClusterID, "")
+	for _, current := range response.Get().Kvs {
+		currentPrefix = string(current.Value)
+	}
+	if currentPrefix == s.keyPrefix {
+		return nil, nil
+	}
+	return listValues(ctx, getInstanceTable(s.nodes, currentPrefix), "")
+}

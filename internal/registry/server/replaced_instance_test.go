@@ -1,0 +1,159 @@
+package server_test
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/backup"
+	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
+	"github.com/wisp-registry/wisp/internal/registry/ingest"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/server"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+)
+
+// startWithBackup returns a cluster with an external etcd and stableTag, and its backup.
+func startWithBackup(t *testing.T, nodeCount int) (*servertest.Cluster, backup.Directory) {
+	cluster, directory := startWithExternalEtcd(t, nodeCount, nil), backup.Directory(t.TempDir())
+	image, node := gctest.NewImage(t, []byte("{}"), []byte("content")), cluster.Nodes[0]
+	require.NoError(t, image.Push(t.Context(), ingest.New(node.Metadata, node.Packs), node.Packs, stableTag))
+	_, err := directory.CreateSnapshot(t.Context(), cluster.NewClient(cluster.AdminToken))
+	require.NoError(t, err)
+	return cluster, directory
+}
+
+// startReplacement returns an empty cluster of one node with the keys and the etcd of previous, at another address.
+func startReplacement(t *testing.T, previous *servertest.Cluster) *servertest.Cluster {
+	cluster := servertest.New(t, 1)
+	cluster.Directory, cluster.Roots, cluster.Configs[0].ExternalEtcd = previous.Directory, previous.Roots, previous.Configs[0].ExternalEtcd
+	var err error
+	cluster.AdminToken, err = replaceConfigurations(t, cluster).ReadAdminToken()
+	require.NoError(t, err)
+	cluster.StartStoppedNodes()
+	return cluster
+}
+
+func restoreBackup(t *testing.T, cluster *servertest.Cluster, directory backup.Directory) error {
+	_, err := directory.Restore(t.Context(), cluster.NewClientConfig(cluster.AdminToken), backup.RestoreOptions{})
+	return err
+}
+
+func requireWaitingStart(t *testing.T, cluster *servertest.Cluster, index int) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	var err error
+	cluster.Nodes[index], err = server.Start(ctx, cluster.Configs[index], cluster.DataDirectories[index], slog.New(slog.DiscardHandler))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func connectToEtcd(t *testing.T, cluster *servertest.Cluster) (etcd *clientv3.Client, keyPrefix string) {
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: cluster.Configs[0].ExternalEtcd.Endpoints, Logger: zap.NewNop()})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = etcd.Close() })
+	return etcd, "/wisp/v1/" + cluster.Configs[0].ClusterID + "/"
+}
+
+func TestReplacedNodeDoesNotStartOnExternalEtcd(t *testing.T) {
+	t.Parallel()
+	original, directory := startWithBackup(t, 3)
+	stopNodes(original, 0, 1, 2)
+	first := startReplacement(t, original)
+	require.NoError(t, restoreBackup(t, first, directory))
+	requireWaitingStart(t, original, 2)
+
+	first.StopNode(0)
+	require.NoError(t, restoreBackup(t, startReplacement(t, original), directory))
+	requireWaitingStart(t, first, 0)
+}
+
+func TestRestoreFencesARunningNodeUntilTheOperatorSelectsIt(t *testing.T) {
+	t.Parallel()
+	original, directory := startWithBackup(t, 1)
+	store, replacement := original.Nodes[0].Metadata, startReplacement(t, original)
+	require.ErrorContains(t, restoreBackup(t, replacement, directory), "node1 of the previous cluster is running")
+
+	// The replacement cannot reach the node at this address.
+	require.NoError(t, store.UpdateNodes(t.Context(), func(nodes []metadata.Node) ([]metadata.Node, error) {
+		nodes[0].Endpoint = "https://" + nodes[0].RaftAddress
+		return nodes, nil
+	}))
+	require.NoError(t, restoreBackup(t, replacement, directory))
+	_, err := store.Resolve(t.Context(), stableTag)
+	require.ErrorIs(t, err, metadata.ErrUnavailable)
+	table := metadata.NewTable[int](store, "test")
+	_, err = table.CompareAndPut(t.Context(), "key", 0, 1)
+	etcd, keyPrefix := connectToEtcd(t, original)
+	require.ErrorContains(t, err, "etcdctl put "+keyPrefix+"current-instance "+keyPrefix)
+
+	_, err = etcd.Put(t.Context(), keyPrefix+"current-instance", keyPrefix)
+	require.NoError(t, err)
+	_, err = table.CompareAndPut(t.Context(), "key", 0, 1)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, advanceTag(t, original.NewClient(original.AdminToken)))
+	_, err = replacement.Nodes[0].Metadata.Resolve(t.Context(), stableTag)
+	require.ErrorIs(t, err, metadata.ErrUnavailable)
+}
+
+func TestRestoreKeepsReplacedNodesOfEarlierReleasesFromStarting(t *testing.T) {
+	t.Parallel()
+	original, directory := startWithBackup(t, 1)
+	original.StopNode(0)
+	etcd, keyPrefix := connectToEtcd(t, original)
+	_, err := etcd.Put(t.Context(), keyPrefix+"tables/format/version", string(protocol.Marshal(metadata.Release2FormatVersion)))
+	require.NoError(t, err)
+
+	require.NoError(t, restoreBackup(t, startReplacement(t, original), directory))
+	response, err := etcd.Get(t.Context(), keyPrefix+"tables/format/version")
+	require.NoError(t, err)
+	require.Equal(t, protocol.Marshal(metadata.Release3FormatVersion), response.Kvs[0].Value)
+}
+
+func TestMoveDoesNotSelectReplacedMetadata(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startWithBackup(t, 3)
+	stopNodes(cluster, 0, 1, 2)
+	var err error
+	cluster.AdminToken, err = replaceConfigurations(t, cluster).ReadAdminToken()
+	require.NoError(t, err)
+	for index := range cluster.DataDirectories {
+		cluster.DataDirectories[index] += "-restored"
+	}
+	cluster.StartStoppedNodes()
+	require.NoError(t, restoreBackup(t, cluster, directory))
+	sequence := advanceTag(t, cluster.NewClient(cluster.AdminToken))
+	stopNodes(cluster, 0, 1, 2)
+
+	replaceConfigurations(t, cluster)
+	require.NoError(t, os.Remove(filepath.Join(cluster.DataDirectories[0], "etcd-instance")))
+	requireWaitingStart(t, cluster, 0)
+	cluster.StartStoppedNodes()
+	require.Equal(t, sequence+1, advanceTag(t, cluster.NewClient(cluster.AdminToken)))
+}
+
+func TestConfigurationWithoutInstanceIDReplacesTheSavedOne(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.New(t, 1)
+	cluster.Configs[0].ExternalEtcd = startExternalEtcd(t, nil)
+	defer cluster.StopNode(0)
+	original := cluster.Configs[0]
+	replaceConfigurations(t, cluster)
+	cluster.StartStoppedNodes()
+	cluster.StopNode(0)
+	cluster.Configs[0] = original
+	cluster.StartStoppedNodes()
+	createTag(t, cluster)
+	cluster.StopNode(0)
+
+	replaceConfigurations(t, cluster)
+	requireTagCount(t, cluster, 1)
+}
