@@ -115,19 +115,24 @@ func (c *Coordinator) sendTrustChain(ctx context.Context, firstNumber int) {
 }
 
 // runTrustChecks calls checkRegistry on some follower of the site about once a day, until ctx ends, because a leader
-// could withhold its own revocation. The phase is random, so that robots which restart daily check too.
+// could withhold its own revocation. The phase is random, so that robots which restart daily check too. A failed check is
+// repeated every hour, unless the registry has refused it.
 func (c *Coordinator) runTrustChecks(ctx context.Context, checkRegistry func(context.Context) error) {
 	const hoursPerDay = 24
-	for phase := rand.Float64(); notify.Sleep(ctx, time.Hour) == nil; {
+	for phase, isDue := rand.Float64(), false; notify.Sleep(ctx, time.Hour) == nil; {
 		snapshot := c.Snapshot()
 		if needsSession(snapshot) || len(snapshot.View) == 1 {
 			continue
 		}
 		if phase += 1 / float64(hoursPerDay*(len(snapshot.View)-1)); phase >= 1 {
-			phase--
-			if err := checkRegistry(ctx); err != nil {
-				c.config.Logger.Debug("ask the registry for revocations", "error", err)
-			}
+			phase, isDue = phase-1, true
+		}
+		if !isDue {
+			continue
+		}
+		err := checkRegistry(ctx)
+		if isDue = err != nil && !IsRefusal(err); err != nil {
+			c.config.Logger.Debug("ask the registry for revocations", "error", err)
 		}
 	}
 }

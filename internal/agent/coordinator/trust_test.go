@@ -52,6 +52,23 @@ func TestFollowersAskTheRegistryForRevocationsDaily(t *testing.T) {
 	}
 }
 
+func TestFollowerRepeatsARevocationCheckUnlessItIsRefused(t *testing.T) {
+	t.Parallel()
+	for code, expectedInterval := range map[protocol.Code]time.Duration{protocol.CodeUnavailable: time.Hour, protocol.CodeUnauthenticated: 5 * 24 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &Coordinator{config: Config{Logger: slog.Default()}, snapshot: Snapshot{View: make(site.View, 6)}}
+			ctx, cancel := context.WithTimeout(t.Context(), 11*24*time.Hour)
+			defer cancel()
+			var checkTimes []time.Time
+			c.runTrustChecks(ctx, func(context.Context) error {
+				checkTimes = append(checkTimes, time.Now())
+				return protocol.Errorf(code, "the check failed")
+			})
+			require.Equal(t, expectedInterval, checkTimes[1].Sub(checkTimes[0]))
+		})
+	}
+}
+
 func TestRunningFollowerDialsTheRegistryWithinADay(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

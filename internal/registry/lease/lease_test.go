@@ -101,7 +101,6 @@ func TestCheckReturnsTheRevocationsThatAFollowerLacks(t *testing.T) {
 	follower := enrollRobot(cluster, "follower")
 	enrollRobot(cluster, "leader")
 	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: "warehouse", Robot: "leader"})
-	require.NoError(t, cluster.Nodes[0].Metadata.SyncRobots(t.Context()))
 
 	update := servertest.CallRoute(t, follower, protocol.CheckLeaseService, protocol.LeaseCheckRequest{})
 	list, err := update.Revocations.Verify(servertest.CallRoute(t, follower, protocol.GetTrust, protocol.Empty{}))
