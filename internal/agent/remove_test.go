@@ -57,7 +57,9 @@ func TestWipeDeletesImmutableFilesAndKeepsTheIdentity(t *testing.T) {
 	require.ErrorContains(t, wipeErr, "1 mount or container uses")
 
 	require.ErrorIs(t, os.Remove(r.getObjectPath("first", mebibyte)), syscall.EPERM)
-	testenv.WaitUntil(t, func() bool { return runCommand("wipe") == nil }) // A new mount namespace of another test may have copied the mount.
+	// This detaches the copies in mount namespaces that other processes created meanwhile. One that is ending does so itself.
+	require.NoError(t, os.Remove(mountPoint))
+	testenv.WaitUntil(t, func() bool { return runCommand("wipe") == nil })
 	entries, err := os.ReadDir(r.directory + "/store")
 	require.NoError(t, err)
 	require.Len(t, entries, 1)

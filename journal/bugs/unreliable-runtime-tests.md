@@ -11,3 +11,7 @@ delays the open. All three fixtures with podman now use file locks, which are in
 
 **`start the OCI endpoint: bind: address already in use`.** The fixture took a port by listening on port 0 and closing the listener, and the kernel gave the port
 to another socket before the agent started. It and three other tests now call `servertest.FindFreeAddress`, which reserves a port below the ephemeral range.
+
+**`TestWipeDeletesImmutableFilesAndKeepsTheIdentity` timed out.** A mount namespace that another test created between `wisp mount` and `wisp unmount` kept a copy of the
+mount, so `wisp wipe` rightly refused for as long as that namespace lived. A loop that creates a long-lived namespace after each mount shows it in every run.
+The test now removes the mount point, which detaches every copy. So do the tests of `agent/rootfs`, which had the same mistake.

@@ -133,7 +133,7 @@ const killedPinHolderScript = readOnlyDiskScript + ` && set -- unshare --pid --f
 func TestMountOnReadOnlyDiskKeepsItsImageWithoutItsPinHolder(t *testing.T) {
 	t.Parallel()
 	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))
-	require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{}))) // The next mount uses these layers on the disk.
+	f.removeMount(t, f.mountImage(t, rootfs.MountOptions{})) // The next mount uses these layers on the disk.
 	root, endNamespace := f.mountInPrivateNamespace(t, killedPinHolderScript, f.dataDirectory)
 	f.replaceImage(t)
 	require.Equal(t, "first", readText(t, root, "first"))
@@ -156,7 +156,9 @@ func TestKnownIssueIsolatedCollectionMissesAMountWithoutItsPinHolder(t *testing.
 func TestCopyOfAnEndedMountIsRemoved(t *testing.T) {
 	t.Parallel()
 	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))
-	require.NoError(t, unix.Unmount(f.mountImage(t, rootfs.MountOptions{}), unix.MNT_DETACH))
+	mountPoint := f.mountImage(t, rootfs.MountOptions{})
+	require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH))
+	require.NoError(t, os.Remove(mountPoint)) // See removeMount.
 	for _, option := range []string{"--preserve=xattr", "--no-preserve=xattr"} {
 		for _, directory := range []string{t.TempDir(), testenv.CreateLoopFilesystem(t, "16M").MountPoint} {
 			testenv.RunCommand(t, exec.CommandContext(t.Context(), "cp", "-a", option, f.dataDirectory+"/.", directory))

@@ -1,7 +1,6 @@
 package rootfs_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -65,9 +64,9 @@ func TestSmallUpdateAbovePatchRepeatsNoEarlierChange(t *testing.T) {
 		expectedDirectory := f.exportImage(t)
 		mountPoint := f.mountImage(t, rootfs.MountOptions{})
 		requireEqualTrees(t, expectedDirectory, mountPoint)
-		require.NoError(t, f.Unmount(mountPoint))
+		f.removeMount(t, mountPoint)
 	}
-	require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+	f.removeMount(t, f.mountImage(t, rootfs.MountOptions{}))
 
 	for seed, firstIndex := range []int{130, 120, 131} {
 		buildImage(seed+1, firstIndex).MakeReady(t, f.store, reference, 2)
@@ -103,7 +102,7 @@ func TestPatchAbovePatchShowsTheExactTree(t *testing.T) {
 	}
 	f := newFixtureAt(t, t.TempDir(), buildImage(0))
 	for _, firstIndex := range []int{1200, 930, 931} {
-		require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+		f.removeMount(t, f.mountImage(t, rootfs.MountOptions{}))
 		buildImage(firstIndex).MakeReady(t, f.store, reference, 2)
 		_, err := f.store.Collect(t.Context(), store.CollectOptions{})
 		require.NoError(t, err)
@@ -128,13 +127,13 @@ func TestThinLayerRepeatsDistantHardlinksAfterBaseIsCollected(t *testing.T) {
 		return image
 	}
 	f := newFixtureAt(t, t.TempDir(), buildImage("1/link", "30/link", "8/link"))
-	require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+	f.removeMount(t, f.mountImage(t, rootfs.MountOptions{}))
 
 	for _, linkedPaths := range [][]string{{"1/link", "30/link"}, {"1/link", "30/link", "8/link", "9/link"}, {"30/link", "8/link"}} {
 		buildImage(linkedPaths...).MakeReady(t, f.store, reference, 2)
 		mountPoint := f.mountImage(t, rootfs.MountOptions{})
 		requireEqualTrees(t, f.exportImage(t), mountPoint)
-		require.NoError(t, f.Unmount(mountPoint))
+		f.removeMount(t, mountPoint)
 		_, err := f.store.Collect(t.Context(), store.CollectOptions{})
 		require.NoError(t, err)
 	}
@@ -179,8 +178,7 @@ func TestLayersArePreparedBeforeReadyAndRemovedWithTheirImage(t *testing.T) {
 	f.replaceImage(t)
 	require.Equal(t, prepared, f.listTreePaths(t, "*"))
 
-	require.NoError(t, f.Unmount(mountPoint))
-	require.NoError(t, os.Remove(mountPoint))
+	f.removeMount(t, mountPoint)
 	f.waitUntilReleased(t)
 	require.Empty(t, f.listTreePaths(t, "*"))
 }
@@ -188,7 +186,7 @@ func TestLayersArePreparedBeforeReadyAndRemovedWithTheirImage(t *testing.T) {
 func TestCopiedDataDirectoryRebuildsItsLayers(t *testing.T) {
 	t.Parallel()
 	f := newFixtureAt(t, t.TempDir(), buildVersion("file"))
-	require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+	f.removeMount(t, f.mountImage(t, rootfs.MountOptions{}))
 	copyDirectory := filepath.Join(t.TempDir(), "copy")
 	output, err := exec.Command("cp", "-r", "--preserve=timestamps,mode", f.dataDirectory, copyDirectory).CombinedOutput()
 	require.NoError(t, err, string(output))
@@ -208,7 +206,7 @@ func TestWithdrawnLayersLastAsLongAsTheirMounts(t *testing.T) {
 		f.RemoveUnusedFiles()
 		require.Equal(t, "file", readText(t, mountPoint, "file"))
 
-		require.NoError(t, errors.Join(f.Unmount(mountPoint), os.Remove(mountPoint)))
+		f.removeMount(t, mountPoint)
 		testenv.WaitUntil(t, func() bool {
 			f.RemoveUnusedFiles()
 			return len(f.listTreePaths(t, "*")) == 0
@@ -219,7 +217,7 @@ func TestWithdrawnLayersLastAsLongAsTheirMounts(t *testing.T) {
 func TestVerificationReplacesBaseWithModifiedStub(t *testing.T) {
 	t.Parallel()
 	f := newFixtureAt(t, t.TempDir(), buildVersion("file"))
-	require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+	f.removeMount(t, f.mountImage(t, rootfs.MountOptions{}))
 	require.NoError(t, f.VerifyLayers(t.Context()))
 	require.Len(t, f.listTreePaths(t, "base-*/record"), 1)
 
@@ -232,7 +230,7 @@ func TestFirstStartAfterMountVerifiesStubsAndFilesOnce(t *testing.T) {
 	t.Parallel()
 	filesystem := testenv.CreateLoopFilesystem(t, "16M")
 	f := newFixtureAt(t, filesystem.MountPoint, buildVersion("file"))
-	require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+	f.removeMount(t, f.mountImage(t, rootfs.MountOptions{}))
 	filesystem.MountAgain(f.listTreePaths(t, "base-*/stubs/file")...)
 
 	var fingerprints []string
@@ -258,10 +256,10 @@ func TestStubsThatAreCorruptedOnTheDiskAreRebuilt(t *testing.T) {
 				filesystem := testenv.CreateLoopFilesystem(t, "16M", "-O", "^metadata_csum")
 				f := newFixtureAt(t, filesystem.MountPoint, buildVersion())
 				for range baseCount {
-					require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+					f.removeMount(t, f.mountImage(t, rootfs.MountOptions{}))
 				}
 				image.MakeReady(t, f.store, reference, 2)
-				require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+				f.removeMount(t, f.mountImage(t, rootfs.MountOptions{}))
 				expectedDirectory := f.exportImage(t)
 
 				filesystem.MountAgainWithCorruption(content)

@@ -47,7 +47,7 @@ func TestWriteChangesEveryHardlink(t *testing.T) {
 				output, err := command.CombinedOutput()
 				require.NoError(t, err, string(output))
 				require.Equal(t, expected+"\n", string(output), script)
-				require.NoError(t, f.Unmount(mountPoint))
+				f.removeMount(t, mountPoint)
 			}
 			f.waitUntilReleased(t)
 		})

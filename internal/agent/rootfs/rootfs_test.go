@@ -60,6 +60,12 @@ func (f *fixture) mountImage(t testing.TB, options rootfs.MountOptions) string {
 	return mountPoint
 }
 
+// removeMount also removes mountPoint, which detaches the copies in mount namespaces that other processes created meanwhile.
+func (f *fixture) removeMount(t testing.TB, mountPoint string) {
+	require.NoError(t, f.Unmount(mountPoint))
+	require.NoError(t, os.Remove(mountPoint))
+}
+
 func (f *fixture) exportImage(t testing.TB) string {
 	directory := filepath.Join(t.TempDir(), "export")
 	_, err := f.Export(t.Context(), reference, directory)

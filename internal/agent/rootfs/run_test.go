@@ -196,8 +196,7 @@ func TestRunWorksIfDataDirectoryCannotHoldLayers(t *testing.T) {
 
 		imageMountPoint := f.mountImage(t, rootfs.MountOptions{})
 		requireEqualTrees(t, f.exportImage(t), imageMountPoint)
-		require.NoError(t, f.Unmount(imageMountPoint))
-		require.NoError(t, os.Remove(imageMountPoint))
+		f.removeMount(t, imageMountPoint)
 		f.waitUntilReleased(t)
 	}
 }

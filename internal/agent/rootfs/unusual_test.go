@@ -29,7 +29,7 @@ func TestVerificationKeepsBaseWithTheLongestPath(t *testing.T) {
 	image := storetest.NewImage()
 	image.AddFile(manifest.Entry{Path: strings.Repeat(strings.Repeat("d", 200)+"/", 20) + strings.Repeat("f", 70), Mode: 0o644}, "content")
 	f := newFixtureAt(t, t.TempDir(), image)
-	require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+	f.removeMount(t, f.mountImage(t, rootfs.MountOptions{}))
 
 	require.NoError(t, f.VerifyLayers(t.Context()))
 	require.Len(t, f.listTreePaths(t, "base-*/record"), 1)
