@@ -10,10 +10,12 @@ import (
 
 const (
 	versionPrefixLength   = 12
-	maxVersionPrefixCount = 8
+	maxVersionGroupCount  = 8
+	maxVersionPrefixCount = 128
 )
 
-// VersionPrefixes is a comparable list: the first hexadecimal digits of some versions, separated by spaces.
+// VersionPrefixes is a comparable list: the first hexadecimal digits of some versions. Spaces separate groups, such as
+// the versions of one withdrawal, and commas separate the versions of a group.
 type VersionPrefixes string
 
 // FormatVersionPrefix returns the list of one version, of which digest has at least the first 6 bytes.
@@ -21,7 +23,7 @@ func FormatVersionPrefix(digest []byte) VersionPrefixes {
 	return VersionPrefixes(hex.EncodeToString(digest)[:versionPrefixLength])
 }
 
-func (p VersionPrefixes) listPrefixes() []string { return strings.Fields(string(p)) }
+func (p VersionPrefixes) listGroups() []string { return strings.Fields(string(p)) }
 
 // HasVersion reports whether p has the prefix of version.
 func (p VersionPrefixes) HasVersion(version object.Digest) bool {
@@ -31,14 +33,25 @@ func (p VersionPrefixes) HasVersion(version object.Digest) bool {
 // RemovePrefixes returns p without the elements of removed.
 func (p VersionPrefixes) RemovePrefixes(removed VersionPrefixes) VersionPrefixes {
 	isRemoved := func(prefix string) bool { return strings.Contains(string(removed), prefix) }
-	return VersionPrefixes(strings.Join(slices.DeleteFunc(p.listPrefixes(), isRemoved), " "))
+	groups := p.listGroups()
+	for index, group := range groups {
+		groups[index] = strings.Join(slices.DeleteFunc(strings.Split(group, ","), isRemoved), ",")
+	}
+	return VersionPrefixes(strings.Join(slices.DeleteFunc(groups, func(group string) bool { return group == "" }), " "))
 }
 
-// AppendPrefixes returns the last maxVersionPrefixCount distinct elements of p followed by added.
+// ExtendGroup returns one group of the distinct elements of p followed by added. Each must have at most one group.
+func (p VersionPrefixes) ExtendGroup(added VersionPrefixes) VersionPrefixes {
+	return VersionPrefixes(strings.Trim(string(p.RemovePrefixes(added)+","+added), ","))
+}
+
+// AppendPrefixes returns the distinct elements of p followed by the group added. It keeps the last maxVersionGroupCount
+// groups, and of those the last maxVersionPrefixCount elements.
 func (p VersionPrefixes) AppendPrefixes(added VersionPrefixes) (_ VersionPrefixes, isTruncated bool) {
-	prefixes := append(p.RemovePrefixes(added).listPrefixes(), added.listPrefixes()...)
-	start := max(0, len(prefixes)-maxVersionPrefixCount)
-	return VersionPrefixes(strings.Join(prefixes[start:], " ")), start > 0
+	const maxLength = maxVersionPrefixCount*(versionPrefixLength+1) - 1
+	groups := append(p.RemovePrefixes(added).listGroups(), added.listGroups()...)
+	kept := strings.Join(groups[max(0, len(groups)-maxVersionGroupCount):], " ")
+	return VersionPrefixes(kept[max(0, len(kept)-maxLength):]), len(groups) > maxVersionGroupCount || len(kept) > maxLength
 }
 
 // SiteSequences are the sequences of the latest changes of a tag that concerned one site.
@@ -59,7 +72,7 @@ type SiteSequences struct {
 	ReplacedOverrides VersionPrefixes `cbor:"11,keyasint,omitempty"`
 }
 
-// WithdrawVersions adds versions to s.Withdrawn for the change with the given sequence.
+// WithdrawVersions adds the group versions to s.Withdrawn for the change with the given sequence.
 func (s *SiteSequences) WithdrawVersions(versions VersionPrefixes, sequence uint64) {
 	var isTruncated bool
 	if s.Withdrawn, isTruncated = s.Withdrawn.AppendPrefixes(versions); isTruncated {

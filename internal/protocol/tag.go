@@ -22,7 +22,7 @@ type TagRecord struct {
 	// RetrySequence is the latest sequence that released Version to the site, which a pause, a resume or the withdrawal of
 	// a candidate does not. Robots on which Version failed at an earlier sequence try it again.
 	RetrySequence uint64 `cbor:"9,keyasint,omitempty" json:"-"`
-	// Withdrawn has the latest versions that were withdrawn from the site and not given to it since. Its robots do not start them.
+	// Withdrawn has the versions of the latest withdrawals from the site, unless it got them since. Its robots do not start them.
 	Withdrawn VersionPrefixes `cbor:"23,keyasint,omitempty" json:"-"`
 	// UnlistedWithdrawalSequence is the latest sequence that may have withdrawn a version which Withdrawn lacks.
 	UnlistedWithdrawalSequence uint64 `cbor:"24,keyasint,omitempty" json:"-"`

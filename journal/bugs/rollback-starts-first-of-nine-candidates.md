@@ -6,11 +6,18 @@
 
 **Cause.** A tag's record lists only eight withdrawn versions.
 
-**Fix.** If that list is incomplete, an image also counts as withdrawn if it arrived after the robot had rejected the tag's version.
-`UnlistedWithdrawalSequence` alone would also exclude v1, and leave the robot on the failing v2.
+**First fix.** If that list is incomplete, an image also counts as withdrawn if it arrived after the robot had rejected the tag's version.
+`UnlistedWithdrawalSequence` alone would also exclude v1, and leave the robot on the failing v2. This missed `tag set`, which retries its target and so ends the
+rejection, and a robot that had skipped the target.
 
-**Cost.** None.
+**Second fix.** The record lists the versions of the last eight withdrawals, up to 128; the registry recognizes a return over at most 100 versions. A robot also remembers the
+withdrawal of each of its images after that has left the list. A range of sequences would be shorter, but would include an older version that a pin gave the site meanwhile.
 
-**Open.** `tag set` retries its target, which ends the rejection, and a robot that skipped the target never had one. For those, the record would have to say when the site first had the target.
+**Cost.** 13 bytes for each withdrawn version, at most 1.7 KB, in each signed record and for each group of sites in the tag's metadata, until eight more withdrawals have happened. One optional field
+in the robot's state. A robot that misses the whole second release of a version that has left the list still does not fall back to it.
 
-**Tests.** `TestRollbackOfNineCandidatesReturnsToTheEarlierImage`, `TestKnownIssueFailedRetryStartsOneOfNineWithdrawnVersions`.
+**Open.** A robot that is offline from before a withdrawal until eight more have happened never learns of the first. If the site's version then fails, it can return to the withdrawn image that it ran
+meanwhile. A record of bounded size cannot list every withdrawal, and distrusting all older images would leave such a robot on the failing one, also if nothing of its own was withdrawn.
+
+**Tests.** `TestRollbackOfNineCandidatesReturnsToTheEarlierImage`, `TestFailedRetryStartsNoneOfNineWithdrawnVersions`, `TestRecordListsEveryVersionOfALargeWithdrawal`,
+`TestWithdrawalIsRememberedAfterItLeavesTheRecord`, `TestKnownIssueRobotThatMissedNineWithdrawalsReturnsToTheFirst`.

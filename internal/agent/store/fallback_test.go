@@ -62,9 +62,17 @@ func (m *activationModel) releaseVersion() {
 // withdrawVersion is the rollback of a push, which is a retry, or of a rollout, which is not.
 func (m *activationModel) withdrawVersion() {
 	if len(m.releases) > 1 {
-		m.record.Withdrawn, _ = m.record.Withdrawn.AppendPrefixes(protocol.FormatVersionPrefix(m.record.Version[:]))
+		m.appendWithdrawal(protocol.FormatVersionPrefix(m.record.Version[:]))
 		m.releases = m.releases[:len(m.releases)-1]
 		m.recordRelease(m.random.IntN(2) == 0)
+	}
+}
+
+// appendWithdrawal lists versions in the next record.
+func (m *activationModel) appendWithdrawal(versions protocol.VersionPrefixes) {
+	var isTruncated bool
+	if m.record.Withdrawn, isTruncated = m.record.Withdrawn.AppendPrefixes(versions); isTruncated {
+		m.record.UnlistedWithdrawalSequence = m.record.Sequence + 1
 	}
 }
 
@@ -198,14 +206,18 @@ func TestHealthyImageStaysUntilTheUntriedTargetOfARollbackIsReady(t *testing.T) 
 // passed and been withdrawn.
 func rollBackCandidates(t *testing.T, count byte, isRetry bool) object.Digest {
 	m := newModelWithHistory(t, 2+count, 2)
+	var withdrawn protocol.VersionPrefixes
 	for _, version := range m.releases[2:] {
-		m.record.Withdrawn, _ = m.record.Withdrawn.AppendPrefixes(protocol.FormatVersionPrefix(version[:]))
+		withdrawn = withdrawn.ExtendGroup(protocol.FormatVersionPrefix(version[:]))
 	}
-	if !m.record.Withdrawn.HasVersion(m.releases[2]) {
-		m.record.UnlistedWithdrawalSequence = m.record.Sequence + 1
-	}
+	m.appendWithdrawal(withdrawn)
 	m.releases, m.record.RetrySequence = m.releases[:2], 2
 	m.recordRelease(isRetry)
+	return m.failRelease()
+}
+
+// failRelease returns the active version after the tag's version has become ready, and the next step has failed.
+func (m *activationModel) failRelease() object.Digest {
 	m.finishDownload()
 	m.activatePending()
 	m.runSteps(errors.New("exit status 1"))
@@ -223,8 +235,43 @@ func TestRollbackOfNineCandidatesReturnsToTheEarlierImage(t *testing.T) {
 	require.Equal(t, object.Digest{1}, rollBackCandidates(t, 9, false))
 }
 
-func TestKnownIssueFailedRetryStartsOneOfNineWithdrawnVersions(t *testing.T) {
+func TestFailedRetryStartsNoneOfNineWithdrawnVersions(t *testing.T) {
 	t.Parallel()
-	active := rollBackCandidates(t, 9, true)
+	require.Equal(t, object.Digest{1}, rollBackCandidates(t, 9, true))
+}
+
+func TestRollbackOfMoreCandidatesThanARecordListsReturnsToTheEarlierImage(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, object.Digest{1}, rollBackCandidates(t, 129, false))
+}
+
+func TestWithdrawalIsRememberedAfterItLeavesTheRecord(t *testing.T) {
+	t.Parallel()
+	m := newModelWithHistory(t, 3, 2)
+	for version := range byte(9) {
+		m.withdrawVersion()
+		m.releases = append(m.releases, object.Digest{4 + version})
+		m.recordRelease(true)
+	}
+	require.False(t, m.isWithdrawn(Image{Version: object.Digest{3}}))
+	m.lastPassed = object.Digest{1} // The model knows only the withdrawals in the record.
+	require.Equal(t, object.Digest{1}, m.failRelease())
+
+	for _, version := range []object.Digest{{3}, {20}} { // The first ends the withdrawal.
+		m.releases = append(m.releases, version)
+		m.recordRelease(true)
+	}
+	require.False(t, m.state.isWithdrawn(Image{Reference: modelReference, Version: object.Digest{3}}))
+}
+
+func TestKnownIssueRobotThatMissedNineWithdrawalsReturnsToTheFirst(t *testing.T) {
+	t.Parallel()
+	m := newModelWithHistory(t, 2, 0)
+	for version := range byte(9) {
+		m.appendWithdrawal(protocol.FormatVersionPrefix([]byte{2 + version, 5: 0}))
+	}
+	m.releases = []object.Digest{{1}, {20}}
+	m.recordRelease(true)
+	active := m.failRelease()
 	testenv.ExpectFailure(t, active == object.Digest{1}, "active version:", active[0])
 }

@@ -18,6 +18,9 @@ type TagRecord struct {
 	Signed []byte `json:"signed"`
 	// SignedProof is an earlier record that shows the site to have no override, if Signed does not.
 	SignedProof []byte `json:"signed_proof,omitempty"`
+	// UnlistedWithdrawals are the versions of the robot's images that earlier records withdrew, and that Signed no longer has
+	// room for. The store sets it.
+	UnlistedWithdrawals []object.Digest `json:"unlisted_withdrawals,omitempty"`
 }
 
 // RecordTag durably stores record unless reference has a record of the same site with a higher sequence.
@@ -38,6 +41,9 @@ func (s *Store) RecordTag(reference string, record TagRecord) (TagRecord, error)
 }
 
 func (s *state) setTag(reference string, record TagRecord) {
+	if record.Site == s.Tags[reference].Site {
+		record.UnlistedWithdrawals = s.listUnlistedWithdrawals(reference, record.decodeSigned())
+	}
 	s.Tags[reference] = record
 	if p, found := s.Pointers[reference]; found {
 		s.updateFallback(&p)

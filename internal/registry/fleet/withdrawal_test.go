@@ -55,3 +55,29 @@ func TestRecordWithdrawsAnEarlierOneOnlyByItsVersion(t *testing.T) {
 		overflow: true,
 	}, func(f rolloutFleet, earlier protocol.TagRecord) bool { return f.resolveTag("lab").MayWithdraw(earlier) })
 }
+
+func TestRecordListsEveryVersionOfALargeWithdrawal(t *testing.T) {
+	const buildCount = 20
+	repeatCommands := func(count int, format string) (commands string) {
+		for index := range count {
+			commands += ", " + fmt.Sprintf(format, index)
+		}
+		return commands
+	}
+	pushes, candidates := "push v1"+repeatCommands(buildCount, "push build%d"), "push v1"+repeatCommands(buildCount, "start build%d @lab")
+	runScenarios(t, "", map[string]int{
+		pushes + " | push v1":              buildCount,
+		pushes + " | pin v1 @lab":          buildCount,
+		candidates + " | rollback":         buildCount,
+		pushes + " | push v1, push build0": buildCount - 1,
+
+		pushes + " | push v1" + repeatCommands(7, "push fix%d, rollback"): buildCount,
+	}, func(f rolloutFleet, _ protocol.TagRecord) (withdrawnCount int) {
+		for index := range buildCount {
+			if f.resolveTag("lab").Withdrawn.HasVersion(f.pushVersion(fmt.Sprint("build", index), "").Digest) {
+				withdrawnCount++
+			}
+		}
+		return withdrawnCount
+	})
+}

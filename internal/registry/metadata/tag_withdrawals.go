@@ -10,21 +10,23 @@ import (
 func (t tagState) recordWithdrawals(sequences *protocol.SiteSequences, change tagChange, site string) {
 	before, after := t.Event.GetSiteRecord(site), change.event.GetSiteRecord(site)
 	withdrawn := t.listWithdrawnVersions(change, site)
+	var group protocol.VersionPrefixes
 	switch {
 	case before.Version == after.Version:
 	case len(withdrawn) > 0 && slices.Contains(t.listNamedVersions(), versionPrefix(after.Version[:])):
-		sequences.WithdrawVersions(sequences.ReplacedOverrides, change.event.Sequence)
-		sequences.ReplacedOverrides = ""
+		group, sequences.ReplacedOverrides = sequences.ReplacedOverrides, ""
 	case slices.Contains(t.listNamedVersions(), versionPrefix(before.Version[:])):
 		sequences.ReplacedOverrides = ""
 	default:
-		sequences.ReplacedOverrides, _ = sequences.ReplacedOverrides.AppendPrefixes(protocol.FormatVersionPrefix(before.Version[:]))
+		replaced := sequences.ReplacedOverrides.ExtendGroup(protocol.FormatVersionPrefix(before.Version[:]))
+		sequences.ReplacedOverrides, _ = protocol.VersionPrefixes("").AppendPrefixes(replaced) // This bounds the group.
 	}
 
 	// What is withdrawn from the tag is withdrawn from a site with an override too, unless it is that site's version.
 	for _, version := range slices.Concat(t.listWithdrawnVersions(change, ""), withdrawn) {
-		sequences.WithdrawVersions(protocol.FormatVersionPrefix(version[:]), change.event.Sequence)
+		group = group.ExtendGroup(protocol.FormatVersionPrefix(version[:]))
 	}
+	sequences.WithdrawVersions(group, change.event.Sequence)
 	sequences.Withdrawn = sequences.Withdrawn.RemovePrefixes(protocol.FormatVersionPrefix(after.Version[:]))
 }
 
