@@ -75,6 +75,23 @@ func (t Tree) ComputeLayer(lower Index) []manifest.Entry {
 	return builder.entries
 }
 
+// SelectLayer returns the layer that repeats the selected entries of a manifest, with their other hardlinks and their
+// ancestors. It returns nil unless an entry below the root is selected. isSelected must not depend on the path.
+func SelectLayer(entries []manifest.Entry, isSelected func(*manifest.Entry) bool) []manifest.Entry {
+	builder := layerBuilder{entries: []manifest.Entry{entries[0]}}
+	for position := 1; position < len(entries); position++ {
+		if entry := &entries[position]; isSelected(entry) {
+			builder.addEntry(*entry)
+		} else if entry.Type == manifest.TypeDirectory {
+			builder.deferDirectory(entry)
+		}
+	}
+	if len(builder.entries) == 1 {
+		return nil
+	}
+	return builder.entries
+}
+
 // InvalidateSubtrees modifies lower so that ComputeLayer repeats every entry below directories, with its other hardlinks.
 // It omits files with their own access ACL, which has replaced any inherited one.
 func (t Tree) InvalidateSubtrees(lower Index, directories [][]byte) {

@@ -75,13 +75,17 @@ func applyXattrs(path string, entry *manifest.Entry) (kept []manifest.Xattr, fai
 	return kept, failure
 }
 
-// SelectStorableXattrs returns the xattrs of entry, without those that are too large for the filesystem of directory.
-func SelectStorableXattrs(directory string, entry *manifest.Entry) []manifest.Xattr {
+func hasLargeXattrs(entry *manifest.Entry) bool {
 	totalSize := 0
 	for _, xattr := range entry.Xattrs {
 		totalSize += xattrOverhead + len(xattr.Name) + len(xattr.Value)
 	}
-	if totalSize <= portableXattrsSize {
+	return totalSize > portableXattrsSize
+}
+
+// SelectStorableXattrs returns the xattrs of entry, without those that are too large for the filesystem of directory.
+func SelectStorableXattrs(directory string, entry *manifest.Entry) []manifest.Xattr {
+	if !hasLargeXattrs(entry) {
 		return entry.Xattrs
 	}
 

@@ -12,7 +12,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/manifest"
 )
 
 const (
@@ -39,32 +41,37 @@ type instance struct {
 	pin *os.File
 	// lacksMarker means that store.MarkMemoryInstance has failed.
 	lacksMarker bool
+	// largeXattrEntries is the layer of the entries that a disk may not store exactly. It is usually empty.
+	largeXattrEntries []manifest.Entry
 	// hasStarted means that the container may have run, so its start must not be repeated.
 	hasStarted bool
 }
 
 // useInstance verifies an image and calls use with a new instance, which remains afterwards if it is mounted. If the
 // disk refuses a write, it repeats that in memory: statfs shows neither a filesystem error nor a lack of metadata space.
-func (m *Manager) useInstance(ctx context.Context, reference string, use func(*instance) error) error {
+// If allowsMemory is set, it also uses memory for an image with large xattrs.
+func (m *Manager) useInstance(ctx context.Context, reference string, allowsMemory bool, use func(*instance) error) error {
 	if err := requireRoot(); err != nil {
 		return err
 	}
 	m.removeStaleInstances()
 	defer m.removeStaleInstances()
-	pinned, err := m.store.PinImage(ctx, reference)
+	pinned, err := m.store.OpenImage(ctx, reference)
 	if err != nil {
 		return err
 	}
 	defer pinned.Close()
+	entries := layerdiff.SelectLayer(pinned.Manifest.Entries, hasLargeXattrs)
+	pinned.Manifest = nil // This process may live as long as a container.
 
 	onDisk, inMemory := m.store.InstanceDirectories()
-	if canHoldLayer(filepath.Dir(onDisk), minWritableInodeCount, 0) {
-		created := &instance{manager: m, image: pinned.Image}
+	if (!allowsMemory || len(entries) == 0) && canHoldLayer(filepath.Dir(onDisk), minWritableInodeCount, 0) {
+		created := &instance{manager: m, image: pinned.Image, largeXattrEntries: entries}
 		if err := created.useDirectory(onDisk, use); created.hasStarted || !isWriteFailure(err) {
 			return err
 		}
 	}
-	return (&instance{manager: m, image: pinned.Image, pin: pinned.GetPinFile(), isInMemory: true}).useDirectory(inMemory, use)
+	return (&instance{manager: m, image: pinned.Image, largeXattrEntries: entries, pin: pinned.GetPinFile(), isInMemory: true}).useDirectory(inMemory, use)
 }
 
 func isWriteFailure(err error) bool {
@@ -125,7 +132,7 @@ func (m *Manager) releaseInstance(directory string) (isUnused bool, err error) {
 	if isUsed, err := isMountedAnywhere(directory); isUsed || err != nil {
 		return false, err
 	}
-	for _, name := range []string{releaseDirectory, writableDirectory, stubsDirectory, stackedDirectory, memoryDirectory} {
+	for _, name := range []string{releaseDirectory, writableDirectory, stubsDirectory, stackedDirectory, memoryDirectory, xattrsDirectory} {
 		_ = unix.Unmount(filepath.Join(directory, name), unix.MNT_DETACH) // It fails if nothing is mounted there.
 	}
 	if target, _ := os.Readlink(m.getFormerLinkPath(directory)); target != "" {

@@ -29,12 +29,14 @@ func formatMountSource(directory string) string {
 type MountOptions struct {
 	// IsReadOnly refuses writes. Otherwise they go to a private layer that is deleted with the mount.
 	IsReadOnly bool
+	// IsLowerLayer means that another overlay, whose writable layer is in the data directory, will be above the mount.
+	IsLowerLayer bool
 }
 
 // Mount mounts the image that reference names on directory, which must be empty or absent. It needs root.
 // The image stays pinned until the mount is removed from every mount namespace, by any means.
 func (m *Manager) Mount(ctx context.Context, reference, directory string, options MountOptions) (image store.Image, err error) {
-	err = m.useInstance(ctx, reference, func(created *instance) error {
+	err = m.useInstance(ctx, reference, false, func(created *instance) error {
 		if err := os.MkdirAll(directory, 0o755); err != nil {
 			return err
 		}
@@ -82,7 +84,7 @@ func (i *instance) mountTree(ctx context.Context, mountPoint string, options Mou
 	layers, diskErr := i.manager.openLayers(ctx, layerRequest{root: i.image.Manifest})
 	if diskErr == nil {
 		defer layers.Close()
-		return i.mountLayers(mountPoint, options, layers.listStubDirectories()...)
+		return i.mountStoredLayers(ctx, mountPoint, options, layers.listStubDirectories())
 	}
 
 	image, err := loadTree(ctx, i.manager.store, i.image.Manifest)

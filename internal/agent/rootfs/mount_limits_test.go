@@ -1,6 +1,7 @@
 package rootfs_test
 
 import (
+	"crypto/rand"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -71,6 +73,45 @@ func TestMountOnExt4WithXattrInodesHasALargeXattr(t *testing.T) {
 	size, err := getLargeXattrSize(t, "ea_inode")
 	require.NoError(t, err)
 	require.Equal(t, largeXattrSize, size)
+}
+
+func TestReadOnlyMountOnExt4HasLargeXattrs(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	memoryDirectory := t.TempDir()
+	require.NoError(t, unix.Mount("tmpfs", memoryDirectory, "tmpfs", 0, ""))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(memoryDirectory, unix.MNT_DETACH)) })
+	if unix.Setxattr(memoryDirectory, "user.probe", nil, 0) != nil {
+		t.Skip("tmpfs has no user xattrs before Linux 6.6")
+	}
+
+	image, xattrs := buildBusyboxImage(t, `{}`), buildXattrs("user.large", strings.Repeat("x", largeXattrSize), "user.small", "value")
+	for _, path := range []string{"directory", store.ObjectDirectoryName} {
+		image.AddEntry(manifest.Entry{Path: path, Type: manifest.TypeDirectory, Mode: 0o751, Xattrs: xattrs})
+		image.AddFile(manifest.Entry{Path: path + "/plain", Mode: 0o644}, "plain")
+	}
+	for _, path := range []string{"a/b/link", "z/link"} {
+		image.AddFile(manifest.Entry{Path: path, Mode: 0o640, UID: 5, Xattrs: xattrs, HardlinkGroup: "inode"}, "linked")
+	}
+	uniqueName := rand.Text()
+	image.AddFile(manifest.Entry{Path: uniqueName, Mode: 0o644, Xattrs: xattrs}, "")
+	f := newFixtureAt(t, testenv.CreateLoopFilesystem(t, "32M", "-O", "^ea_inode").MountPoint, image)
+	_, err := f.Export(t.Context(), reference, memoryDirectory+"/export")
+	require.NoError(t, err)
+	requireEqualTrees(t, memoryDirectory+"/export", f.mountImage(t, rootfs.MountOptions{IsReadOnly: true}))
+
+	container := f.startScript(t, waitScript, "--read-only")
+	paths, err := filepath.Glob("/proc/[0-9]*/root/" + uniqueName) // busybox cannot read an xattr.
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	size, err := unix.Getxattr(paths[0], "user.large", nil)
+	_, _ = container.Process.Kill(), container.Wait()
+	require.NoError(t, err)
+	require.Equal(t, largeXattrSize, size)
+
+	lowerDirectory := f.mountImage(t, rootfs.MountOptions{IsReadOnly: true, IsLowerLayer: true})
+	_, err = unix.Getxattr(lowerDirectory+"/z/link", "user.large", nil)
+	require.ErrorIs(t, err, unix.ENODATA, "an overlay on this disk could not copy the file up")
 }
 
 func TestKnownIssueMountOnExt4OmitsALargeXattr(t *testing.T) {

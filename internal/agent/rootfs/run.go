@@ -91,7 +91,7 @@ func (m *Manager) Run(ctx context.Context, reference string, options RunOptions)
 	if options.Runtime, err = findRuntime(cmp.Or(options.Runtime, defaultRuntime)); err != nil {
 		return 0, err
 	}
-	err = m.useInstance(ctx, reference, func(created *instance) error {
+	err = m.useInstance(ctx, reference, options.IsReadOnly, func(created *instance) error {
 		return runInMountNamespace(func() (err error) {
 			exitCode, err = created.runContainer(ctx, options)
 			return err

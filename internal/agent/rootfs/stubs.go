@@ -67,10 +67,18 @@ func writeStubs(ctx context.Context, directory string, entries []manifest.Entry)
 }
 
 // createStub creates entry with its size but without content. A file redirects reads to its object.
-func createStub(_ context.Context, entry *manifest.Entry, targetPath string) error {
+func createStub(ctx context.Context, entry *manifest.Entry, targetPath string) error {
 	if entry.Path == store.ObjectDirectoryName && entry.Type == manifest.TypeDirectory {
 		return unix.Lsetxattr(targetPath, overlayXattrPrefix+"opaque", []byte("y"), 0)
 	}
+	if err := createMetadataInode(ctx, entry, targetPath); err != nil || !entry.HasObject() {
+		return err
+	}
+	return unix.Lsetxattr(targetPath, overlayXattrPrefix+"redirect", []byte("/"+store.FormatObjectPath(entry.Digest)), 0)
+}
+
+// createMetadataInode creates entry with its size. overlayfs takes the content of a file from a lower layer.
+func createMetadataInode(_ context.Context, entry *manifest.Entry, targetPath string) error {
 	if !entry.HasObject() {
 		return createEmptyInode(entry, targetPath)
 	}
@@ -83,8 +91,5 @@ func createStub(_ context.Context, entry *manifest.Entry, targetPath string) err
 	if err := unix.Ftruncate(descriptor, entry.Size); err != nil {
 		return err
 	}
-	if err := unix.Fsetxattr(descriptor, overlayXattrPrefix+"metacopy", nil, 0); err != nil {
-		return err
-	}
-	return unix.Fsetxattr(descriptor, overlayXattrPrefix+"redirect", []byte("/"+store.FormatObjectPath(entry.Digest)), 0)
+	return unix.Fsetxattr(descriptor, overlayXattrPrefix+"metacopy", nil, 0)
 }

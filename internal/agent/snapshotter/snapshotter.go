@@ -204,7 +204,7 @@ func (s *snapshotter) mountImage(ctx context.Context, reference, member, mountPo
 	if err := mount.UnmountAll(mountPoint, unix.MNT_DETACH); err != nil {
 		return err
 	}
-	if _, err := s.manager.SelectMember(member).Mount(ctx, reference, mountPoint, rootfs.MountOptions{IsReadOnly: true}); err != nil {
+	if _, err := s.manager.SelectMember(member).Mount(ctx, reference, mountPoint, rootfs.MountOptions{IsReadOnly: true, IsLowerLayer: true}); err != nil {
 		return err
 	}
 	s.mountStamps[mountPoint] = stamp
