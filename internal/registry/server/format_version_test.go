@@ -41,3 +41,20 @@ func TestUnreachableNodeCountsAsUpgradedOnlyOnceItRecordsThat(t *testing.T) {
 	}))
 	testenv.WaitUntil(t, func() bool { return store.RequireUpgradedNodes(t.Context(), metadata.FormatVersion) == nil })
 }
+
+func TestFirstStartAssumesNoReleaseForTheOtherNodes(t *testing.T) {
+	t.Parallel()
+	external, cluster := startExternalEtcd(t, nil), servertest.New(t, 3)
+	for index := range cluster.Configs {
+		cluster.Configs[index].ExternalEtcd = external
+	}
+	requireVersion := func(expected int) {
+		actual, err := cluster.Nodes[0].Metadata.GetMinFormatVersion(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	cluster.LaunchNodes(0)()
+	requireVersion(0)
+	cluster.StartStoppedNodes()
+	requireVersion(metadata.FormatVersion)
+}

@@ -58,8 +58,8 @@ func (n *Node) registerNode(ctx context.Context) error {
 
 func (n *Node) recordNode(ctx context.Context) error {
 	if err := n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
-		err := n.detectRelease1Nodes(ctx, nodes)
-		return n.recordOwnAddress(nodes), err
+		nodes = n.recordOwnAddress(nodes)
+		return nodes, n.detectRelease1Nodes(ctx, nodes)
 	}); err != nil {
 		return err
 	}
