@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -307,16 +308,20 @@ func TestMemberThatDiffersFromTheMajorityIsReplaced(t *testing.T) {
 	require.Equal(t, expected, c.readAll(1))
 }
 
-func TestChecksumsFollowASnapshotFromTheLeader(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 3)
-	leaderIndex := slices.IndexFunc(c.members, (*Member).IsLeader)
-	followerIndex := (leaderIndex + 1) % 3
+// startWithLaggingFollower returns a cluster whose leader sends a snapshot to the follower after reconnect.
+func startWithLaggingFollower(t *testing.T) (c *testCluster, leaderIndex, followerIndex int, reconnect func()) {
+	c = startTestCluster(t, 3)
+	leaderIndex = slices.IndexFunc(c.members, (*Member).IsLeader)
+	followerIndex = (leaderIndex + 1) % 3
 	leader, follower := c.members[leaderIndex].instance.Load(), c.members[followerIndex].instance.Load()
 
+	peers := []*etcdInstance{leader, c.members[(leaderIndex+2)%3].instance.Load()}
+	for _, peer := range peers {
+		peer.CutPeer(follower.MemberID())
+		follower.CutPeer(peer.MemberID())
+	}
+
 	// The leader keeps 5,000 entries for followers that are behind.
-	leader.CutPeer(follower.MemberID())
-	follower.CutPeer(leader.MemberID())
 	var writes errgroup.Group
 	writes.SetLimit(200)
 	for index := range 5500 {
@@ -325,14 +330,49 @@ func TestChecksumsFollowASnapshotFromTheLeader(t *testing.T) {
 	require.NoError(t, writes.Wait())
 	_, err := leader.Compact(t.Context(), &etcdserverpb.CompactionRequest{Revision: leader.KV().Rev() - 10})
 	require.NoError(t, err)
-	leader.MendPeer(follower.MemberID())
-	follower.MendPeer(leader.MemberID())
+	return c, leaderIndex, followerIndex, func() {
+		for _, peer := range peers {
+			peer.MendPeer(follower.MemberID())
+			follower.MendPeer(peer.MemberID())
+		}
+	}
+}
+
+func TestSnapshotFromTheLeaderDoesNotCloseADatabaseInUse(t *testing.T) {
+	t.Parallel()
+	c, leaderIndex, followerIndex, reconnect := startWithLaggingFollower(t)
+	follower := c.members[followerIndex].instance.Load()
+	transaction, revision := follower.Backend().BatchTx(), c.members[leaderIndex].instance.Load().KV().Rev()
+
+	// A disk probe waits for a slow commit.
+	transaction.LockOutsideApply()
+	endCommit := sync.OnceFunc(transaction.Unlock)
+	defer endCommit()
+	require.Eventually(t, func() bool {
+		follower.disk.durations.Store(&[diskSampleCount]time.Duration{slowCommitDuration})
+		startTime := follower.disk.startTime.Load()
+		return startTime != nil && time.Since(*startTime) > slowCommitDuration
+	}, testTimeout, stepInterval)
+	logEnd := follower.getLogEnd()
+	reconnect()
+	require.Eventually(t, func() bool { return follower.getLogEnd() != logEnd }, testTimeout, stepInterval)
+	require.Never(t, func() bool { return follower.KV().Rev() == revision }, slowCommitDuration, stepInterval)
+
+	endCommit()
+	require.Equal(t, c.readAll(leaderIndex), c.readAll(followerIndex))
+}
+
+func TestChecksumsFollowASnapshotFromTheLeader(t *testing.T) {
+	t.Parallel()
+	c, leaderIndex, followerIndex, reconnect := startWithLaggingFollower(t)
+	follower := c.members[followerIndex].instance.Load()
+	reconnect()
 
 	require.Equal(t, c.readAll(leaderIndex), c.readAll(followerIndex))
 	c.waitUntilEqual()
 	require.NoError(t, follower.getDamage())
 	c.stopAll()
-	_, err = raftlog.Directory(c.configs[followerIndex].Directory).ReadLog()
+	_, err := raftlog.Directory(c.configs[followerIndex].Directory).ReadLog()
 	require.NoError(t, err)
 }
 

@@ -214,6 +214,13 @@ func (i *etcdInstance) hasLeader() bool {
 	return i != nil && i.Lead() != 0 && i.getDamage() == nil && !isClosed(i.StoppingNotify())
 }
 
+func (i *etcdInstance) listMemberNames() (names []string) {
+	for _, member := range i.Cluster().Members() {
+		names = append(names, member.Name)
+	}
+	return names
+}
+
 func (i *etcdInstance) listVoterIDs() (voterIDs []types.ID) {
 	for _, member := range i.Cluster().Members() {
 		if !member.IsLearner {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -161,8 +162,11 @@ func (i *etcdInstance) sendDatabase(ctx context.Context, output io.Writer) error
 func (i *etcdInstance) copyDatabase(output io.Writer) (int64, error) {
 	i.copyLock.RLock()
 	defer i.copyLock.RUnlock()
-	snapshot := i.Backend().Snapshot()
+	database, unlock := checksum.LockBackend(i.EtcdServer)
+	defer unlock()
+	snapshot := database.Snapshot()
 	defer snapshot.Close()
+	unlock()
 	return snapshot.WriteTo(output)
 }
 

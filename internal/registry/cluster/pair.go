@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
@@ -184,24 +185,21 @@ func (i *etcdInstance) getPairState() raftlog.PairState {
 	if len(i.pair.Names) == 0 {
 		return raftlog.PairState{}
 	}
-
-	var memberNames []string
-	for _, member := range i.Cluster().Members() {
-		memberNames = append(memberNames, member.Name)
-	}
-	return i.pair.GetState(memberNames, len(i.listVoterIDs()))
+	return i.pair.GetState(i.listMemberNames(), len(i.listVoterIDs()))
 }
 
 // needsPair reports whether the instance has no valid pair, and has the space and at most maxSize bytes to start one.
 func (i *etcdInstance) needsPair(ctx context.Context, maxSize int64) bool {
 	isNeeded, _ := callEtcd(ctx, i, func(context.Context) (bool, error) {
-		size := i.Backend().SizeInUse()
+		database, unlock := checksum.LockBackend(i.EtcdServer)
+		defer unlock()
+		size := database.SizeInUse()
 		var disk unix.Statfs_t
 		if err := unix.Statfs(i.path, &disk); err != nil || size > maxSize || int64(disk.Bavail)*disk.Bsize < stagingSpaceFactor*size+maxExclusionBytes {
 			return false, err
 		}
 
-		_, removed := schema.NewMembershipBackend(i.Logger(), i.Backend()).MustReadMembersFromBackend()
+		_, removed := schema.NewMembershipBackend(i.Logger(), database).MustReadMembersFromBackend()
 		return len(removed) > 0 || !i.getPairState().IsValid, nil
 	})
 	return isNeeded

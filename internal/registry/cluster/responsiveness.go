@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 )
 
 const (
@@ -88,7 +89,8 @@ func (i *etcdInstance) runDiskProbes() {
 
 		probedIndex = i.AppliedIndex()
 		i.disk.measureCommit(func() {
-			database := i.Backend()
+			database, unlock := checksum.LockBackend(i.EtcdServer)
+			defer unlock()
 			transaction := database.BatchTx()
 			transaction.LockOutsideApply()
 			transaction.UnsafePut(schema.Meta, diskProbeKey, nil)

@@ -125,7 +125,9 @@ func (t *Tracker) storeChecksums() {
 	t.history.discardBefore(compactedRevision)
 	t.mutex.Unlock()
 
-	transaction := t.server.Backend().BatchTx()
+	database, unlock := LockBackend(t.server)
+	defer unlock()
+	transaction := database.BatchTx()
 	transaction.LockOutsideApply()
 	defer transaction.Unlock()
 	transaction.UnsafeCreateBucket(Bucket)
@@ -162,9 +164,15 @@ func (t *Tracker) RunCommits() {
 		case <-time.After(commitInterval):
 		}
 		if t.needsCommit.Swap(false) {
-			t.server.Backend().ForceCommit()
+			t.commitDatabase()
 		}
 	}
+}
+
+func (t *Tracker) commitDatabase() {
+	database, unlock := LockBackend(t.server)
+	defer unlock()
+	database.ForceCommit()
 }
 
 // WaitForChecksum returns the checksum of revision. isKnown is false if revision was compacted or ctx ends first.
@@ -228,9 +236,12 @@ func (t *Tracker) VerifyDatabase(ctx context.Context) error {
 
 // scanDatabase blocks reads and writes only for one commit.
 func (t *Tracker) scanDatabase() (Database, error) {
-	t.server.Backend().ForceCommit() // Only a commit updates the Raft index.
-	transaction := t.server.Backend().ConcurrentReadTx()
+	database, unlock := LockBackend(t.server)
+	defer unlock()
+	database.ForceCommit() // Only a commit updates the Raft index.
+	transaction := database.ConcurrentReadTx()
 	defer transaction.RUnlock()
+	unlock()
 
 	return Scan(func(bucket backend.Bucket, visit func(key, value []byte) error) error {
 		// UnsafeForEach blocks other reads, so it suits only the small buckets.
