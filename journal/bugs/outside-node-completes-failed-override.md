@@ -13,6 +13,6 @@ A tester (a model) found two regressions. A cancellation during the fence still 
 (`TestOverrideThatEndsDuringItsFenceStartsNoGeneration`). And a command for a node that had never joined could not finish; it is refused (`TestNodeOutsideTheNewestListRefusesAnOverride`).
 
 **Cost.** If a node of an override fails, the command must be repeated. If the node of the command crashes, the others discard the override once it reports again, or after 10 minutes.
-A node of release 2 that is part of an override still establishes it by itself.
+A node of release 2 would establish it by itself, and [is not included](failed-override-with-release2-erases-cluster.md).
 
 **Test.** `TestOutsideNodeDoesNotReplaceANodeOfAnOverride`, `TestCanceledOverrideReplacesNothing`, `TestOverrideIsNotEstablishedAfterTheNodeOfItsCommandCrashed`.

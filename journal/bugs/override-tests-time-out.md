@@ -9,6 +9,11 @@ No hang showed in 1,536 overrides and 86 runs of both tests on saturated CPUs. T
 
 **Fix.** The test cluster waits for such nodes, so one timeout no longer ends the other tests. The node and the tests' limits are unchanged.
 
-**Cost.** None.
+A later run with 0.4 s added to each sync showed that an ordinary start of one node also takes 70 syncs, so an override adds none. These tests fail first because they allow a start one minute, and the others two.
 
-**Test.** None: the panic needs a failed test.
+That run also found a bug: `force-quorum` was accepted for a healthy cluster, which stopped it and renumbered its tags. Each node's read to prove its quorum had timed out after 1 s.
+The command is now also refused while a majority of the voters of an established generation is running.
+
+**Cost.** To override such a majority, restart one of its nodes.
+
+**Test.** `TestOverrideIsRefusedWhileSlowVotersAreAMajority`. The panic has none: it needs a failed test.

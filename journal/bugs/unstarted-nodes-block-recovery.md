@@ -18,7 +18,11 @@ A first version waited for its request instead, which a node with outdated addre
 For Raft and recoveries, that equals an addition at that later time, so no rule changes.
 
 Still open: release 2 would admit a marked node, so nodes that are added before the upgrade is complete get no mark, and have only the first rule.
+Marking them later is unsafe, because their records keep the upgrade incomplete, so any node may return to release 2.
+
+The first rule now also covers a node that kept running. It lacked its members before the fence. And it reported its applied index, so another node could send a fence, find the longer log, and leave only
+promises behind; a tester (a model) suspected that. It now reports the end of its log. Both values only decide who sends a fence, which in the model any node may do at any time.
 
 **Cost.** One field in reports and one in node records. The first rule is off while a reporter runs release 2.
 
-**Test.** `TestAddedNodeCountsFromItsFirstStart`, `TestRecoveryNeedsNoNodesThatNeverStarted`, the model's `unstarted` scenarios, and `TestKnownIssueRecoveryWhenHalfOfTheNodesNeverStarted`.
+**Test.** `TestAddedNodeCountsFromItsFirstStart`, `TestRecoveryNeedsNoNodesThatNeverStarted`, `TestRunningNodeWithTheNewestLogNeedsNoNodesThatNeverStarted`, the model's `unstarted` scenarios, and `TestKnownIssueRecoveryWhenHalfOfTheNodesNeverStarted`.

@@ -107,10 +107,27 @@ func (c *testCluster) disconnectMember(index int) (reconnect func()) {
 	return func() { c.routers[index].Store(router); transport.isBlocked.Store(false) }
 }
 
+func newNodeRouter() *access.Router {
+	return access.NewRouter(func(*http.Request) (access.Principal, error) { return access.Principal{Scope: protocol.ScopeNode}, nil })
+}
+
 func (c *testCluster) serveRoutes(index int, member *Member) {
-	router := access.NewRouter(func(*http.Request) (access.Principal, error) { return access.Principal{Scope: protocol.ScopeNode}, nil })
+	router := newNodeRouter()
 	member.RegisterRoutes(router)
 	c.routers[index].Store(router)
+}
+
+// serveIdleMembers returns members that answer requests, but take no step by themselves.
+func (c *testCluster) serveIdleMembers(indexes ...int) (members []*Member) {
+	for _, index := range indexes {
+		member, err := NewMember(c.configs[index])
+		require.NoError(c.t, err)
+		_, err = member.getState(c.t.Context(), callerInfo{}) // It verifies the log, so that the next reports are not late.
+		require.NoError(c.t, err)
+		c.serveRoutes(index, member)
+		members = append(members, member)
+	}
+	return members
 }
 
 // startMembers returns once the members serve, or after timeout. Those that do not serve by then are stopped.

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
@@ -53,4 +55,27 @@ func TestKnownIssueRecoveryWhenHalfOfTheNodesNeverStarted(t *testing.T) {
 
 	err := c.startMembers(refusalTimeout, 0, 1, 2)
 	testenv.ExpectFailure(t, err == nil, err)
+}
+
+func TestKnownIssueFailedOverrideOfRelease2ReplacesNothing(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.execute(0, clientv3.OpPut(historyIDKey, "id"))
+	c.waitForStoredChecksums()
+	c.stopMembers(0)
+
+	// Release 2 installs a forced log before any other node of the override has joined.
+	directory := raftlog.Directory(c.configs[0].Directory)
+	log, err := directory.ReadLog()
+	require.NoError(t, err)
+	lineage := log.Lineage.AdvanceTo(log.Position.Generation + raftlog.ForcedGenerationStep)
+	_, err = directory.StageGeneration(log, lineage, raftlog.Pair{}, newRaftMember(c.configs[0].Self, generateMemberID(), false))
+	require.NoError(t, err)
+	_, err = directory.InstallStaged(false)
+	require.NoError(t, err)
+
+	c.execute(1, clientv3.OpPut("key", "value"))
+	c.stopAll()
+	c.startStopped()
+	testenv.ExpectFailure(t, c.readAll(1)["key"] == "value", "the acknowledged write was erased")
 }

@@ -142,3 +142,37 @@ func TestNodeThatIsRemovedBeforeItsFirstStartIsRefused(t *testing.T) {
 	member.SetNodes([]metadata.Node{self})
 	require.Error(t, member.AuthorizeNode("x"))
 }
+
+func TestRunningNodeWithTheNewestLogNeedsNoNodesThatNeverStarted(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.execute(0, clientv3.OpPut("key", "value"))
+	c.waitUntilEqual()
+	for _, member := range c.members {
+		member.stop()
+		member.background.Wait()
+		member.SetNodes(slices.Concat(member.ListNodes(), formerPeers))
+	}
+	running := c.members[2]
+	instance := running.instance.Load()
+	require.Eventually(t, func() bool {
+		if index := slices.IndexFunc(c.members[:2], (*Member).IsLeader); index >= 0 {
+			ctx, cancel := context.WithTimeout(t.Context(), quorumTimeout)
+			defer cancel()
+			leader := c.members[index].instance.Load()
+			_ = leader.MoveLeader(ctx, uint64(leader.MemberID()), uint64(instance.MemberID()))
+		}
+		return running.IsLeader()
+	}, testTimeout, stepInterval)
+
+	// The leader logs an entry that it cannot apply.
+	c.stopMembers(0, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), electionTimeout)
+	defer cancel()
+	_, err := instance.client.Put(ctx, "uncommitted", "value")
+	require.Error(t, err)
+
+	running.startBackgroundTasks(t.Context())
+	c.startStopped()
+	require.Equal(t, "value", c.readAll(0)["key"])
+}

@@ -23,22 +23,11 @@ var endOverride = protocol.NewRoute[protocol.Empty, memberState]("members/end-ov
 // continue from the newest log among them. Commits that only other nodes hold are lost. The override
 // has no effect if ctx ends before its generation is established.
 func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
-	states := m.queryStatesUntil(ctx, includesServingNode)
-	if index := slices.IndexFunc(states, memberState.isServing); index >= 0 {
-		return nil, protocol.Errorf(protocol.CodeConflict, "node %s has a quorum: no override is needed", states[index].Node.Name)
+	nodes, err := selectOverrideNodes(m.queryStatesUntil(ctx, includesServingNode), m.config.Self.Name)
+	if err != nil {
+		return nil, err
 	}
-	if findNewestState(states).Position == (raftlog.Position{}) {
-		return nil, protocol.Errorf(protocol.CodeConflict, "no reachable node has readable metadata: start one that has, or restore a backup")
-	}
-	isForeign := func(state memberState) bool { return state.isForeign }
-	if own, _ := findState(states, m.config.Self.Name); !own.HistoryID.IsFinal() && slices.ContainsFunc(states, isForeign) {
-		return nil, protocol.Errorf(protocol.CodeConflict, "the other nodes have metadata of different histories: run the command for a node whose metadata is to continue")
-	}
-	nodes := listReportingNodes(slices.DeleteFunc(omitFormerNodes(states), isForeign))
 	names := metadata.ListNodeNames(nodes)
-	if !slices.Contains(names, m.config.Self.Name) {
-		return nil, protocol.Errorf(protocol.CodeConflict, "node %s has not joined the cluster, or was removed: run the command for one of the nodes %v", m.config.Self.Name, names)
-	}
 	// This node has the override before any other, and is its first name. See queryStatesAndCheckOverride.
 	isSelf := func(name string) bool { return name == m.config.Self.Name }
 	forcedNames := append([]string{m.config.Self.Name}, slices.DeleteFunc(slices.Clone(names), isSelf)...)
@@ -54,6 +43,46 @@ func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "only %d of the nodes %v accepted the override: repeat it", len(responses), names)
 	}
 	return names, nil
+}
+
+// selectOverrideNodes returns the nodes of states that an override of the node selfName includes, or why it is refused.
+func selectOverrideNodes(states []memberState, selfName string) ([]metadata.Node, error) {
+	if index := slices.IndexFunc(states, memberState.isServing); index >= 0 {
+		return nil, protocol.Errorf(protocol.CodeConflict, "node %s has a quorum: no override is needed", states[index].Node.Name)
+	}
+	// On slow disks, the read that proves a quorum times out.
+	if isElectionPossible(states) && slices.ContainsFunc(states, func(state memberState) bool { return state.IsEstablished }) {
+		return nil, protocol.Errorf(protocol.CodeConflict, "a majority of the voters is running: no override is needed; if they do not serve, check their disks and Raft ports")
+	}
+	newest := findNewestState(states)
+	if newest.Position == (raftlog.Position{}) {
+		return nil, protocol.Errorf(protocol.CodeConflict, "no reachable node has readable metadata: start one that has, or restore a backup")
+	}
+	isForeign := func(state memberState) bool { return state.isForeign }
+	if own, _ := findState(states, selfName); !own.HistoryID.IsFinal() && slices.ContainsFunc(states, isForeign) {
+		return nil, protocol.Errorf(protocol.CodeConflict, "the other nodes have metadata of different histories: run the command for a node whose metadata is to continue")
+	}
+
+	isRemoved := func(state memberState) bool {
+		_, isListed := metadata.FindNode(newest.Nodes, state.Node.Name)
+		return !isListed && newest.HasLineage
+	}
+	states = slices.DeleteFunc(states, func(state memberState) bool { return isForeign(state) || isRemoved(state) })
+	nodes := listReportingNodes(states)
+	if _, isIncluded := findState(states, selfName); !isIncluded {
+		if len(nodes) == 0 {
+			nodes = newest.Nodes
+		}
+		return nil, protocol.Errorf(protocol.CodeConflict, "node %s has not joined the cluster, or was removed: run the command for one of the nodes %v", selfName, metadata.ListNodeNames(nodes))
+	}
+	if isRemoved(newest) {
+		return nil, protocol.Errorf(protocol.CodeConflict, "node %s was removed from the cluster: stop it, and repeat the command", newest.Node.Name)
+	}
+	// Such a node installs a forced log at once, and establishes it with any node that joins later.
+	if index := slices.IndexFunc(states, memberState.isEarlierRelease); index >= 0 {
+		return nil, protocol.Errorf(protocol.CodeConflict, "node %s runs an earlier release, which cannot undo a failed override: upgrade it, and repeat the command", states[index].Node.Name)
+	}
+	return nodes, nil
 }
 
 func (m *Member) allowRecovery(ctx context.Context, nodeNames []string) (memberState, error) {
@@ -97,8 +126,7 @@ func (m *Member) queryStatesAndCheckOverride(ctx context.Context) ([]memberState
 		return states, nil
 	}
 	// A command of release 2 sorts the names, so any node of that release may be running it.
-	mayRunCommand := func(state memberState) bool { return !state.HasLineage }
-	if state, isFound := findState(states, names[0]); !isFound || state.HasOverride || state.IsEstablished || slices.ContainsFunc(states, mayRunCommand) {
+	if state, isFound := findState(states, names[0]); !isFound || state.HasOverride || state.IsEstablished || slices.ContainsFunc(states, memberState.isEarlierRelease) {
 		return states, nil
 	}
 

@@ -5,7 +5,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // startIncompleteOverride runs ForceQuorum on the member at index, for a and b. Member a starts the generation, which b
@@ -99,4 +104,65 @@ func TestNodeOutsideTheNewestListRefusesAnOverride(t *testing.T) {
 
 	_, err = added.ForceQuorum(t.Context())
 	require.ErrorContains(t, err, "run the command for one of the nodes [a]")
+}
+
+func TestOverrideWithANodeOfAnEarlierReleaseIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.execute(0, clientv3.OpPut(historyIDKey, "id"))
+	c.waitForStoredChecksums()
+	c.stopAll()
+	c.configs[2].Directory = t.TempDir()
+	members := c.serveIdleMembers(0, 2)
+	router := newNodeRouter()
+	access.Register(router, getMemberState, func(context.Context, callerInfo) (memberState, error) {
+		return memberState{Node: c.configs[1].Self}, nil
+	})
+	c.routers[1].Store(router)
+
+	_, err := members[0].ForceQuorum(t.Context())
+	require.ErrorContains(t, err, "node b runs an earlier release")
+	for _, member := range members {
+		require.Empty(t, member.getRecoveryRule().forcedNodeNames)
+	}
+	c.stopMembers(1)
+	names, err := members[0].ForceQuorum(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []string{"a", "c"}, names)
+}
+
+func TestOverrideIncludesNoRemovedNode(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 4)
+	c.stopMembers(3)
+	c.execute(0, clientv3.OpPut("key", "value"))
+	c.stopAll()
+	members := c.serveIdleMembers(0, 3)
+	for _, member := range members {
+		member.SetNodes(c.configs[3].Peers)
+	}
+
+	_, err := members[1].ForceQuorum(t.Context())
+	require.ErrorContains(t, err, "run the command for one of the nodes [a]")
+	names, err := members[0].ForceQuorum(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []string{"a"}, names)
+}
+
+func TestOverrideIsRefusedWhileSlowVotersAreAMajority(t *testing.T) {
+	t.Parallel()
+	nodes := []metadata.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+	var states []memberState
+	for index, node := range nodes[:2] { // No report has MemberIDs, because each read has timed out.
+		states = append(states, memberState{
+			Node: node, Nodes: nodes, Position: raftlog.Position{Generation: 1}, HasLineage: true, PreviousPromise: new(uint64(1)),
+			IsEstablished: true, RunningID: types.ID(index + 1), VoterIDs: []types.ID{1, 2, 3},
+		})
+	}
+	_, err := selectOverrideNodes(states, "a")
+	require.ErrorContains(t, err, "no override is needed")
+
+	states[1].RunningID = 0
+	_, err = selectOverrideNodes(states, "a")
+	require.NoError(t, err)
 }

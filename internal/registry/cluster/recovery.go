@@ -50,7 +50,8 @@ func (m *Member) getRecoveryRule() recoveryRule {
 func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer *stallTimer) error {
 	m.mutex.Lock()
 	var log raftlog.Log
-	if m.instance.Load() == nil {
+	instance := m.instance.Load()
+	if instance == nil {
 		log, _ = m.getStoppedLog() // states has the error.
 	}
 	if newest := findNewestState(states); newest.HasLineage && newest.Position.Compare(log.Position) > 0 {
@@ -63,7 +64,7 @@ func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer 
 		rule.forcedNodeNames = nil // The other nodes may suffice for an ordinary recovery.
 	}
 	var err error
-	if len(rule.choosePair(states).Names) > 0 {
+	if len(rule.choosePair(states).Names) > 0 || instance != nil && rule.isLastGeneration(states, instance.generation, instance.listMemberNames()) {
 		err = rule.checkNewest(states)
 	} else {
 		err = rule.checkReports(states, log)
@@ -203,7 +204,7 @@ func (r recoveryRule) checkReports(states []memberState, log raftlog.Log) error 
 	if isForced || !hasLog {
 		maxAbsentCount = 0
 	}
-	if absent, _ := classifyNodes(required, states); len(absent) > maxAbsentCount && (isForced || !r.isLastGeneration(states, log)) {
+	if absent, _ := classifyNodes(required, states); len(absent) > maxAbsentCount && (isForced || !r.isLastGeneration(states, log.Position.Generation, log.MemberNames)) {
 		return fmt.Errorf("no node has a quorum, and a recovery needs reports from %d of %d nodes: no answer from %s",
 			len(required)-maxAbsentCount, len(required), strings.Join(absent, ", "))
 	}
@@ -224,15 +225,15 @@ func (r recoveryRule) checkReports(states []memberState, log raftlog.Log) error 
 	return checkVoterReports(states, log)
 }
 
-// isLastGeneration reports whether the members of log prove that no generation has followed it, so that the other nodes
+// isLastGeneration reports whether the members of generation prove that no other has followed it, so that the other nodes
 // need not report. Without pairs, its fence would have reached two nodes of each majority, and one still has the promise.
-func (r recoveryRule) isLastGeneration(states []memberState, log raftlog.Log) bool {
-	for _, name := range append(metadata.ListNodeNames(listReportingNodes(states)), log.MemberNames...) {
-		if state, _ := findState(states, name); state.PreviousPromise == nil || *state.PreviousPromise > log.Position.Generation {
+func (r recoveryRule) isLastGeneration(states []memberState, generation uint64, memberNames []string) bool {
+	for _, name := range append(metadata.ListNodeNames(listReportingNodes(states)), memberNames...) {
+		if state, _ := findState(states, name); state.PreviousPromise == nil || *state.PreviousPromise > generation {
 			return false
 		}
 	}
-	return len(r.nodeNames) > pairedNodeCount && len(log.MemberNames) > len(r.nodeNames)/2 && includesAll(r.nodeNames, log.MemberNames)
+	return len(r.nodeNames) > pairedNodeCount && len(memberNames) > len(r.nodeNames)/2 && includesAll(r.nodeNames, memberNames)
 }
 
 // checkRevision refuses a log that lacks a revision which a reporter knows to be committed, or is older than a withheld log.

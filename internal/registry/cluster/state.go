@@ -113,6 +113,9 @@ func findState(states []memberState, name string) (state memberState, isFound bo
 	return memberState{}, false
 }
 
+// isEarlierRelease reports whether the node runs release 1 or 2. Unlike HasLineage, it also holds after normalizeStates.
+func (s memberState) isEarlierRelease() bool { return s.PreviousPromise == nil && !s.isForeign }
+
 func (s memberState) hasQuorum() bool { return len(s.MemberIDs) > 0 }
 
 func (s memberState) isServing() bool { return s.hasQuorum() && s.IsEstablished }
@@ -189,7 +192,10 @@ func (m *Member) getLocalState() memberState {
 		}
 		state.IsEstablished, state.RequiredNames = instance.isEstablished.Load(), instance.requiredNames
 		state.Pair, state.IsWitness, state.ExcludedName = instance.getPairState(), state.IsEstablished, m.getExcludedName()
-		state.Position = raftlog.Position{Epoch: lineage.Epoch, Generation: instance.generation, Term: instance.Term(), Index: instance.AppliedIndex()}
+		state.Position = instance.getLogEnd()
+		if state.Position.Epoch = lineage.Epoch; len(state.Pair.Names) > 0 {
+			state.Position.Term, state.Position.Index = instance.Term(), instance.AppliedIndex() // Pair ignores the later entries too.
+		}
 		if len(state.VoterIDs) > 1 {
 			state.CommittedRevision = instance.confirmation.revision.Load()
 		}
