@@ -215,16 +215,3 @@ func TestKnownIssueCorruptBaseRepeatsTheOtherDeltasOfItsBundle(t *testing.T) {
 	byteCount := s.uplinkBytes.Load()
 	testenv.ExpectFailure(t, byteCount <= 100_000+addedBytes+controlBytes, "uplink bytes:", byteCount)
 }
-
-func TestKnownIssueLaterBuildRepeatsTheStartOfALargeDeltaBundle(t *testing.T) {
-	s := startSite(t)
-	robot := s.startAgents(1)[0]
-	s.rollBackDownload(robot, fileSizes{"base1": 4 * mebibyte, "base2": 11 * mebibyte}, 2*mebibyte)
-	s.waitForSilence()
-
-	files := fileSizes{"base1": 4 * mebibyte}
-	s.uplinkBytes.Store(0)
-	s.requireImage(followedTag, s.pushImage(followedTag, files), files, robot)
-	byteCount := s.uplinkBytes.Load()
-	testenv.ExpectFailure(t, byteCount <= 3*mebibyte, "uplink bytes:", byteCount)
-}

@@ -50,8 +50,10 @@ func (e *extractor) startContent(ctx context.Context, workers *sync.WaitGroup, g
 		}
 
 		file, err := spool.CreateFile(e.spoolDirectory, func(file *os.File) error { return sparse.FillFile(file, decode) })
-		if pending.err = err; err == nil {
+		if err == nil {
 			pending.content = file
+		} else if !errors.Is(err, ErrTruncated) { // Decoding straight to the output keeps the prefix.
+			pending.err = err
 		}
 	})
 	return pending

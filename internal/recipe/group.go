@@ -29,6 +29,9 @@ const (
 	maxRepeatSearchSize = 1 << 30
 	// minItemCost is the least capacity that an item uses. It limits the objects that one bundle opens.
 	minItemCost = 1 << 10
+	// minExpensiveSize is the expected encoded size from which a file ends its bundle. A site can then finish that file of a
+	// cancelled update without downloading others.
+	minExpensiveSize = 1 << 20
 	// deltaSpeedup is the ratio of the encoding speeds with and without a base.
 	deltaSpeedup = 16
 )
@@ -74,8 +77,13 @@ func (g *grouper) measureSpace(effort bundle.Effort, capacity int64) int64 {
 
 func (g *grouper) addDeltas(pieces []piece) {
 	effort := selectEffort(measureWork(pieces) / deltaSpeedup)
-	for _, next := range pieces {
-		g.addPiece(next, effort, maxBundleCapacity)
+	for index, next := range pieces {
+		capacity := int64(maxBundleCapacity)
+		// An expensive file also starts a bundle, because a comparison of plans divides the bytes of one by decoded size.
+		if index > 0 && next.Target.Offset == 0 && (next.isExpensive || pieces[index-1].isExpensive) {
+			capacity = 0
+		}
+		g.addPiece(next, effort, capacity)
 	}
 }
 
@@ -142,7 +150,8 @@ func (g *grouper) addSeries(pieces []piece, next series) {
 		}
 		for end := item.Target.Offset + item.Target.Length; item.Target.Offset < end; item.Target.Offset += item.Target.Length {
 			remainingSize := end - item.Target.Offset
-			if (index > 0 || item.Target.Offset > 0) && g.measureSpace(effort, next.capacity) < max(remainingSize, minItemCost) {
+			followsExpensiveFile := index > 0 && item.Target.Offset == 0 && pieces[index-1].isExpensive
+			if followsExpensiveFile || (index > 0 || item.Target.Offset > 0) && g.measureSpace(effort, next.capacity) < max(remainingSize, minItemCost) {
 				effort, next.capacity = next.getEffort(), min(2*next.capacity, next.maxCapacity)
 				g.bundles = append(g.bundles, bundle.Spec{Effort: effort})
 			}

@@ -28,6 +28,8 @@ type file struct {
 	isBaseWeak bool
 	// isPredicted means that size and samples suggest that base has nearly all content of the file, and no other.
 	isPredicted bool
+	// newSize estimates from samples how many bytes of the file its first base lacks.
+	newSize int64
 	// regions covers the file if findMovedContent found content of it outside its first base.
 	regions []region
 	// modelPieces covers the file if selectModelBases found a base for its weights.

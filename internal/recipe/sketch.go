@@ -112,3 +112,13 @@ func newSketchSet(source object.Source) *sketchSet {
 func (s *sketchSet) measureSimilarity(left, right object.Info) int {
 	return s.sketches[left.Digest].measureSimilarity(s.sketches[right.Digest])
 }
+
+// estimateSharedSize returns how many bytes two objects have in common, or an upper bound if one has no sketch.
+func (s *sketchSet) estimateSharedSize(left, right object.Info) int64 {
+	maxSize := min(left.Size, right.Size)
+	if s.sketches[left.Digest] == nil || s.sketches[right.Digest] == nil {
+		return maxSize
+	}
+	similarity := int64(s.measureSimilarity(left, right))
+	return min(maxSize, (left.Size+right.Size)*similarity/(int64(len(sketch{}))+similarity))
+}

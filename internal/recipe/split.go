@@ -41,6 +41,8 @@ type piece struct {
 	workSize int64
 	// otherBases is bundle.Spec.OtherBases.
 	otherBases []object.Info
+	// isExpensive means that the file is expected to need minExpensiveSize.
+	isExpensive bool
 	// path, isIncompressible and isExecutable describe the file, and are set only if it has no base.
 	path                           string
 	isIncompressible, isExecutable bool
@@ -85,6 +87,10 @@ func (s splitter) splitFiles(ctx context.Context, files []*file) []piece {
 		group.Go(func() (err error) {
 			if pieces[index], err = s.splitFile(ctx, current); err != nil {
 				current.base = object.Info{}
+			} else if s.isExpensiveDelta(ctx, current) {
+				for pieceIndex := range pieces[index] {
+					pieces[index][pieceIndex].isExpensive = true
+				}
 			}
 			return nil
 		})
@@ -99,6 +105,10 @@ func (s splitter) splitFiles(ctx context.Context, files []*file) []piece {
 		}
 	}
 	return slices.Concat(pieces...)
+}
+
+func (s splitter) isExpensiveDelta(ctx context.Context, current *file) bool {
+	return current.newSize >= typicalZstdRatio*minExpensiveSize || current.newSize >= minExpensiveSize && hasIncompressibleSample(ctx, s.source, current)
 }
 
 // measureWindowTable bounds the bytes that the pieces of one file add to the item table, beyond those of one item.

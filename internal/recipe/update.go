@@ -139,6 +139,10 @@ func (u *Update) ReusedObjects() []object.Info { return u.diff.KnownObjects() }
 // depends on a later one, so bundles may arrive in order.
 type OpenBundleFunc func(ctx context.Context, index int) (io.ReadCloser, error)
 
+// ErrTruncated is the error of an OpenBundleFunc, or of its reader, for bytes that will not arrive. Apply stores the files
+// that end before them, and may open that bundle twice.
+var ErrTruncated = fmt.Errorf("%w: the bundle is not completely downloaded", object.ErrCorrupt)
+
 // Apply decodes the bundles as they arrive, puts their files into sink, checks the root digest and then puts
 // the manifest's pages into sink. The root digest verifies the decoded files; on a mismatch the error wraps
 // object.ErrCorrupt and no page is stored. It also does if a bundle cannot be decoded, as when it lacks a base, but

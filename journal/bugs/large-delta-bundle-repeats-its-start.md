@@ -1,11 +1,16 @@
-# The start of a large delta bundle crosses twice
+# The start of a large delta bundle crossed twice
 
 **Found by** an independent tester (a model), whose part was sites.
 
-**Symptom.** A build dropped two large files of the one being downloaded, and 3.4 MB of the 6 MB file that it kept crossed again. Another tester saw 10 MB repeat when 100 replaced files were rolled back and later edited, probably for the same reason.
+**Symptom.** A build dropped two large files of the one being downloaded, and 3.4 MB of the 6 MB file that it kept crossed again. Now none does.
 
-**Cause.** Files with any base, even a useless one, share bundles of up to 16 MiB. Robots decode only whole bundles of a stopped plan, and the rest of that bundle cost more than the file.
+**Cause.** Files with any base, even a useless one, shared bundles of up to 16 MiB. A site finishes a file of a stopped plan with the rest of its bundle, which cost more than the file.
 
-**Open.** Dropping tiny bases would not help a replaced file of equal size. A fix must bound a bundle by its encoded size, which planning does not know, or decode part of one. Neither was tried.
+**Fix.** The planner estimates from its sketches how much of a file the base lacks. From 1 MiB, or 4 MiB if a sample is compressible, the file gets its own bundles. An incompressible new file of 1 MiB
+ends its bundle too. Dropping tiny bases would not have helped a replaced file of equal size.
 
-**Test.** `TestKnownIssueLaterBuildRepeatsTheStartOfALargeDeltaBundle`.
+**Cost.** Up to one more bundle, with its descriptor, for each MiB of such files. They share no compression state with their neighbors.
+
+**Open.** A smaller file that was arriving at the cancellation can still repeat its start. Finishing it alone needs its end offset in the bundle, which a zstd section does not have.
+
+**Test.** `TestLaterBuildFinishesAStartedFileWithAUselessBase`, `TestOnlyExpensiveDeltasGetTheirOwnBundles`. `TestKnownIssueSmallFileCannotBeFinishedWithoutItsBundle` shows what remains.

@@ -92,7 +92,8 @@ func (l *leader) selectReusedParts(d *download, found overlap, state PlanState) 
 	reused, requested := found.SharedParts, l.listRequestedSegments(state)
 	isRunning, isRelated := l.isRunningPlan(state.Plan.Manifest, state.Plan.ID), l.isRelatedBuild(d, state.Plan.Manifest)
 	if !isRunning {
-		reused.Parts = selectStartedFiles(state, completeFileParts(found.Files, found.Parts), requested, found.maxBytes)
+		reused.Parts = selectStartedFiles(state, completeFileParts(found.Files, found.Parts), requested, found.maxBytes).
+			Union(state.selectMixedPrefixes(found.Files, requested))
 		reused.BaseParts = selectStartedFiles(state, completeFileParts(found.BaseFiles, found.BaseParts), requested, found.maxBytes)
 	}
 
@@ -108,7 +109,7 @@ func (l *leader) selectReusedParts(d *download, found overlap, state PlanState) 
 	}
 
 	if !isRunning && l.mayHaveBases(findTransfer(l.transfers, state.Plan.Manifest), d, found) {
-		reused.BaseParts = reused.BaseParts.Union(state.selectWholeBundles(requested))
+		reused.BaseParts = reused.BaseParts.Union(state.selectBundlePrefixes(requested))
 	}
 	reused.Parts = reused.Parts.Union(reused.BaseParts)
 	return reused
@@ -156,14 +157,25 @@ func (l *leader) isRelatedBuild(d *download, manifest object.Digest) bool {
 	return record.Plan.IsZero() || d.target.mayShareFiles(record)
 }
 
-// selectWholeBundles returns the bundles of which segments has every segment.
-func (s PlanState) selectWholeBundles(segments protocol.SegmentSet) (bundles protocol.SegmentSet) {
+// selectBundlePrefixes returns the runs of segments that start a bundle. They yield the files that end within them.
+func (s PlanState) selectBundlePrefixes(segments protocol.SegmentSet) (prefixes protocol.SegmentSet) {
 	for run := range segments.Ranges(s.PartSizes) {
-		if part := protocol.NewPartSet(run.Part, run.Part+1); run.Part > 0 && part.Difference(segments).IsEmpty() {
-			bundles = bundles.Union(part)
+		if run.Part > 0 && run.FirstSegment == 0 {
+			prefixes = prefixes.Union(s.newSegmentSet(run))
 		}
 	}
-	return bundles
+	return prefixes.Intersection(segments)
+}
+
+// selectMixedPrefixes is selectBundlePrefixes for the bundles that have some of files, and other content too.
+func (s PlanState) selectMixedPrefixes(files protocol.FileParts, segments protocol.SegmentSet) protocol.SegmentSet {
+	var mixed protocol.SegmentSet
+	for part, share := range files.Shares {
+		if share.Permille > 0 {
+			mixed = mixed.Union(protocol.NewPartSet(part, part+1))
+		}
+	}
+	return s.selectBundlePrefixes(segments.Intersection(mixed))
 }
 
 // isWorthFinishing reports whether to wait for the parts of a file of a cancelled version that may be no base at all. If

@@ -2,7 +2,6 @@ package updater
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"slices"
 
@@ -14,13 +13,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/recipe"
 )
 
-// decodeStoredBundles puts the files of the complete bundles of another plan among the bases of d, from where all robots
+// decodeStoredBundles puts the files that have arrived of another plan among the bases of d, from where all robots
 // can copy them. A file that cannot be decoded is missing in the next search.
 func (d *download) decodeStoredBundles(ctx context.Context, planID object.Digest) error {
 	present := d.config.Transfers.DescribePlans()[planID].Copies[d.coordinator.Snapshot().View[0].Name].Present
-	hasPart := func(index int) bool { return protocol.NewPartSet(index, index+1).Difference(present).IsEmpty() }
 	source := d.config.Transfers.FindTransfer(planID)
-	if source == nil || !hasPart(0) || present.Difference(d.reusedSegments[planID]).IsEmpty() {
+	if source == nil || !hasPart(present, 0) || present.Difference(d.reusedSegments[planID]).IsEmpty() {
 		return nil
 	}
 
@@ -31,7 +29,7 @@ func (d *download) decodeStoredBundles(ctx context.Context, planID object.Digest
 		update, err = d.bases.prepareUpdate(ctx, source)
 	}
 	if update != nil {
-		err = d.bases.decodePresentBundles(ctx, update, source, hasPart)
+		err = d.bases.decodePresentBundles(ctx, update, source, present)
 	}
 	if err != nil && !isContentUnavailable(err) {
 		delete(d.reusedSegments, planID)
@@ -40,12 +38,20 @@ func (d *download) decodeStoredBundles(ctx context.Context, planID object.Digest
 	return nil
 }
 
-// decodePresentBundles decodes into w the bundles of source whose part indexes hasPart accepts.
-func (w *workspace) decodePresentBundles(ctx context.Context, update *recipe.Update, source planSource, hasPart func(int) bool) error {
+func hasPart(segments protocol.SegmentSet, index int) bool {
+	return protocol.NewPartSet(index, index+1).Difference(segments).IsEmpty()
+}
+
+// decodePresentBundles decodes into w each bundle of source, up to its first segment that is not in present.
+func (w *workspace) decodePresentBundles(ctx context.Context, update *recipe.Update, source planSource, present protocol.SegmentSet) error {
+	mayYieldFile := func(index int) bool {
+		return hasPart(present, index+1) || present.HasSegment(index+1, 0) && len(update.GetSpec(index).Items) > 1
+	}
+
 	var usage spaceUsage
 	usage.headroom.Bytes = 2 * site.WindowSize // The download that reuses the files must still be able to start.
 	for index := range update.BundleCount() {
-		if hasPart(index + 1) {
+		if mayYieldFile(index) {
 			usage.files.Bytes += update.GetSpec(index).DecodedSize()
 		}
 	}
@@ -56,12 +62,30 @@ func (w *workspace) decodePresentBundles(ctx context.Context, update *recipe.Upd
 	defer sink.release()
 
 	_, err = update.Apply(ctx, func(ctx context.Context, index int) (io.ReadCloser, error) {
-		if !hasPart(index + 1) {
-			return nil, fmt.Errorf("%w: the bundle is not downloaded", object.ErrCorrupt) // Apply continues with the others.
+		if !mayYieldFile(index) {
+			return nil, recipe.ErrTruncated
 		}
-		return source.OpenPart(ctx, index+1)
+		input, err := source.OpenPart(ctx, index+1)
+		return &prefixReader{ReadCloser: input, present: present, part: index + 1}, err
 	}, w, sink)
 	return err
+}
+
+// prefixReader fails with recipe.ErrTruncated where the reader of a part would wait for a segment.
+type prefixReader struct {
+	io.ReadCloser
+	present protocol.SegmentSet
+	part    int
+	offset  int
+}
+
+func (r *prefixReader) Read(buffer []byte) (int, error) {
+	if !r.present.HasSegment(r.part, r.offset/protocol.SegmentSize) { // A complete part also has the positions after its end.
+		return 0, recipe.ErrTruncated
+	}
+	count, err := r.ReadCloser.Read(buffer[:min(len(buffer), protocol.SegmentSize-r.offset%protocol.SegmentSize)])
+	r.offset += count
+	return count, err
 }
 
 // downloadManifest is obtainManifest for an image that no reachable robot may hold. The recipe of an unfinished image
