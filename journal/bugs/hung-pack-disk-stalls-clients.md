@@ -10,8 +10,9 @@
 (`replica/hang.go`). A blocked call continues in its own goroutine, with its own buffer. Shorter timeouts would take overloaded disks out of service together.
 
 The first requests still waited 10 s for that. So after 2 s, a local read continues in the background while the other replicas are read, and further reads try those first.
-Still open: a node without its own replica waits up to 10 s for a hung one. The same rule there would repeat reads on slow links, which are congested already.
+A node without its own replica still waited 10 s for a hung one. Timing its whole read would repeat reads on slow links, which are congested already. But a node reads the whole range before
+it answers, so the same rule now applies to the time until the first byte of the response.
 
-**Cost.** Two goroutines for each local read, and one for any other local call.
+**Cost.** Two goroutines for each local read, and one for any other local call or remote read.
 
-**Test.** `TestHungDiskCountsAsANodeThatIsDown`, `TestReadsDoNotWaitUntilTheLocalDiskCountsAsHung`, `TestKnownIssueFirstReadFromAHungDiskExceedsTheStallLimit`.
+**Test.** `TestHungDiskCountsAsANodeThatIsDown`, `TestReadsDoNotWaitUntilTheLocalDiskCountsAsHung`, `TestReadsDoNotWaitUntilARemoteDiskCountsAsHung`.

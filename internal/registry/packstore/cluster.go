@@ -36,8 +36,8 @@ type cluster struct {
 	// readTimeouts maps a node name to the time.Time at which a read from it last timed out.
 	readTimeouts            sync.Map
 	readSpeeds, writeSpeeds nodeSpeeds
-	// overdueReadCount counts the running local reads that have exceeded localReadHedgeDelay.
-	overdueReadCount atomic.Int32
+	// overdueReadCounts maps a node name to the *atomic.Int32 that counts its unanswered reads beyond readHedgeDelay.
+	overdueReadCounts sync.Map
 
 	mutex   sync.Mutex
 	clients map[string]*replica.Client // by name and endpoint

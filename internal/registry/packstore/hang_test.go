@@ -35,7 +35,7 @@ func TestReadsDoNotWaitUntilTheLocalDiskCountsAsHung(t *testing.T) {
 	require.NoError(t, nodes[0].WatchDisk().Err())
 }
 
-func TestKnownIssueFirstReadFromAHungDiskExceedsTheStallLimit(t *testing.T) {
+func TestReadsDoNotWaitUntilARemoteDiskCountsAsHung(t *testing.T) {
 	t.Parallel()
 	nodes, _ := startClusterWithPack(t)
 	require.NoError(t, nodes[0].catalog.Sync(t.Context()))
@@ -45,10 +45,10 @@ func TestKnownIssueFirstReadFromAHungDiskExceedsTheStallLimit(t *testing.T) {
 	resumeDisk := blockReplicaReads(t, listReplicaFiles(t, nodes[hungIndex])[0])
 	defer resumeDisk()
 
-	start := time.Now()
-	nodes[0].requireObjects(t, testContent)
-	elapsed := time.Since(start)
-	testenv.ExpectFailure(t, elapsed <= 5*time.Second, "the read took", elapsed)
+	for range 10 {
+		nodes[0].requireObjects(t, testContent)
+	}
+	require.NoError(t, nodes[hungIndex].WatchDisk().Err())
 }
 
 func TestHungDiskCountsAsANodeThatIsDown(t *testing.T) {

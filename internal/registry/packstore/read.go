@@ -126,18 +126,20 @@ func (s *Store) findLocations(digests ...object.Digest) ([]index.Location, error
 func readPackRange[T any](ctx context.Context, s *Store, record catalog.Record, offset, length int64, decode func([]byte) (T, error)) (result T, err error) {
 	var failures error
 	cause, isDefinite := object.ErrNotFound, true
-	readReplica := func(listed catalog.Replica) (stored []byte, err error) {
+	readReplica := func(ctx context.Context, listed catalog.Replica) (stored []byte, err error) {
 		err = s.cluster.callNode(listed.Node, func(node replica.Node) error {
 			startTime := time.Now()
 			stored, err = node.ReadRange(ctx, replica.Range{File: record.Value.GetFile(listed), Offset: offset, Length: length})
 			if err == nil && listed.Node != s.cluster.localName {
 				s.cluster.readSpeeds.recordTransfer(listed.Node, length, time.Since(startTime))
+			} else if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+				s.cluster.readTimeouts.Store(listed.Node, time.Now())
 			}
 			return err
 		})
 		return stored, err
 	}
-	for attempt := range s.cluster.readReplicas(s.rankReplicas(record.Value.Replicas), readReplica) {
+	for attempt := range s.cluster.readReplicas(ctx, s.rankReplicas(record.Value.Replicas), readReplica) {
 		listed, err := attempt.listed, attempt.err
 		if err == nil {
 			if result, err = decode(attempt.stored); err != nil {
@@ -151,9 +153,6 @@ func readPackRange[T any](ctx context.Context, s *Store, record catalog.Record, 
 			return result, context.Cause(ctx)
 		case errors.Is(err, object.ErrCorrupt):
 			cause = object.ErrCorrupt
-		case errors.Is(err, context.DeadlineExceeded):
-			s.cluster.readTimeouts.Store(listed.Node, time.Now())
-			isDefinite = false
 		case !protocol.HasCode(err, protocol.CodeNotFound):
 			isDefinite = false
 		}

@@ -1,14 +1,19 @@
 package packstore
 
 import (
+	"context"
 	"iter"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 )
 
-// localReadHedgeDelay is how long the local disk may take before other nodes are read. It counts as hung only much later.
-const localReadHedgeDelay = 2 * time.Second
+// readHedgeDelay is how long a disk may take before other nodes are read. It counts as hung only much later. Another node
+// reads a whole range before it answers, so the delay ends with its first byte, and a slow link repeats no read.
+const readHedgeDelay = 2 * time.Second
 
 type readAttempt struct {
 	listed catalog.Replica
@@ -16,20 +21,14 @@ type readAttempt struct {
 	err    error
 }
 
-// readReplicas yields the result of read for each of ranked, in order. Only a local replica comes last while its disk is overdue.
-func (c *cluster) readReplicas(ranked []catalog.Replica, read func(catalog.Replica) ([]byte, error)) iter.Seq[readAttempt] {
+type readReplicaFunc func(context.Context, catalog.Replica) ([]byte, error)
+
+// readReplicas yields the result of read for each of ranked, in order. A replica comes last while its disk is overdue.
+func (c *cluster) readReplicas(ctx context.Context, ranked []catalog.Replica, read readReplicaFunc) iter.Seq[readAttempt] {
 	return func(yield func(readAttempt) bool) {
 		var deferred []func() readAttempt
 		for _, listed := range ranked {
-			getResult := func() readAttempt {
-				stored, err := read(listed)
-				return readAttempt{listed: listed, stored: stored, err: err}
-			}
-			isOverdue := false
-			if listed.Node == c.localName {
-				getResult, isOverdue = c.startLocalRead(getResult)
-			}
-			if isOverdue {
+			if getResult, isOverdue := c.startRead(ctx, listed, read); isOverdue {
 				deferred = append(deferred, getResult)
 			} else if !yield(getResult()) {
 				return
@@ -43,21 +42,28 @@ func (c *cluster) readReplicas(ranked []catalog.Replica, read func(catalog.Repli
 	}
 }
 
-// startLocalRead waits up to localReadHedgeDelay for read. If another read is overdue, only getResult starts it.
-func (c *cluster) startLocalRead(read func() readAttempt) (getResult func() readAttempt, isOverdue bool) {
-	if c.overdueReadCount.Load() > 0 {
-		return read, true
+// startRead waits up to readHedgeDelay for an answer. If another read from that node is overdue, only getResult calls read.
+func (c *cluster) startRead(ctx context.Context, listed catalog.Replica, read readReplicaFunc) (getResult func() readAttempt, isOverdue bool) {
+	answered := make(chan struct{})
+	markAnswered := sync.OnceFunc(func() { close(answered) })
+	getResult = sync.OnceValue(func() readAttempt {
+		defer markAnswered()
+		stored, err := read(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: markAnswered}), listed)
+		return readAttempt{listed: listed, stored: stored, err: err}
+	})
+	counter, _ := c.overdueReadCounts.LoadOrStore(listed.Node, new(atomic.Int32))
+	overdueCount := counter.(*atomic.Int32)
+	if overdueCount.Load() > 0 {
+		return getResult, true
 	}
-	var result readAttempt
-	finished := make(chan struct{})
-	go func() { result = read(); close(finished) }()
 
+	go getResult()
 	select {
-	case <-finished:
-	case <-time.After(localReadHedgeDelay):
-		isOverdue = true
-		c.overdueReadCount.Add(1)
-		go func() { <-finished; c.overdueReadCount.Add(-1) }()
+	case <-answered:
+		return getResult, false
+	case <-time.After(readHedgeDelay):
+		overdueCount.Add(1)
+		go func() { <-answered; overdueCount.Add(-1) }()
+		return getResult, true
 	}
-	return func() readAttempt { <-finished; return result }, isOverdue
 }
