@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -72,24 +71,6 @@ func TestKnownIssueNewRobotCopiesNothingFromRobotsOfRelease1(t *testing.T) {
 
 	byteCount := f.uplink.Load() - initialBytes
 	testenv.ExpectFailure(t, byteCount <= controlBytes, "uplink bytes:", byteCount)
-}
-
-func TestKnownIssueRegistryAtItsReserveServesNoNewUpdate(t *testing.T) {
-	t.Parallel()
-	root := t.TempDir()
-	mountPoint := filepath.Join(root, "node1")
-	mountDisk(t, mountPoint)
-	cluster := startCluster(t, root, "--nodes", "1")
-	release := cluster.pushFile(string(testenv.GenerateContent("model", 300_000)), "app:stable") // A first version is not encoded in advance.
-
-	var usage unix.Statfs_t
-	require.NoError(t, unix.Statfs(mountPoint, &usage))
-	filler, err := os.Create(filepath.Join(mountPoint, "filler"))
-	require.NoError(t, err)
-	defer filler.Close()
-	require.NoError(t, unix.Fallocate(int(filler.Fd()), 0, 0, int64(usage.Bavail-usage.Blocks/7)*usage.Frsize)) // The reserve is a fifth.
-
-	cluster.startRobot("robot", cluster.requireSuccess("token", "create", "--site", "depot")).expectStall("disk is full", release)
 }
 
 func TestKnownIssueNodeDoesNotStartOnAFullFilesystem(t *testing.T) {

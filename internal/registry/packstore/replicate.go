@@ -145,7 +145,7 @@ func (s *Store) addReplica(ctx context.Context, record catalog.Record, content [
 func (s *Store) writeReplica(ctx context.Context, value catalog.Pack, listed catalog.Replica, content []byte) error {
 	startTime := time.Now()
 	err := s.cluster.callNode(listed.Node, func(node replica.Node) error {
-		request := replica.WriteRequest{File: value.GetFile(listed), Summary: value.Summary, MayUseReserve: value.MayUseReserve}
+		request := replica.WriteRequest{File: value.GetFile(listed), Summary: value.Summary, MayUseReserve: value.MayUseReserve, IsUpdate: value.IsUpdate}
 		return node.WriteFile(ctx, request, bytes.NewReader(content))
 	})
 	if err == nil && listed.Node != s.cluster.localName && len(content) >= minMeasuredWriteSize {

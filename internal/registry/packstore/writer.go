@@ -34,8 +34,9 @@ var (
 // uploads in the background; once an upload has failed, every later call fails. It stores objects that the
 // cluster already has, so filter them with FindMissing. It is safe for concurrent use.
 type Writer struct {
-	// Uploader is as in catalog.Pack. Set it before the first call.
+	// Uploader and IsUpdate are as in catalog.Pack. Set them before the first call.
 	Uploader string
+	IsUpdate bool
 
 	store *Store
 	// lifetime ends, with the reason as its cause, on Close and when an upload fails.
@@ -155,7 +156,7 @@ func (w *Writer) updatePack(add func(*pack.Builder)) {
 func (w *Writer) startUpload(release func()) {
 	builder, previousDone, done := w.builder, w.uploadsDone, make(chan struct{})
 	w.builder, w.uploadsDone = pack.Builder{}, done
-	created := catalog.Pack{ID: uuid.New(), MayUseReserve: w.mayUseReserve, Uploader: w.Uploader}
+	created := catalog.Pack{ID: uuid.New(), MayUseReserve: w.mayUseReserve, Uploader: w.Uploader, IsUpdate: w.IsUpdate}
 	w.store.heldPacks.Store(created.ID, w)
 	context.AfterFunc(w.lifetime, func() { w.store.heldPacks.Delete(created.ID) })
 	w.store.startTask(func() {

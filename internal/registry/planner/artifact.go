@@ -236,7 +236,7 @@ func (s *Service) computeLocally(ctx context.Context, job job) (artifact, error)
 			output.bases = nil // A missing base costs bytes, never availability.
 		}
 
-		result, err := s.saveArtifact(ctx, job.Key, output)
+		result, err := s.saveArtifact(ctx, job, output)
 		if !errors.Is(err, errBaseLost) {
 			return result, err
 		}
@@ -247,7 +247,7 @@ func (s *Service) computeLocally(ctx context.Context, job job) (artifact, error)
 }
 
 // saveArtifact commits a result as a push commits a version: only at the generation at which its objects were confirmed.
-func (s *Service) saveArtifact(ctx context.Context, key object.Digest, output jobOutput) (artifact, error) {
+func (s *Service) saveArtifact(ctx context.Context, job job, output jobOutput) (artifact, error) {
 	descriptor := storedDescriptor{protocol.NewDescriptor(object.Digest{}, 0, output.part), output.costs}
 	if output.decodeTime >= protocol.MinSharedDecodeTime {
 		descriptor.Content, descriptor.DecodeTime, descriptor.PatchSize = output.content, output.decodeTime, output.patchSize
@@ -257,21 +257,21 @@ func (s *Service) saveArtifact(ctx context.Context, key object.Digest, output jo
 	if output.plan != nil {
 		contents, result.Plan = append(contents, output.plan), object.ComputeDigest(output.plan)
 	}
-	return s.saveRecord(ctx, key, result, contents, output.bases)
+	return s.saveRecord(ctx, job, result, contents, output.bases)
 }
 
-// saveRecord stores contents, and then result unless key has a record, which it returns instead. It fails with
+// saveRecord stores contents, and then result unless job has a record, which it returns instead. It fails with
 // errBaseLost if one of the other objects that result depends on is gone.
-func (s *Service) saveRecord(ctx context.Context, key object.Digest, result artifact, contents [][]byte, others []object.Digest) (_ artifact, err error) {
+func (s *Service) saveRecord(ctx context.Context, job job, result artifact, contents [][]byte, others []object.Digest) (_ artifact, err error) {
 	if result.Uptime, err = s.config.Metadata.GetUptime(ctx); err != nil {
 		return artifact{}, err
 	}
 	return metadata.RetryOnConflict(func() (artifact, error) {
-		record, err := s.artifactTable.Get(ctx, key.Hex())
+		record, err := s.artifactTable.Get(ctx, job.Key.Hex())
 		if err != nil || record.Exists() {
 			return record.Value, err
 		}
-		generation, err := s.storeObjects(ctx, contents, others)
+		generation, err := s.storeObjects(ctx, job, contents, others)
 		if err != nil {
 			return artifact{}, err
 		}
@@ -284,8 +284,9 @@ func (s *Service) saveRecord(ctx context.Context, key object.Digest, result arti
 }
 
 // storeObjects returns a generation at which contents and bases are in live packs.
-func (s *Service) storeObjects(ctx context.Context, contents [][]byte, bases []object.Digest) (metadata.Generation, error) {
+func (s *Service) storeObjects(ctx context.Context, job job, contents [][]byte, bases []object.Digest) (metadata.Generation, error) {
 	writer := s.config.Packs.NewWriter()
+	writer.IsUpdate = !job.IsDeferred // No site waits for a deferred encoding.
 	defer writer.Close()
 	digests := make([]object.Digest, len(contents))
 	for index, content := range contents {

@@ -65,7 +65,7 @@ func (s *Service) selectVariant(ctx context.Context, result artifact, stored *st
 	return s.getRecordedArtifact(ctx, key, key, func(ctx context.Context) (artifact, error) {
 		content := protocol.Marshal(storedPlan{Format: variantFormat, Variant: &variant})
 		result.Plan = object.ComputeDigest(content)
-		return s.saveRecord(ctx, key, result, [][]byte{content}, []object.Digest{result.Part.Digest, result.Descriptor, variant.Parent})
+		return s.saveRecord(ctx, job{Key: key}, result, [][]byte{content}, []object.Digest{result.Part.Digest, result.Descriptor, variant.Parent})
 	})
 }
 
@@ -188,5 +188,5 @@ func (s *Service) chooseFirstReady(ctx context.Context, choice job) (artifact, e
 	if err != nil {
 		return artifact{}, err
 	}
-	return s.saveRecord(ctx, choice.Key, result, nil, []object.Digest{result.Part.Digest, result.Descriptor})
+	return s.saveRecord(ctx, choice, result, nil, []object.Digest{result.Part.Digest, result.Descriptor})
 }

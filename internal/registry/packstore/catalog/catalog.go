@@ -54,6 +54,8 @@ type Pack struct {
 	MayUseReserve bool `cbor:"5,keyasint,omitempty"`
 	// Uploader is the ID of the token that supplied the content of every object in the pack, or empty.
 	Uploader string `cbor:"6,keyasint,omitempty"`
+	// IsUpdate is set while the planner uploads the pack: see replica.WriteRequest.
+	IsUpdate bool `cbor:"7,keyasint,omitempty"`
 }
 
 // GetFile returns the file of one of the pack's replicas.
@@ -100,7 +102,7 @@ func (c *Catalog) Publish(ctx context.Context, record Record) (Record, error) {
 		if value.State != Uploading {
 			return fmt.Errorf("publish pack %s: %w", value.ID, ErrRetired)
 		}
-		value.State, value.MayUseReserve = Live, false
+		value.State, value.MayUseReserve, value.IsUpdate = Live, false, false
 		return nil
 	})
 }

@@ -48,6 +48,8 @@ type WriteRequest struct {
 	Summary pack.Summary `cbor:"2,keyasint"`
 	// MayUseReserve lets the write use half of the disk reserve, so that a collection can repack on a full disk.
 	MayUseReserve bool `cbor:"3,keyasint,omitempty"`
+	// IsUpdate lets it use a quarter, so that sites still get the stored versions once pushes have filled the disk.
+	IsUpdate bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Node is the replica storage of one registry node. Implementations are safe for concurrent use. A
@@ -129,7 +131,7 @@ func (d *Directory) writeFile(request WriteRequest, content io.Reader) error {
 	temporaryPath := filepath.Join(d.temporaryDirectory, file.Name())
 	defer os.Remove(temporaryPath)
 	defer d.pendingBytes.Add(-file.Size)
-	err := d.checkSpace(d.pendingBytes.Add(file.Size), request.MayUseReserve)
+	err := d.checkSpace(d.pendingBytes.Add(file.Size), request)
 	if err == nil {
 		err = d.writeVerifiedFile(temporaryPath, request.Summary, content)
 	}

@@ -33,10 +33,12 @@ func (d *Directory) hasSpace() (bool, error) {
 }
 
 // checkSpace fails with protocol.CodeNoSpace unless requiredBytes fit.
-func (d *Directory) checkSpace(requiredBytes int64, mayUseReserve bool) error {
+func (d *Directory) checkSpace(requiredBytes int64, request WriteRequest) error {
 	freeBytes, reserveBytes, err := d.measureSpace()
-	if mayUseReserve {
+	if request.MayUseReserve {
 		reserveBytes /= 2
+	} else if request.IsUpdate {
+		reserveBytes -= reserveBytes / 4
 	}
 	if err != nil || freeBytes-requiredBytes >= reserveBytes {
 		return err
