@@ -142,10 +142,13 @@ type activityTable struct {
 	self  *nodeActivity
 	// savedVersion is the version of self that its checkpoint holds.
 	savedVersion uint64
+	// savedBytes has the TotalBytes that this process has saved, by site. Only saveActivity uses it and remainingIncrementCount.
+	savedBytes              map[string]int64
+	remainingIncrementCount int
 }
 
 func newActivityTable(nodeName string) *activityTable {
-	t := &activityTable{nodes: map[string]*nodeActivity{}}
+	t := &activityTable{nodes: map[string]*nodeActivity{}, savedBytes: map[string]int64{}}
 	t.self = t.getNodeLocked(nodeName)
 	t.self.incarnation = rand.Uint64()
 	return t

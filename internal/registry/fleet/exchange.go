@@ -17,11 +17,15 @@ import (
 const (
 	pollInterval = time.Second
 	// nodeTimeout is how long the sessions of a node that does not answer count as open.
-	nodeTimeout = 10 * time.Second
-	// A crash loses the byte counts of one pollInterval, or of one checkpointInterval if no other node has them.
+	nodeTimeout        = 10 * time.Second
 	checkpointInterval = time.Minute
+	// A site with minIncrementBytes of unsaved traffic is saved before the next checkpoint. A crash loses the byte counts of one
+	// pollInterval, and less than that many more if no other node has them.
+	minIncrementBytes = 1 << 20
 	// checkpointShardCount keeps each record of a node's checkpoint near 50 KB at 12,500 sites.
 	checkpointShardCount = 16
+	// maxIncrementSiteCount does the same for an increment.
+	maxIncrementSiteCount = 800
 )
 
 // activityRoute returns the activity of a node that has changed since a cursor.
@@ -129,7 +133,7 @@ func (s *Service) Now() time.Time {
 }
 
 // applyCheckpoint takes from a saved record what is newer than this node's knowledge, as at a start or after a restore.
-// The key is the node's name, followed by a shard since release 2.
+// The key is the node's name, followed by a shard since release 2, or by an increment.
 func (t *activityTable) applyCheckpoint(record metadata.Record[map[string]siteActivity]) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -173,15 +177,54 @@ func (t *activityTable) listUnsavedShards() (shards map[uint32]map[string]siteAc
 	return shards, t.self.version
 }
 
+// listBusySites returns the sites that have minIncrementBytes of unsaved traffic.
+func (t *activityTable) listBusySites() map[string]siteActivity {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+
+	sites := map[string]siteActivity{}
+	for site, activity := range t.self.sites {
+		if activity.TotalBytes-t.savedBytes[site] >= minIncrementBytes && len(sites) < maxIncrementSiteCount {
+			sites[site] = activity.closeSessions()
+		}
+	}
+	return sites
+}
+
+// saveActivity is called once per pollInterval, and not concurrently with saveCheckpoint. Between checkpoints it saves the
+// busy sites as increments. The key of an increment is reused only after a complete checkpoint.
+func (s *Service) saveActivity(ctx context.Context) {
+	t := s.activity
+	if t.remainingIncrementCount == 0 {
+		s.saveCheckpoint(ctx)
+		return
+	}
+
+	t.remainingIncrementCount--
+	if sites := t.listBusySites(); len(sites) > 0 {
+		s.saveSites(ctx, fmt.Sprint("increment-", t.remainingIncrementCount), sites)
+	}
+}
+
 // saveCheckpoint must not run concurrently with itself.
 func (s *Service) saveCheckpoint(ctx context.Context) {
 	shards, version := s.activity.listUnsavedShards()
 	for index, sites := range shards {
-		write := s.checkpoints.table.Put(fmt.Sprint(s.config.NodeName, "/", index), sites)
-		if _, err := s.store.Commit(ctx, metadata.Transaction{Then: []metadata.Operation{write}}); err != nil {
-			s.config.Logger.Warn("uplink usage was not saved", "error", err)
+		if !s.saveSites(ctx, fmt.Sprint(index), sites) {
 			return
 		}
 	}
-	s.activity.savedVersion = version
+	s.activity.savedVersion, s.activity.remainingIncrementCount = version, int(checkpointInterval/pollInterval)-1
+}
+
+func (s *Service) saveSites(ctx context.Context, keySuffix string, sites map[string]siteActivity) (isSaved bool) {
+	write := s.checkpoints.table.Put(s.config.NodeName+"/"+keySuffix, sites)
+	if _, err := s.store.Commit(ctx, metadata.Transaction{Then: []metadata.Operation{write}}); err != nil {
+		s.config.Logger.Warn("uplink usage was not saved", "error", err)
+		return false
+	}
+	for site, activity := range sites {
+		s.activity.savedBytes[site] = activity.TotalBytes
+	}
+	return true
 }

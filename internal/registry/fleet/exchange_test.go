@@ -36,7 +36,28 @@ func TestRestartedNodeRecoversUplinkCountsFromAnotherNode(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCrashOfTheOnlyNodeLosesUplinkCounts(t *testing.T) {
+func TestCrashOfTheOnlyNodeKeepsTheUplinkCountsOfADownload(t *testing.T) {
+	t.Parallel()
+	const byteCount = 1 << 20
+	crashing := newTestFleet(t)
+	crashing.addRobot("leader")
+	addBytes := func(site string) {
+		crashing.activity.updateSite(site, func(activity *siteActivity) { activity.addBytes(byteCount, formatMonth(time.Now())) })
+		crashing.saveActivity(t.Context())
+	}
+	crashing.saveActivity(t.Context())
+	addBytes("harbor")
+
+	const pollCount = checkpointInterval/pollInterval + 3 // The record that has "harbor" is overwritten.
+	for range pollCount {
+		addBytes("depot")
+	}
+	restarted := openTestFleet(t, crashing.store, "node")
+	require.EqualValues(t, pollCount*byteCount, restarted.activity.sumActivity("depot", time.Now()).TotalBytes)
+	require.EqualValues(t, byteCount, restarted.activity.sumActivity("harbor", time.Now()).TotalBytes)
+}
+
+func TestKnownIssueCrashOfTheOnlyNodeLosesSmallUplinkCounts(t *testing.T) {
 	t.Parallel()
 	crashing := newTestFleet(t)
 	crashing.addRobot("leader")

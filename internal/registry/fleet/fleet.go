@@ -2,7 +2,7 @@
 // and lets operators stage rollouts and limit downloads. See docs/fleet.md and docs/rollouts.md.
 //
 // Robot states are durable, and written in batches of sites. Contact, progress and byte counters stay in the memory of
-// the node that observes them: the nodes poll each other, and save a checkpoint once a minute.
+// the node that observes them: the nodes poll each other, and save a checkpoint once a minute, and busy sites sooner.
 package fleet
 
 import (
@@ -103,7 +103,7 @@ func (s *Service) Start() (stop func()) {
 	repeat(pollInterval, s.pauseFailingRollouts)
 	repeat(pollInterval, s.pollSockets)
 	repeat(pollInterval, func(ctx context.Context) { s.pollNodes(ctx, &running) })
-	repeat(checkpointInterval, s.saveCheckpoint)
+	repeat(pollInterval, s.saveActivity)
 
 	return func() {
 		cancel()
