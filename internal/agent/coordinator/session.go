@@ -131,6 +131,9 @@ func (c *Coordinator) CheckRegistry(ctx context.Context) error {
 			c.config.Registry.Close()
 		}
 	})
+	if protocol.HasCode(err, protocol.CodeUnauthenticated) {
+		c.config.TrustStore.ReportUnknownToken()
+	}
 	if err != nil {
 		return err
 	}
