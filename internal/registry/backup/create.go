@@ -92,7 +92,7 @@ func (s *downloader) addSnapshot(ctx context.Context, current index) (report Rep
 		}
 	}
 
-	if err := errors.Join(s.repairMetadata(current.Snapshots), s.writeMetadata(encoded)); err != nil {
+	if err := errors.Join(s.repairMetadata(current.Snapshots), s.writeMetadata(encoded, metadataDirectoryName)); err != nil {
 		return report, err
 	}
 	if err := s.verifyWrites(ctx); err != nil {

@@ -25,6 +25,8 @@ const (
 	objectDirectoryName    = "objects"
 	metadataDirectoryName  = "metadata"
 	temporaryDirectoryName = "temporary"
+	// unverifiedDirectoryName replaces metadataDirectoryName if Snapshot.IsUnverified, so that a rebuild keeps that mark.
+	unverifiedDirectoryName = "unverified-metadata"
 )
 
 // Directory holds the snapshots of one cluster.

@@ -165,3 +165,23 @@ func TestRebuiltIndexTrustsNoObjectWithoutAnyMetadataCopy(t *testing.T) {
 	f.restoreSnapshot(older.Number)
 	require.ErrorContains(t, f.setTag(token), "is revoked")
 }
+
+func TestUnverifiedSnapshotGainsASecondCopyAndStaysUnverified(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	f.convertToRelease1()
+	f.deleteIndex()
+	f.createSnapshot()
+	snapshots, err := f.directory.ListSnapshots(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(f.getObjectPath(snapshots[0].Metadata)))
+
+	for range 2 { // The second iteration rebuilds the index.
+		report, err := f.directory.Verify(t.Context(), 1)
+		require.NoError(t, err)
+		require.Equal(t, snapshots[0].Metadata, report.Metadata)
+		require.True(t, report.IsEmpty())
+		require.True(t, report.IsUnverified)
+		f.deleteIndex()
+	}
+}

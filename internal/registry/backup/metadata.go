@@ -13,9 +13,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// listMetadataPaths returns the two files of a snapshot's metadata. With one, one bad sector would cost every version.
+// listMetadataPaths returns the paths of a snapshot's metadata, of which two exist. With one, one bad sector would cost every version.
 func (d Directory) listMetadataPaths(digest object.Digest) []string {
-	return []string{d.getObjectPath(digest), d.getPath(metadataDirectoryName, digest.Hex())}
+	return []string{d.getObjectPath(digest), d.getPath(metadataDirectoryName, digest.Hex()), d.getPath(unverifiedDirectoryName, digest.Hex())}
 }
 
 // readEncodedMetadata returns the content of an intact copy.
@@ -77,10 +77,10 @@ func decodeMetadata(encoded []byte) (all protocol.MetadataSnapshot, err error) {
 	return all, err
 }
 
-// writeMetadata writes those copies of encoded that are absent or damaged.
-func (w *objectWriter) writeMetadata(encoded []byte) error {
+// writeMetadata writes those copies of encoded that are absent or damaged. The second is in copyDirectoryName.
+func (w *objectWriter) writeMetadata(encoded []byte, copyDirectoryName string) error {
 	info := object.ComputeInfo(encoded)
-	for _, path := range w.directory.listMetadataPaths(info.Digest) {
+	for _, path := range []string{w.directory.getObjectPath(info.Digest), w.directory.getPath(copyDirectoryName, info.Digest.Hex())} {
 		if verifyObject(path, info.Digest) == nil {
 			continue
 		}
@@ -91,16 +91,17 @@ func (w *objectWriter) writeMetadata(encoded []byte) error {
 	return nil
 }
 
-// repairMetadata gives each verified snapshot that has one intact copy of its metadata a second.
+// repairMetadata gives each snapshot that has one intact copy of its metadata a second.
 func (w *objectWriter) repairMetadata(snapshots []Snapshot) error {
 	for _, snapshot := range snapshots {
+		copyDirectoryName := metadataDirectoryName
 		if snapshot.IsUnverified {
-			continue
+			copyDirectoryName = unverifiedDirectoryName
 		}
 		encoded, err := w.directory.readEncodedMetadata(snapshot.Metadata)
 		if err != nil {
 			slog.Warn("an earlier snapshot cannot be restored", "snapshot", snapshot.Number, "error", err)
-		} else if err := w.writeMetadata(encoded); err != nil {
+		} else if err := w.writeMetadata(encoded, copyDirectoryName); err != nil {
 			return err
 		}
 	}

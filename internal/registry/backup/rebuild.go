@@ -75,7 +75,7 @@ func (d Directory) listCandidates(ctx context.Context) (candidates []candidate, 
 	if err != nil {
 		return nil, err
 	}
-	digests := listDistinctDigests(slices.Concat(copied, others.removeFailed(objects)))
+	digests := listDistinctDigests(slices.Concat(copied, d.listDigests(unverifiedDirectoryName+"/*"), others.removeFailed(objects)))
 
 	isReferenced := map[object.Digest]bool{}
 	findAbsentObjects := func(ctx context.Context, digests []object.Digest) (failures, error) {
