@@ -3,7 +3,9 @@
 package cli
 
 import (
+	"errors"
 	"log/slog"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -13,12 +15,24 @@ import (
 
 func init() {
 	registerGroup("keys", "Replace the signing key and the certificate authorities",
-		func() *cobra.Command {
-			return newKeysCommand("rotate", "Create new keys; the previous ones stay trusted", server.ClusterDirectory.RotateKeys)
-		},
+		newRotateKeysCommand,
 		func() *cobra.Command {
 			return newKeysCommand("retire", "End the trust in all keys but the newest", server.ClusterDirectory.RetireKeys)
 		})
+}
+
+func newRotateKeysCommand() *cobra.Command {
+	var acceptsOutdatedKeys bool
+	command := newKeysCommand("rotate", "Create new keys; the previous ones stay trusted", func(directory server.ClusterDirectory, status protocol.ClusterStatus) error {
+		hasProof := slices.ContainsFunc(status.Nodes, func(node protocol.NodeStatus) bool { return len(node.RobotTrustSignatures) > 0 })
+		if status.HasOnlyOutdatedReports && !hasProof && !acceptsOutdatedKeys {
+			return errors.New("no robot has connected since the restore or forced quorum, and robots with newer keys would not follow this rotation: " +
+				"wait for one, or pass --accept-outdated-keys")
+		}
+		return directory.RotateKeys(status)
+	})
+	command.Flags().BoolVar(&acceptsOutdatedKeys, "accept-outdated-keys", false, "after a restore, rotate before any robot has connected; robots with newer keys get no further release")
+	return command
 }
 
 func newKeysCommand(name, summary string, change func(server.ClusterDirectory, protocol.ClusterStatus) error) *cobra.Command {

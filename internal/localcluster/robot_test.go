@@ -266,13 +266,16 @@ func (c *clusterProcess) restoreOnEmptyDisk(backupDirectory string) {
 	c.requireSuccess("backup", "restore", backupDirectory)
 }
 
-// restoreWithOutdatedKeys returns a cluster that was restored with keysDirectory, and a stopped robot that has the later
-// change of "wisp keys" with lostCommand.
-func restoreWithOutdatedKeys(t *testing.T, lostCommand string) (_ *clusterProcess, keysDirectory string, _ *robotProcess) {
+// restoreWithOutdatedKeys returns a cluster that was restored with keysDirectory, and two stopped robots. Only the first has
+// the later change of "wisp keys" with lostCommand.
+func restoreWithOutdatedKeys(t *testing.T, lostCommand string) (_ *clusterProcess, keysDirectory string, _, _ *robotProcess) {
 	directory, backupDirectory, outdatedKeys := t.TempDir(), t.TempDir(), t.TempDir()
 	cluster, keysDirectory := startCluster(t, directory, "--nodes", "1"), filepath.Join(directory, "config")
 	robot := cluster.startRobot("picker", cluster.requireSuccess("token", "create", "--site", "depot"))
-	waitForImage(cluster.pushFile("one", "app:stable"), robot)
+	outdatedRobot := cluster.startRobot("spare", cluster.requireSuccess("token", "create", "--site", "harbor"))
+	waitForImage(cluster.pushFile("one", "app:stable"), robot, outdatedRobot)
+	cluster.requireSuccess("rollout", "wait", "app:stable")
+	stopProcess(t, outdatedRobot.command)
 	cluster.requireSuccess("backup", "create", backupDirectory)
 	cluster.requireSuccess("keys", "rotate", "--cluster-dir", keysDirectory)
 	require.NoError(t, os.CopyFS(outdatedKeys, os.DirFS(keysDirectory)))
@@ -287,19 +290,26 @@ func restoreWithOutdatedKeys(t *testing.T, lostCommand string) (_ *clusterProces
 	require.NoError(t, os.RemoveAll(keysDirectory))
 	require.NoError(t, os.CopyFS(keysDirectory, os.DirFS(outdatedKeys)))
 	cluster.restoreOnEmptyDisk(backupDirectory)
-	return cluster, keysDirectory, robot
+	return cluster, keysDirectory, robot, outdatedRobot
 }
 
-func TestKnownIssueOutdatedKeysAreRotatedBeforeARobotConnects(t *testing.T) {
+func TestKnownIssueOutdatedKeysAreRotatedAfterAnOutdatedRobotConnects(t *testing.T) {
 	t.Parallel()
-	cluster, outdatedKeys, _ := restoreWithOutdatedKeys(t, "rotate")
+	cluster, outdatedKeys, _, outdatedRobot := restoreWithOutdatedKeys(t, "rotate")
+	outdatedRobot.startAgent()
+	cluster.requireSuccess("rollout", "wait", "app:stable", "--percent", "50")
 	_, err := cluster.runWisp("keys", "rotate", "--cluster-dir", outdatedKeys)
 	testenv.ExpectFailure(t, err != nil, "the rotation forked the trust chain")
 }
 
 func TestRotationIsRefusedOnceARobotProvesNewerKeys(t *testing.T) {
 	t.Parallel()
-	cluster, outdatedKeys, robot := restoreWithOutdatedKeys(t, "rotate")
+	cluster, outdatedKeys, robot, _ := restoreWithOutdatedKeys(t, "rotate")
+	cluster.requireFailure("no robot has connected", "keys", "rotate", "--cluster-dir", outdatedKeys)
+	copiedKeys := t.TempDir()
+	require.NoError(t, os.CopyFS(copiedKeys, os.DirFS(outdatedKeys)))
+	cluster.requireSuccess("keys", "rotate", "--cluster-dir", copiedKeys, "--accept-outdated-keys")
+
 	robot.startAgent()
 	waitForRefusedRotation(t, cluster, outdatedKeys)
 	cluster.requireFailure("a robot has reported 2", "keys", "retire", "--cluster-dir", outdatedKeys)
@@ -307,7 +317,7 @@ func TestRotationIsRefusedOnceARobotProvesNewerKeys(t *testing.T) {
 
 func TestRetirementThatARobotProvesCanBeRepeated(t *testing.T) {
 	t.Parallel()
-	cluster, outdatedKeys, robot := restoreWithOutdatedKeys(t, "retire")
+	cluster, outdatedKeys, robot, _ := restoreWithOutdatedKeys(t, "retire")
 	robot.startAgent()
 	waitForRefusedRotation(t, cluster, outdatedKeys)
 	cluster.requireSuccess("keys", "retire", "--cluster-dir", outdatedKeys)

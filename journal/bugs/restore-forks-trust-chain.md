@@ -10,8 +10,12 @@ no release.
 **Fix.** A snapshot has the number of key changes, and a restore refuses a cluster with fewer. `--accept-outdated-keys` keeps the data
 reachable if the newest keys are lost. The backup has no record of changes after the newest snapshot, but robots report their number with each
 session, and `keys rotate` refuses a directory with fewer. A number counts only [with a proof](false-report-blocks-rotation.md).
-A rotation before any such robot has connected cannot be refused: no reachable machine knows of the change.
+Until such a robot connects, no reachable machine knows of the change. That was first taken to mean that nothing could be refused, but the registry does know
+that it has not heard from its robots. `keys rotate` now refuses until one from before the restore has reported.
 
-**Cost.** Two fields and one flag.
+**Still open.** That robot may itself have missed the change. Waiting for every robot would let one that is off block the recovery from stolen keys, although
+a rotation must not need to wait for robots, and would still miss those that the snapshot lacks. Nor can a robot follow a fork: it would have to trust a replaced or retired key again.
 
-**Test.** `TestRestoreRefusesOutdatedKeys`, `TestRotationIsRefusedOnceARobotProvesNewerKeys`, `TestKnownIssueOutdatedKeysAreRotatedBeforeARobotConnects`.
+**Cost.** Three fields, and one flag of two commands. After a restore or forced quorum, a rotation needs a robot or that flag.
+
+**Test.** `TestRestoreRefusesOutdatedKeys`, `TestRotationIsRefusedOnceARobotProvesNewerKeys`, `TestKnownIssueOutdatedKeysAreRotatedAfterAnOutdatedRobotConnects`.

@@ -64,6 +64,27 @@ func (s *Service) syncMembers(ctx context.Context) (func(site string) []member, 
 	return func(site string) []member { return s.listMembers(site, counterFloor) }, errors.Join(err, s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
 }
 
+// HasOnlyOutdatedReports returns protocol.ClusterStatus.HasOnlyOutdatedReports.
+func (s *Service) HasOnlyOutdatedReports(ctx context.Context) (hasOutdatedReport bool, err error) {
+	counterFloor, err := s.store.GetCounterFloor(ctx)
+	if err != nil || counterFloor == 0 {
+		return false, err
+	}
+	if err := errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx)); err != nil {
+		return false, err
+	}
+	for _, site := range s.store.ListSites() {
+		for _, robot := range s.listMembers(site, counterFloor) {
+			if robot.record.IsOutdated {
+				hasOutdatedReport = true
+			} else if isEarlierRobot := robot.enrollment.PatternsVersion < counterFloor; isEarlierRobot && robot.record.IsReported {
+				return false, nil
+			}
+		}
+	}
+	return hasOutdatedReport, nil
+}
+
 // getImage returns the reported image of tag, or zero.
 func (m member) getImage(tag protocol.Reference) protocol.ImageStatus {
 	if index, found := m.record.State.FindImage(tag); found && !m.record.IsOutdated {

@@ -17,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
+	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -49,6 +50,7 @@ type Node struct {
 	backend       metadata.Backend
 	platformGuard ingest.PlatformGuard
 	visibility    *visibility.Index
+	fleet         *fleet.Service
 	// member is nil with external etcd.
 	member      *cluster.Member
 	server      *http.Server

@@ -75,6 +75,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	if err != nil {
 		return err
 	}
+	n.fleet = fleetService
 	n.deferStop(fleetService.Start())
 	n.Metadata.SetClock(fleetService.Now)
 	n.Metadata.StartTokenPruning()

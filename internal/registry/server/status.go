@@ -130,6 +130,9 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 	}
 	_, restoreErr := n.Metadata.ExcludeRestore(ctx)
 	status.IsRestoring = errors.Is(restoreErr, metadata.ErrRestoring)
+	if status.HasOnlyOutdatedReports, err = n.fleet.HasOnlyOutdatedReports(ctx); err != nil {
+		return status, err
+	}
 	summary, err := n.Packs.SummarizeReplication(ctx)
 	if err == nil && summary.UnderReplicatedCount > 0 && len(summary.UnreachableNodes) == 0 && notify.Sleep(ctx, replicationRecheckDelay) == nil {
 		// A push is acknowledged while its third replicas are still being written.
