@@ -26,7 +26,7 @@ cannot be merged. They keep their former metadata for the operator.
 A robot that has received no message since a retirement is in the same state as one whose keys were never retired, and that one must accept
 images from peers and archives without an uplink. Only an expiry could separate the two. That needs a trusted clock, which robots lack, and would stop offline sites.
 
-Not inherent: such a robot does not learn of the retirement from its peers, and removing a node does not retire the key that it holds.
+`TestKnownIssueRobotWithoutUplinkAndPeersTrustsARetiredKey` shows it. Not inherent: [removing a node does not retire its key](bugs/removed-node-keeps-signing-key.md).
 
 ## The state of a silent site is unknown
 

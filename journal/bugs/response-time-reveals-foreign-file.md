@@ -6,8 +6,11 @@
 
 **Cause.** Beyond its first version, the search of the caller's repositories continues only while a requested file is stored somewhere.
 
-**Fix.** None yet. Searching for absent files too would read up to a million entries for nearly every push of a limited token. It would not close the
-channel either: the search's bound grows with the stored sizes, and an index lookup that hits does other work than one that misses.
+**Fix.** None. One attempt searched for absent files too, and the test then passed. With ten versions of 180,000 files in memory, that added 0.26 to 0.28 s of
+CPU time to a search of 0.03 to 0.05 s, for nearly every request of a limited push. It was dropped because it leaves the channel open: the search's bound grows with
+the stored sizes, and the caller controls how many entries its repositories have. A fixed bound would upload large files of older versions again and lose them as
+delta bases, which breaks promises; equal response times were never promised. An index lookup that hits also does other work than one that misses. A complete fix
+needs an index of files for each repository.
 
 **Cost.** None.
 

@@ -11,3 +11,8 @@
 **Cost.** One key in each displaced record. A revocation that a node of release 2 answers omits earlier disks; repeat it after the upgrade.
 
 **Test.** `TestRevocationCoversEarlierDisksUnderAnyNameAndSite`.
+
+**Still open** (`TestKnownIssueRevocationMissesADiskWithAnotherSiteAndAdapter`). A new disk with other MAC addresses at another site sends exactly what a new robot
+sends, so no rule can link it. A new disk with a new name shares only its MAC addresses. Those do not identify a robot: adapters and spare computers move between robots,
+and a wrong link [locks out a working one for good](revoked-spare-locks-out-repaired-robot.md). The stored digest also covers the name, so existing records could not be
+compared. In both cases the earlier disk keeps its own entry in `fleet status`, under which it can be revoked. This is reasoning, not an attempt.

@@ -11,3 +11,6 @@
 **Cost.** About one TLS handshake for each site and day. `lease/check` has optional fields, which release 2 ignores.
 
 **Test.** `TestFollowersAskTheRegistryForRevocationsDaily`, `TestCheckReturnsTheRevocationsThatAFollowerLacks`.
+
+**Still open.** The delay (`TestKnownIssueFollowerKeepsARevokedLeaderThatWithholdsItsRevocation`). To a follower, a leader that withholds messages looks like one
+that has received none. Only periodic uplink traffic separates them, so a shorter interval trades bytes for delay and never removes it.

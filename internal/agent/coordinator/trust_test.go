@@ -21,6 +21,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // memoryTrustStore verifies no update. It implements only the methods that a follower calls.
@@ -69,30 +70,47 @@ func TestFollowerRepeatsARevocationCheckUnlessItIsRefused(t *testing.T) {
 	}
 }
 
+// startFollowerOfRevokedLeader must run in virtual time. hasDialed reports an attempt to connect to the registry.
+func startFollowerOfRevokedLeader(t *testing.T) (_ *Coordinator, hasDialed *atomic.Bool) {
+	hasDialed = new(atomic.Bool)
+	registry, err := client.New(client.Config{Endpoints: []string{"https://127.0.0.1:1"}, PrepareSocket: func(int) error {
+		hasDialed.Store(true)
+		return errors.New("virtual time permits no connection")
+	}})
+	require.NoError(t, err)
+	mesh, err := peer.Listen(peertest.NewConfig(t, "cluster", "depot", "follower"))
+	require.NoError(t, err)
+	t.Cleanup(func() { peertest.RunInBackground(t, mesh.Run)() }) // Only Run closes the listener, but its Accept would stop virtual time.
+	imageStore, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	_, trust := newSigner(t)
+	c, err := New(Config{
+		Mesh: mesh, Registry: registry, Store: imageStore, Trust: trust, TrustStore: &memoryTrustStore{},
+		Transfers: transfer.Open(transfer.Config{Directory: t.TempDir()}), Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+
+	go c.Run(t.Context())
+	synctest.Wait()
+	c.SetPeers([]site.Member{{Name: "revoked", Lease: site.LeaseState{Role: site.RoleLeader, Leader: "revoked", Epoch: 1}}})
+	return c, hasDialed
+}
+
+func TestKnownIssueFollowerKeepsARevokedLeaderThatWithholdsItsRevocation(t *testing.T) {
+	t.Parallel()
+	var hasChecked bool
+	synctest.Test(t, func(t *testing.T) {
+		_, hasDialed := startFollowerOfRevokedLeader(t)
+		time.Sleep(30 * time.Minute)
+		hasChecked = hasDialed.Load()
+	})
+	testenv.ExpectFailure(t, hasChecked, "the follower has not asked the registry for revocations in 30 minutes")
+}
+
 func TestRunningFollowerDialsTheRegistryWithinADay(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		var hasDialed atomic.Bool
-		registry, err := client.New(client.Config{Endpoints: []string{"https://127.0.0.1:1"}, PrepareSocket: func(int) error {
-			hasDialed.Store(true)
-			return errors.New("virtual time permits no connection")
-		}})
-		require.NoError(t, err)
-		mesh, err := peer.Listen(peertest.NewConfig(t, "cluster", "depot", "follower"))
-		require.NoError(t, err)
-		defer func() { peertest.RunInBackground(t, mesh.Run)() }() // Only Run closes the listener, but its Accept would stop virtual time.
-		imageStore, err := store.Open(t.TempDir())
-		require.NoError(t, err)
-		_, trust := newSigner(t)
-		c, err := New(Config{
-			Mesh: mesh, Registry: registry, Store: imageStore, Trust: trust, TrustStore: &memoryTrustStore{},
-			Transfers: transfer.Open(transfer.Config{Directory: t.TempDir()}), Logger: slog.New(slog.DiscardHandler),
-		})
-		require.NoError(t, err)
-
-		go c.Run(t.Context())
-		synctest.Wait()
-		c.SetPeers([]site.Member{{Name: "revoked", Lease: site.LeaseState{Role: site.RoleLeader, Leader: "revoked", Epoch: 1}}})
+		c, hasDialed := startFollowerOfRevokedLeader(t)
 		time.Sleep(time.Hour - time.Minute)
 		require.False(t, hasDialed.Load(), "the follower dialed for another purpose")
 		time.Sleep(23*time.Hour + 2*time.Minute)
