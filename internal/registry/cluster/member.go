@@ -152,6 +152,7 @@ func (m *Member) startBackgroundTasks(ctx context.Context) {
 	m.background.Go(func() { m.runComparisons(lifetime) })
 	m.background.Go(func() { m.runReadProbes(lifetime) })
 	m.background.Go(func() { m.runWriteProbes(lifetime) })
+	m.background.Go(func() { m.watchHeap(lifetime, readHeapBytes) })
 	m.background.Go(func() {
 		// etcd has no notification for the loss of a leader.
 		for notify.Sleep(lifetime, stepInterval) == nil {
