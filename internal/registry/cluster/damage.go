@@ -10,11 +10,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
@@ -97,10 +99,33 @@ func (i *etcdInstance) scrubFiles(ctx context.Context) error {
 			} else if err != nil {
 				return err
 			}
-			return i.checksums.VerifyDatabase(ctx)
+			return i.verifyDatabase(ctx)
 		})
 	})
 	return err
+}
+
+// verifyDatabase finds the damage for which the database would be refused once the member has stopped.
+func (i *etcdInstance) verifyDatabase(ctx context.Context) error {
+	if err := i.checkPages(); err != nil && !isDescriptorShortage(err) {
+		return err
+	}
+	return i.checksums.VerifyDatabase(ctx)
+}
+
+func (i *etcdInstance) checkPages() error {
+	database, unlock := checksum.LockBackend(i.EtcdServer) // No other file replaces the database meanwhile.
+	defer unlock()
+	file, err := os.Open(datadir.ToBackendFileName(i.path))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+
+	snapshot := database.Snapshot()
+	defer snapshot.Close()
+	unlock()
+	return raftlog.CheckPages(file, snapshot.(raftlog.ReadTransaction))
 }
 
 func isDescriptorShortage(err error) bool {

@@ -273,6 +273,38 @@ func TestScrubFindsDamagedFilesOfARunningMember(t *testing.T) {
 	}
 }
 
+func TestRunningMemberFindsAMalformedPage(t *testing.T) {
+	t.Parallel()
+	for name, check := range map[string]func(*etcdInstance, context.Context) error{
+		"scrub": (*etcdInstance).scrubFiles,
+		"copy":  func(instance *etcdInstance, ctx context.Context) error { return instance.sendDatabase(ctx, io.Discard) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, 1)
+			writeRecords(c)
+			instance, path := c.members[0].instance.Load(), c.findFile(0, databasePattern)
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			require.NoError(t, err)
+			defer file.Close()
+
+			// No read uses the overflow count of a page, and no write changes the first leaf.
+			const firstChildOffset, overflowCountOffset = 24, 12
+			snapshot := instance.Backend().Snapshot()
+			rootID := snapshot.(interface{ Bucket([]byte) *bbolt.Bucket }).Bucket(schema.Key.Name()).RootPage()
+			require.NoError(t, snapshot.Close())
+			leafID := binary.NativeEndian.Uint64(content[int(rootID)*os.Getpagesize()+firstChildOffset:])
+			_, err = file.WriteAt(binary.NativeEndian.AppendUint32(nil, 1<<16), int64(leafID)*int64(os.Getpagesize())+overflowCountOffset)
+			require.NoError(t, err)
+
+			require.ErrorContains(t, check(instance, t.Context()), "a page is malformed")
+			require.ErrorIs(t, instance.getDamage(), checksum.ErrDamaged)
+		})
+	}
+}
+
 func TestIntactDatabasePassesVerificationUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
@@ -284,7 +316,7 @@ func TestIntactDatabasePassesVerificationUnderLoad(t *testing.T) {
 	}()
 
 	for !isClosed(written) {
-		assert.NoError(t, instance.checksums.VerifyDatabase(t.Context()))
+		assert.NoError(t, instance.verifyDatabase(t.Context()))
 		time.Sleep(time.Millisecond)
 	}
 }

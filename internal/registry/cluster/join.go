@@ -139,7 +139,7 @@ func (i *etcdInstance) sendDatabase(ctx context.Context, output io.Writer) error
 		_, err := callEtcd(ctx, i, func(ctx context.Context) (struct{}, error) {
 			defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
 			var verification errgroup.Group
-			verification.Go(func() error { return i.runCheck(ctx, i.checksums.VerifyDatabase) })
+			verification.Go(func() error { return i.runCheck(ctx, i.verifyDatabase) })
 
 			_, err := i.copyDatabase(writer)
 			if errors.Is(err, syscall.EIO) {

@@ -88,8 +88,8 @@ func viewDatabase(path string, view func(checksum.Reader) error) error {
 		defer database.Close()
 
 		return database.View(func(transaction *bbolt.Tx) error {
-			if err := checkPages(file, transaction); err != nil {
-				return fmt.Errorf("%w: %w", checksum.ErrDamaged, err)
+			if err := CheckPages(file, transaction); err != nil {
+				return err
 			}
 			return view(func(bucket backend.Bucket, visit func(key, value []byte) error) error {
 				if stored := transaction.Bucket(bucket.Name()); stored != nil {

@@ -3,9 +3,12 @@ package raftlog
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 
 	"go.etcd.io/bbolt"
+
+	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 )
 
 // The headers of bbolt's file format.
@@ -39,9 +42,20 @@ type pageChecker struct {
 	isVisited          map[uint64]bool
 }
 
-func checkPages(file io.ReaderAt, transaction *bbolt.Tx) error {
+// ReadTransaction is implemented by bbolt.Tx, and by the result of etcd's Backend.Snapshot.
+type ReadTransaction interface {
+	DB() *bbolt.DB
+	Size() int64
+	Cursor() *bbolt.Cursor
+}
+
+// CheckPages reads the pages of transaction from file, its database. Every error is checksum.ErrDamaged.
+func CheckPages(file io.ReaderAt, transaction ReadTransaction) error {
 	checker := pageChecker{file: file, pageSize: uint64(transaction.DB().Info().PageSize), fileSize: uint64(transaction.Size()), isVisited: map[uint64]bool{}}
-	return checker.checkTree(uint64(transaction.Cursor().Bucket().RootPage()))
+	if err := checker.checkTree(uint64(transaction.Cursor().Bucket().RootPage())); err != nil {
+		return fmt.Errorf("%w: %w", checksum.ErrDamaged, err)
+	}
+	return nil
 }
 
 func (c pageChecker) checkTree(pageID uint64) error {
