@@ -2,15 +2,11 @@ package agent_test
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wisp-registry/wisp/internal/agent/store"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestHolesNeedNoDiskSpace(t *testing.T) {
@@ -53,7 +49,7 @@ func TestHolesNeedNoDiskSpace(t *testing.T) {
 	}
 }
 
-func TestKnownIssueUpdateOfASparseExecutableNeedsItsApparentSize(t *testing.T) {
+func TestUpdateOfASparseExecutableNeedsNoSpaceForHoles(t *testing.T) {
 	s, directory := startSite(t), t.TempDir()
 	content, err := os.ReadFile("/bin/true")
 	require.NoError(t, err)
@@ -64,12 +60,8 @@ func TestKnownIssueUpdateOfASparseExecutableNeedsItsApparentSize(t *testing.T) {
 	}
 	pushExecutable("first")
 	robot := s.startSmallRobot(4 * mebibyte)
-	robot.pullImage(otherTag)
+	first := robot.pullImage(otherTag)
 
 	pushExecutable("other")
-	output, err := exec.CommandContext(t.Context(), testenv.BuildWisp(t), "pull", otherTag, "--data-dir", robot.directory).CombinedOutput()
-	if err != nil {
-		require.Contains(t, string(output), store.ErrInsufficientSpace.Error())
-	}
-	testenv.ExpectFailure(t, err == nil, string(output))
+	require.NotEqual(t, first.Digest, robot.pullImage(otherTag).Digest)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/sparse"
 	"github.com/wisp-registry/wisp/internal/spool"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
@@ -212,12 +213,13 @@ func (d *decoder) decodeLargeContainer(ctx context.Context, stream *delta.Decode
 
 func (d *decoder) spoolExpanded(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader) (*os.File, error) {
 	var isDecoderError bool
-	file, err := spool.CreateIn(d.spoolDirectory, func(file io.Writer) error {
+	writeExpanded := func(file io.Writer) error {
 		output := errorRecorder{Writer: file}
 		err := d.decodeExpanded(ctx, stream, item, header, &output, container.Buffers{})
 		isDecoderError = err != nil && output.err == nil
 		return err
-	})
+	}
+	file, err := spool.CreateFile(d.spoolDirectory, func(file *os.File) error { return sparse.FillFile(file, writeExpanded) })
 	if err != nil && !isDecoderError {
 		return nil, fmt.Errorf("%w: %w", scratch.ErrTemporaryFile, err)
 	}

@@ -2,7 +2,9 @@ package bundle
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"debug/elf"
 	"fmt"
 	"io"
 	"time"
@@ -79,6 +81,35 @@ func loadBaseFiles(ctx context.Context, source object.Source, bases []object.Inf
 		}
 	}
 	return buffer, nil
+}
+
+// MeasureLabels returns the size of the labels that a decoder derives from the base of s. isExecutable reports whether s is a
+// whole executable or a large window of one, whose only base is a file in source. A decoder's Spec has no KindExecutable.
+func (s Spec) MeasureLabels(ctx context.Context, source object.Source) (size int64, isExecutable bool) {
+	if len(s.Items) != 1 {
+		return 0, false
+	}
+	item := s.Items[0]
+	bases := listBaseFiles(item, s.OtherBases)
+	if len(bases) != 1 || item.Target.Length < item.TargetSize && item.Target.Length <= MaxContentSize {
+		return 0, false
+	}
+
+	err := visitObject(ctx, source, bases[0], func(reader object.Reader) error {
+		if _, isFile := reader.(scratch.FileReader); !isFile {
+			return nil
+		}
+		base, err := scratch.Load("", reader)
+		if err != nil {
+			return err
+		}
+		defer base.Close()
+		return scratch.Guard(func() error {
+			size, isExecutable = int64(executable.MeasureLabels(base.Bytes)), bytes.HasPrefix(base.Bytes, []byte(elf.ELFMAG))
+			return nil
+		})
+	})
+	return size, isExecutable && err == nil
 }
 
 // loadWindowTarget returns a buffer of the size of the target, with the ranges that delta.EncodeWindow reads.

@@ -95,7 +95,7 @@ func (d *WindowDecoder) CountWorkers(maxMemory int) int {
 }
 
 // Decode writes the window to output, or fails. It only reads base, which may be mapped, and does not retain it.
-// With several workers, it needs a temporary file of the window's size.
+// With several workers, it needs a sparse temporary copy of the window.
 func (d *WindowDecoder) Decode(ctx context.Context, output io.Writer, base []byte, workerCount int) error {
 	return scratch.Guard(func() error {
 		model, err := openWindowModel(d.window, base)
@@ -143,25 +143,29 @@ func (d *WindowDecoder) decodeUnit(ctx context.Context, model *windowModel, unit
 
 // decodeConcurrently starts each unit once its bytes have arrived, and writes the results in order.
 func (d *WindowDecoder) decodeConcurrently(ctx context.Context, model *windowModel, output io.Writer, workerCount int) error {
-	buffer, err := scratch.New(d.window.SpoolDirectory, d.encodedSize+d.window.End-d.window.Start)
+	buffer, err := scratch.New(d.window.SpoolDirectory, d.encodedSize)
 	if err != nil {
 		return err
 	}
 	defer buffer.Close()
+	content, err := scratch.NewFile(d.window.SpoolDirectory, d.window.End)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
 
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(workerCount + 1)
-	completions := make([]chan []byte, len(d.units))
+	completions := make([]chan io.Reader, len(d.units))
 	for index := range completions {
-		completions[index] = make(chan []byte, 1)
+		completions[index] = make(chan io.Reader, 1)
 	}
 	workers.Go(func() error { return scratch.Guard(func() error { return writeInOrder(ctx, output, completions) }) })
 
 	free := buffer.Bytes
 	for index, unit := range d.units {
-		size := unit.encodedSize + unit.end - unit.start
-		encoded, content := free[:unit.encodedSize], bytes.NewBuffer(free[unit.encodedSize:unit.encodedSize:size])
-		free = free[size:]
+		encoded := free[:unit.encodedSize]
+		free = free[unit.encodedSize:]
 		readErr := scratch.Guard(func() error {
 			_, err := io.ReadFull(d.input, encoded)
 			return cmp.Or(err, ctx.Err())
@@ -170,10 +174,11 @@ func (d *WindowDecoder) decodeConcurrently(ctx context.Context, model *windowMod
 		workers.Go(func() error {
 			err := readErr
 			if err == nil {
-				err = scratch.Guard(func() error { return d.decodeUnit(ctx, model, unit, content, bytes.NewReader(encoded)) })
+				writer := content.NewWriter(unit.start)
+				err = scratch.Guard(func() error { return d.decodeUnit(ctx, model, unit, writer, bytes.NewReader(encoded)) })
 			}
 			if err == nil {
-				completions[index] <- content.Bytes()
+				completions[index] <- content.NewReader(unit.start, unit.end)
 			}
 			return err
 		})
@@ -184,12 +189,11 @@ func (d *WindowDecoder) decodeConcurrently(ctx context.Context, model *windowMod
 	return workers.Wait()
 }
 
-func writeInOrder(ctx context.Context, output io.Writer, completions []chan []byte) error {
+func writeInOrder(ctx context.Context, output io.Writer, completions []chan io.Reader) error {
 	for _, completion := range completions {
 		select {
 		case content := <-completion:
-			// The receiver may be another goroutine, in which a fault on the mapped content would be fatal.
-			if _, err := io.Copy(struct{ io.Writer }{output}, struct{ io.Reader }{bytes.NewReader(content)}); err != nil {
+			if _, err := io.Copy(output, content); err != nil {
 				return err
 			}
 		case <-ctx.Done():

@@ -13,6 +13,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 	"github.com/wisp-registry/wisp/internal/delta/gpu/gputest"
+	"github.com/wisp-registry/wisp/internal/delta/scratch"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // windowCase is a window with its inputs.
@@ -94,6 +96,25 @@ func TestAWindowBetweenGPUUnitsOmitsTheAddressMap(t *testing.T) {
 		c.requireDecodes(t, encoded)
 		require.Less(t, len(encoded), 100)
 	}
+}
+
+func TestConcurrentUnitsNeedNoSpaceForHoles(t *testing.T) {
+	t.Parallel()
+	holes := make([]byte, 4<<20)
+	c := newWindowCase(slices.Concat(holes, archivetest.GenerateText(1, 600<<10), holes))
+	encoded := c.encode(t, time.Nanosecond, delta.LevelSparse)
+	c.SpoolDirectory = testenv.CreateLoopFilesystem(t, "8M").MountPoint
+	c.requireDecodes(t, encoded)
+}
+
+func TestFullDiskIsNoCorruptionOfConcurrentUnits(t *testing.T) {
+	t.Parallel()
+	c, encoded := newGoldenWindow(t)
+	filesystem := testenv.CreateLoopFilesystem(t, "8M")
+	filesystem.FillSpace()
+	c.SpoolDirectory = filesystem.MountPoint
+	_, err := c.decode(t, encoded, 2)
+	require.ErrorIs(t, err, scratch.ErrTemporaryFile)
 }
 
 // newGoldenWindow has two bases and several units.

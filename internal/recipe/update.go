@@ -59,8 +59,8 @@ func (u *Update) SiblingSize() int64 { return u.siblingSize }
 func (u *Update) ListObjectSizes() []int64 { return slices.Clone(u.diff.OmittedSizes()) }
 
 // EstimateTemporarySize returns the size of the files that Apply has in SpoolDirectory at one time. holeSizes is
-// protocol.Plan.HoleSizes.
-func (u *Update) EstimateTemporarySize(holeSizes map[int]int64) (total int64) {
+// protocol.Plan.HoleSizes, and source is that of Apply.
+func (u *Update) EstimateTemporarySize(ctx context.Context, source object.Source, holeSizes map[int]int64) (total int64) {
 	groupSizes := make([]int64, len(u.groups))
 	for index, group := range u.groups {
 		dataSize, siblingSize := group.outputSize, int64(0)
@@ -72,14 +72,14 @@ func (u *Update) EstimateTemporarySize(holeSizes map[int]int64) (total int64) {
 		}
 
 		maxCopySize := 2 * dataSize // At another offset, a block of data may span two blocks.
-		groupSizes[index] = group.estimateTemporarySize(maxCopySize)
+		groupSizes[index] = group.estimateTemporarySize(ctx, source, maxCopySize)
 		total += min(siblingSize, maxCopySize)
 	}
 	return total + sumConcurrentSizes(groupSizes)
 }
 
 // estimateTemporarySize takes the disk space of a sparse copy of the whole output.
-func (g bundleGroup) estimateTemporarySize(maxCopySize int64) int64 {
+func (g bundleGroup) estimateTemporarySize(ctx context.Context, source object.Source, maxCopySize int64) int64 {
 	// A large bundle is decoded into a file, beside the labels of its bases or a copy of them.
 	var largestSize, repeatedSize int64
 	var bundleSizes []int64
@@ -88,6 +88,10 @@ func (g bundleGroup) estimateTemporarySize(maxCopySize int64) int64 {
 		if isLarge := size > 2*maxWholeSize || len(spec.OtherBases) > 0; isLarge || len(g.specs) > 1 {
 			if !isLarge {
 				size = min(size, maxCopySize)
+			} else if maxCopySize < g.outputSize {
+				if labelSize, isExecutable := spec.MeasureLabels(ctx, source); isExecutable {
+					size = min(size, labelSize+2*maxCopySize) // The window and the bundle's content are both sparse.
+				}
 			}
 			largestSize, bundleSizes = max(largestSize, size), append(bundleSizes, min(size, maxBundleCapacity))
 		}

@@ -100,20 +100,31 @@ func MeasureContent(content io.Reader) (holeSize int64, err error) {
 	return counter.HoleSize, err
 }
 
-// MeasureFile returns the size of the holes that the filesystem reports in file, which has size bytes. It moves the
-// file's position.
-func MeasureFile(file *os.File, size int64) (holeSize int64, err error) {
+// Hole is a range of a file that occupies no space.
+type Hole struct{ Start, End int64 }
+
+// ListHoles returns the holes that the filesystem reports in the first size bytes of file. It moves the file's position.
+func ListHoles(file *os.File, size int64) (holes []Hole, err error) {
 	for end := int64(0); end < size; {
 		start, err := file.Seek(end, unix.SEEK_HOLE)
-		if err != nil {
-			return 0, err
+		if err != nil || start >= size {
+			return holes, err
 		}
 		if end, err = file.Seek(start, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) {
 			end = size
 		} else if err != nil {
-			return 0, err
+			return holes, err
 		}
-		holeSize += max(0, end/BlockSize-(start+BlockSize-1)/BlockSize) * BlockSize
+		holes = append(holes, Hole{start, min(end, size)})
 	}
-	return holeSize, nil
+	return holes, nil
+}
+
+// MeasureFile returns the size of the whole blocks in the result of ListHoles.
+func MeasureFile(file *os.File, size int64) (holeSize int64, err error) {
+	holes, err := ListHoles(file, size)
+	for _, hole := range holes {
+		holeSize += max(0, hole.End/BlockSize-(hole.Start+BlockSize-1)/BlockSize) * BlockSize
+	}
+	return holeSize, err
 }

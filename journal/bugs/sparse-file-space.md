@@ -12,8 +12,11 @@ measures them. The decoder's copies of bundles, repeats and siblings are sparse.
 **Cost.** One optional field of plans, and one peer route. Planning reads up to 16 samples of each file of 1 MiB or more, and the whole file if one is zeros.
 Holes that the samples miss still count as data, as do those in plans, archives and peers of release 2.
 
-**Open.** A second tester found two remaining cases. Docker and podman write the zeros when they unpack a layer, so that space is really needed
-(`TestKnownIssueEngineStoresTheHolesOfASparseFile`). The estimate for a large executable's delta counts its whole base and target
-(`TestKnownIssueUpdateOfASparseExecutableNeedsItsApparentSize`); a plan does not state the holes of a base.
+**Executables.** A second tester found that the delta of a sparse executable above 32 MiB still needed its whole base and target. The estimate now measures the labels of the base,
+which the robot holds by then, and concurrent units decode into a sparse file instead of an allocated mapping. The holes of a mapped base are replaced by anonymous zeros, because
+tmpfs would allocate them. Planning such a file without the executable codec would have cost uplink bytes. One with several bases or with GPU code still counts its apparent size.
 
-**Tests.** `TestHolesNeedNoDiskSpace`, `TestDirectPullNeedsNoSpaceForHoles`, `TestCountedHolesEqualWrittenHolesForAnyWriteSize`.
+**Open.** Docker and podman write the zeros when they unpack a layer, so that space is really needed (`TestKnownIssueEngineStoresTheHolesOfASparseFile`).
+
+**Tests.** `TestHolesNeedNoDiskSpace`, `TestDirectPullNeedsNoSpaceForHoles`, `TestCountedHolesEqualWrittenHolesForAnyWriteSize`,
+`TestUpdateOfASparseExecutableNeedsNoSpaceForHoles`, `TestConcurrentUnitsNeedNoSpaceForHoles`.

@@ -64,7 +64,7 @@ func (w *workspace) decodeArchive(ctx context.Context, source *archive.Archive) 
 	if err := w.obtainObjects(ctx, update.ReusedObjects()); err != nil {
 		return err
 	}
-	sink, err := w.reserveSpace(ctx, estimateUsage(update, source.Plan()))
+	sink, err := w.reserveSpace(ctx, w.estimateUsage(ctx, update, source.Plan()))
 	if err != nil {
 		return err
 	}

@@ -36,10 +36,11 @@ func sumHoleSizes(plan protocol.Plan) (byteCount int64) {
 	return byteCount
 }
 
-func estimateUsage(update *recipe.Update, plan protocol.Plan) spaceUsage {
+// estimateUsage returns the space for decoding update from the bases in w.
+func (w *workspace) estimateUsage(ctx context.Context, update *recipe.Update, plan protocol.Plan) spaceUsage {
 	files := store.ComputeSpace(update.ListObjectSizes())
 	files.Bytes -= sumHoleSizes(plan)
-	return spaceUsage{files: files, headroom: store.ComputeSpace([]int64{update.EstimateTemporarySize(plan.HoleSizes)})}
+	return spaceUsage{files: files, headroom: store.ComputeSpace([]int64{update.EstimateTemporarySize(ctx, w, plan.HoleSizes)})}
 }
 
 // estimateCopies returns the space for copying objects from peers. If their apparent size does not fit beside usage, it

@@ -8,10 +8,12 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/sparse"
 	"github.com/wisp-registry/wisp/internal/spool"
 )
 
@@ -64,7 +66,7 @@ func NewSparse(size int) (*Buffer, error) {
 func Load(directory string, reader object.Reader) (*Buffer, error) {
 	size := int(reader.Size())
 	if mappable, isFile := reader.(FileReader); isFile && size > MaxHeapSize {
-		return mapFile(mappable.File(), size, unix.PROT_READ)
+		return mapReadOnly(mappable.File(), size)
 	}
 
 	buffer, err := New(directory, size)
@@ -74,6 +76,28 @@ func Load(directory string, reader object.Reader) (*Buffer, error) {
 	if err := buffer.ReadRange(reader, 0, size); err != nil {
 		buffer.Close()
 		return nil, err
+	}
+	return buffer, nil
+}
+
+// mapReadOnly maps anonymous zeros over the large holes of file, because tmpfs allocates a hole that is read through a mapping.
+func mapReadOnly(file *os.File, size int) (*Buffer, error) {
+	buffer, err := mapFile(file, size, unix.PROT_READ)
+	if err != nil {
+		return nil, err
+	}
+	pageMask := int64(os.Getpagesize() - 1)
+	holes, _ := sparse.ListHoles(file, int64(size)) // The file's mapping also has the right content.
+	for _, hole := range holes {
+		start, end := (hole.Start+pageMask)&^pageMask, hole.End&^pageMask
+		if end-start < sparse.MinMeasuredSize {
+			continue
+		}
+		const flags = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_FIXED
+		if _, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&buffer.Bytes[start:end][0]), uintptr(end-start), unix.PROT_READ, flags); err != nil {
+			buffer.Close()
+			return nil, fmt.Errorf("%w: map %d zero bytes: %w", ErrTemporaryFile, end-start, err)
+		}
 	}
 	return buffer, nil
 }
