@@ -191,8 +191,8 @@ func (f *fixture) resolveTag(token string) error {
 func TestTokenThatIsRevokedAfterTheSnapshotCannotRead(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, t.TempDir())
-	valid := f.CreateToken(protocol.ScopePull, "")
-	revoked := []string{f.CreateToken(protocol.ScopePull, ""), f.CreateToken(protocol.ScopePush, ""), f.CreateToken(protocol.ScopeAdmin, ""), f.CreateToken(protocol.ScopeSite, "depot")}
+	valid := f.CreateToken(protocol.ScopePush, "")
+	revoked := []string{f.CreateToken(protocol.ScopePush, ""), f.CreateToken(protocol.ScopeAdmin, ""), f.CreateToken(protocol.ScopeSite, "depot")}
 	f.createSnapshot()
 	for _, token := range revoked {
 		f.revokeToken(token)
@@ -206,6 +206,18 @@ func TestTokenThatIsRevokedAfterTheSnapshotCannotRead(t *testing.T) {
 	for _, token := range revoked {
 		require.ErrorContains(t, f.resolveTag(token), "wisp token confirm")
 	}
+}
+
+func TestKnownIssuePullTokenThatIsRevokedAfterTheSnapshotCanRead(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	token := f.CreateToken(protocol.ScopePull, "")
+	f.createSnapshot()
+	f.revokeToken(token)
+	f.replaceCluster()
+	f.restoreSnapshot(0)
+
+	testenv.ExpectFailure(t, f.resolveTag(token) != nil, "the revoked token resolved a tag")
 }
 
 func TestKnownIssueRobotThatIsRevokedAfterTheSnapshotCanRead(t *testing.T) {

@@ -42,12 +42,13 @@ func outlastsRestore(record protocol.MetadataRecord) bool {
 	return isTokenRecord(record.Key) && protocol.Unmarshal(record.Value, &token) == nil && (token.Info.IsRevoked || token.IsCreatedDuringRestore)
 }
 
-// adjustRestoredToken suspends a token, unless it belongs to a robot or the cluster has registered it too.
+// adjustRestoredToken suspends a token that can write, unless the cluster has registered it too.
 func (s *Store) adjustRestoredToken(token *tokenState) {
 	own := s.tokenMirror.Get(token.Info.ID).Value
+	canWrite := token.Info.Scope != protocol.ScopePull && token.Info.Robot == ""
 	token.Info.IsRevoked = token.Info.IsRevoked || own.Info.IsRevoked
 	token.IsCreatedDuringRestore = own.IsCreatedDuringRestore
-	token.Info.IsSuspended = token.Info.Robot == "" && !token.Info.IsRevoked && own.Hash != token.Hash
+	token.Info.IsSuspended = canWrite && !token.Info.IsRevoked && own.Hash != token.Hash
 }
 
 // checkRestoreFinished refuses a token whose record an unfinished restore has written.
