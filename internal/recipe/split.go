@@ -156,7 +156,8 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 		return nil, err
 	}
 	// In a mostly unchanged archive, chunks align the changed members better than container.Split does.
-	if canExpand && (isArchive || isExecutable && (size > maxWholeSize || hasOtherBases)) && measureWork(pieces) > size/2 {
+	isMostlyChanged := measureWork(pieces) > size/2 || isArchive && chunks == nil
+	if canExpand && (isArchive || isExecutable && (size > maxWholeSize || hasOtherBases)) && isMostlyChanged {
 		return s.splitContainer(ctx, current, isExecutable, pieces), nil
 	}
 	if canExpand && chunks != nil {

@@ -64,23 +64,25 @@ func (s splitter) splitContainer(ctx context.Context, current *file, isExecutabl
 	if growth < current.Size/16 || target.MaxFrameSize() > bundle.MaxExpandedSize {
 		return plain
 	}
-	if pieces = listContainerPieces(current, base, target); s.isReordered(ctx, current, pieces) {
+	if pieces = newStreamMatcher(s.source, current, base, target).listContainerPieces(ctx, base, target); s.isReordered(ctx, current, pieces) {
 		return plain
 	}
 	return pieces
 }
 
-func listContainerPieces(current *file, base, target *container.Index) (pieces []piece) {
+func (m streamMatcher) listContainerPieces(ctx context.Context, base, target *container.Index) (pieces []piece) {
 	// zlib's fastest levels cannot be reproduced from the middle of a stream, so a range that fits is not divided.
 	targetLimit := int64(maxWholeSize)
 	if max(base.ExpandedSize(), target.ExpandedSize()) <= maxWholeArchiveSize {
 		targetLimit = maxWholeArchiveSize
 	}
-	for _, part := range container.Split(base, target, targetLimit, maxWholeArchiveSize) {
-		item := bundle.NewItem(current.Object(), object.Info{})
+	parts := container.Split(base, target, targetLimit, maxWholeArchiveSize)
+	m.moveBaseRanges(ctx, parts, base, target)
+	for _, part := range parts {
+		item := bundle.NewItem(m.Object(), object.Info{})
 		item.Kind, item.Target.Offset, item.Target.Length = bundle.KindContainerPiece, part.TargetOffset, part.TargetLength
 		if part.BaseLength > 0 {
-			item.Base = bundle.Base{Digest: current.base.Digest, Extents: []bundle.Extent{{Offset: part.BaseOffset, Length: part.BaseLength}}}
+			item.Base = bundle.Base{Digest: m.base.Digest, Extents: []bundle.Extent{{Offset: part.BaseOffset, Length: part.BaseLength}}}
 		}
 		pieces = append(pieces, piece{Item: item, workSize: part.ExpandedSize})
 	}
@@ -124,7 +126,7 @@ func (s splitter) expandCutStreams(ctx context.Context, current *file, chunks []
 		return plain
 	}
 
-	pieces, baseStreams := plain, base.ListStreams()
+	pieces, baseStreams, matcher := plain, base.ListStreams(), newStreamMatcher(s.source, current, base, target)
 	for streamIndex, stream := range target.ListStreams() {
 		start, end := stream.GetRange()
 		streamChunks := chunks[findChunk(chunks, start) : findChunk(chunks, end-1)+1]
@@ -139,12 +141,12 @@ func (s splitter) expandCutStreams(ctx context.Context, current *file, chunks []
 		if hasEqualStart { // The ranges of adjacent streams overlap, so the offset is taken from within the equal part.
 			baseStream = findNearestStream(baseStreams, baseOffset-minCopySize/2)
 		} else {
-			baseStream = s.selectSimilarStream(ctx, current, stream, listStreamCandidates(baseStreams, stream, streamIndex, baseOffset))
+			baseStream = matcher.selectSimilarStream(ctx, stream, listStreamCandidates(baseStreams, stream, streamIndex, baseOffset))
 		}
 		if hasEqualStart && end-change.Offset < (end-start)/wholeStreamDivisor {
 			stream, baseStream = stream.SkipPointsBefore(change.Offset), baseStream.SkipPointsBefore(baseOffset)
 		}
-		pieces = replacePieces(pieces, listContainerPieces(current, baseStream, stream))
+		pieces = replacePieces(pieces, matcher.listContainerPieces(ctx, baseStream, stream))
 	}
 	return pieces
 }
@@ -207,7 +209,7 @@ func (s splitter) expandFinalSections(ctx context.Context, current *file, plain 
 	if start, _ := target.GetRange(); start < lastUnit.Offset+lastUnit.Length {
 		return plain
 	}
-	return replacePieces(plain, listContainerPieces(current, base, target))
+	return replacePieces(plain, newStreamMatcher(s.source, current, base, target).listContainerPieces(ctx, base, target))
 }
 
 func (p piece) getExtent() bundle.Extent {

@@ -2,6 +2,7 @@ package recipe_test
 
 import (
 	"archive/zip"
+	"compress/gzip"
 	"compress/zlib"
 	"debug/elf"
 	"encoding/binary"
@@ -120,9 +121,25 @@ func TestStreamWithAnotherStartFindsItsBase(t *testing.T) {
 	}
 }
 
-func TestKnownIssueShortSuffixOfAStreamGetsAnUnrelatedBase(t *testing.T) {
+func TestShortSuffixOfAStreamFindsItsBase(t *testing.T) {
 	t.Parallel()
 	text := archivetest.GenerateText(1, 4<<20)
-	size := measureStreamUpdate(t, text[len(text)-300_000:], text)
-	testenv.ExpectFailure(t, size < 50_000, "downloaded bytes:", size)
+	require.Less(t, measureStreamUpdate(t, text[len(text)-300_000:], text), 50_000)
+}
+
+func TestBaseRangeFollowsContentThatMovedWithinALongStream(t *testing.T) {
+	t.Parallel()
+	text := archivetest.GenerateText(1, 1<<20)
+	base := fileContents{"map.zip": archivetest.BuildZip(t, zip.Deflate, slices.Concat(archivetest.GenerateText(2, 8<<20), make([]byte, 72<<20), text))}
+	require.Less(t, measureUpdate(t, fileContents{"map.zip": archivetest.BuildZip(t, zip.Deflate, slices.Concat(text, make([]byte, 1<<20)))}, base), 50_000)
+}
+
+func TestKnownIssueStreamThatLosesItsLongMiddleIsPartlySentAgain(t *testing.T) {
+	t.Parallel()
+	start, end := archivetest.GenerateText(1, 6<<20), archivetest.GenerateText(2, 1<<20)
+	base := archivetest.Compress(t, gzip.NewWriterLevel, gzip.BestSpeed, slices.Concat(start, make([]byte, 66<<20), end))
+	specs := planUpdate(t, fileContents{"map.gz": archivetest.BuildGzip(t, slices.Concat(start, end))}, fileContents{"map.gz": base})
+	require.Len(t, specs, 1)
+	omittedSize := int64(len(base)) - specs[0].Items[0].Base.Size()
+	testenv.ExpectFailure(t, omittedSize < 100_000, "bytes outside of the base range:", omittedSize)
 }

@@ -6,9 +6,15 @@
 
 **Cause.** [The earlier fix](grown-stream-gets-unrelated-base.md) compared only the first plain mebibyte of the candidates. Without a match, size decided.
 
-**Fix.** Unless about half of that mebibyte matches, longer prefixes are compared: 16 MiB, or eight times the new stream if that is less. The comparison uses
-chunk anchors, because a substring search for each sample takes quadratic time. A vote of position and index would fail after a removed member.
+**Fix.** Candidates are compared by the anchors of all their plain bytes. A first fix compared prefixes of 16 MiB, or eight times the new stream, to keep the work linear, and so missed
+short suffixes. Inflating each stream at most once needs no such limit. A vote of position and index would fail after a removed member.
 
-**Cost.** Planning inflates up to 64 MiB more for each such stream. The six published pairs of archives, compressed files and conda packages keep their sizes.
+A base that expands beyond 64 MiB is divided, and a piece got the range at its own relative position. It now gets the range around its anchors, if that has more of them.
+An archive that shrank to under an eighth was not divided at all, and was sent whole.
 
-**Test.** `TestStreamWithAnotherStartFindsItsBase`. `TestKnownIssueShortSuffixOfAStreamGetsAnUnrelatedBase` shows what remains.
+**Cost.** Planning inflates the candidates once more, and both files if the base expands beyond 64 MiB. It holds about 500,000 anchors for each at most.
+
+**Open.** A piece has one base range, because a decoder expands only one. So content that two distant parts of such a base supply is partly sent again.
+
+**Test.** `TestStreamWithAnotherStartFindsItsBase`, `TestShortSuffixOfAStreamFindsItsBase`, `TestBaseRangeFollowsContentThatMovedWithinALongStream`.
+`TestKnownIssueStreamThatLosesItsLongMiddleIsPartlySentAgain` shows what remains.

@@ -80,18 +80,14 @@ func (i *Index) ListStreams() (streams []*Index) {
 	return streams
 }
 
-// InflatePrefix returns the first blocks of i, a result of ListStreams for file: at least minSize plain bytes, unless
-// the stream is shorter or unreadable, and at most maxBlockPlainSize.
-func (i *Index) InflatePrefix(file io.ReaderAt, minSize int) []byte {
+// InflateBlocks visits the readable blocks of i, a result of ListStreams for file, with their offsets in file.
+func (i *Index) InflateBlocks(ctx context.Context, file io.ReaderAt, visit func(offset int64, plain []byte)) {
 	_, end := i.GetRange()
-	cursor := streamCursor{offset: i.points[1].offset - i.points[1].lookback}
-	window := fileWindow{file: file, size: min(end, cursor.offset+int64(minSize)+maxBlockSize)}
-	for !cursor.IsFinished && len(cursor.Plain) < minSize {
-		if cursor.readBlock(&window) != nil {
-			break
-		}
+	cursor, window := streamCursor{offset: i.points[1].offset - i.points[1].lookback}, fileWindow{file: file, size: end}
+	for offset := cursor.offset; ctx.Err() == nil && !cursor.IsFinished && cursor.readBlock(&window) == nil; offset = cursor.offset {
+		visit(offset, cursor.Plain[cursor.HistorySize:])
+		cursor.TrimHistory()
 	}
-	return cursor.Plain
 }
 
 // SelectSuffix returns the argument for Split that covers the file from offset, which must be before its end and outside of streams.
@@ -275,6 +271,12 @@ func Split(base, target *Index, targetLimit, baseLimit int64) []Piece {
 		pieces = append(pieces, piece)
 	}
 	return pieces
+}
+
+// SelectBaseRange returns the base range that Split gives a piece whose center corresponds to offset in the file of i.
+func (i *Index) SelectBaseRange(offset, baseLimit int64) (start, length int64) {
+	index := sort.Search(len(i.points)-1, func(index int) bool { return i.points[index].offset >= offset })
+	return i.selectRange(i.points[index].expandedOffset, baseLimit-maxHistorySize)
 }
 
 // selectRange returns the range of at most maxSize expanded bytes around the expanded offset center.
