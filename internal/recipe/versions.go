@@ -22,6 +22,8 @@ const (
 	maxVersionCount = 4
 	// maxVersionSizeRatio excludes a placeholder, such as a pointer file of Git LFS.
 	maxVersionSizeRatio = 16
+	// maxWhollyComparedSize limits the files that HasReplacedFile reads whole, because it delays the lookup of a plan.
+	maxWhollyComparedSize = 64 << 20
 )
 
 func canBeVersions(target, base *manifest.Entry) bool {
@@ -73,14 +75,39 @@ func HasReplacedFile(ctx context.Context, source object.Source, selected []int, 
 		}
 	}
 	_ = set.reads.Wait() // No read returns an error.
+
+	wholeBudget := int64(maxWhollyComparedSize)
 	return slices.ContainsFunc(targets, func(target object.Info) bool {
 		return !slices.ContainsFunc(bases[target], func(base object.Info) bool {
 			similarity := set.measureSimilarity(target, base)
 			if target.Size < minLargeSize {
 				return similarity >= minStrongSimilarity
 			}
-			return similarity >= len(sketch{})*7/8 && !hasReplacedRange(ctx, source, target, base)
+			if similarity < len(sketch{})*7/8 {
+				return false
+			}
+			if target.Size > wholeBudget {
+				return !hasReplacedRange(ctx, source, target, base)
+			}
+			wholeBudget -= target.Size
+			return !hasReplacedChunks(ctx, source, target, base)
 		})
+	})
+}
+
+// hasReplacedChunks reports whether base lacks minCheckedSize consecutive bytes of target. It returns false if either is unreadable.
+func hasReplacedChunks(ctx context.Context, source object.Source, target, base object.Info) bool {
+	baseList, targetList, err := splitter{source: source}.loadChunks(ctx, &file{Entry: &manifest.Entry{Digest: target.Digest, Size: target.Size}, base: base})
+	if err != nil {
+		return false
+	}
+
+	var matchedEnd int64
+	return slices.ContainsFunc(targetList.chunks, func(current chunk) bool {
+		if baseList.hasAnchor(current.anchor) {
+			matchedEnd = current.End()
+		}
+		return current.End()-matchedEnd >= minCheckedSize
 	})
 }
 

@@ -8,9 +8,9 @@
 
 **Fix.** If the sketches of a file of 1 MiB or more agree, 32 evenly spaced samples are searched in the base, within 32 KiB of their offsets. If two are
 missing, earlier versions are compared. That detects every replaced range of a sixteenth. Chunk lists would be exact, but would read up to 64 whole
-files and their bases before a plan could be looked up.
+files and their bases before a plan could be looked up. So they are used for the first 64 MiB of files, where they detect any replaced 64 KiB, and samples for the rest.
 
-**Cost.** Each such file and base takes 64 reads, of 2 MiB in all, once for each set of bases. A larger shift, or an edit within a gzip or zstd file,
+**Cost.** A node reads up to 64 MiB of files and their bases, and 2 MiB for each further file, once for each set of bases. A larger shift, or an edit within a gzip or zstd file,
 also counts as a replacement, so sites with different histories share fewer plans.
 
-**Test.** `TestReplacedRangeIsDetectedAtEveryOffset`. `TestKnownIssueSmallRevertedRangeIsSentAgain` shows what remains.
+**Test.** `TestReplacedRangeIsDetectedAtEveryOffset`, `TestSmallRevertedRangeIsNotSentAgain`, `TestSamplesDetectAReplacedSixteenth`. `TestKnownIssueSamplesMissASmallReplacedRange` shows what remains.
