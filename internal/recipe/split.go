@@ -121,8 +121,8 @@ func measureWindowTable(pieces []piece) (size int) {
 }
 
 func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece, err error) {
-	if current.modelPieces != nil {
-		return current.modelPieces, nil
+	if current.fixedPieces != nil {
+		return current.fixedPieces, nil
 	}
 	defer bundle.RecoverPanic(&err)
 	if current.gpuUnits != nil {
