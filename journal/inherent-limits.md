@@ -13,6 +13,14 @@ copy of a file is damaged, the site has no other source.
 
 Not inherent: the 64 KiB that concurrent updates may share, and downloading without a wait what an unreachable robot holds. Both trade bytes for delay.
 
+## A delta needs its base at the registry, and a finished encoder
+
+The registry encodes a delta from both contents. Once a base is collected, it has only the digest, and the site would have to describe or upload the content over the same uplink.
+Collection therefore keeps the versions that robots report. Likewise, a job that has twice exceeded its time, failed or died with its node has no delta to send. Repeating it without a limit
+would stall the update, and could stop each node in turn.
+
+Not inherent: block signatures from the site would save part of such a file, but are a new codec and request.
+
 ## A restore or a forced quorum loses data
 
 A restore has only the backup. If the only copy of an object is damaged, no version that needs it can be rebuilt, so the restore can only name those versions.

@@ -1,7 +1,6 @@
 package agent_test
 
 import (
-	"archive/tar"
 	"bytes"
 	"encoding/hex"
 	"fmt"
@@ -37,40 +36,6 @@ func buildSmallFiles(prefix string, fileCount, size int) fileSizes {
 	return files
 }
 
-func TestKnownIssueTarOfHeldSmallFilesIsSentWhole(t *testing.T) {
-	s := startSite(t)
-	robot, directory := s.newRobot(), t.TempDir()
-	writeTree(t, directory, buildSmallFiles("tile-", 100, 10_000))
-	s.pushSource("rootfs:"+directory, followedTag)
-	robot.pullImage(followedTag)
-
-	var archive bytes.Buffer
-	writer := tar.NewWriter(&archive)
-	require.NoError(t, writer.AddFS(os.DirFS(directory)))
-	require.NoError(t, writer.Close())
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "tiles.tar"), archive.Bytes(), 0o644))
-	s.pushSource("rootfs:"+directory, followedTag)
-	robot.expectExpensivePull()
-}
-
-func TestKnownIssueSmallRevertedRangeIsSentAgain(t *testing.T) {
-	s := startSite(t)
-	robot, directory := s.startAgents(1)[0], t.TempDir()
-	pushBuild := func(seed int, suffix byte) {
-		content := testenv.GenerateContent(0, 8*mebibyte)
-		copy(content[mebibyte:], testenv.GenerateContent(seed, 250_000))
-		require.NoError(t, os.WriteFile(filepath.Join(directory, "map"), append(content, suffix), 0o644))
-		s.pushSource("rootfs:"+directory, followedTag)
-	}
-	for _, seed := range []int{1, 2} {
-		pushBuild(seed, 0)
-		robot.pullImage(followedTag)
-	}
-
-	pushBuild(1, 1)
-	robot.expectExpensivePull()
-}
-
 func TestKnownIssueFileWithCollectedBaseIsSentWhole(t *testing.T) {
 	s := startSite(t)
 	robot, base := s.newRobot(), s.pushImage(followedTag, fileSizes{"map": 300_000})
@@ -91,19 +56,6 @@ func TestKnownIssueFileOfAnotherRepositoryOnAbsentRobotCrossesAgain(t *testing.T
 	holder.pullImage("vision:stable")
 
 	s.pushImage(followedTag, fileSizes{"library": mebibyte, "program": 100})
-	robot.expectExpensivePull()
-}
-
-func TestKnownIssueOnlyTheLargestAdoptedImageShortensAManifest(t *testing.T) {
-	s := startSite(t)
-	robot, related, unrelated := s.newRobot(), t.TempDir(), t.TempDir()
-	writeTree(t, related, buildSmallFiles("related-", 3000, 40))
-	writeTree(t, unrelated, buildSmallFiles("unrelated-", 3500, 40))
-	s.runAdmin("adopt", "rootfs:"+related, "--data-dir", robot.directory)
-	s.runAdmin("adopt", "rootfs:"+unrelated, "--data-dir", robot.directory)
-
-	writeTree(t, related, fileSizes{"added": 10})
-	s.pushSource("rootfs:"+related, followedTag)
 	robot.expectExpensivePull()
 }
 

@@ -19,6 +19,8 @@ const (
 	// of the plan by diffSizeDivisor, because the registry may hold none of their old contents.
 	outlineSizeDivisor = 2
 	diffSizeDivisor    = 50
+	// maxOutlineCount limits the bases that are tried, with a round trip each.
+	maxOutlineCount = 8
 )
 
 // requestPlan repeats the request with a description of a base that the registry does not hold, such as an adopted image,
@@ -31,15 +33,31 @@ func (d *download) requestPlan(ctx context.Context, request protocol.PlanRequest
 
 	described, err := d.describeBase(ctx, request, response)
 	for _, candidate := range described {
+		outlineSize := int64(len(candidate.Base.Outline))
+		if outlineSize > getRecipeSize(response)/outlineSizeDivisor {
+			continue
+		}
+
 		var better protocol.PlanResponse
-		if better, err = client.Call(ctx, d.config.Registry, protocol.CreatePlan, candidate); err == nil || protocol.IsRetryable(err) {
+		if better, err = client.Call(ctx, d.config.Registry, protocol.CreatePlan, candidate); err == nil && outlineSize == 0 || err != nil && protocol.IsRetryable(err) {
 			return better, err
+		}
+		if err == nil && getRecipeSize(better) < getRecipeSize(response) {
+			response = better
+		}
+		if outlineSize > 0 && getRecipeSize(response) < minDescribedPlanSize {
+			break
 		}
 	}
 	if err != nil {
 		d.config.Logger.Warn("cannot describe a base to the registry", "error", err)
 	}
 	return response, ctx.Err()
+}
+
+func getRecipeSize(response protocol.PlanResponse) int64 {
+	descriptor, _ := response.Recipe.DecodeUnverified() // The transfer store verifies the selected response.
+	return descriptor.Part.Size
 }
 
 // describeBase returns the variants of request that describe the unknown bases which suit the target, the best first.
@@ -57,28 +75,38 @@ func (d *download) describeBase(ctx context.Context, request protocol.PlanReques
 		return d.describeByDiff(ctx, request, response.UnknownBases, knownBases, plan.OutputSize/diffSizeDivisor)
 	}
 
-	recipe, err := response.Recipe.Verify(d.config.Trust.GetTrust())
-	if err != nil || recipe.Part.Size < minDescribedPlanSize {
-		return nil, err
+	if getRecipeSize(response) < minDescribedPlanSize {
+		return nil, nil
 	}
-	if request, err = d.describeByOutline(ctx, request, response.UnknownBases, recipe.Part.Size/outlineSizeDivisor); err != nil || request.Base == nil {
-		return nil, err
-	}
-	return []protocol.PlanRequest{request}, nil
+	return d.describeByOutline(ctx, request, response.UnknownBases, getRecipeSize(response)/outlineSizeDivisor)
 }
 
-// describeByOutline selects the largest base, because nothing is known about the target but its size.
-func (d *download) describeByOutline(ctx context.Context, request protocol.PlanRequest, roots []object.Digest, maxSize int64) (protocol.PlanRequest, error) {
+// describeByOutline returns a request for each of roots, up to maxSize in total. The largest comes first, because nothing is known
+// about the target but its size.
+func (d *download) describeByOutline(ctx context.Context, request protocol.PlanRequest, roots []object.Digest, maxSize int64) (described []protocol.PlanRequest, _ error) {
 	for _, root := range roots {
 		base, err := d.bases.obtainManifest(ctx, root)
 		if err != nil {
-			return request, err
+			return nil, err
 		}
-		if size := base.EstimateOutlineSize(); int64(size) <= maxSize && (request.Base == nil || size > len(request.Base.Outline)) {
+		if int64(base.EstimateOutlineSize()) <= maxSize {
 			request.Bases, request.Base = []object.Digest{root}, &protocol.BaseDescription{Outline: manifest.NewOutline(base)}
+			described = append(described, request)
 		}
 	}
-	return request, nil
+
+	slices.SortStableFunc(described, func(left, right protocol.PlanRequest) int {
+		return cmp.Compare(len(right.Base.Outline), len(left.Base.Outline))
+	})
+	for index := range described {
+		if maxSize -= int64(len(described[index].Base.Outline)); index > 0 && (maxSize < 0 || index == maxOutlineCount) {
+			return described[:index], nil
+		}
+		if len(described) > 1 {
+			described[index].InlineBytes = 0 // Only the smallest recipe is downloaded.
+		}
+	}
+	return described, nil
 }
 
 // describeByDiff describes the roots with the smallest diffs, up to maxSize in total, and names knownBases beside them. The last
