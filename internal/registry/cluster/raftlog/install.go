@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -227,6 +228,9 @@ func writeLog(path string, identity *etcdserverpb.Metadata, stored checksum.Raft
 	if err != nil {
 		return err
 	}
+	// A forked child would keep the log's file lock until its exec, and etcd exits if the log is locked.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	writer, err := wal.Create(zap.NewNop(), path, header)
 	if err != nil {
 		return err
