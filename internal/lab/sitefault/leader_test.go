@@ -166,7 +166,9 @@ func TestSmallerSideOfASplitLANWaitsBeyondTheHolderTimeout(t *testing.T) {
 	s.waitForStall(followers[1], "is unreachable")
 
 	s.releaseImage(fileSizes{"library": 5 * mebibyte})
-	s.requireImage(leader, followers[0])
+	for _, r := range []*testRobot{leader, followers[0]} { // Each second of this split costs a handshake, so the exports follow it.
+		require.NoError(t, r.WaitForImage(s.lifetime, s.image))
+	}
 	time.Sleep(5 * time.Second)
 	require.NotContains(t, s.readLog(followers[1]), "is_isolated=true")
 	s.testbed.Network.HealPartitions()
