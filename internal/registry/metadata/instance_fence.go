@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -103,22 +104,43 @@ func (s *Store) prepareReplacement(ctx context.Context, transaction *Transaction
 	return err
 }
 
-// ListReplaceableNodes returns the nodes of the instance that was restored last, or else of the one with the empty ID.
-// It returns none if that is this store's instance.
-func (s *Store) ListReplaceableNodes(ctx context.Context) ([]Node, error) {
+// ListReplaceableNodes returns the nodes of the instances that a restore into this one would disable.
+func (s *Store) ListReplaceableNodes(ctx context.Context) (nodes []Node, err error) {
 	if s.fence == nil {
 		return nil, nil
 	}
-	response, err := s.executeOperation(ctx, clientv3.OpGet(s.fence.key))
-	if err != nil {
-		return nil, err
+	instanceIDs, err := s.listInstanceIDs(ctx)
+	for _, instanceID := range instanceIDs {
+		fence := newInstanceFence(s.signer.ClusterID, instanceID)
+		response, err := s.executeOperation(ctx, clientv3.OpTxn(nil, fence.buildReads(), nil))
+		if err != nil {
+			return nil, err
+		}
+		if fence.instancePrefix == s.keyPrefix || fence.checkResponses(response.Txn().Responses) != nil {
+			continue
+		}
+		listed, err := listValues(ctx, getInstanceTable(s.nodes, fence.instancePrefix), "")
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, listed...)
 	}
-	currentPrefix := getKeyPrefix(s.signer.ClusterID, "")
-	for _, current := range response.Get().Kvs {
-		currentPrefix = string(current.Value)
+	return nodes, err
+}
+
+// listInstanceIDs returns the empty ID, and the first path segment of each key below its prefix. That includes the few
+// segments of its own keys, under which there are no tables.
+func (s *Store) listInstanceIDs(ctx context.Context) ([]string, error) {
+	prefix, instanceIDs := getKeyPrefix(s.signer.ClusterID, ""), []string{""}
+	for startKey := prefix; ; {
+		response, err := s.executeOperation(ctx, clientv3.OpGet(startKey, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(1), clientv3.WithKeysOnly()))
+		if err != nil || len(response.Get().Kvs) == 0 {
+			return instanceIDs, err
+		}
+		key := string(response.Get().Kvs[0].Key)
+		startKey = key + "\x00"
+		if segment, _, isFound := strings.Cut(key[len(prefix):], "/"); isFound {
+			instanceIDs, startKey = append(instanceIDs, segment), clientv3.GetPrefixRangeEnd(prefix+segment+"/")
+		}
 	}
-	if currentPrefix == s.keyPrefix {
-		return nil, nil
-	}
-	return listValues(ctx, getInstanceTable(s.nodes, currentPrefix), "")
 }

@@ -104,6 +104,16 @@ func TestRestoreFencesARunningNodeUntilTheOperatorSelectsIt(t *testing.T) {
 	require.ErrorIs(t, err, metadata.ErrUnavailable)
 }
 
+func TestRestoreIsRefusedBesideARunningClusterThatWasNeverRestored(t *testing.T) {
+	t.Parallel()
+	original, directory := startWithBackup(t, 1)
+	original.StopNode(0)
+	running, replacement := startReplacement(t, original), startReplacement(t, original)
+	require.ErrorContains(t, restoreBackup(t, replacement, directory), "is running at "+running.Endpoints[0])
+	running.StopNode(0)
+	require.NoError(t, restoreBackup(t, replacement, directory))
+}
+
 func TestRestoreKeepsReplacedNodesOfEarlierReleasesFromStarting(t *testing.T) {
 	t.Parallel()
 	original, directory := startWithBackup(t, 1)
