@@ -21,7 +21,7 @@ type clientTarget struct {
 
 // getInstance returns the established instance, or nil if it is of another epoch.
 func (c clientTarget) getInstance() *etcdInstance {
-	if instance := c.member.getEstablishedInstance(); instance != nil && instance.lineage.Epoch == c.epoch {
+	if instance := c.member.getEstablishedInstance(); instance != nil && instance.staged.Lineage.Epoch == c.epoch {
 		return instance
 	}
 	return nil

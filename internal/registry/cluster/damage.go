@@ -107,13 +107,13 @@ func (i *etcdInstance) scrubFiles(ctx context.Context) error {
 
 // verifyDatabase finds the damage for which the database would be refused once the member has stopped.
 func (i *etcdInstance) verifyDatabase(ctx context.Context) error {
-	if err := i.checkPages(); err != nil && !isDescriptorShortage(err) {
+	if err := i.checkDatabaseFile(); err != nil && !isDescriptorShortage(err) {
 		return err
 	}
 	return i.checksums.VerifyDatabase(ctx)
 }
 
-func (i *etcdInstance) checkPages() error {
+func (i *etcdInstance) checkDatabaseFile() error {
 	database, unlock := checksum.LockBackend(i.EtcdServer) // No other file replaces the database meanwhile.
 	defer unlock()
 	file, err := os.Open(datadir.ToBackendFileName(i.path))
@@ -125,7 +125,7 @@ func (i *etcdInstance) checkPages() error {
 	snapshot := database.Snapshot()
 	defer snapshot.Close()
 	unlock()
-	return raftlog.CheckPages(file, snapshot.(raftlog.ReadTransaction))
+	return i.staged.CheckDatabase(file, snapshot.(raftlog.ReadTransaction))
 }
 
 func isDescriptorShortage(err error) bool {

@@ -257,10 +257,19 @@ func TestScrubFindsDamagedFilesOfARunningMember(t *testing.T) {
 	c := startTestCluster(t, 3)
 	writeRecords(c)
 
+	// A change of the file would not last if etcd's open transaction has a copy of the bucket.
+	damageSetting := func(key string) {
+		transaction := c.members[2].instance.Load().Backend().BatchTx()
+		transaction.LockOutsideApply()
+		defer transaction.Unlock()
+		transaction.UnsafePut(schema.Meta, []byte(key), []byte("{"))
+	}
 	for name, damage := range map[string]func(){
 		"absent database": func() { require.NoError(t, os.Remove(c.findFile(2, databasePattern))) },
 		"old row":         func() { flipMatches(t, c.findFile(2, databasePattern), "value-66") },
 		"log":             func() { flipMatches(t, c.findFile(2, logPattern), "logged") },
+		"lineage":         func() { damageSetting("wispLineage") },
+		"pair":            func() { damageSetting("wispPair") },
 	} {
 		c.execute(0, clientv3.OpPut("key", "logged"))
 		c.execute(2, clientv3.OpPut("key", "later"))
@@ -293,7 +302,7 @@ func TestRunningMemberFindsAMalformedPage(t *testing.T) {
 			// No read uses the overflow count of a page, and no write changes the first leaf.
 			const firstChildOffset, overflowCountOffset = 24, 12
 			snapshot := instance.Backend().Snapshot()
-			rootID := snapshot.(interface{ Bucket([]byte) *bbolt.Bucket }).Bucket(schema.Key.Name()).RootPage()
+			rootID := snapshot.(raftlog.ReadTransaction).Bucket(schema.Key.Name()).RootPage()
 			require.NoError(t, snapshot.Close())
 			leafID := binary.NativeEndian.Uint64(content[int(rootID)*os.Getpagesize()+firstChildOffset:])
 			_, err = file.WriteAt(binary.NativeEndian.AppendUint32(nil, 1<<16), int64(leafID)*int64(os.Getpagesize())+overflowCountOffset)

@@ -40,8 +40,8 @@ type etcdInstance struct {
 	client     *clientv3.Client
 	logLevel   zap.AtomicLevel
 	generation uint64
-	// lineage is that of the staged log, whose history may not be final yet.
-	lineage        raftlog.Lineage
+	// staged describes the log at the start. The history of its lineage may not be final yet.
+	staged         raftlog.StagedMember
 	isLineageSaved atomic.Bool
 	// path is etcd's data directory.
 	path          string
@@ -62,7 +62,6 @@ type etcdInstance struct {
 	isProvisional atomic.Bool
 	// requiredNames must be among those voters.
 	requiredNames []string
-	pair          raftlog.Pair
 	// skipsTransfer stops a leader at once, because the other members are fenced too.
 	skipsTransfer           atomic.Bool
 	versionQueryFailureTime atomic.Pointer[time.Time]
@@ -99,7 +98,7 @@ func startEtcd(config Config, path string, staged raftlog.StagedMember, authoriz
 		return nil, err
 	}
 	instance.EtcdServer, instance.client = instance.etcd.Server, v3client.New(instance.etcd.Server)
-	instance.generation, instance.lineage, instance.pair = uint64(instance.Cluster().ID()), staged.Lineage, staged.Pair
+	instance.generation, instance.staged = uint64(instance.Cluster().ID()), staged
 	instance.beginLifetime()
 
 	instance.confirmation.lock = semaphore.NewWeighted(1)

@@ -84,7 +84,7 @@ func (m *Member) WaitForEpochChange(ctx context.Context, epoch uint64) error {
 }
 
 func (i *etcdInstance) getLineage() raftlog.Lineage {
-	return i.lineage.AdoptHistory(i.checksums.GetHistoryID())
+	return i.staged.Lineage.AdoptHistory(i.checksums.GetHistoryID())
 }
 
 // saveLineage records the lineage of instance once it is final.

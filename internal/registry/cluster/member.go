@@ -253,7 +253,7 @@ func (m *Member) establishInstance(instance *etcdInstance) {
 	}
 	m.forcedNodeNames, m.overrideCommand = nil, nil
 	instance.isProvisional.Store(false)
-	m.epoch.Store(instance.lineage.Epoch)
+	m.epoch.Store(instance.staged.Lineage.Epoch)
 	m.epochChanged.Broadcast()
 	instance.isEstablished.Store(true)
 }

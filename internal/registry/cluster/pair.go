@@ -182,10 +182,10 @@ func omitExcludedNode(states []memberState) []memberState {
 
 // getPairState ignores entries that the instance has not applied.
 func (i *etcdInstance) getPairState() raftlog.PairState {
-	if len(i.pair.Names) == 0 {
+	if len(i.staged.Pair.Names) == 0 {
 		return raftlog.PairState{}
 	}
-	return i.pair.GetState(i.listMemberNames(), len(i.listVoterIDs()))
+	return i.staged.Pair.GetState(i.listMemberNames(), len(i.listVoterIDs()))
 }
 
 // needsPair reports whether the instance has no valid pair, and has the space and at most maxSize bytes to start one.

@@ -88,7 +88,7 @@ func viewDatabase(path string, view func(checksum.Reader) error) error {
 		defer database.Close()
 
 		return database.View(func(transaction *bbolt.Tx) error {
-			if err := CheckPages(file, transaction); err != nil {
+			if err := checkPages(file, transaction); err != nil {
 				return err
 			}
 			return view(func(bucket backend.Bucket, visit func(key, value []byte) error) error {

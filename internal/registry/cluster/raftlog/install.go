@@ -1,7 +1,9 @@
 package raftlog
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math"
@@ -14,6 +16,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -68,6 +71,23 @@ type StagedMember struct {
 	History *checksum.History
 	Pair    Pair
 	Lineage Lineage
+
+	settings map[string][]byte
+}
+
+// CheckDatabase verifies the pages, the pair and the lineage in file, the database of the running member, as of
+// transaction. Every error is checksum.ErrDamaged.
+func (s StagedMember) CheckDatabase(file io.ReaderAt, transaction ReadTransaction) error {
+	if err := checkPages(file, transaction); err != nil {
+		return err
+	}
+	settings := transaction.Bucket(schema.Meta.Name())
+	for _, key := range []string{pairKey, lineageKey} { // They are constant within a generation.
+		if settings == nil || !bytes.Equal(s.settings[key], settings.Get([]byte(key))) {
+			return fmt.Errorf("%w: setting %s has changed", checksum.ErrDamaged, key)
+		}
+	}
+	return nil
 }
 
 // StageCopy prepares the member memberID from a copy of another member's database, which must list it.
@@ -129,7 +149,7 @@ func (d Directory) stageMember(generation, memberID uint64, entries []*raftpb.En
 
 		stored, err := ScanDatabase(databasePath)
 		if err == nil {
-			staged.History = stored.History
+			staged.History, staged.settings = stored.History, stored.Settings
 			staged.Pair, err = readPair(stored.RaftState, generation)
 		}
 		if err == nil {

@@ -47,10 +47,11 @@ type ReadTransaction interface {
 	DB() *bbolt.DB
 	Size() int64
 	Cursor() *bbolt.Cursor
+	Bucket(name []byte) *bbolt.Bucket
 }
 
-// CheckPages reads the pages of transaction from file, its database. Every error is checksum.ErrDamaged.
-func CheckPages(file io.ReaderAt, transaction ReadTransaction) error {
+// checkPages reads the pages of transaction from file, its database. Every error is checksum.ErrDamaged.
+func checkPages(file io.ReaderAt, transaction ReadTransaction) error {
 	checker := pageChecker{file: file, pageSize: uint64(transaction.DB().Info().PageSize), fileSize: uint64(transaction.Size()), isVisited: map[uint64]bool{}}
 	if err := checker.checkTree(uint64(transaction.Cursor().Bucket().RootPage())); err != nil {
 		return fmt.Errorf("%w: %w", checksum.ErrDamaged, err)
