@@ -136,7 +136,18 @@ func (l *leader) isLoadingRecordedPlan(d *download) bool {
 
 // listOtherPlans returns the recorded and stored plans that precede that of d, including those of cancelled updates
 // unless d is dormant. Each pair of plans is compared once.
-func (l *leader) listOtherPlans(d *download) (planIDs []object.Digest) {
+func (l *leader) listOtherPlans(d *download) []object.Digest {
+	return l.listPrecedingPlans(d, func(manifest, planID object.Digest) bool {
+		other := l.findDownload(manifest)
+		isKnown := slices.Contains(d.reusedPlans, planID) || slices.Contains(d.progress.comparedPlans, planID) ||
+			other != nil && other.planID == planID && other.progress != nil &&
+				(slices.Contains(other.progress.comparedPlans, d.planID) || l.isPlanStarted(d) && l.isReplaceable(other))
+		return !isKnown && (!d.isDormant() || l.isRunningPlan(manifest, planID))
+	})
+}
+
+// listPrecedingPlans returns the selected plans of other unfinished manifests than that of d, for one comparison.
+func (l *leader) listPrecedingPlans(d *download, isSelected func(manifest, planID object.Digest) bool) (planIDs []object.Digest) {
 	manifests := map[object.Digest]object.Digest{}
 	for _, transfer := range l.transfers {
 		manifests[transfer.Plan] = transfer.Manifest
@@ -151,11 +162,7 @@ func (l *leader) listOtherPlans(d *download) (planIDs []object.Digest) {
 	}
 
 	for planID, manifest := range manifests {
-		other := l.findDownload(manifest)
-		isKnown := slices.Contains(d.reusedPlans, planID) || slices.Contains(d.progress.comparedPlans, planID) ||
-			other != nil && other.planID == planID && other.progress != nil &&
-				(slices.Contains(other.progress.comparedPlans, d.planID) || l.isPlanStarted(d) && l.isReplaceable(other))
-		if other != d && !isKnown && !l.view.HasManifest(manifest) && (!d.isDormant() || l.isRunningPlan(manifest, planID)) {
+		if manifest != d.target.Manifest && !l.view.HasManifest(manifest) && isSelected(manifest, planID) {
 			planIDs = append(planIDs, planID)
 		}
 	}
@@ -205,6 +212,10 @@ func (l *leader) finishComparison(d *download, request protocol.ComparisonReques
 	p := d.progress
 	if p.isComparing = false; result.Outcome != Succeeded {
 		p.comparedPlans = nil
+		return
+	}
+	if !p.finalParts.IsEmpty() && slices.Equal(request.Started, p.state.getAllSegments()) {
+		p.excludeSharedFiles(request.Others, result.Shared)
 		return
 	}
 	if d.isWhollyNeeded() && l.isPlanOutdated(d) {

@@ -45,6 +45,7 @@ type planProgress struct {
 	// wasRunning is download.isRunning at the latest step.
 	wasRunning bool
 	review
+	extension
 
 	// isRecorded reports that this leader maintains the record of the plan.
 	isRecorded bool

@@ -43,7 +43,8 @@ func (l *leader) reviewPlan(d *download) {
 	}
 	hasNewImage := l.view.hasManifestBesides(d.knownManifests)
 	p.needsReview = p.needsReview && l.view.hasManifestBesides(p.state.Plan.Bases)
-	if !hasNewImage && (!p.needsReview || !l.isDue(p.nextReviewTime)) || p.state.countMaxBytes(d.listNeededParts().Difference(p.held.Union(p.inFlight))) <= maxSharedBytes {
+	if !hasNewImage && (!p.needsReview || !l.isDue(p.nextReviewTime)) ||
+		!p.isExtensible() && p.state.countMaxBytes(d.listNeededParts().Difference(p.held.Union(p.inFlight))) <= maxSharedBytes {
 		return
 	}
 
@@ -79,6 +80,8 @@ func (l *leader) finishReview(d *download, result Result) {
 	p := d.progress
 	if p.pauseEndTime = 0; result.Outcome == RegistryFailed {
 		p.needsReview, p.nextReviewTime = true, l.now+reviewRetryDelay
+	} else if result.Outcome > NothingMissing {
+		p.restrictUnsharedFiles(protocol.FileParts{})
 	}
 	if result.Outcome > NothingMissing || result.Plan == d.planID {
 		return
@@ -97,6 +100,7 @@ func (l *leader) finishReview(d *download, result Result) {
 	if byteCount+2*max(p.state.PartSizes[0], 0)+maxSharedBytes < remainingBytes || !p.finalParts.IsEmpty() {
 		l.limitPlan(d, started.Intersection(d.listNeededParts()))
 	}
+	p.restrictUnsharedFiles(files)
 }
 
 // limitPlan makes d request another plan once it has the given parts of its current one.
@@ -109,7 +113,8 @@ func (l *leader) limitPlan(d *download, parts protocol.SegmentSet) {
 // hasFinalParts reports whether the site needs only some parts of the plan of d, and this robot stores them.
 func (l *leader) hasFinalParts(d *download) bool {
 	p := d.progress
-	return !p.isComplete && p.inFlight.IsEmpty() && d.listNeededParts().Union(l.listRequiredSegments(d)).Difference(p.state.Copies[l.view[0].Name].Present).IsEmpty()
+	return !p.isComplete && p.inFlight.IsEmpty() && !p.isExtensible() &&
+		d.listNeededParts().Union(l.listRequiredSegments(d)).Difference(p.state.Copies[l.view[0].Name].Present).IsEmpty()
 }
 
 // listNeededParts returns the parts of its plan that d needs for its own target.

@@ -63,6 +63,7 @@ func (l *leader) stepSharing() {
 		if p := d.progress; p != nil && !p.isProvisional() && l.canProceed(d) {
 			l.comparePlan(d)
 			l.reviewPlan(d)
+			l.extendPlan(d)
 		}
 		if d.prerequisite != nil {
 			l.stepPrerequisite(d)

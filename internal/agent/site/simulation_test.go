@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 var (
@@ -53,6 +52,7 @@ func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 		94004102: "the robot with the withheld segments becomes a holder, and leaves again",
 		97026996: "an update shares an unsent file with one that waits for absent holders",
 		99096149: "a slow radio extends the firewall of an idle leader into a download",
+		99041352: "a limited plan has unsent files while its holder is absent",
 		22003522: "only an absent robot stores a recorded plan with shared files",
 		73020999: "a gap and an unrecorded plan are both repeated",
 		75799:    "a successor lacks a gap of one download, and its own lag in another",
@@ -70,21 +70,6 @@ func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 	} {
 		assert.NoError(t, newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule(), description)
 	}
-}
-
-func TestKnownIssueResumedPlanWithSharedFilesDelaysItsUnsentFiles(t *testing.T) {
-	t.Parallel()
-	expectViolation(t, 99041352, "the uplink has been idle")
-}
-
-// expectViolation skips t if the schedule of seed fails with message, and fails t on any other result.
-func expectViolation(t *testing.T, seed uint64, message string) {
-	t.Helper()
-	err := newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule()
-	if err != nil {
-		require.ErrorContains(t, err, message)
-	}
-	testenv.ExpectFailure(t, err == nil, err)
 }
 
 // This is the schedule of seed 73020999, by its events, so that no change of the random draws alters it.

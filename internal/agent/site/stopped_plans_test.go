@@ -48,3 +48,39 @@ func TestFileIsFinishedInTheStoppedPlanThatHasMostOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestSimulatedLimitedPlanDownloadsItsUnsharedFilesWithoutItsHolder(t *testing.T) {
+	t.Parallel()
+	for name, resumeDelay := range map[string]time.Duration{"other update runs": 8 * time.Second, "other update has finished": 50 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(3) {
+				w := newWorkload(seed, 2)
+				stable, canary, maps, leader, holder := w.tags[0], w.tags[1], w.tags[2], w.members[0], w.members[1]
+				leader.addTags(stable, canary, maps)
+				holder.addTags(stable)
+				canary.reference.Repository = "video"
+				shared, unshared, laterShared := w.generateFiles(1, 192), w.generateFiles(1, 640), w.generateFiles(1, 640)
+				w.pushFiles(stable, w.generateFiles(1, 624), shared, unshared, laterShared)
+				w.runFor(8 * time.Second)
+				w.switchOff(leader, 20*time.Second)
+				w.runFor(15 * time.Second)
+				w.revertTag(stable)
+				w.runFor(4 * time.Second)
+				w.switchOff(holder, 4*time.Minute)
+				w.runFor(20 * time.Second)
+
+				w.pushFiles(maps, shared, w.generateFiles(1, 200))
+				w.runFor(resumeDelay)
+				require.Equal(t, 1, w.requestCounts[[2]int{shared[0].name, 0}], "seed %d", seed)
+				w.revertTag(stable)
+				w.runFor(10 * time.Second)
+				w.pushFiles(canary, laterShared)
+				w.runFor(2 * time.Minute)
+				require.Nil(t, holder.process)
+				require.Equal(t, 1, w.requestCounts[[2]int{unshared[0].name, unshared[0].size - 1}], "seed %d", seed)
+				require.NoError(t, w.finishUpdates(), "seed %d", seed)
+				require.Zero(t, w.fileWasteCount+w.bundleWasteCount, "seed %d", seed)
+			}
+		})
+	}
+}
