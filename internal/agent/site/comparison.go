@@ -2,6 +2,7 @@ package site
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -153,6 +154,7 @@ func (l *leader) listPrecedingPlans(d *download, isSelected func(manifest, planI
 		manifests[transfer.Plan] = transfer.Manifest
 	}
 	delete(manifests, object.Digest{})
+	maps.Copy(manifests, l.indexPeerPlans(d))
 	for planID, state := range l.plans {
 		if !state.needsComparison() {
 			delete(manifests, planID)
@@ -168,6 +170,26 @@ func (l *leader) listPrecedingPlans(d *download, isSelected func(manifest, planI
 	}
 	slices.SortFunc(planIDs, object.Digest.Compare) // A later comparison has those beyond the limit.
 	return planIDs[:min(len(planIDs), protocol.MaxComparedPlans)]
+}
+
+// indexPeerPlans returns, by plan ID, the manifests of the cancelled plans that only peers store and that have no record. A
+// record expires while its holders are switched off. It omits them if d has started its plan, or has tried to copy them.
+func (l *leader) indexPeerPlans(d *download) map[object.Digest]object.Digest {
+	if l.isPlanStarted(d) {
+		return nil
+	}
+	manifests := map[object.Digest]object.Digest{}
+	for _, peer := range l.view[1:] {
+		for _, plan := range peer.Plans {
+			if _, isStored := l.plans[plan.ID]; isStored || plan.Mode == protocol.PlanManifestOnly || !findTransfer(l.transfers, plan.Manifest).Plan.IsZero() {
+				continue
+			}
+			if other := l.findDownload(plan.Manifest); (other == nil || !other.isWhollyNeeded()) && !slices.Contains(d.copiedPlans, plan.ID) {
+				manifests[plan.ID] = plan.Manifest
+			}
+		}
+	}
+	return manifests
 }
 
 // precedesNewPlans reports whether an unrecorded plan is running, or has delivered something. A new plan whose own
@@ -239,6 +261,13 @@ func (l *leader) finishComparison(d *download, request protocol.ComparisonReques
 // selectPrerequisite returns the best of the compared plans that d should reuse, or nil. Running plans have no file in
 // common. Of several stopped plans with one file, that which has the most of it is finished.
 func (l *leader) selectPrerequisite(d *download, planIDs []object.Digest, shared []protocol.SharedParts) *prerequisite {
+	peerPlans := l.indexPeerPlans(d)
+	for _, parts := range shared {
+		if manifest, found := peerPlans[parts.Plan]; found && !parts.Parts.Union(parts.BaseParts).IsEmpty() {
+			return &prerequisite{SharedParts: protocol.SharedParts{Plan: parts.Plan}, manifest: manifest, isOnlyCopied: true}
+		}
+	}
+
 	var candidates []*prerequisite
 	for _, planID := range planIDs {
 		// The mean size of the described bundles is no estimate of a new plan, because the smallest are encoded first.

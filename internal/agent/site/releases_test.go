@@ -96,6 +96,17 @@ var releaseSequences = map[string]func(w *workload, stable, canary, maps *worklo
 		w.runFor(site.DefaultHolderTimeout + 30*time.Second)
 		w.pushFiles(stable, fix)
 	},
+	"robot returns with a rolled-back download whose record has expired": func(w *workload, stable, _, _ *workloadTag) {
+		w.switchOff(w.members[0], 40*time.Second)
+		w.switchOff(w.members[1], 40*time.Second)
+		w.pushFiles(stable, w.generateFiles(1, 900))
+		w.runFor(30 * time.Second)
+		w.revertTag(stable)
+		w.runFor(5 * time.Second)
+		w.switchOff(w.members[2], site.DefaultHolderTimeout+time.Minute)
+		w.runFor(site.DefaultHolderTimeout + 70*time.Second)
+		w.pushFiles(stable, w.editFiles(stable.files, 1))
+	},
 	"robot returns to an abandoned build": func(w *workload, stable, _, _ *workloadTag) {
 		w.pushFiles(stable, w.generateFiles(1, 500))
 		w.runFor(4 * time.Second)
@@ -142,6 +153,8 @@ func TestSimulatedStoppedPlansRepeatNoPartOfAFile(t *testing.T) {
 		"a file ends in a bundle with complete files":            {2125, 4048},
 		"a small delta yields the base of a large file":          {1902, 10814},
 		"only an absent robot has the rest of a stopped plan":    {6245},
+		"a robot returns with a plan that has no record":         {20626, 45633, 46999},
+		"a limited plan is about to download the file":           {32724},
 	} {
 		for _, seed := range seeds {
 			assert.NoError(t, newWorkload(seed, 1+int(seed%4)).runRandomReleases(), "%s, seed %d", description, seed)
@@ -153,7 +166,7 @@ func TestSimulatedStoppedPlansRepeatNoPartOfAFile(t *testing.T) {
 func TestKnownIssueOverlappingPlansRepeatPartOfAFile(t *testing.T) {
 	t.Parallel()
 	var err error
-	for _, seed := range []uint64{20626, 21671, 30089, 32369, 32724} {
+	for _, seed := range []uint64{21671, 30089, 32369, 57283, 59790} {
 		err = errors.Join(err, newWorkload(seed, 1+int(seed%4)).runRandomReleases())
 	}
 	testenv.ExpectFailure(t, err == nil, err)

@@ -92,9 +92,10 @@ func (l *leader) selectReusedParts(d *download, found overlap, state PlanState) 
 	reused, requested := found.SharedParts, l.listRequestedSegments(state)
 	isRunning, isRelated := l.isRunningPlan(state.Plan.Manifest, state.Plan.ID), l.isRelatedBuild(d, state.Plan.Manifest)
 	if !isRunning {
-		reused.Parts = selectStartedFiles(state, completeFileParts(found.Files, found.Parts), requested, found.maxBytes).
+		scheduled := requested.Union(l.listScheduledParts(state.Plan.ID, d))
+		reused.Parts = selectStartedFiles(state, completeFileParts(found.Files, found.Parts), scheduled, found.maxBytes).
 			Union(state.selectMixedPrefixes(found.Files, requested))
-		reused.BaseParts = selectStartedFiles(state, completeFileParts(found.BaseFiles, found.BaseParts), requested, found.maxBytes)
+		reused.BaseParts = selectStartedFiles(state, completeFileParts(found.BaseFiles, found.BaseParts), scheduled, found.maxBytes)
 	}
 
 	// A possible base is not worth more than the plan that it may shorten.

@@ -23,6 +23,8 @@ type sharing struct {
 	prerequisite *prerequisite
 	// reusedPlans have supplied their shared files, or cannot.
 	reusedPlans []object.Digest
+	// copiedPlans have been copied from peers, or cannot be.
+	copiedPlans []object.Digest
 	// repairedPlans have had their one repairBasePlan.
 	repairedPlans []object.Digest
 	// nextReuseOffset is the value of credits.receivedBytes from which other downloads may reuse a plan of this one again.
@@ -41,6 +43,8 @@ type prerequisite struct {
 	isPartial bool
 	// isQueued reports that the download only waits until another stopped plan has finished its files, which may be the same.
 	isQueued bool
+	// isOnlyCopied reports that it only waits until this robot stores a peer's plan, and so knows what the site has of it.
+	isOnlyCopied bool
 	// receivedBytes is credits.receivedBytes at the comparison.
 	receivedBytes int64
 	// knownManifests are those that the site held at the comparison.
@@ -132,6 +136,10 @@ func (l *leader) stepPrerequisite(d *download) {
 
 	switch {
 	case len(l.listPlanHolders(required)) > 0:
+	case required.isOnlyCopied:
+		if isStored || source == nil || !source.isActive || source.planID != required.Plan || source.failureCount > 0 {
+			d.prerequisite, d.copiedPlans = nil, append(d.copiedPlans, required.Plan)
+		}
 	case source != nil && (isStored || source.planCount > 0) && (source.prerequisite != nil || source.isStarted() && source.planID != required.Plan):
 		d.finishPrerequisite()
 	case l.view.HasManifest(required.manifest):
@@ -262,9 +270,27 @@ func (l *leader) repairBasePlan(d *download) bool {
 // listRequiredSegments returns the segments of the plan of source that other downloads wait for.
 func (l *leader) listRequiredSegments(source *download) (required protocol.SegmentSet) {
 	for _, d := range l.downloads {
-		if d.isActive && !d.isDormant() && d.prerequisite != nil && !d.prerequisite.isQueued && d.prerequisite.Plan == source.planID {
+		if d.requiresPlan(source.planID) {
 			required = required.Union(d.prerequisite.Parts)
 		}
 	}
 	return required
+}
+
+func (d *download) requiresPlan(planID object.Digest) bool {
+	return d.isActive && !d.isDormant() && d.prerequisite != nil && !d.prerequisite.isQueued && d.prerequisite.Plan == planID
+}
+
+// listScheduledParts returns the parts of a stopped plan that the site downloads for its own target, or for other downloads.
+// Once dependent has a prerequisite, only earlier downloads count, so that two cannot keep each other's from shrinking.
+func (l *leader) listScheduledParts(planID object.Digest, dependent *download) (parts protocol.SegmentSet) {
+	for index, d := range l.downloads {
+		switch {
+		case d.requiresPlan(planID) && (dependent.prerequisite == nil || index < slices.Index(l.downloads, dependent)):
+			parts = parts.Union(d.prerequisite.Parts)
+		case d.planID == planID && d.progress != nil && d.isWhollyNeeded() && !d.isDormant():
+			parts = parts.Union(d.progress.finalParts)
+		}
+	}
+	return parts
 }
