@@ -19,6 +19,9 @@ const (
 	unreliablePeriod = 30 * time.Second
 )
 
+// maxSyncRetryDelay limits the pause after repeated failures of syncs, each of which may discard a window of segments.
+const maxSyncRetryDelay = 16 * unreliablePeriod
+
 // probeInterval follows a failed probeReads.
 const probeInterval = time.Second
 
@@ -61,14 +64,39 @@ func (s *Store) detectReadFailure() {
 	}
 }
 
-// probeReads returns the error of syncing and reading back a new part file. A download reports failing writes and a full disk.
+// recordSyncFailure stops downloads after a failed sync of segments. A probe can succeed although those syncs fail, as on
+// a full thin-provisioned device, so only a first failure that the probe shows too may end without a pause.
+func (s *Store) recordSyncFailure(cause error) {
+	if s.GetReadFailure() != "" {
+		return
+	}
+	probeErr := s.probeReads()
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch isRepeated := time.Since(s.syncRetryTime) < maxSyncRetryDelay; {
+	case s.readFailure != "":
+		return
+	case isRepeated:
+		s.syncRetryDelay = min(max(2*s.syncRetryDelay, unreliablePeriod), maxSyncRetryDelay)
+	case probeErr != nil:
+		s.syncRetryDelay = probeInterval
+	default:
+		s.syncRetryDelay = unreliablePeriod
+	}
+	s.syncRetryTime = time.Now().Add(s.syncRetryDelay)
+	s.setReadFailureLocked(cause, s.syncRetryDelay)
+}
+
+// probeReads returns the error of syncing and reading back a new part file. A download reports failing writes and a full disk,
+// so ENOSPC only prolongs a failure.
 func (s *Store) probeReads() error {
 	path := filepath.Join(s.partDirectory, object.Digest{}.Hex())
 	defer os.Remove(path)
 	if writeFileAt(path, []byte{0}, 0) != nil {
 		return nil //nolint:nilerr // The probe has no result.
 	}
-	if err := durable.SyncDirectory(path); err != nil && !errors.Is(err, syscall.ENOSPC) {
+	if err := durable.SyncDirectory(path); err != nil && (!errors.Is(err, syscall.ENOSPC) || s.GetReadFailure() != "") {
 		return err
 	}
 	_, err := os.ReadFile(path)

@@ -69,6 +69,9 @@ type Store struct {
 	// trustNumber identifies the keys for which markRetiredLocked has run.
 	trustNumber int
 	reliability
+	// syncRetryDelay is the pause after the latest failed sync, and syncRetryTime its end.
+	syncRetryDelay time.Duration
+	syncRetryTime  time.Time
 	// members has the decoded announcements of the live members, sorted by name.
 	members []memberState
 }

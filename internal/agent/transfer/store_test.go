@@ -316,6 +316,28 @@ func TestFailingSyncsStopDownloads(t *testing.T) {
 	require.Contains(t, store.GetReadFailure(), "sync")
 }
 
+func TestFailedSyncStopsDownloadsAlthoughTheProbeSucceeds(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		store, plan := openStore(t, t.TempDir()), newTestPlan("plan", segmentSize)
+		transfer := plan.addTo(t, store)
+		store.unsynced.paths[filepath.Join(transfer.logPath, "child")] = true // Its sync fails with ENOTDIR.
+		peertest.RunInBackground(t, store.Run)
+
+		downloadCount := 0
+		for range time.Hour / time.Second {
+			if store.GetReadFailure() == "" && transfer.Progress().LocalBytes == 0 {
+				plan.putMissing(t, transfer)
+				downloadCount++
+			}
+			time.Sleep(time.Second)
+			synctest.Wait()
+		}
+		require.Equal(t, 11, downloadCount, "pauses of 30 s, doubling to 8 minutes")
+		require.Contains(t, store.GetReadFailure(), "not a directory")
+	})
+}
+
 func TestFailingReadsAreDetectedWithoutAStoredSegment(t *testing.T) {
 	t.Parallel()
 	directory, disk := mountFailingDisk(t)

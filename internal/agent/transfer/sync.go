@@ -70,8 +70,10 @@ func (s *Store) syncBatches(ctx context.Context) {
 		s.unsynced = newSyncBatch()
 		s.mutex.Unlock()
 
-		if err = errors.Join(err, batch.syncFiles()); err != nil {
-			s.detectReadFailure() // A leader would request the segments again as soon as they are missing.
+		if err = errors.Join(err, batch.syncFiles()); err != nil && batch.segmentCount > 0 {
+			s.recordSyncFailure(err) // A leader would request the segments again as soon as they are missing.
+		} else if err != nil {
+			s.detectReadFailure()
 		}
 		s.finishBatch(batch, err)
 		if needsRewrite = err != nil; needsRewrite {

@@ -1,0 +1,13 @@
+# Failing syncs repeated a window without end
+
+**Found by** an independent tester (a model), whose part was sites.
+
+**Symptom.** A site's only robot had ext4 on a full thin-provisioned device. 17.6 MB crossed twice in 40 s, and no status showed a stall.
+
+**Cause.** A failed sync discards its segments, but only a [failed probe](unsyncable-disk-takes-lease.md) stopped the download. The probe ignored `ENOSPC`, and its one byte may be synced although segments are not.
+
+**Fix.** A failed sync of segments itself stops downloads, for 30 s that double up to 8 minutes. `ENOSPC` in the probe prolongs that. A first failure that the probe shows too ends as soon as the probe succeeds.
+
+**Cost.** One transient failure delays a lone robot by 30 s. A disk that passes every probe and fails every other sync still costs a window in 8 minutes.
+
+**Test.** `TestFailedSyncStopsDownloadsAlthoughTheProbeSucceeds`.
