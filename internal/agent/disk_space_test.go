@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"os"
@@ -164,6 +165,25 @@ func TestCancelledDownloadOutlivesABuildThatCannotFit(t *testing.T) {
 	s.uplinkBytes.Store(0)
 	s.requireImage(followedTag, s.pushImage(followedTag, files), files, robot)
 	s.requireUplinkBytes(12 * mebibyte)
+}
+
+// The peer's request keeps the download running after the leader's installation has failed. The build's segments
+// would fit without the cancelled download, but its files would not.
+func TestLeaderKeepsItsCancelledDownloadIfABuildFitsOnlyOnAPeer(t *testing.T) {
+	const mapsTag = "maps:stable"
+	s := startSite(t)
+	leader, _ := s.startRolledBackRobot("--follow", mapsTag)
+	peer := s.newRobot().startAgent("--follow", mapsTag, leader.formatPeersFlag())
+	s.waitUntil("the agents are connected", func() bool { return leader.getStatus().PeerCount == 1 })
+	paths := leader.listBundleParts()
+	require.NotEmpty(t, paths)
+
+	directory := t.TempDir()
+	writeTree(t, directory, generateLargeBuild("map", 46*mebibyte))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "text"), bytes.Repeat([]byte("a"), 8*mebibyte), 0o644))
+	digest := s.pushSource("rootfs:"+directory, mapsTag)
+	s.waitUntil("the peer has the build", func() bool { return peer.hasImage(digest) })
+	require.Subset(t, leader.listParts(), paths)
 }
 
 func TestCancelledDownloadBlocksNoSmallUpdateAndRespectsMinFree(t *testing.T) {

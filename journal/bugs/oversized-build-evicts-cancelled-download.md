@@ -12,4 +12,4 @@
 
 **What remains.** By reading, the estimate is still a lower bound: if the files fit but later segments do not, the deletion can be in vain.
 
-**Test.** The same test, which now waits until the uplink is idle. The bug needs descriptors to arrive before the failed installation ends the download, so without the fix the test failed only 1 of 15 runs. With it, 21 of 21 passed.
+**Test.** `TestLeaderKeepsItsCancelledDownloadIfABuildFitsOnlyOnAPeer`, which failed 10 of 10 runs without the fix. The first test failed only 1 of 15, because the failed installation usually ends the download before the descriptors arrive. A peer's request prevents that.
