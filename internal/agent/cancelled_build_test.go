@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestLaterUpdatesDoNotDownloadTheManifestOfARolledBackBuild(t *testing.T) {
@@ -137,18 +135,53 @@ func TestDiskBudgetKeepsAPausedDownloadOfARobotWithoutTheTagsVersion(t *testing.
 	s.requireUplinkBytes(12 * mebibyte)
 }
 
-// A robot that did not request a download cannot tell whether its peer has abandoned it or is switched off.
-func TestKnownIssueDiskBudgetKeepsReplicasOfAbandonedDownloads(t *testing.T) {
+func TestDiskBudgetDeletesReplicasOfAbandonedDownloads(t *testing.T) {
 	s := startSite(t)
 	follower := s.newRobot().startAgent("--follow", followedTag, "--disk-budget", "1MiB")
-	replica := s.newRobot().startAgent("--disk-budget", "1MiB", follower.formatPeersFlag())
+	arguments := []string{"--disk-budget", "1MiB", follower.formatPeersFlag()}
+	replica := s.newRobot().startAgent(arguments...)
 	s.waitUntil("the agents are connected", func() bool { return follower.getStatus().PeerCount == 1 })
 	s.rollBackDownload(follower, generateLargeBuild("model", 16*mebibyte), 5*mebibyte)
-	paths := follower.listParts()
+	paths, replicated := follower.listParts(), replica.listBundleParts()
+	require.NotEmpty(t, replicated)
+	replica.stopAgent(syscall.SIGTERM)
 
 	s.pushImage(followedTag, fileSizes{"fix": 1})
 	s.waitUntil("the follower has deleted the download", func() bool { return !follower.hasAnyPart(paths) })
-	testenv.ExpectFailure(t, replica.countParts() == 0, replica.countParts(), "parts remain")
+	replica.startAgent(arguments...)
+	s.waitUntil("the replica has deleted the download", func() bool { return !replica.hasAnyPart(replicated) })
+}
+
+func TestDiskBudgetKeepsAnInterruptedPullOfARolledBackBuild(t *testing.T) {
+	s := startSite(t)
+	robot := s.newRobot().startAgent("--follow", followedTag, "--disk-budget", "1MiB")
+	s.rollBackDownload(robot, generateLargeBuild("model", 32*mebibyte), 3*mebibyte)
+	s.waitForSilence()
+
+	s.isUplinkSlow.Store(true)
+	s.uplinkBytes.Store(0)
+	pull := s.buildCommand(t.Context(), robot.endpoint, robot.token, "pull", "app:next", "--data-dir", robot.directory)
+	require.NoError(t, pull.Start())
+	s.waitForUplinkBytes(mebibyte)
+	require.NoError(t, pull.Process.Kill())
+	require.Error(t, pull.Wait())
+	s.waitForSilence()
+	kept := robot.listParts()
+
+	// The budget deletes the oldest download first, so the deletion of a later one shows that it has been applied.
+	s.uplinkBytes.Store(0)
+	s.pushImage(followedTag, buildSmallFiles("tile", 400, 40_000))
+	s.waitForUplinkBytes(3 * mebibyte)
+	s.upstreamMutex.Lock()
+	s.runAdmin("rollout", "rollback", followedTag)
+	s.upstreamMutex.Unlock()
+	s.waitUntil("the robot has rolled back", func() bool { return robot.getStatus().Images[0].Sequence == 5 })
+	abandoned := slices.DeleteFunc(robot.listBundleParts(), func(path string) bool { return slices.Contains(kept, path) })
+	require.NotEmpty(t, abandoned)
+
+	s.pushImage(followedTag, fileSizes{"fix": 1})
+	s.waitUntil("the abandoned download is deleted", func() bool { return !robot.hasAnyPart(abandoned) })
+	require.Subset(t, robot.listParts(), kept)
 }
 
 func TestSmallEditUsesTheCancelledDownloadOfAPeer(t *testing.T) {

@@ -12,7 +12,7 @@
 
 **Test.** `TestCancelledDownloadBlocksNoSmallUpdateAndRespectsMinFree`, `TestPruneRemovesCancelledDownloadsOnRequest`, `TestDiskBudgetDeletesOnlyAbandonedDownloads`.
 
-**What remains.** A robot that only copied the download has no such record (`TestKnownIssueDiskBudgetKeepsReplicasOfAbandonedDownloads`).
+A robot that only copied the download has no such record, and [learns of it from a peer](replicas-ignore-disk-budget.md).
 
 **Failed attempt.** cfd4af9 applied an explicit `--disk-budget` to cancelled downloads. An independent tester (a model) of the site engine showed that it also deleted
 interrupted ones: a killed `wisp pull` repeated 9.9 of 16 MB. That is worse than this bug, so the change was reverted.

@@ -45,6 +45,8 @@ type Member struct {
 	// Successors are the latest versions of the tags for which the robot is installing earlier ones.
 	Successors []Successor `cbor:"19,keyasint,omitempty"`
 	Plans      []Plan      `cbor:"9,keyasint,omitempty"`
+	// AbandonedManifests lists the updates that the robot has given up for another version, and of which a peer stores a plan.
+	AbandonedManifests []object.Digest `cbor:"25,keyasint,omitempty"`
 	// IsSuspect marks a peer whose heartbeat is overdue.
 	IsSuspect bool `cbor:"-"`
 	// TagFailure is the reason why the robot cannot persist tag records. It does not lead until that ends.

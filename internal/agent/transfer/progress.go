@@ -10,8 +10,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// maxCancelledPlanAge limits how long the bytes of an update that no robot requests occupy the disk.
-const maxCancelledPlanAge = 30 * 24 * time.Hour
+// MaxCancelledPlanAge limits how long the bytes of an update that no robot requests occupy the disk.
+const MaxCancelledPlanAge = 30 * 24 * time.Hour
 
 // Progress is a snapshot of a transfer.
 type Progress struct {
@@ -91,7 +91,7 @@ func (t *Transfer) getStartTimeLocked() int64 {
 			byteCount += described.countBytes(described.present)
 		}
 	}
-	if byteCount <= protocol.MaxInlineBytes || time.Since(t.startTime) > maxCancelledPlanAge {
+	if byteCount <= protocol.MaxInlineBytes || time.Since(t.startTime) > MaxCancelledPlanAge {
 		return 0
 	}
 	return max(t.startTime.Unix(), 1)

@@ -1,13 +1,18 @@
 package updater
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/agent/transfer"
+	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -15,7 +20,7 @@ import (
 const cancellationPrefix = "cancelled-v1-"
 
 // cancellation records that a move of a followed tag has ended this robot's update. A pause and a rollback
-// look alike until the tag has a further ready image. An interrupted update has no such record.
+// look alike until the tag has a further ready image. An interrupted update has an empty file instead, and a replica none.
 type cancellation struct {
 	Reference protocol.Reference `cbor:"1,keyasint"`
 	// ReadyVersion was ready for Reference at that time. It is zero if none was.
@@ -26,6 +31,17 @@ type cancellation struct {
 
 func (u *Updater) getCancellationPath(manifest object.Digest) string {
 	return filepath.Join(u.config.PendingDirectory, cancellationPrefix+manifest.Hex())
+}
+
+// resetCancellation records that this robot requests manifest, so that no earlier cancellation and none of a peer applies to it.
+func (u *Updater) resetCancellation(manifest object.Digest) {
+	err := durable.MakeDirectory(u.config.PendingDirectory, 0o700)
+	if err == nil {
+		err = os.WriteFile(u.getCancellationPath(manifest), nil, 0o600)
+	}
+	if err != nil {
+		u.config.Logger.Warn("record requested update", "manifest", manifest, "error", err)
+	}
 }
 
 // saveCancellation does not sync, because a lost record only keeps a download.
@@ -44,30 +60,54 @@ func (u *Updater) saveCancellation(release coordinator.Release, manifest object.
 	}
 }
 
-// isAbandoned reports whether a further version of its tag has become ready since the update to manifest was cancelled.
-func (u *Updater) isAbandoned(manifest object.Digest) bool {
-	var record cancellation
+func (u *Updater) loadCancellation(manifest object.Digest) (record cancellation, err error) {
 	data, err := os.ReadFile(u.getCancellationPath(manifest))
-	if err != nil || protocol.Unmarshal(data, &record) != nil {
-		return false
+	if err == nil {
+		err = protocol.Unmarshal(data, &record)
 	}
-	image, isReady := findReadyImage(u.coordinator.Snapshot(), protocol.ImageStatus{Reference: record.Reference})
-	return isReady && image.Digest != record.ReadyVersion && image.Digest != record.RollbackVersion
+	return record, err
 }
 
-// removeObsoleteCancellations deletes the records without a plan, and those of abandoned updates that the site has resumed.
-func (u *Updater) removeObsoleteCancellations() {
+// isAbandoned reports whether a further version of its tag has become ready since the update to manifest was cancelled.
+// For a replica, the peers that requested manifest state that.
+func (u *Updater) isAbandoned(manifest object.Digest) bool {
+	snapshot := u.coordinator.Snapshot()
+	record, err := u.loadCancellation(manifest)
+	if errors.Is(err, fs.ErrNotExist) {
+		return slices.ContainsFunc(snapshot.View[1:], func(peer site.Member) bool { return slices.Contains(peer.AbandonedManifests, manifest) })
+	}
+	image, isReady := findReadyImage(snapshot, protocol.ImageStatus{Reference: record.Reference})
+	return err == nil && isReady && image.Digest != record.ReadyVersion && image.Digest != record.RollbackVersion
+}
+
+// updateCancellations deletes the obsolete records, and publishes the abandoned updates of which a peer stores a plan.
+func (u *Updater) updateCancellations() {
 	entries, _ := os.ReadDir(u.config.PendingDirectory) // The directory is absent before the first update.
 	view := u.coordinator.Snapshot().View
+	var abandoned []object.Digest
 	for _, entry := range entries {
-		path := filepath.Join(u.config.PendingDirectory, entry.Name())
-		isCancelled := func(plan site.Plan) bool {
-			return u.getCancellationPath(plan.Manifest) == path && (!view.NeedsDownload(plan.Manifest) || !u.isAbandoned(plan.Manifest))
-		}
-		if strings.HasPrefix(entry.Name(), cancellationPrefix) && !slices.ContainsFunc(view[0].Plans, isCancelled) {
-			_ = os.Remove(path) // The next call tries again.
+		name, isRecord := strings.CutPrefix(entry.Name(), cancellationPrefix)
+		switch manifest, err := object.ParseDigest("sha256:" + name); {
+		case !isRecord || err != nil:
+		case u.isCancellationObsolete(view, manifest, entry):
+			_ = os.Remove(u.getCancellationPath(manifest)) // The next call tries again.
+		case len(view[1:].ListPlans(manifest)) > 0 && u.isAbandoned(manifest):
+			abandoned = append(abandoned, manifest)
 		}
 	}
+	if !slices.Equal(abandoned, view[0].AbandonedManifests) {
+		u.coordinator.Publish(func(self *site.Member) { self.AbandonedManifests = abandoned })
+	}
+}
+
+// isCancellationObsolete reports whether the site has resumed an abandoned update, or no robot can have a plan for it.
+// A replica may be switched off, so a cancellation outlasts the plans of this robot.
+func (u *Updater) isCancellationObsolete(view site.View, manifest object.Digest, entry fs.DirEntry) bool {
+	if len(view.ListRequests(manifest)) > 0 || len(view[:1].ListPlans(manifest)) > 0 {
+		return view.NeedsDownload(manifest) && u.isAbandoned(manifest)
+	}
+	info, err := entry.Info()
+	return err == nil && (info.Size() == 0 || time.Since(info.ModTime()) > transfer.MaxCancelledPlanAge)
 }
 
 // evictPlansBeyondBudget deletes abandoned plans, oldest first, to meet a configured budget. It waits for running

@@ -124,7 +124,7 @@ func (u *Updater) watchInventory(ctx context.Context) {
 		}
 		u.evictPlansBelowMinFree()
 		u.evictPlansBeyondBudget()
-		u.removeObsoleteCancellations()
+		u.updateCancellations()
 		if err := u.publishInventory(ctx, true); err != nil && ctx.Err() == nil {
 			u.config.Logger.Warn("read the store's inventory", "error", err)
 		}
