@@ -186,6 +186,21 @@ func TestLeaderKeepsItsCancelledDownloadIfABuildFitsOnlyOnAPeer(t *testing.T) {
 	require.Subset(t, leader.listParts(), paths)
 }
 
+func TestBuildGetsTheSpaceOfTheSegmentsAndTheFilesOfACancelledOne(t *testing.T) {
+	s := startSite(t)
+	robot := s.startSmallRobot(48*mebibyte, "--follow", followedTag)
+	s.rollBackDownload(robot, buildSmallFiles("tile", 100, 200_000), 10*mebibyte)
+
+	// These files need few segments, so the whole shortage is known at once.
+	directory := t.TempDir()
+	for index := range 22 {
+		name := fmt.Sprintf("log%05d", index)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), bytes.Repeat([]byte(name), 2*mebibyte/len(name)), 0o644))
+	}
+	digest := s.pushSource("rootfs:"+directory, followedTag)
+	s.waitUntil("the build is ready", func() bool { return robot.hasImage(digest) })
+}
+
 func TestCancelledDownloadBlocksNoSmallUpdateAndRespectsMinFree(t *testing.T) {
 	s := startSite(t)
 	robot, _ := s.startRolledBackRobot()

@@ -26,6 +26,8 @@ type CollectOptions struct {
 	RequiredFree Space
 	// EvictsAll removes all older images, even those that occupy no space of their own.
 	EvictsAll bool
+	// reclaimableBytes, unless nil, receives the size of the unreferenced content that remains, and that RequiredFree can remove.
+	reclaimableBytes *int64
 }
 
 // CollectResult states what Collect removed.
@@ -52,6 +54,9 @@ func (s *Store) Collect(ctx context.Context, options CollectOptions) (CollectRes
 	}
 	if err != nil {
 		return CollectResult{}, fmt.Errorf("plan local collection: %w", err)
+	}
+	if options.reclaimableBytes != nil {
+		*options.reclaimableBytes = plan.selectUnreserved(plan.unreferenced).sumSpace().Bytes
 	}
 	return s.executeCollection(ctx, plan)
 }

@@ -27,7 +27,8 @@ var maxDefaultMinFree = Space{Bytes: 4 << 30, Inodes: 1 << 16}
 // ErrInsufficientSpace reports that the store's filesystem cannot hold an update.
 var ErrInsufficientSpace = errors.New("insufficient disk space")
 
-// ShortageError wraps ErrInsufficientSpace. MissingBytes is not positive if only inodes are lacking.
+// ShortageError wraps ErrInsufficientSpace. MissingBytes is not positive if only inodes are lacking. After a
+// collection, it excludes the unreferenced content that the next one removes if that ends the shortage.
 type ShortageError struct {
 	error
 	MissingBytes int64
@@ -210,11 +211,16 @@ func (s *Store) EnsureRequestedSpace(ctx context.Context, request SpaceRequest) 
 	if collection == nil {
 		return err
 	}
+	collection.reclaimableBytes = new(int64)
 	_, collectErr := s.Collect(ctx, *collection)
-	if err := s.CheckSpace(request); err != nil {
-		return errors.Join(err, collectErr)
+	if err = s.CheckSpace(request); err == nil {
+		return nil
 	}
-	return nil
+	if shortage, found := errors.AsType[ShortageError](err); found && shortage.MissingBytes > *collection.reclaimableBytes {
+		shortage.MissingBytes -= *collection.reclaimableBytes
+		err = shortage
+	}
+	return errors.Join(err, collectErr)
 }
 
 // assessSpace returns the collection that request calls for, or nil, and the result of CheckSpace.
