@@ -201,6 +201,19 @@ func TestBuildGetsTheSpaceOfTheSegmentsAndTheFilesOfACancelledOne(t *testing.T) 
 	s.waitUntil("the build is ready", func() bool { return robot.hasImage(digest) })
 }
 
+func TestArchiveGetsTheSpaceOfACancelledDownload(t *testing.T) {
+	s := startSite(t)
+	robot, _ := s.startRolledBackRobot()
+	s.runAdmin("uplink", "pause", "depot")
+	files := buildSmallFiles("map", 88, mebibyte/2)
+	digest := s.pushImage(followedTag, files)
+	archive, _ := s.saveArchive()
+	for range 2 { // The second load needs no space.
+		s.runAdmin("archive", "load", archive, "--data-dir", robot.directory)
+	}
+	s.requireImage(followedTag, digest, files, robot)
+}
+
 func TestCancelledDownloadBlocksNoSmallUpdateAndRespectsMinFree(t *testing.T) {
 	s := startSite(t)
 	robot, _ := s.startRolledBackRobot()

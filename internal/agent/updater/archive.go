@@ -38,7 +38,10 @@ func (u *Updater) LoadArchive(ctx context.Context, source *archive.Archive) (sta
 		return status, err
 	}
 	defer output.Close()
-	if err := output.decodeArchive(ctx, source); errors.Is(err, errNotAtSite) {
+	if err = output.decodeArchive(ctx, source); isDiskFull(err) && u.evictPlans(err) > 0 {
+		err = output.decodeArchive(ctx, source)
+	}
+	if errors.Is(err, errNotAtSite) {
 		return status, fmt.Errorf("the archive is incremental, and this site lacks its base image: %w", err)
 	} else if err != nil {
 		return status, err
@@ -65,6 +68,9 @@ func (w *workspace) decodeArchive(ctx context.Context, source *archive.Archive) 
 		return err
 	}
 	sink, err := w.reserveSpace(ctx, w.estimateUsage(ctx, update, source.Plan()))
+	if isDiskFull(err) && w.obtainImage(ctx, source.Plan().Manifest) == nil { // The robot holds the image, or most of it.
+		return w.commitVersion(ctx, source)
+	}
 	if err != nil {
 		return err
 	}
@@ -77,7 +83,11 @@ func (w *workspace) decodeArchive(ctx context.Context, source *archive.Archive) 
 			return err
 		}
 	}
-	_, err = w.PutObject(ctx, object.NewBytesReader(source.Resolution.Version))
+	return w.commitVersion(ctx, source)
+}
+
+func (w *workspace) commitVersion(ctx context.Context, source *archive.Archive) error {
+	_, err := w.PutObject(ctx, object.NewBytesReader(source.Resolution.Version))
 	return errors.Join(err, w.Commit(ctx))
 }
 
