@@ -172,6 +172,9 @@ func (l *leader) readCopies(p *planProgress) {
 		case !isUsable:
 			delete(p.possibleCopies, name)
 			delete(p.synced, name)
+		case slices.Contains(p.formerHolders, name) && l.isCopyRecreated(p, stored):
+			p.formerHolders = slices.DeleteFunc(slices.Clone(p.formerHolders), func(holder string) bool { return holder == name })
+			p.possibleCopies[name] = stored.Present
 		case slices.Contains(p.formerHolders, name):
 			l.continueFromHolder(p)
 			fallthrough
@@ -179,6 +182,14 @@ func (l *leader) readCopies(p *planProgress) {
 			p.possibleCopies[name] = stored.Present
 		}
 	}
+}
+
+// isCopyRecreated reports whether a holder has no bundle bytes although more than a window is known to have been sent. It
+// has then deleted the plan and stored it again, and proves nothing about the other holders.
+func (l *leader) isCopyRecreated(p *planProgress, stored Copy) bool {
+	record := findTransfer(l.transfers, p.state.Plan.Manifest)
+	isSentKnown := record.Sent.Difference(p.state.getAllSegments()).IsEmpty()
+	return isSentKnown && p.state.countBundleBytes(stored.Present) == 0 && p.state.countBundleBytes(record.Sent.Difference(record.Withheld)) > WindowSize
 }
 
 // continueFromHolder stops waiting for the other former holders. By the invariant of window, they have at most one

@@ -300,10 +300,10 @@ func (l *leader) storesAllSent(transfer protocol.Transfer) bool {
 	})
 }
 
-// reachesHolder reports whether a holder of transfer is in the group and still has the download.
+// reachesHolder reports whether a holder of transfer is in the group and still has its plan.
 func (l *leader) reachesHolder(transfer protocol.Transfer) bool {
 	return !transfer.Plan.IsZero() && slices.ContainsFunc(l.group, func(member Member) bool {
-		return slices.Contains(transfer.Holders, member.Name) && member.hasPlanFor(transfer.Manifest)
+		return slices.Contains(transfer.Holders, member.Name) && slices.ContainsFunc(member.Plans, func(plan Plan) bool { return plan.ID == transfer.Plan })
 	})
 }
 

@@ -220,6 +220,23 @@ func TestSimulatedSuccessorWithoutHolderDownloadsOnlyUnsentSegments(t *testing.T
 	}
 }
 
+func TestSimulatedHolderThatHasDeletedItsCopyWaitsForTheOthers(t *testing.T) {
+	t.Parallel()
+	for name, ready := range map[string][]int{"equal plan": {initialImage}, "other plan": {otherImage, initialImage}} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(10) {
+				s := startDownload(seed, 2)
+				s.advanceBy(5 * time.Second)
+				s.injectFault(crash, s.robots, func() time.Duration { return time.Minute })
+				files := newContent(images[ready[0]].files)
+				s.robots[0].disk, s.robots[0].faultEndTime = disk{ready: ready, stored: files, synced: files}, s.now
+				s.advanceUntilReady(t, s.robots...)
+				require.LessOrEqual(t, s.repeatedCount, windowSegments, "seed %d", seed)
+			}
+		})
+	}
+}
+
 func TestSimulatedLeaderKeepsTheLeaseThroughAnOutage(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(100) {
