@@ -128,7 +128,8 @@ func estimateBytes(state PlanState, segments protocol.SegmentSet) (byteCount int
 		if partSize := state.PartSizes[run.Part]; partSize >= 0 {
 			byteCount += run.CountBytes(partSize)
 		} else if run.Part > 0 {
-			byteCount += totalSize / bundleCount
+			meanSize := totalSize / bundleCount
+			byteCount += min(run.CountBytes(partSize), max(meanSize-int64(run.FirstSegment)*protocol.SegmentSize, min(meanSize, protocol.SegmentSize)))
 		}
 	}
 	return byteCount
