@@ -19,8 +19,12 @@ const (
 	unreliablePeriod = 30 * time.Second
 )
 
-// maxSyncRetryDelay limits the pause after repeated failures of syncs, each of which may discard a window of segments.
-const maxSyncRetryDelay = 16 * unreliablePeriod
+// A failed write or sync may lose a window of segments. The pause after it doubles up to maxStorageRetryDelay, unless
+// minRecoveredSegmentCount segments, about two windows, have been synced since the previous one.
+const (
+	maxStorageRetryDelay     = 16 * unreliablePeriod
+	minRecoveredSegmentCount = 64
+)
 
 // probeInterval follows a failed probeReads.
 const probeInterval = time.Second
@@ -48,7 +52,7 @@ func (s *Store) setReadFailureLocked(cause error, duration time.Duration) {
 
 // updateReadFailure sets or ends the read failure by a probe, so that the robot need not download a window to find out.
 func (s *Store) updateReadFailure() {
-	err := s.probeReads()
+	err := s.probeReads(s.GetReadFailure() != "")
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.reliability = (reliability{}); err != nil {
@@ -64,39 +68,42 @@ func (s *Store) detectReadFailure() {
 	}
 }
 
-// recordSyncFailure stops downloads after a failed sync of segments. A probe can succeed although those syncs fail, as on
+// recordStorageFailure stops downloads after a failed write or sync of segments. A probe can succeed although those fail, as on
 // a full thin-provisioned device, so only a first failure that the probe shows too may end without a pause.
-func (s *Store) recordSyncFailure(cause error) {
+func (s *Store) recordStorageFailure(cause error) {
 	if s.GetReadFailure() != "" {
 		return
 	}
-	probeErr := s.probeReads()
+	probeErr := s.probeReads(true)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch isRepeated := time.Since(s.syncRetryTime) < maxSyncRetryDelay; {
+	switch {
 	case s.readFailure != "":
 		return
-	case isRepeated:
-		s.syncRetryDelay = min(max(2*s.syncRetryDelay, unreliablePeriod), maxSyncRetryDelay)
+	case s.storageRetryDelay > 0 && s.syncedSegmentCount < minRecoveredSegmentCount:
+		s.storageRetryDelay = min(max(2*s.storageRetryDelay, unreliablePeriod), maxStorageRetryDelay)
 	case probeErr != nil:
-		s.syncRetryDelay = probeInterval
+		s.storageRetryDelay = probeInterval
 	default:
-		s.syncRetryDelay = unreliablePeriod
+		s.storageRetryDelay = unreliablePeriod
 	}
-	s.syncRetryTime = time.Now().Add(s.syncRetryDelay)
-	s.setReadFailureLocked(cause, s.syncRetryDelay)
+	s.syncedSegmentCount = 0
+	s.setReadFailureLocked(cause, s.storageRetryDelay)
 }
 
-// probeReads returns the error of syncing and reading back a new part file. A download reports failing writes and a full disk,
-// so ENOSPC only prolongs a failure.
-func (s *Store) probeReads() error {
+// probeReads returns the error of writing, syncing and reading back a new part file. A download reports a write to a full disk.
+// Other failed writes, and ENOSPC from the sync, count only if hasFailed is set.
+func (s *Store) probeReads(hasFailed bool) error {
 	path := filepath.Join(s.partDirectory, object.Digest{}.Hex())
 	defer os.Remove(path)
-	if writeFileAt(path, []byte{0}, 0) != nil {
-		return nil //nolint:nilerr // The probe has no result.
+	if err := writeFileAt(path, []byte{0}, 0); err != nil {
+		if hasFailed && !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+		return nil
 	}
-	if err := durable.SyncDirectory(path); err != nil && (!errors.Is(err, syscall.ENOSPC) || s.GetReadFailure() != "") {
+	if err := durable.SyncDirectory(path); err != nil && (hasFailed || !errors.Is(err, syscall.ENOSPC)) {
 		return err
 	}
 	_, err := os.ReadFile(path)

@@ -69,9 +69,9 @@ type Store struct {
 	// trustNumber identifies the keys for which markRetiredLocked has run.
 	trustNumber int
 	reliability
-	// syncRetryDelay is the pause after the latest failed sync, and syncRetryTime its end.
-	syncRetryDelay time.Duration
-	syncRetryTime  time.Time
+	// storageRetryDelay is the pause after the latest failed write or sync, and syncedSegmentCount counts from that failure.
+	storageRetryDelay  time.Duration
+	syncedSegmentCount int
 	// members has the decoded announcements of the live members, sorted by name.
 	members []memberState
 }

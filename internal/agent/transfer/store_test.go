@@ -338,6 +338,18 @@ func TestFailedSyncStopsDownloadsAlthoughTheProbeSucceeds(t *testing.T) {
 	})
 }
 
+func TestFailingWritesStopDownloads(t *testing.T) {
+	t.Parallel()
+	directory, disk := mountFailingDisk(t)
+	store, plan := openStore(t, directory), newTestPlan("plan", segmentSize)
+	transfer := plan.addTo(t, store)
+	disk.StartFailing(damage.Access{Operation: damage.Write, Kind: partKind})
+	require.ErrorIs(t, transfer.PutSegment(0, 0, plan.contents[0]), errWrite)
+	require.Contains(t, store.GetReadFailure(), "input/output error")
+	disk.StopFailing()
+	testenv.WaitUntil(t, func() bool { return store.GetReadFailure() == "" })
+}
+
 func TestFailingReadsAreDetectedWithoutAStoredSegment(t *testing.T) {
 	t.Parallel()
 	directory, disk := mountFailingDisk(t)

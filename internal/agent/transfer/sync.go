@@ -71,7 +71,7 @@ func (s *Store) syncBatches(ctx context.Context) {
 		s.mutex.Unlock()
 
 		if err = errors.Join(err, batch.syncFiles()); err != nil && batch.segmentCount > 0 {
-			s.recordSyncFailure(err) // A leader would request the segments again as soon as they are missing.
+			s.recordStorageFailure(err) // A leader would request the segments again as soon as they are missing.
 		} else if err != nil {
 			s.detectReadFailure()
 		}
@@ -159,10 +159,12 @@ func (s *Store) finishBatch(batch syncBatch, err error) {
 		p.synced.InPlaceUnion(segments)
 		p.synced.InPlaceIntersection(p.present)
 	}
-	if err != nil {
-		maps.Copy(s.unsynced.paths, batch.paths)
-		for _, t := range s.transfers {
-			t.writeFailure = time.Now()
-		}
+	if err == nil {
+		s.syncedSegmentCount += batch.segmentCount
+		return
+	}
+	maps.Copy(s.unsynced.paths, batch.paths)
+	for _, t := range s.transfers {
+		t.writeFailure = time.Now()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -170,9 +171,11 @@ func (t *Transfer) PutSegment(partIndex, segmentIndex int, data []byte) error {
 		return err
 	}
 	offset, _ := described.layout.SegmentRange(segmentIndex)
-	err = writeFileAt(described.path, data, offset)
-
 	s := t.store
+	if err = writeFileAt(described.path, data, offset); err != nil && !errors.Is(err, syscall.ENOSPC) {
+		s.recordStorageFailure(err)
+	}
+
 	s.mutex.Lock()
 	if s.parts[described.layout.Part.Digest] == nil {
 		s.mutex.Unlock()
