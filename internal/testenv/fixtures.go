@@ -2,9 +2,11 @@ package testenv
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,4 +32,16 @@ func RunCommand(t testing.TB, command *exec.Cmd) string {
 func WaitUntil(t testing.TB, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, time.Minute, 5*time.Millisecond)
+}
+
+// UnmountWhenIdle repeats unmount while mountPoint is busy. A child of a parallel test keeps the files that were open
+// at its fork until its exec.
+func UnmountWhenIdle(t testing.TB, unmount func(mountPoint string) error, mountPoint string) {
+	t.Helper()
+	var err error
+	WaitUntil(t, func() bool {
+		err = unmount(mountPoint)
+		return !errors.Is(err, syscall.EBUSY)
+	})
+	require.NoError(t, err)
 }

@@ -7,3 +7,5 @@
 **Fix.** `writeLog` holds `syscall.ForkLock`, so a fork waits for that write.
 
 **Test.** `TestWrittenLogIsUnlockedWhileTheProcessForks` failed 5 of 5 runs without the fix.
+
+**Elsewhere.** Such a child also kept a mount busy, which failed `TestRunWorksIfDataDirectoryCannotHoldLayers` once. Tests that read a mount now end it with `testenv.UnmountWhenIdle`.

@@ -130,7 +130,7 @@ func TestKnownIssueWriteSeparatesAHardlinkBeforeLinux511(t *testing.T) {
 	f := newFixture(t, image)
 	// setarch makes the kernel report an old version.
 	testenv.RunCommand(t, exec.CommandContext(t.Context(), "setarch", "--uname-2.6", testenv.BuildWisp(t), "mount", "--data-dir", f.dataDirectory, reference, mountPoint))
-	defer func() { require.NoError(t, f.Unmount(mountPoint)) }()
+	defer func() { testenv.UnmountWhenIdle(t, f.Unmount, mountPoint) }()
 
 	require.NoError(t, os.WriteFile(filepath.Join(mountPoint, "a"), []byte("new"), 0))
 	actual := readText(t, mountPoint, "b")

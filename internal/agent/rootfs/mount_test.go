@@ -75,7 +75,7 @@ func TestImageIsPinnedUntilLastMountIsGone(t *testing.T) {
 	mountPoint, bindMountPoint := f.mountImage(t, rootfs.MountOptions{}), t.TempDir()
 	require.NoError(t, unix.Mount(mountPoint, bindMountPoint, "", unix.MS_BIND, ""))
 	t.Cleanup(func() { _ = unix.Unmount(bindMountPoint, unix.MNT_DETACH) })
-	require.NoError(t, f.Unmount(mountPoint))
+	testenv.UnmountWhenIdle(t, f.Unmount, mountPoint)
 	require.NoFileExists(t, filepath.Join(mountPoint, "first"))
 	f.replaceImage(t)
 	require.Equal(t, "first", readText(t, bindMountPoint, "first"))

@@ -62,7 +62,7 @@ func (f *fixture) mountImage(t testing.TB, options rootfs.MountOptions) string {
 
 // removeMount also removes mountPoint, which detaches the copies in mount namespaces that other processes created meanwhile.
 func (f *fixture) removeMount(t testing.TB, mountPoint string) {
-	require.NoError(t, f.Unmount(mountPoint))
+	testenv.UnmountWhenIdle(t, f.Unmount, mountPoint)
 	require.NoError(t, os.Remove(mountPoint))
 }
 

@@ -85,7 +85,7 @@ func (f fixture) readWispTrees(t *testing.T, location string) (trees []treediff.
 	require.NoError(t, err)
 	_, err = f.manager.Mount(t.Context(), "app:stable", mountPoint, rootfs.MountOptions{})
 	require.NoError(t, err)
-	defer func() { require.NoError(t, f.manager.Unmount(mountPoint)) }()
+	defer func() { testenv.UnmountWhenIdle(t, f.manager.Unmount, mountPoint) }()
 	for _, directory := range []string{mountPoint, exportDirectory} {
 		tree, err := treediff.ReadTree(directory)
 		require.NoError(t, err)
