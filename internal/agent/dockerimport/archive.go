@@ -32,8 +32,8 @@ type layerArchive struct {
 	salt string
 }
 
-func newLayerArchive(entries []manifest.Entry) layerArchive {
-	return layerArchive{entries, ociimage.FindDefaultACLs(entries), rand.Text()}
+func newLayerArchive(entries []manifest.Entry, saltPrefix string) layerArchive {
+	return layerArchive{entries, ociimage.FindDefaultACLs(entries), saltPrefix + rand.Text()}
 }
 
 func (l layerArchive) formatHeader(entry *manifest.Entry) (*tar.Header, error) {

@@ -247,7 +247,7 @@ func (s storage) measureSpace() (spaceLimit, error) {
 	}
 	limit := spaceLimit{freeBytes: int64(filesystem.Bavail) * filesystem.Frsize, peakFactor: 2}
 	// Docker keeps one temporary copy beside its layers, and podman two in /var/tmp.
-	if s.BuildahVersion != "" && unix.Statfs("/var/tmp", &temporary) == nil && temporary.Fsid == filesystem.Fsid {
+	if s.BuildahVersion != "" && unix.Statfs(defaultTemporaryDirectory, &temporary) == nil && temporary.Fsid == filesystem.Fsid {
 		limit.peakFactor = 3
 	}
 	return limit, nil

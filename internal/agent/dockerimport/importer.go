@@ -43,7 +43,9 @@ type Config struct {
 	SocketPath string
 	// Directory holds the importer's records. One Importer at a time may use it and the engine.
 	Directory string
-	Store     *store.Store
+	// TemporaryDirectory is where podman keeps the archives that it loads. Empty means /var/tmp.
+	TemporaryDirectory string
+	Store              *store.Store
 	// Followed is the argument of store.NewMemberView.
 	Followed []string
 	Logger   *slog.Logger

@@ -46,6 +46,9 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 	if err != nil {
 		return err
 	}
+	if location.BuildahVersion != "" {
+		i.removeTemporaryCopies()
+	}
 	space, err := location.measureSpace()
 	if err != nil {
 		return err
@@ -145,7 +148,7 @@ func (i *Importer) loadImage(ctx context.Context, image store.Image, config []by
 		if err := archive.addExistingLayers(plan.lowerLayers); err != nil {
 			return err
 		}
-		if layer.DiffID, err = archive.addLayer(ctx, newLayerArchive(plan.entries), i.config.Store); err != nil {
+		if layer.DiffID, err = archive.addLayer(ctx, newLayerArchive(plan.entries, i.formatSaltPrefix()), i.config.Store); err != nil {
 			return err
 		}
 

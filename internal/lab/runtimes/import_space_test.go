@@ -3,6 +3,7 @@ package runtimes_test
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -158,4 +159,23 @@ func TestKnownIssueEngineStoresTheHolesOfASparseFile(t *testing.T) {
 		diskBytes := e.measureDiskUsage(copies[0])
 		testenv.ExpectFailure(t, diskBytes < holeSize, "allocated bytes:", diskBytes)
 	})
+}
+
+func TestImportRemovesTheTemporaryFilesOfAKilledPodman(t *testing.T) {
+	t.Parallel()
+	f, temporaryDirectory := newFixture(t), t.TempDir()
+	f.environment = append(f.environment, "TMPDIR="+temporaryDirectory)
+	e := f.startEngine("podman")
+	importer, err := dockerimport.New(dockerimport.Config{
+		SocketPath: e.socketPath, Directory: e.directory + "/data/podman", TemporaryDirectory: temporaryDirectory, Store: e.store, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "first"), reference))
+
+	// podman keeps the archive and a copy of its layer until the load has ended.
+	e.runProgram("podman", "save", "--quiet", "--output", "saved.tar", containerdName)
+	e.runProgram("sh", "-ec", `mkdir $0/storage1 $0/storage2; tar -xOf saved.tar --wildcards --no-wildcards-match-slash '*.tar' > $0/storage1/1
+		tar -cf $0/api_load.tar1 -C $0/storage1 1; tar -cf $0/api_load.tar2 build; cp $0/api_load.tar2 $0/storage2/1`, temporaryDirectory)
+	require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "second"), reference))
+	require.Equal(t, "api_load.tar2\nstorage2", e.runProgram("ls", temporaryDirectory))
 }

@@ -1,0 +1,55 @@
+package dockerimport
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const (
+	defaultTemporaryDirectory = "/var/tmp"
+	// saltSearchSize covers the first headers of an image archive and of its first layer with content.
+	saltSearchSize = (maxLayerCount + 8) * tarBlockSize
+)
+
+// formatSaltPrefix returns the text that identifies the layers of this importer.
+func (i *Importer) formatSaltPrefix() string {
+	return "wisp-" + object.ComputeDigest([]byte(i.config.SocketPath)).Hex()[:16] + "-"
+}
+
+// removeTemporaryCopies frees the copies of this importer's archives and layers that a killed podman has left.
+// It requires importMutex. A failure only leaves less space.
+func (i *Importer) removeTemporaryCopies() {
+	root, err := os.OpenRoot(cmp.Or(i.config.TemporaryDirectory, defaultTemporaryDirectory))
+	if err != nil {
+		return
+	}
+	defer root.Close()
+	for _, pattern := range []string{"api_load.tar*", "storage[0-9]*/*", "container_images_storage[0-9]*/*"} {
+		paths, _ := fs.Glob(root.FS(), pattern) // It fails only for a malformed pattern.
+		for _, path := range paths {
+			if bytes.Contains(readFileStart(root, path), []byte(i.formatSaltPrefix())) {
+				name, _, _ := strings.Cut(path, "/")
+				i.config.Logger.Info("removing a temporary copy of an interrupted import", "directory", root.Name(), "name", name, "error", root.RemoveAll(name))
+			}
+		}
+	}
+}
+
+// readFileStart returns nothing unless path is a readable regular file. Any user can create it.
+func readFileStart(root *os.Root, path string) []byte {
+	file, err := root.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	content, _ := io.ReadAll(io.NewSectionReader(file, 0, saltSearchSize)) // A FIFO and a directory refuse pread.
+	return content
+}
