@@ -4,11 +4,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/activation"
+	"github.com/wisp-registry/wisp/internal/agent/snapshotter"
 )
 
 // sleepCommand ignores SIGTERM as a container's PID 1.
@@ -61,4 +65,24 @@ func TestContainerOfAHealthCheckEndsWithAKilledAgent(t *testing.T) {
 			require.Equal(t, "application", e.runProgram(e.name, "ps", "--all", "--format", "{{.Names}}"))
 		})
 	})
+}
+
+// Docker's containerd image store creates such a container.
+func TestContainerWithoutAnImageNameIsFoundByItsSnapshot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startDaemon("containerd")
+	f.startAgent()
+	f.rollOutBuild("first")
+	parent := strings.Fields(f.runProgram("ctr", "snapshots", "--snapshotter", "wisp", "tree"))[0]
+	for _, arguments := range []string{"prepare setup " + parent, "commit check-init setup", "prepare check check-init"} {
+		f.runProgram("ctr", append([]string{"snapshots", "--snapshotter", "wisp"}, strings.Fields(arguments)...)...)
+	}
+	f.runProgram("ctr", "containers", "create", "--rootfs", f.directory+"/build", "check", "true")
+
+	runtime, err := snapshotter.NewRuntime(snapshotter.Options{Address: f.directory + "/containerd.sock", Namespace: filepath.Base(f.directory)})
+	require.NoError(t, err)
+	containers, err := runtime.ListContainers(t.Context())
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(containers, func(c activation.Container) bool { return c.ID == "check" && c.Image == containerdName }), containers)
 }
