@@ -11,4 +11,6 @@ Delaying only the hook would leave the mix to a kubelet's starts.
 
 **Cost.** A start during the move finds no image, and a kubelet repeats it. An image that CRI refuses stays "waiting", with that reason. The agent links CRI's API.
 
-**Test.** `TestCRINeverListsAnotherImageThanTheRecord`.
+If the agent is killed between the deletion and the write, its next start writes the record. Until then containerd starts no image of it in any case.
+
+**Tests.** `TestCRINeverListsAnotherImageThanTheRecord`, `TestMoveThatWasKilledAfterTheDeletionIsFinished`.

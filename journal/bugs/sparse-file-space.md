@@ -17,6 +17,7 @@ which the robot holds by then, and concurrent units decode into a sparse file in
 tmpfs would allocate them. Planning such a file without the executable codec would have cost uplink bytes. One with several bases or with GPU code still counts its apparent size.
 
 **Open.** Docker and podman write the zeros when they unpack a layer, so that space is really needed (`TestKnownIssueEngineStoresTheHolesOfASparseFile`).
+Sparse tar members do not help: Docker 20.10 and podman 4.3 both refused GNU's format, and allocated all 64 MiB of a member in the PAX format. Punching holes afterwards would not lower the peak.
 
 **Tests.** `TestHolesNeedNoDiskSpace`, `TestDirectPullNeedsNoSpaceForHoles`, `TestCountedHolesEqualWrittenHolesForAnyWriteSize`,
 `TestUpdateOfASparseExecutableNeedsNoSpaceForHoles`, `TestConcurrentUnitsNeedNoSpaceForHoles`.

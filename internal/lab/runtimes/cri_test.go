@@ -208,3 +208,25 @@ func TestRecordWithAnOverwrittenTargetIsRepaired(t *testing.T) {
 	require.NoError(t, err)
 	f.waitForOutput("second", "ctr run", "--rm", "--snapshotter", "wisp", containerdName, "reader", "/bin/busybox", "cat", "/version")
 }
+
+// Under CRI, the agent deletes a record before it creates the next.
+func TestMoveThatWasKilledAfterTheDeletionIsFinished(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.writeFile("containerd.toml", fmt.Sprintf(criConfig, f.directory))
+	f.prefixes["ctr"] = append(f.prefixes["ctr"], "--namespace", "k8s.io")
+	storetest.NewImage("first").MakeReady(t, f.store, reference, 1)
+	agent := f.startAgent("--containerd-namespace", "k8s.io")
+	f.startDaemon("containerd")
+	connection := f.dialContainerd()
+	f.waitUntil(func(t *assert.CollectT) { require.NotEmpty(t, f.getCRIImageID(t, connection)) })
+	firstID := f.getCRIImageID(t, connection)
+
+	killDaemon(agent)
+	storetest.NewImage("second").MakeReady(t, f.store, reference, 2)
+	f.runProgram("ctr", "images", "remove", "--sync", containerdName)
+	f.startAgent("--containerd-namespace", "k8s.io")
+	f.waitUntil(func(t *assert.CollectT) {
+		require.NotContains(t, []string{"", firstID}, f.getCRIImageID(t, connection))
+	})
+}
