@@ -16,7 +16,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/activation"
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/selfupdate"
-	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -33,8 +32,9 @@ type daemon struct {
 	// started is closed once robot is set.
 	started chan struct{}
 	robot   *robot
-	// runtimeNames is set before robot, unless no container runtime receives the images.
-	runtimeNames *store.MemberView
+	// servicesStarted is closed once services is set, which precedes robot.
+	servicesStarted chan struct{}
+	services        *runtimeServices
 	// enrollmentErr is the latest failure to enroll, and enrollmentFailed reports a new one.
 	enrollmentErr    atomic.Pointer[error]
 	enrollmentFailed notify.Signal
@@ -63,7 +63,7 @@ func runDaemon(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	d := &daemon{started: make(chan struct{})}
+	d := &daemon{started: make(chan struct{}), servicesStarted: make(chan struct{})}
 	server := transport.NewServer(d.newHandler(), nil)
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
@@ -78,7 +78,8 @@ func runDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	defer services.Close()
-	d.runtimeNames = services.names
+	d.services = services
+	close(d.servicesStarted)
 
 	// The variable is unset, because a container runtime that a hook starts would wait for a notification of its own.
 	if _, err := systemd.SdNotify(true, systemd.SdNotifyReady); err != nil {
@@ -189,6 +190,7 @@ func (d *daemon) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(statusRoute.Pattern(), statusRoute.NewHandler(d.serveStatus))
 	mux.Handle(announceRoute.Pattern(), announceRoute.NewHandler(d.serveAnnouncement))
+	mux.Handle(registerRoute.Pattern(), registerRoute.NewHandler(d.serveRegistration))
 	pullOperation.registerRoute(mux, d)
 	repairOperation.registerRoute(mux, d)
 	loadOperation.registerRoute(mux, d)
@@ -202,8 +204,8 @@ func (d *daemon) serveStatus(ctx context.Context, _ protocol.Empty) (Status, err
 	case <-d.started:
 		status := d.robot.getStatus()
 		status.Addresses = d.robot.mesh.Addresses()
-		if d.runtimeNames != nil {
-			status.NameConflicts = d.runtimeNames.DescribeConflicts(ctx)
+		if d.services.names != nil {
+			status.NameConflicts = d.services.names.DescribeConflicts(ctx)
 		}
 		return status, nil
 	default:

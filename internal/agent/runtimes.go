@@ -40,6 +40,11 @@ type RuntimeOptions struct {
 	importers   []*dockerimport.Importer
 }
 
+// listEngineAddresses is keyed by the name of each engine, which is also that of its importer's directory.
+func (o RuntimeOptions) listEngineAddresses() map[string]string {
+	return map[string]string{"docker": o.DockerAddress, "podman": o.PodmanAddress}
+}
+
 // newReadySetter returns a replacement for imageStore.SetReady that first prepares the image for every runtime.
 func newReadySetter(config Config, imageStore *store.Store) func(context.Context, store.Image) error {
 	return func(ctx context.Context, image store.Image) error {
@@ -181,7 +186,7 @@ func (r *runtimeServices) startSnapshotter(ctx context.Context, config *Config, 
 }
 
 func (r *runtimeServices) startImporters(ctx context.Context, config *Config, imageStore *store.Store) error {
-	for name, socketPath := range map[string]string{"docker": config.Runtimes.DockerAddress, "podman": config.Runtimes.PodmanAddress} {
+	for name, socketPath := range config.Runtimes.listEngineAddresses() {
 		if socketPath == "" {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
+	"github.com/wisp-registry/wisp/internal/agent/snapshotter"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 )
 
@@ -24,6 +25,9 @@ func WipeStore(ctx context.Context, dataDirectory string) error {
 	defer lock.Close()
 
 	err = imageStore.RunUnlessLocked(func() error {
+		if err := snapshotter.UnmountImages(dataDirectory); err != nil {
+			return err
+		}
 		if err := rootfs.RemoveLayers(dataDirectory, imageStore); err != nil {
 			return err
 		}

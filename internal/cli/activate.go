@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/agent"
 	"github.com/wisp-registry/wisp/internal/agent/activation"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -24,9 +25,20 @@ func newActivateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := registerActiveImage(command, image.Reference); err != nil {
+				return err
+			}
 			status := protocol.ImageStatus{Reference: reference, Digest: image.Version, Sequence: image.Sequence}
 			return printResult(command, status, formatImageRows([]protocol.ImageStatus{status})...)
 		}))
+}
+
+func registerActiveImage(command *cobra.Command, reference string) error {
+	dataDirectory, err := getDataDirectory(command)
+	if err != nil {
+		return err
+	}
+	return agent.RegisterActiveImage(command.Context(), dataDirectory, reference)
 }
 
 func openExistingStore(command *cobra.Command) (*store.Store, error) {

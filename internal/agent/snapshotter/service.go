@@ -26,6 +26,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/durable"
 )
 
+// DirectoryName is the snapshotter's entry in the data directory.
+const DirectoryName = "containerd"
+
 const (
 	// pluginName is the snapshotter's name in containerd's proxy_plugins table.
 	pluginName          = "wisp"
@@ -67,7 +70,7 @@ func Start(ctx context.Context, dataDirectory string, options Options, followed 
 	if userID := os.Geteuid(); userID != 0 {
 		return nil, fmt.Errorf("it needs root, but the user ID is %d", userID)
 	}
-	directory, err := filepath.Abs(filepath.Join(dataDirectory, "containerd"))
+	directory, err := filepath.Abs(filepath.Join(dataDirectory, DirectoryName))
 	if err != nil {
 		return nil, err
 	}

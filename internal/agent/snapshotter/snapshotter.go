@@ -226,3 +226,22 @@ func (s *snapshotter) updateRetainedVersions(ctx context.Context) error {
 	}
 	return s.store.SetRetainedVersions(versions)
 }
+
+// UnmountImages removes the mounts that a stopped Service has left. A running container keeps its image, and the next
+// Service mounts it again. The caller must hold the lock of dataDirectory.
+func UnmountImages(dataDirectory string) error {
+	directory := filepath.Join(dataDirectory, DirectoryName, "snapshots")
+	entries, _ := os.ReadDir(directory) // Without root or a snapshotter, there is nothing to unmount.
+	for _, entry := range entries {
+		mountPoint := filepath.Join(directory, entry.Name(), "fs")
+		if isMounted, _ := mountinfo.Mounted(mountPoint); !isMounted {
+			continue
+		}
+		// Replacing the mount point also detaches the copies in other mount namespaces.
+		err := errors.Join(mount.UnmountAll(mountPoint, unix.MNT_DETACH), os.MkdirAll(mountPoint+".new", 0o755), unix.Rename(mountPoint+".new", mountPoint))
+		if err != nil {
+			return fmt.Errorf("unmount %s: %w", mountPoint, err)
+		}
+	}
+	return nil
+}

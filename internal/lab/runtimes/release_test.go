@@ -105,7 +105,8 @@ func TestVersionTagsSelectOneReleaseWhateverTheOtherTagsName(t *testing.T) {
 		}
 
 		killDaemon(agent) // No tag has moved when release 2 becomes active.
-		e.runProgram("wisp", "activate", "stack:stable")
+		_, err := e.store.Activate("stack:stable")
+		require.NoError(e.t, err)
 		e.startAgent("--follow", "stack:stable", "--manual-activation", "--health-check", "sleep 100")
 		for build, versionTag := range versionTags {
 			e.waitForOutput("camera:"+versionTag, "ctr", "images", "list")
