@@ -37,6 +37,6 @@ Node CPU seconds for a one-file push of 180,000 files, on a loaded machine, with
 - Response times and disk use can show that another repository has a file which the caller already has.
 - A plan is visible if its target is. A token that learns the ID of another customer's plan for an image that both have can read that plan's deltas.
   Checking the bases too would refuse plans with a described base, and would end a running download when retention deletes its base.
-- A token that was revoked after the newest snapshot [can read after a restore](bugs/restore-readmits-revoked-token.md) until a robot returns the revocation.
+- A robot that was revoked after the newest snapshot [can read after a restore](bugs/restore-readmits-revoked-token.md) until another returns the revocation.
 - A removed node's directory holds the signing key until a rotation. Keys for each node would need a revocation list that reaches every robot,
   which is what a rotation does. `wisp cluster remove` says so.

@@ -111,7 +111,7 @@ func newTokenConfirmCommand() *cobra.Command {
 	var includesAll bool
 	command := &cobra.Command{
 		Use:   "confirm (ID... | --all)",
-		Short: "Let tokens that a restore has suspended write again",
+		Short: "Enable tokens that a restore has suspended",
 		Args:  cobra.ArbitraryArgs,
 		RunE: func(command *cobra.Command, ids []string) (err error) {
 			if includesAll == (len(ids) > 0) {

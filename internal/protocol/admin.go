@@ -119,6 +119,6 @@ type TokenInfo struct {
 	Repositories RepositoryPatterns `cbor:"8,keyasint,omitempty" json:"repositories,omitempty"`
 	// ExpiryTime is zero for a token that does not expire.
 	ExpiryTime int64 `cbor:"9,keyasint,omitempty" json:"expiry_unix_time,omitempty"`
-	// IsSuspended limits a restored token to reading, because it may have been revoked after the snapshot.
+	// IsSuspended disables a restored token until ConfirmTokens, because it may have been revoked after the snapshot.
 	IsSuspended bool `cbor:"15,keyasint,omitempty" json:"is_suspended,omitempty"`
 }

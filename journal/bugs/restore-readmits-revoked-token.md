@@ -1,4 +1,4 @@
-# A restore let revoked tokens write
+# A restore let revoked tokens read and write
 
 **Found by.** An independent tester (a model), in the part "known".
 
@@ -6,20 +6,22 @@
 
 **Cause.** The restore enabled every token, and robots held only the 64 latest revocations.
 
-**Fix.** Restored push, admin and site tokens only read until `wisp token confirm`. No automatic fix exists, because no reachable machine
+**Fix.** Restored push, admin and site tokens are refused until `wisp token confirm`. No automatic fix exists, because no reachable machine
 need have the revocation. Robots hold 1,024 revocations; an unbounded list would not fit the limit of a request without a token. Suspension
 could have locked the operator out of a cluster with its old configuration. So a restore refuses an admin token that the backup revokes, and
-a revocation of the only usable admin token takes effect when another is confirmed.
+a revocation of the only usable admin token takes effect when another is confirmed. The first fix suspended only writes, so a revoked token could still read every image.
 
-**Cost.** One more step after a restore, until which CI cannot push and new robots wait. 9 bytes for each revoked token when a site receives
+**Cost.** One more step after a restore, until which CI can neither push nor pull, and new robots wait. 9 bytes for each revoked token when a site receives
 the list.
 
-**Test.** `TestRestoredTokensOnlyReadUntilTheyAreConfirmed`, `TestRestoredSiteTokenEnrollsNoRobotUntilItIsConfirmed`,
+**Test.** `TestTokenThatIsRevokedAfterTheSnapshotCannotRead`, `TestRestoredTokensAreRefusedUntilTheyAreConfirmed`, `TestRestoredSiteTokenEnrollsNoRobotUntilItIsConfirmed`,
 `TestRevocationListHasEveryRevokedToken`.
 
-**Still open.** Such a token can read until a robot reports (`TestKnownIssueTokenThatIsRevokedAfterTheSnapshotCanRead`). The backup is the same
-whether or not the token was revoked later, so a restored registry must treat revoked and valid tokens alike. The only fix is to refuse the reads
-of all restored tokens until they are confirmed, which stops every pull client and monitor meanwhile.
-Commit 44da6c2 did so, and closed the case for all tokens but those of robots, which must register again unaided. It was reverted, because a snapshot's tokens are promised to be valid once the
-restore has finished: `TestReleasedBackupIsRestored` and the reproduction of [another bug](unfinished-restore-accepts-tokens.md) read with them. Commit 2e38956 refused only
-push, admin and site tokens. Both checks passed with it, but it broke the same promise for those tokens, and was reverted too.
+**Still open.** A pull token that was revoked after the snapshot can read until a robot reports that (`TestKnownIssuePullTokenThatIsRevokedAfterTheSnapshotCanRead`).
+The backup is the same whether or not it was revoked, so the only fix suspends all pull tokens. Commit 44da6c2 did so and closed the case. That part was reverted,
+because it stops every pull client and monitor after a restore, and the reproduction of [another bug](unfinished-restore-accepts-tokens.md) expects those tokens to work.
+
+A robot that was revoked after the snapshot can read until another robot reports that (`TestKnownIssueRobotThatIsRevokedAfterTheSnapshotCanRead`).
+The backup and that robot's requests are the same whether or not it was revoked, so the registry must admit the first robot in both cases or in neither.
+Neither would break the promise that robots register again unaided. Waiting for a second robot proves nothing either: it may have been off during the revocation.
+The admin token in the configuration of the restoring cluster is not suspended, because an empty cluster has no other.

@@ -48,22 +48,23 @@ func (p Principal) CheckRepositories(repositories ...string) error {
 	return nil
 }
 
-// CheckScope fails with protocol.CodeForbidden unless p may call a route that requires scope.
+// CheckScope fails unless p may call a route that requires scope.
 func (p Principal) CheckScope(scope protocol.Scope) error {
 	switch {
 	case !p.Scope.Includes(scope):
 		return protocol.Errorf(protocol.CodeForbidden, "this operation needs scope %s, but the token has scope %s", scope, p.Scope)
-	case p.IsSuspended && scope.Includes(protocol.ScopePush):
-		return p.NewSuspensionError(protocol.CodeForbidden)
+	case p.IsSuspended && scope == protocol.ScopeSite:
+		return p.newSuspensionError(protocol.CodeUnavailable) // An agent repeats its enrollment after this code.
+	case p.IsSuspended:
+		return p.newSuspensionError(protocol.CodeForbidden)
 	case scope == protocol.ScopeFleet && p.IsLimited():
 		return protocol.Errorf(protocol.CodeForbidden, "this operation covers all repositories, but the token allows only %s", strings.Join(p.Repositories, ", "))
 	}
 	return nil
 }
 
-// NewSuspensionError refuses a write of a suspended token.
-func (p Principal) NewSuspensionError(code protocol.Code) error {
-	return protocol.Errorf(code, `token %s can only read since the registry was restored: an admin must run "wisp token confirm %[1]s"`, p.TokenID)
+func (p Principal) newSuspensionError(code protocol.Code) error {
+	return protocol.Errorf(code, `token %s is suspended since the registry was restored: an admin must run "wisp token confirm %[1]s"`, p.TokenID)
 }
 
 // SelectAllowed returns the elements whose repositories the caller of the request that ctx belongs to has access to.

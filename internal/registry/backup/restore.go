@@ -36,7 +36,8 @@ type RestoreOptions struct {
 
 // Restore copies a snapshot into an empty cluster with the same ID.
 // Every tag gets a sequence above all that were issued before. The snapshot's tokens become valid only at the end,
-// and can only read until protocol.ConfirmTokens. An interrupted restore can be repeated, also with another snapshot.
+// and those that can write are suspended until protocol.ConfirmTokens.
+// An interrupted restore can be repeated, also with another snapshot.
 //
 // Damage is part of the report. A damaged version is left out unless it is in use, as by a tag.
 func (d Directory) Restore(ctx context.Context, config client.Config, options RestoreOptions) (Report, error) {

@@ -66,7 +66,7 @@ func TestRestoreKeepsRevocationsThatTheLatestSnapshotLacks(t *testing.T) {
 	}
 }
 
-func TestRestoredTokensOnlyReadUntilTheyAreConfirmed(t *testing.T) {
+func TestRestoredTokensAreRefusedUntilTheyAreConfirmed(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, t.TempDir())
 	tokens := []string{f.CreateToken(protocol.ScopePush, ""), f.CreateToken(protocol.ScopeAdmin, "")}
@@ -75,7 +75,6 @@ func TestRestoredTokensOnlyReadUntilTheyAreConfirmed(t *testing.T) {
 	f.restoreSnapshot(0)
 
 	for _, token := range tokens {
-		servertest.CallRoute(t, f.NewClient(token), protocol.Resolve, stableTag)
 		require.ErrorContains(t, f.setTag(token), "wisp token confirm")
 		require.True(t, protocol.HasCode(f.confirmToken(token, token), protocol.CodeForbidden))
 		require.NoError(t, f.confirmToken(f.AdminToken, token))
@@ -184,15 +183,53 @@ func TestRepeatedRestoreKeepsRevocationsOfTheInterruptedOne(t *testing.T) {
 	require.ErrorContains(t, f.setTag(f.AdminToken), "is revoked")
 }
 
-func TestKnownIssueTokenThatIsRevokedAfterTheSnapshotCanRead(t *testing.T) {
+func (f *fixture) resolveTag(token string) error {
+	_, err := client.Call(f.t.Context(), f.NewClient(token), protocol.Resolve, stableTag)
+	return err
+}
+
+func TestTokenThatIsRevokedAfterTheSnapshotCannotRead(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	valid := f.CreateToken(protocol.ScopePush, "")
+	revoked := []string{f.CreateToken(protocol.ScopePush, ""), f.CreateToken(protocol.ScopeAdmin, ""), f.CreateToken(protocol.ScopeSite, "depot")}
+	f.createSnapshot()
+	for _, token := range revoked {
+		f.revokeToken(token)
+	}
+	f.replaceCluster()
+	f.restoreSnapshot(0)
+
+	require.ErrorContains(t, f.resolveTag(valid), "wisp token confirm")
+	require.NoError(t, f.confirmToken(f.AdminToken, valid))
+	require.NoError(t, f.resolveTag(valid))
+	for _, token := range revoked {
+		require.ErrorContains(t, f.resolveTag(token), "wisp token confirm")
+	}
+}
+
+func TestKnownIssuePullTokenThatIsRevokedAfterTheSnapshotCanRead(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, t.TempDir())
 	token := f.CreateToken(protocol.ScopePull, "")
 	f.createSnapshot()
-	servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.RevokeToken, protocol.RevokeTokenRequest{ID: protocol.ComputeTokenID(protocol.HashToken(token))})
+	f.revokeToken(token)
 	f.replaceCluster()
 	f.restoreSnapshot(0)
 
-	_, err := client.Call(t.Context(), f.NewClient(token), protocol.Resolve, stableTag)
-	testenv.ExpectFailure(t, err != nil, "the revoked token resolved a tag")
+	testenv.ExpectFailure(t, f.resolveTag(token) != nil, "the revoked token resolved a tag")
+}
+
+func TestKnownIssueRobotThatIsRevokedAfterTheSnapshotCanRead(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	siteToken := f.CreateToken(protocol.ScopeSite, "depot")
+	request := protocol.EnrollRequest{Robot: "picker"}.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), siteToken)
+	robot := servertest.CallRoute(t, f.NewClient(siteToken), protocol.Enroll, request)
+	f.createSnapshot()
+	servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: "depot", Robot: "picker"})
+	f.replaceCluster()
+	f.restoreSnapshot(0)
+
+	testenv.ExpectFailure(t, f.resolveTag(robot.Token) != nil, "the revoked robot resolved a tag")
 }

@@ -57,9 +57,6 @@ func validateEnrollRequest(caller access.Principal, request protocol.EnrollReque
 		// Otherwise a robot could create identities that outlive its revocation.
 		return protocol.Errorf(protocol.CodeForbidden, "enrollment needs a site token, but this token belongs to robot %s", caller.Robot)
 	}
-	if caller.IsSuspended {
-		return caller.NewSuspensionError(protocol.CodeUnavailable) // An agent repeats its request after this code.
-	}
 	if _, _, err := net.SplitHostPort(request.Address); request.Address != "" && (err != nil || len(request.Address) > maxRobotAddressLength) {
 		return protocol.Errorf(protocol.CodeInvalid, "invalid robot address %.*q: expected HOST:PORT", maxRobotAddressLength, request.Address)
 	}
