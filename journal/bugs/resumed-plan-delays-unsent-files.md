@@ -11,3 +11,5 @@
 **Cost.** One more comparison for each other plan, only while a holder is absent.
 
 **Test.** `TestSimulatedLimitedPlanDownloadsItsUnsharedFilesWithoutItsHolder`, and the seed in `TestSimulatedSchedulesThatHaveFailed`, with an unchanged simulator.
+
+**What remains.** An unsent file still waits if another unfinished plan lists it, or if its bundle has a file that the site gets elsewhere. The latter would repeat bytes.
