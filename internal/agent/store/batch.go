@@ -79,6 +79,9 @@ func (b *Batch) PutObject(ctx context.Context, content io.Reader) (object.Info, 
 	if err := ctx.Err(); err != nil {
 		return object.Info{}, err
 	}
+	if err := b.store.renewExpiredReservations(); err != nil {
+		return object.Info{}, err
+	}
 	file, err := b.createStagedFile()
 	if err != nil {
 		return object.Info{}, fmt.Errorf("store object: %w", err)

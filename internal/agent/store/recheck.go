@@ -69,8 +69,14 @@ func (s *state) markDamaged(damaged []Damage) (isModified bool) {
 
 // requestRecheck makes the next readCheckedState call CheckImages: in any process, if the disk is writable. It takes no lock.
 func (s *Store) requestRecheck() {
-	if !s.isRecheckRequested.Swap(true) {
-		_ = s.createMarker(recheckDirectory, rand.Text())
+	s.isRecheckRequested.Store(true)
+	// A check by another Store may have consumed the previous marker, or be about to remove it.
+	name := rand.Text()
+	if s.createMarker(recheckDirectory, name) != nil {
+		return
+	}
+	if previous := s.recheckMarker.Swap(&name); previous != nil {
+		_ = s.removeEntries(recheckDirectory, []string{*previous}) // Otherwise the next check removes it.
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
@@ -157,6 +159,10 @@ type spaceReservations struct {
 	functions sync.Map
 	// namePrefix starts the names under which they are published.
 	namePrefix string
+	// readClock is readMonotonicClock, except in tests.
+	readClock func() time.Duration
+	// hasExpired means that other processes may have taken reserved space.
+	hasExpired atomic.Bool
 }
 
 func (r *spaceReservations) sumSpace() (total Space) {

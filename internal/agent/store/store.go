@@ -60,6 +60,7 @@ type Store struct {
 
 	suspects            suspectSet
 	isRecheckRequested  atomic.Bool
+	recheckMarker       atomic.Pointer[string]
 	isCollectionBlocked atomic.Bool
 	unrecordedCheck     atomic.Pointer[unrecordedCheck]
 	watcher             watcher
@@ -141,7 +142,7 @@ func newStore(dataDirectory string) (*Store, error) {
 	getMountID := sync.OnceValue(func() object.Digest { return computeMountID(directory) })
 	return &Store{
 		directory: directory, getMountID: getMountID, suspects: suspectSet{suspects: map[object.Digest]suspect{}},
-		reservations: spaceReservations{namePrefix: sharedSpacePrefix + rand.Text()},
+		reservations: spaceReservations{namePrefix: sharedSpacePrefix + rand.Text(), readClock: readMonotonicClock},
 	}, err
 }
 

@@ -153,3 +153,17 @@ func TestStoreRecoversFromDeletedObjectDirectory(t *testing.T) {
 	storetest.NewImage("a").MakeReady(t, s, reference, 1)
 	requireStartable(t, s, reference)
 }
+
+func TestEachDamageThatAStartFindsReachesTheAgent(t *testing.T) {
+	t.Parallel()
+	dataDirectory := t.TempDir()
+	agentStore, startStore := openStore(t, dataDirectory), openStore(t, dataDirectory)
+	for index, name := range []string{"first", "second"} {
+		image := storetest.NewImage(name).MakeReady(t, agentStore, reference, uint64(1+index))
+		require.Equal(t, []store.Image{image}, listImages(t, agentStore))
+		storetest.CorruptObject(t, agentStore, computeDigest(name), true)
+		_, err := startStore.OpenImage(t.Context(), reference)
+		require.ErrorIs(t, err, store.ErrIncomplete)
+		require.Empty(t, listImages(t, agentStore), name)
+	}
+}
