@@ -12,6 +12,10 @@ with a label that binds it to its manifest, so release 2 also restarts its conta
 
 **Cost.** The label's key changes. Records with either key are read.
 
-**Open.** Release 2 mounts one snapshot name for each version. A second platform of that version needs another name, or its containers would share the files of the first, so no fix exists for them.
+**Open.** Release 2 mounts one snapshot name for each version. A second platform of that version needs another name, or its containers would share the files of the first.
+
+**Review** by another developer (a model), from release 2's source. It resolves a snapshot's name to the newest stored image of that version, so no label helps. One way remains: store
+the second platform under a second, invented version, and name its snapshot after that. Such a record would reach peers and the planner as a held version, and collection would have to
+keep two records in step, on every robot that changes its platform. That risk exceeds creating a container again after a downgrade, so it was not implemented.
 
 **Tests.** `TestRelease2StartsContainersAfterADowngrade`, `TestKnownIssueRelease2CannotRestartAContainerOfASecondPlatform`.

@@ -14,4 +14,9 @@
 belong to open files, of which an idle overlay has none, and overlayfs locks only directories on a writable mount. Refusing the mount would break the promise that a read-only disk
 starts its images. The pin holder stays for such a collector, and for release 2.
 
+**Review** by another developer (a model). "No fix exists" is too strong. A loop device keeps a file open without a process, and in an experiment it kept that file's lock after its creator had exited.
+But nothing ends it with the mount: the collector in this case cannot see the instance, so the image would stay, and the damaged disk could not be unmounted for `fsck`, until a reboot.
+An autoclearing device ends only with a filesystem on it, which each such mount would have to build as a further layer. Both would burden every mount on a read-only disk to cover one
+set-up that a shared `/run/wisp-instances` repairs, so neither was implemented.
+
 **Tests.** `TestMountOnReadOnlyDiskKeepsItsImageWithoutItsPinHolder`, `TestKnownIssueIsolatedCollectionMissesAMountWithoutItsPinHolder`.

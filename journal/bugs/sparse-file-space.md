@@ -19,5 +19,8 @@ tmpfs would allocate them. Planning such a file without the executable codec wou
 **Open.** Docker and podman write the zeros when they unpack a layer, so that space is really needed (`TestKnownIssueEngineStoresTheHolesOfASparseFile`).
 Sparse tar members do not help: Docker 20.10 and podman 4.3 both refused GNU's format, and allocated all 64 MiB of a member in the PAX format. Punching holes afterwards would not lower the peak.
 
+A plan that release 2 has made states no holes after the upgrade either (`TestKnownIssuePlanOfRelease2NeedsSpaceForHolesAfterTheUpgrade`). Its ID covers that field, and robots keep the first
+signed plan of an ID. Planning again under new IDs would restart every download that runs during an upgrade, for an update that the next build replaces anyway. No fix was written.
+
 **Tests.** `TestHolesNeedNoDiskSpace`, `TestDirectPullNeedsNoSpaceForHoles`, `TestCountedHolesEqualWrittenHolesForAnyWriteSize`,
 `TestUpdateOfASparseExecutableNeedsNoSpaceForHoles`, `TestConcurrentUnitsNeedNoSpaceForHoles`.

@@ -18,4 +18,8 @@ Both errors follow the lock, and now count as "not mounted" (`TestCopyOfAnEndedM
 **Open.** An index needs file handles of every layer, and an overlay with `metacopy=on` has none. That rules it out above such an overlay: in containerd's snapshots, and on
 Linux 5.10, where dropping [the second overlay](../system-dependencies.md#overlayfs-and-erofs) would let `cp` copy zeros. Docker and podman choose their own mount options.
 
+**Review** by another developer (a model), with experiments on Linux 7.3. The argument holds for stacked overlays: `metacopy=on,nfs_export=on` is refused, and `index=on` above such an overlay
+still separates the links. It omits one option: the snapshotter could give containerd the stub layers directly, with `index=on`. That kept the links together. But a second mount of the same snapshot
+then failed with `EBUSY`, and a mount above rebuilt stubs with `ESTALE`, so a stopped container would not start again after a repair. That is worse than behaving as after `docker pull`.
+
 **Tests.** `TestWriteChangesEveryHardlink`, `TestKnownIssueWriteSeparatesAHardlinkBeforeLinux511`.
