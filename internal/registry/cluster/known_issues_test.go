@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"errors"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -78,4 +80,22 @@ func TestKnownIssueFailedOverrideOfRelease2ReplacesNothing(t *testing.T) {
 	c.stopAll()
 	c.startStopped()
 	testenv.ExpectFailure(t, c.readAll(1)["key"] == "value", "the acknowledged write was erased")
+}
+
+// Requests wait until both nodes have written the whole database, one after the other.
+func TestKnownIssueRestartInAPairKeepsTheDatabaseOfTheRunningNode(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, excludeQuickly)
+	c.stopMembers(2)
+	c.waitForPair()
+	database, err := os.Open(c.findFile(0, databasePattern)) // An open file keeps its inode number.
+	require.NoError(t, err)
+	defer database.Close()
+	c.stopMembers(1)
+	require.NoError(t, c.startMembers(testTimeout, 1))
+
+	previous, previousErr := database.Stat()
+	current, currentErr := os.Stat(c.findFile(0, databasePattern))
+	require.NoError(t, errors.Join(previousErr, currentErr))
+	testenv.ExpectFailure(t, os.SameFile(previous, current), "the running node has rewritten its database")
 }

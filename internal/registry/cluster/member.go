@@ -274,7 +274,12 @@ func (m *Member) updateLeadership(ctx context.Context) {
 
 	next.lifetime, next.end = context.WithCancel(context.Background())
 	m.leadership.Store(next)
-	if previous != nil {
-		previous.end()
+	if previous == nil {
+		return
+	}
+	previous.end()
+	if next.leaderID == 0 {
+		timer := time.AfterFunc(slowProbeDuration, m.redirectRunningRequests)
+		context.AfterFunc(next.lifetime, func() { timer.Stop() })
 	}
 }

@@ -172,7 +172,15 @@ func newSpeedPeriod() *speedPeriod {
 	return &speedPeriod{lifetime: lifetime, end: end}
 }
 
+// redirectRunningRequests ends the speed period of a member that has lost its leader, and starts the next. If the node is
+// cut off, those requests would wait longer than quorumTimeout for the replication of their packs. Later ones begin with a read.
+func (m *Member) redirectRunningRequests() {
+	if period := m.speed.Load(); !m.isFormingPair() && period.lifetime.Err() == nil && m.speed.CompareAndSwap(period, newSpeedPeriod()) {
+		period.end(errNoQuorum)
+	}
+}
+
 // WatchSpeed returns a context that ends, with the reason as its cause, once this node's disk or network is much slower than
 // those of a serving majority, or hangs. The member still executes requests, but every linearizable read waits until it has
-// applied the earlier writes, so a client that can use another node should do so.
+// applied the earlier writes, so a client that can use another node should do so. It also ends soon after the member has lost its leader.
 func (m *Member) WatchSpeed() context.Context { return m.speed.Load().lifetime }

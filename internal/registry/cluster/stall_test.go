@@ -55,3 +55,23 @@ func TestPairFormsWithoutAHungMember(t *testing.T) {
 	c.waitUntilEqual()
 	require.Equal(t, map[string]string{"key": "value"}, c.readAll(2))
 }
+
+func TestMemberWithoutALeaderEndsItsRunningRequestsOnce(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	member := c.members[0]
+	member.stop() // The comparisons must not end the period.
+	member.background.Wait()
+	member.speed.Store(newSpeedPeriod())
+	require.Eventually(t, func() bool {
+		member.leadership.Store(&leadership{end: func() {}})
+		member.updateLeadership(t.Context())
+		return member.leadership.Load().leaderID != 0
+	}, testTimeout, stepInterval)
+	period := member.WatchSpeed()
+
+	c.stopMembers(1, 2)
+	require.Eventually(t, func() bool { member.updateLeadership(t.Context()); return period.Err() != nil }, testTimeout, stepInterval)
+	require.ErrorIs(t, context.Cause(period), errNoQuorum)
+	require.NoError(t, member.WatchSpeed().Err())
+}
