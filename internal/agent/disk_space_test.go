@@ -193,9 +193,10 @@ func TestBuildGetsTheSpaceOfTheSegmentsAndTheFilesOfACancelledOne(t *testing.T) 
 
 	// These files need few segments, so the whole shortage is known at once.
 	directory := t.TempDir()
-	for index := range 22 {
+	const fileSize = 32 << 10
+	for index := range 44 * mebibyte / fileSize {
 		name := fmt.Sprintf("log%05d", index)
-		require.NoError(t, os.WriteFile(filepath.Join(directory, name), bytes.Repeat([]byte(name), 2*mebibyte/len(name)), 0o644))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), bytes.Repeat([]byte(name), fileSize/len(name)), 0o644))
 	}
 	digest := s.pushSource("rootfs:"+directory, followedTag)
 	s.waitUntil("the build is ready", func() bool { return robot.hasImage(digest) })
@@ -212,6 +213,21 @@ func TestArchiveGetsTheSpaceOfACancelledDownload(t *testing.T) {
 		s.runAdmin("archive", "load", archive, "--data-dir", robot.directory)
 	}
 	s.requireImage(followedTag, digest, files, robot)
+}
+
+func TestArchiveThatLacksInodesKeepsACancelledDownload(t *testing.T) {
+	s := startSite(t)
+	robot, _ := s.startRolledBackRobot()
+	s.runAdmin("uplink", "pause", "depot")
+	paths := robot.listBundleParts()
+	require.NotEmpty(t, paths)
+	require.NoError(t, unix.Mount("", robot.directory, "", unix.MS_REMOUNT, "nr_inodes=1500"))
+
+	s.pushImage(followedTag, buildSmallFiles("tile", 2000, 100))
+	archive, _ := s.saveArchive()
+	_, err := robot.runCommand("archive", "load", archive)
+	require.ErrorContains(t, err, "inodes required")
+	require.Subset(t, robot.listParts(), paths)
 }
 
 func TestCancelledDownloadBlocksNoSmallUpdateAndRespectsMinFree(t *testing.T) {

@@ -11,3 +11,4 @@
 **Cost.** None. A leader whose own download protects those files still yields first, which repeats up to one window.
 
 **Test.** `TestBuildGetsTheSpaceOfTheSegmentsAndTheFilesOfACancelledOne`.
+Its first version had periodic files of 2 MiB, whose temporary files exceeded their estimate even without a cancelled build. It uses small files of the same total size.

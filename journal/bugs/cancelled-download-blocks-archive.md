@@ -6,7 +6,7 @@
 
 **Cause.** Only installations and downloads evicted plans, and a load always reserved the size of the archive's files.
 
-**Fix.** A load evicts plans too. If its files do not fit, it succeeds when the robot or its peers supply the image.
+**Fix.** A load that lacks bytes evicts plans too. If its files do not fit, it succeeds when the robot or its peers supply the image.
 
 **Cost.** None.
 

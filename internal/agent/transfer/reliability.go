@@ -22,7 +22,7 @@ const (
 // A failed write or sync may lose a window of segments. The pause after it doubles up to maxStorageRetryDelay, unless
 // minRecoveredSegmentCount segments, about two windows, have been synced since the previous one.
 const (
-	maxStorageRetryDelay     = 16 * unreliablePeriod
+	maxStorageRetryDelay     = 3 * unreliablePeriod
 	minRecoveredSegmentCount = 64
 )
 

@@ -333,7 +333,7 @@ func TestFailedSyncStopsDownloadsAlthoughTheProbeSucceeds(t *testing.T) {
 			time.Sleep(time.Second)
 			synctest.Wait()
 		}
-		require.Equal(t, 11, downloadCount, "pauses of 30 s, doubling to 8 minutes")
+		require.Equal(t, 41, downloadCount, "pauses of 30 s, 60 s and then 90 s")
 		require.Contains(t, store.GetReadFailure(), "not a directory")
 	})
 }

@@ -38,7 +38,8 @@ func (u *Updater) LoadArchive(ctx context.Context, source *archive.Archive) (sta
 		return status, err
 	}
 	defer output.Close()
-	if err = output.decodeArchive(ctx, source); isDiskFull(err) && u.evictPlans(err) > 0 {
+	err = output.decodeArchive(ctx, source)
+	if shortage, _ := errors.AsType[store.ShortageError](err); shortage.MissingBytes > 0 && u.evictPlans(err) > 0 {
 		err = output.decodeArchive(ctx, source)
 	}
 	if errors.Is(err, errNotAtSite) {
