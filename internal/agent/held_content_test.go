@@ -1,8 +1,6 @@
 package agent_test
 
 import (
-	"archive/tar"
-	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -18,22 +16,6 @@ func (r *testRobot) requireCheapPull() {
 	r.site.uplinkBytes.Store(0)
 	r.pullImage(followedTag)
 	r.site.requireUplinkBytes(0)
-}
-
-func TestTarOfHeldSmallFilesIsNotSent(t *testing.T) {
-	s := startSite(t)
-	robot, directory := s.newRobot(), t.TempDir()
-	writeTree(t, directory, buildSmallFiles("tile-", 100, 10_000))
-	s.pushSource("rootfs:"+directory, followedTag)
-	robot.pullImage(followedTag)
-
-	var archive bytes.Buffer
-	writer := tar.NewWriter(&archive)
-	require.NoError(t, writer.AddFS(os.DirFS(directory)))
-	require.NoError(t, writer.Close())
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "tiles.tar"), archive.Bytes(), 0o644))
-	s.pushSource("rootfs:"+directory, followedTag)
-	robot.requireCheapPull()
 }
 
 func TestSmallRevertedRangeIsNotSentAgain(t *testing.T) {

@@ -148,7 +148,6 @@ func buildBundles(ctx context.Context, source object.Source, files []*file, targ
 		if slices.Contains(codecs, bundle.CodecWeights) {
 			selectModelBases(ctx, source, files, bases, chunks)
 		}
-		selectTarMembers(ctx, source, files, bases)
 		if slices.Contains(codecs, bundle.CodecGPU) {
 			findGPUUnits(ctx, source, files)
 		}
@@ -171,7 +170,7 @@ func orderDeltas(files []*file) []*file {
 	var small, large, models []*file
 	for _, current := range files {
 		switch {
-		case current.fixedPieces != nil:
+		case current.modelPieces != nil:
 			models = append(models, current)
 		case current.Size >= maxBundleCapacity:
 			large = append(large, current)

@@ -29,7 +29,7 @@ const (
 	maxRepeatSearchSize = 1 << 30
 	// minItemCost is the least capacity that an item uses. It limits the objects that one bundle opens.
 	minItemCost = 1 << 10
-	// minExpensiveSize is the expected encoded size from which a file ends its bundle. A site can then finish that file of a
+	// minExpensiveSize is the expected encoded size from which a delta gets its own bundles. A site can then finish that file of a
 	// cancelled update without downloading others.
 	minExpensiveSize = 1 << 20
 	// deltaSpeedup is the ratio of the encoding speeds with and without a base.
@@ -150,8 +150,7 @@ func (g *grouper) addSeries(pieces []piece, next series) {
 		}
 		for end := item.Target.Offset + item.Target.Length; item.Target.Offset < end; item.Target.Offset += item.Target.Length {
 			remainingSize := end - item.Target.Offset
-			followsExpensiveFile := index > 0 && item.Target.Offset == 0 && pieces[index-1].isExpensive
-			if followsExpensiveFile || (index > 0 || item.Target.Offset > 0) && g.measureSpace(effort, next.capacity) < max(remainingSize, minItemCost) {
+			if (index > 0 || item.Target.Offset > 0) && g.measureSpace(effort, next.capacity) < max(remainingSize, minItemCost) {
 				effort, next.capacity = next.getEffort(), min(2*next.capacity, next.maxCapacity)
 				g.bundles = append(g.bundles, bundle.Spec{Effort: effort})
 			}

@@ -75,3 +75,13 @@ func TestKnownIssueSmallFileCannotBeFinishedWithoutItsBundle(t *testing.T) {
 	specs := planUpdate(t, generateNoiseFiles(3, 900_000), generateNoiseFiles(1, 900_000))
 	testenv.ExpectFailure(t, !hasSharedBundle(specs), "bundles for two replaced files:", len(specs))
 }
+
+func TestSimilarFilesOfAFirstPullShareBundles(t *testing.T) {
+	t.Parallel()
+	const fileCount, fileSize = 12, 1_100_000
+	files, registry := fileContents{}, &object.MemoryStore{}
+	for index := range fileCount {
+		files[fmt.Sprint("firmware-", index)] = archivetest.GenerateNoise(1, fileSize+index)
+	}
+	require.Less(t, measureDownload(t, buildRecipe(t, registry, files.storeImage(t, registry)), registry), fileCount*fileSize/2)
+}

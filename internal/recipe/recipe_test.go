@@ -159,7 +159,7 @@ func TestLargeFilesSpanBundles(t *testing.T) {
 	for _, spec := range built.Bundles {
 		actualSizes = append(actualSizes, spec.DecodedSize())
 	}
-	require.Equal(t, []int64{1 << 19, 2 << 20, 4 << 20, 8 << 20, 8 << 20, 1 << 20, 15 << 20}, actualSizes)
+	require.Equal(t, []int64{1 << 19, 2 << 20, 4 << 20, 8 << 20, 9 << 20, 15 << 20}, actualSizes)
 	require.Len(t, newDownload(t.Context(), t, built, registry).checkApply(t.Context(), t, built.Target), 4)
 }
 

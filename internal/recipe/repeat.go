@@ -80,7 +80,6 @@ func splitNewFiles(ctx context.Context, source object.Source, files []*file, chu
 			for pieceIndex := range pieces[index] {
 				part := &pieces[index][pieceIndex]
 				part.path, part.isIncompressible, part.isExecutable = current.Path, isIncompressible, isExecutable
-				part.isExpensive = isIncompressible && current.Size >= minExpensiveSize
 			}
 			return nil
 		})

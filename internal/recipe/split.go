@@ -41,7 +41,7 @@ type piece struct {
 	workSize int64
 	// otherBases is bundle.Spec.OtherBases.
 	otherBases []object.Info
-	// isExpensive means that the file is expected to need minExpensiveSize.
+	// isExpensive means that the delta of the file is expected to need minExpensiveSize.
 	isExpensive bool
 	// path, isIncompressible and isExecutable describe the file, and are set only if it has no base.
 	path                           string
@@ -121,8 +121,8 @@ func measureWindowTable(pieces []piece) (size int) {
 }
 
 func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece, err error) {
-	if current.fixedPieces != nil {
-		return current.fixedPieces, nil
+	if current.modelPieces != nil {
+		return current.modelPieces, nil
 	}
 	defer bundle.RecoverPanic(&err)
 	if current.gpuUnits != nil {

@@ -6,11 +6,12 @@
 
 **Cause.** Files with any base, even a useless one, shared bundles of up to 16 MiB. A site finishes a file of a stopped plan with the rest of its bundle, which cost more than the file.
 
-**Fix.** The planner estimates from its sketches how much of a file the base lacks. From 1 MiB, or 4 MiB if a sample is compressible, the file gets its own bundles. An incompressible new file of 1 MiB
-ends its bundle too. Dropping tiny bases would not have helped a replaced file of equal size.
+**Fix.** The planner estimates from its sketches how much of a file the base lacks. From 1 MiB, or 4 MiB if a sample is compressible, the file gets its own bundles.
+Dropping tiny bases would not have helped a replaced file of equal size.
 
 **Cost.** Up to one more bundle, with its descriptor, for each MiB of such files. They share no compression state with their neighbors.
 
-**Open.** A smaller file that was arriving at the cancellation can still repeat its start. Finishing it alone needs its end offset in the bundle, which a zstd section does not have.
+**Open.** Ending a bundle after each incompressible new file of 1 MiB was undone: an independent tester (a model) showed that a first pull of 30 similar files then cost 33 MB instead of 6.6
+(`TestSimilarFilesOfAFirstPullShareBundles`). So a new file or a smaller delta that was arriving at the cancellation can still repeat its start. Finishing it alone needs its end offset in the bundle, which a zstd section does not have.
 
 **Test.** `TestLaterBuildFinishesAStartedFileWithAUselessBase`, `TestOnlyExpensiveDeltasGetTheirOwnBundles`. `TestKnownIssueSmallFileCannotBeFinishedWithoutItsBundle` shows what remains.
