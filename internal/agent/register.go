@@ -10,12 +10,19 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"github.com/wisp-registry/wisp/internal/agent/snapshotter"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// registrationTimeout limits the wait for a paused agent or a hung runtime.
-const registrationTimeout = 2 * time.Minute
+const (
+	// registrationTimeout limits the wait for a paused agent or a hung runtime.
+	registrationTimeout = 2 * time.Minute
+	// A failed registration is repeated for reconnectionTimeout, because the agent reconnects to a restarted containerd with a delay.
+	reconnectionTimeout       = 10 * time.Second
+	registrationRetryInterval = 500 * time.Millisecond
+)
 
 var registerRoute = protocol.NewRoute[string, protocol.Empty]("agent/register", "")
 
@@ -26,16 +33,14 @@ func RegisterActiveImage(ctx context.Context, dataDirectory, reference string) e
 		_, err := os.Stat(filepath.Join(dataDirectory, name))
 		return err == nil
 	}
-	hasImporter := slices.ContainsFunc(slices.Collect(maps.Keys(RuntimeOptions{}.listEngineAddresses())), hasDirectory)
-	if !hasImporter && !hasDirectory(snapshotter.DirectoryName) {
+	if !slices.ContainsFunc(slices.AppendSeq([]string{snapshotter.DirectoryName}, maps.Keys(RuntimeOptions{}.listEngineAddresses())), hasDirectory) {
 		return nil
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
 	defer cancel()
 	_, err := callAgent(ctx, dataDirectory, registerRoute, reference)
-	// containerd starts nothing without an agent, and an agent of release 2 lacks the route.
-	if err == nil || isAgentAbsent(err) && !hasImporter || errors.Is(err, protocol.ErrUnknownRoute) {
+	if err == nil || errors.Is(err, protocol.ErrUnknownRoute) { // An agent of release 2 lacks the route.
 		return nil
 	}
 	return fmt.Errorf("%s is active, but a container runtime may still start its previous image: %w", reference, err)
@@ -45,7 +50,8 @@ func RegisterActiveImage(ctx context.Context, dataDirectory, reference string) e
 func (d *daemon) serveRegistration(ctx context.Context, reference string) (protocol.Empty, error) {
 	select {
 	case <-d.servicesStarted:
-		return protocol.Empty{}, d.services.registerImage(ctx, reference)
+		registerImage := func() (protocol.Empty, error) { return protocol.Empty{}, d.services.registerImage(ctx, reference) }
+		return backoff.Retry(ctx, registerImage, backoff.WithBackOff(backoff.NewConstantBackOff(registrationRetryInterval)), backoff.WithMaxElapsedTime(reconnectionTimeout))
 	case <-ctx.Done():
 		return protocol.Empty{}, ctx.Err()
 	}

@@ -180,6 +180,7 @@ func (r *runtimeServices) startSnapshotter(ctx context.Context, config *Config, 
 	if err != nil {
 		return fmt.Errorf("start the containerd snapshotter: %w", err)
 	}
+	service.RefreshImages() // An application that starts after the agent must get an image that was activated meanwhile.
 	config.Runtimes.snapshotter, config.Activation.Runtimes = service, append(config.Activation.Runtimes, service)
 	r.closers, r.registrars = append(r.closers, service), append(r.registrars, service.RegisterImage)
 	return nil

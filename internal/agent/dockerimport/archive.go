@@ -4,7 +4,6 @@ import (
 	"archive/tar"
 	"bufio"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,8 +31,8 @@ type layerArchive struct {
 	salt string
 }
 
-func newLayerArchive(entries []manifest.Entry, saltPrefix string) layerArchive {
-	return layerArchive{entries, ociimage.FindDefaultACLs(entries), saltPrefix + rand.Text()}
+func newLayerArchive(entries []manifest.Entry, salt string) layerArchive {
+	return layerArchive{entries, ociimage.FindDefaultACLs(entries), salt}
 }
 
 func (l layerArchive) formatHeader(entry *manifest.Entry) (*tar.Header, error) {

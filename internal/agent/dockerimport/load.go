@@ -2,6 +2,7 @@ package dockerimport
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -46,8 +47,8 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 	if err != nil {
 		return err
 	}
-	if location.BuildahVersion != "" {
-		i.removeTemporaryCopies()
+	if salt := i.state.Load().UnfinishedSalt; salt != "" {
+		i.removeTemporaryCopies(salt)
 	}
 	space, err := location.measureSpace()
 	if err != nil {
@@ -62,8 +63,14 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 		return err
 	}
 
+	salt := rand.Text()
+	if location.BuildahVersion != "" {
+		if err := i.updateState(func(current *state) { current.UnfinishedSalt = salt }); err != nil {
+			return err
+		}
+	}
 	plan.entries = location.omitOversizedXattrs(plan.entries)
-	if err := i.loadImage(ctx, image, loaded.Config, plan); err != nil {
+	if err := i.loadImage(ctx, image, loaded.Config, plan, salt); err != nil {
 		if isEngineFull(err) {
 			i.exhaustedLoad.freeBytes, i.exhaustedLoad.diskBytes = space.freeBytes, plan.diskBytes
 		}
@@ -135,7 +142,7 @@ func (i *Importer) selectFittingPlan(plans []layerPlan, isShared map[object.Dige
 
 // loadImage records the new stack as unfinished before it ends the archive, which is when the engine starts to unpack.
 // Each attempt has its own tag, because the engine may still finish a cancelled one.
-func (i *Importer) loadImage(ctx context.Context, image store.Image, config []byte, plan layerPlan) error {
+func (i *Importer) loadImage(ctx context.Context, image store.Image, config []byte, plan layerPlan, salt string) error {
 	platform, err := i.images.GetPlatform(ctx, image)
 	if err != nil {
 		return err
@@ -148,7 +155,7 @@ func (i *Importer) loadImage(ctx context.Context, image store.Image, config []by
 		if err := archive.addExistingLayers(plan.lowerLayers); err != nil {
 			return err
 		}
-		if layer.DiffID, err = archive.addLayer(ctx, newLayerArchive(plan.entries, i.formatSaltPrefix()), i.config.Store); err != nil {
+		if layer.DiffID, err = archive.addLayer(ctx, newLayerArchive(plan.entries, salt), i.config.Store); err != nil {
 			return err
 		}
 
@@ -173,6 +180,7 @@ func (i *Importer) recordImage(ctx context.Context, root object.Digest) error {
 
 	err = i.updateState(func(current *state) {
 		current.Images[root], current.UnfinishedLayers = imageRecord{ID: imageIDs[attemptName], Layers: layers, HasExactACLs: true}, nil
+		current.UnfinishedSalt = ""
 	})
 	if err != nil {
 		return err

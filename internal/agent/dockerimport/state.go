@@ -27,6 +27,8 @@ type state struct {
 	Images map[object.Digest]imageRecord `json:"images"`
 	// UnfinishedLayers is the stack of an import that may have left its top layer in the engine, without an image.
 	UnfinishedLayers []layerRecord `json:"unfinished_layers,omitempty"`
+	// UnfinishedSalt is that of the latest load into podman, until its image is recorded.
+	UnfinishedSalt string `json:"unfinished_salt,omitempty"`
 	// References lists the references that have a tag in the engine.
 	References []string `json:"references,omitempty"`
 }

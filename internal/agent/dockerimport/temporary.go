@@ -9,8 +9,6 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/wisp-registry/wisp/internal/object"
 )
 
 const (
@@ -19,14 +17,8 @@ const (
 	saltSearchSize = (maxLayerCount + 8) * tarBlockSize
 )
 
-// formatSaltPrefix returns the text that identifies the layers of this importer.
-func (i *Importer) formatSaltPrefix() string {
-	return "wisp-" + object.ComputeDigest([]byte(i.config.SocketPath)).Hex()[:16] + "-"
-}
-
-// removeTemporaryCopies frees the copies of this importer's archives and layers that a killed podman has left.
-// It requires importMutex. A failure only leaves less space.
-func (i *Importer) removeTemporaryCopies() {
+// removeTemporaryCopies removes podman's copies of the archive and the layer with salt. A failure only leaves less space.
+func (i *Importer) removeTemporaryCopies(salt string) {
 	root, err := os.OpenRoot(cmp.Or(i.config.TemporaryDirectory, defaultTemporaryDirectory))
 	if err != nil {
 		return
@@ -35,7 +27,7 @@ func (i *Importer) removeTemporaryCopies() {
 	for _, pattern := range []string{"api_load.tar*", "storage[0-9]*/*", "container_images_storage[0-9]*/*"} {
 		paths, _ := fs.Glob(root.FS(), pattern) // It fails only for a malformed pattern.
 		for _, path := range paths {
-			if bytes.Contains(readFileStart(root, path), []byte(i.formatSaltPrefix())) {
+			if bytes.Contains(readFileStart(root, path), []byte(salt)) {
 				name, _, _ := strings.Cut(path, "/")
 				i.config.Logger.Info("removing a temporary copy of an interrupted import", "directory", root.Name(), "name", name, "error", root.RemoveAll(name))
 			}

@@ -31,14 +31,22 @@ func TestActivateReturnsAfterTheRecordHasMoved(t *testing.T) {
 	f := newFixture(t)
 	storetest.NewImage("1").MakeReady(t, f.store, reference, 1)
 	require.NoError(t, f.store.ConfigureActivation(true, nil))
-	f.startDaemon("containerd")
-	f.startAgent("--manual-activation")
+	containerd, agent := f.startDaemon("containerd"), f.startAgent("--manual-activation")
 	f.waitForOutput(containerdName, "ctr", "images", "list")
 	for sequence := uint64(2); sequence <= 4; sequence++ {
 		image := storetest.NewImage(fmt.Sprint(sequence)).MakeReady(t, f.store, reference, sequence)
 		f.runProgram("wisp", "activate", reference)
 		require.Contains(t, f.runProgram("ctr", "images", "list", "name=="+containerdName), image.Version.String())
 	}
+
+	killDaemon(containerd)
+	require.Error(t, f.newCommand("wisp", "activate", reference).Run())
+	f.startDaemon("containerd")
+	f.waitForOutput("", "ctr", "version")
+	f.runProgram("wisp", "activate", reference)
+
+	killDaemon(agent)
+	require.Error(t, f.newCommand("wisp", "activate", reference).Run(), "no process moves the record")
 }
 
 func TestWipeRefusesOnlyRunningContainersOfContainerd(t *testing.T) {

@@ -1,14 +1,23 @@
 package runtimes_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/dockerimport"
@@ -166,16 +175,41 @@ func TestImportRemovesTheTemporaryFilesOfAKilledPodman(t *testing.T) {
 	f, temporaryDirectory := newFixture(t), t.TempDir()
 	f.environment = append(f.environment, "TMPDIR="+temporaryDirectory)
 	e := f.startEngine("podman")
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: "engine"})
+	proxy.Transport = &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return (&net.Dialer{}).DialContext(ctx, "unix", e.socketPath)
+	}}
+	var isKilled atomic.Bool
+	listener, err := net.Listen("unix", f.directory+"/proxy.sock")
+	require.NoError(t, err)
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if !isKilled.Load() || request.URL.Path != "/images/load" {
+			proxy.ServeHTTP(response, request)
+			return
+		}
+		archive, err := io.ReadAll(request.Body)
+		assert.NoError(t, errors.Join(err, os.WriteFile(temporaryDirectory+"/api_load.tar2", archive, 0o600)))
+		response.WriteHeader(http.StatusBadGateway)
+	})}}
+	server.Start()
+	defer server.Close()
 	importer, err := dockerimport.New(dockerimport.Config{
-		SocketPath: e.socketPath, Directory: e.directory + "/data/podman", TemporaryDirectory: temporaryDirectory, Store: e.store, Logger: slog.New(slog.DiscardHandler),
+		SocketPath: listener.Addr().String(), Directory: e.directory + "/data/podman", TemporaryDirectory: temporaryDirectory, Store: e.store, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "first"), reference))
 
-	// podman keeps the archive and a copy of its layer until the load has ended.
+	// podman keeps the archive and a copy of its layer until a load has ended. These stand for a user's load of a saved image.
 	e.runProgram("podman", "save", "--quiet", "--output", "saved.tar", containerdName)
-	e.runProgram("sh", "-ec", `mkdir $0/storage1 $0/storage2; tar -xOf saved.tar --wildcards --no-wildcards-match-slash '*.tar' > $0/storage1/1
-		tar -cf $0/api_load.tar1 -C $0/storage1 1; tar -cf $0/api_load.tar2 build; cp $0/api_load.tar2 $0/storage2/1`, temporaryDirectory)
+	e.runProgram("sh", "-ec", `mkdir $0/storage1; tar -xOf saved.tar --wildcards --no-wildcards-match-slash '*.tar' > $0/storage1/1
+		tar -cf $0/api_load.tar1 -C $0/storage1 1`, temporaryDirectory)
 	require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "second"), reference))
-	require.Equal(t, "api_load.tar2\nstorage2", e.runProgram("ls", temporaryDirectory))
+	require.Equal(t, "api_load.tar1\nstorage1", e.runProgram("ls", temporaryDirectory))
+
+	isKilled.Store(true)
+	require.Error(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "third"), reference))
+	e.runProgram("sh", "-ec", `mkdir $0/storage2; tar -xOf $0/api_load.tar2 --wildcards '*.tar' > $0/storage2/1`, temporaryDirectory)
+	isKilled.Store(false)
+	require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "third"), reference))
+	require.Equal(t, "api_load.tar1\nstorage1", e.runProgram("ls", temporaryDirectory))
 }
