@@ -6,8 +6,9 @@
 
 **Cause.** The first node recorded its own format version for all configured nodes. It asked the nodes for their versions before it had added them to the list.
 
-**Fix.** It asks afterwards.
+**Fix.** It asks afterwards. A first version also counted a node that did not answer as one of an earlier release, and a tester (a model) found that two of three nodes
+on an empty external etcd then refused a restore. Such a node has never opened the metadata, so it counts as upgraded, and exits at its first start if it is not.
 
-**Cost.** With an external etcd, what needs the current release on all nodes is refused until each has started once.
+**Cost.** That first start waits up to 3 s for a silent node.
 
-**Test.** `TestFirstStartAssumesNoReleaseForTheOtherNodes`.
+**Test.** `TestNewClusterIsUpgradedUnlessANodeReportsAnEarlierRelease`.

@@ -57,9 +57,11 @@ func (n *Node) registerNode(ctx context.Context) error {
 }
 
 func (n *Node) recordNode(ctx context.Context) error {
+	isNewCluster := false
 	if err := n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
+		isNewCluster = isNewCluster || len(nodes) == 0 // Another node that starts now may commit first.
 		nodes = n.recordOwnAddress(nodes)
-		return nodes, n.detectRelease1Nodes(ctx, nodes)
+		return nodes, n.detectRelease1Nodes(ctx, nodes, isNewCluster)
 	}); err != nil {
 		return err
 	}
@@ -124,7 +126,7 @@ func (n *Node) updateNodes(ctx context.Context, modify func([]metadata.Node) ([]
 		if err := validateNodes(addresses); err != nil {
 			return nil, protocol.Errorf(protocol.CodeInvalid, "%w", err)
 		}
-		return nodes, n.detectRelease1Nodes(ctx, nodes)
+		return nodes, n.detectRelease1Nodes(ctx, nodes, false)
 	})
 }
 

@@ -14,11 +14,13 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
+	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // startWithBackup returns a cluster with an external etcd and stableTag, and its backup.
@@ -166,4 +168,22 @@ func TestConfigurationWithoutInstanceIDReplacesTheSavedOne(t *testing.T) {
 
 	replaceConfigurations(t, cluster)
 	requireTagCount(t, cluster, 1)
+}
+
+func TestKnownIssueRestoreDisablesAnUnreachableNodeOfRelease2(t *testing.T) {
+	t.Parallel()
+	original, directory := startWithBackup(t, 1)
+	original.StopNode(0)
+	config := original.Configs[0]
+	backend, err := cluster.ConnectExternal(config.ExternalEtcd.Endpoints, cluster.TLSFiles{})
+	require.NoError(t, err)
+	defer backend.Close()
+	// Like that of release 2, this store has no fence.
+	store, err := metadata.Open(t.Context(), backend, metadata.Options{Signer: protocol.Signer{ClusterID: config.ClusterID}, NodeName: config.Name, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer store.Close()
+
+	require.NoError(t, restoreBackup(t, startReplacement(t, original), directory))
+	tags, _ := store.ListTags(t.Context(), "") // A refusal is correct.
+	testenv.ExpectFailure(t, len(tags) == 0, "the node read the tags from before the restore")
 }

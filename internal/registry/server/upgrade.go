@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -13,8 +14,8 @@ const ownRecordCheckInterval = time.Second
 
 // detectRelease1Nodes corrects the format versions in nodes while an upgrade is incomplete. Release 1 does not write its
 // version, so a machine that runs it in place of an upgraded node keeps that node's. A node that does not answer counts
-// as one of release 1 until its maintainOwnRecord.
-func (n *Node) detectRelease1Nodes(ctx context.Context, nodes []metadata.Node) error {
+// as one of release 1 until its maintainOwnRecord, unless isNewCluster is set: it has then never opened the metadata.
+func (n *Node) detectRelease1Nodes(ctx context.Context, nodes []metadata.Node, isNewCluster bool) error {
 	if version, err := n.Metadata.GetMinFormatVersion(ctx); err != nil || version >= metadata.Release2FormatVersion {
 		return err
 	}
@@ -25,7 +26,7 @@ func (n *Node) detectRelease1Nodes(ctx context.Context, nodes []metadata.Node) e
 		}
 		queries.Go(func() {
 			// Release 2 reports no version either, but records its own before it serves.
-			if n.queryNodeStatus(ctx, node).FormatVersion == 0 {
+			if status := n.queryNodeStatus(ctx, node); status.FormatVersion == 0 && (!isNewCluster || status.State != protocol.NodeUnreachable) {
 				nodes[index].FormatVersion = 0
 			}
 		})
