@@ -154,7 +154,7 @@ func normalizeStates(states []memberState, selfName string) []memberState {
 		if !state.HasLineage || state.HistoryID == historyID || state.isServing() {
 			continue
 		}
-		empty := memberState{Node: state.Node, isForeign: state.HistoryID.IsFinal()}
+		empty := memberState{Node: state.Node, HasOverride: state.HasOverride, isForeign: state.HistoryID.IsFinal()}
 		if !empty.isForeign {
 			empty.PromisedGeneration, empty.PreviousPromise = max(state.PromisedGeneration, state.Position.Generation), state.PreviousPromise
 		}

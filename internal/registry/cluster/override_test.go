@@ -166,3 +166,20 @@ func TestOverrideIsRefusedWhileSlowVotersAreAMajority(t *testing.T) {
 	_, err = selectOverrideNodes(states, "a")
 	require.NoError(t, err)
 }
+
+func TestOverrideFinishesIfTheNodeOfItsCommandHasAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.execute(0, clientv3.OpPut(historyIDKey, "id"))
+	c.waitForStoredChecksums()
+	c.stopAll()
+	c.configs[1].Directory = t.TempDir()
+	for index, member := range c.serveIdleMembers(0, 1) {
+		member.startBackgroundTasks(t.Context())
+		c.members[index] = member
+	}
+
+	_, err := c.members[1].ForceQuorum(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{historyIDKey: "id"}, c.readAll(1))
+}
