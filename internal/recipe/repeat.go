@@ -124,8 +124,20 @@ type repeatSource struct {
 }
 
 func newRepeatSource(source object.Source, file *os.File, extents []bundle.Extent) *repeatSource {
-	compareOffsets := func(left, right bundle.Extent) int { return cmp.Compare(left.Offset, right.Offset) }
-	return &repeatSource{Source: source, file: file, extents: slices.SortedFunc(slices.Values(extents), compareOffsets)}
+	return &repeatSource{Source: source, file: file, extents: sortByOffset(extents)}
+}
+
+func sortByOffset(extents []bundle.Extent) []bundle.Extent {
+	return slices.SortedFunc(slices.Values(extents), func(left, right bundle.Extent) int { return cmp.Compare(left.Offset, right.Offset) })
+}
+
+// measureUnion returns the number of bytes that any of extents covers.
+func measureUnion(extents []bundle.Extent) (byteCount int64) {
+	var end int64
+	for _, extent := range sortByOffset(extents) {
+		byteCount, end = byteCount+max(0, extent.End()-max(end, extent.Offset)), max(end, extent.End())
+	}
+	return byteCount
 }
 
 func (s *repeatSource) Write(data []byte) (int, error) {

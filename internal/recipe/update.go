@@ -81,7 +81,7 @@ func (u *Update) EstimateTemporarySize(ctx context.Context, source object.Source
 // estimateTemporarySize takes the disk space of a sparse copy of the whole output.
 func (g bundleGroup) estimateTemporarySize(ctx context.Context, source object.Source, maxCopySize int64) int64 {
 	// A large bundle is decoded into a file, beside the labels of its bases or a copy of them.
-	var largestSize, repeatedSize int64
+	var largestSize int64
 	var bundleSizes []int64
 	for _, spec := range g.specs {
 		size := spec.MeasureInput()
@@ -96,10 +96,7 @@ func (g bundleGroup) estimateTemporarySize(ctx context.Context, source object.So
 			largestSize, bundleSizes = max(largestSize, size), append(bundleSizes, min(size, maxBundleCapacity))
 		}
 	}
-	for _, extent := range g.repeatedExtents {
-		repeatedSize += extent.End() - extent.Offset
-	}
-	return max(largestSize, sumConcurrentSizes(bundleSizes)) + min(repeatedSize, maxCopySize, max(0, g.outputSize-repeatedSize))
+	return max(largestSize, sumConcurrentSizes(bundleSizes)) + min(measureUnion(g.repeatedExtents), maxCopySize)
 }
 
 // sumConcurrentSizes sorts sizes, and returns the sum of the decodeConcurrency largest.
