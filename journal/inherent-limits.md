@@ -29,6 +29,11 @@ A restore has only the backup. If the only copy of an object is damaged, no vers
 such as the deletion of a version that the lost write had tagged. No order of both histories keeps every answer that clients got, so returning nodes
 cannot be merged. They keep their former metadata for the operator.
 
+## A node on a full filesystem cannot vote
+
+A vote for an entry promises that it is on the disk, and a restarted node first needs space for a copy of the metadata. A file that reserves space and is deleted at the first error was considered, but not built:
+a program that is still filling the filesystem would take that space too. `TestKnownIssueNodeDoesNotStartOnAFullFilesystem` shows the limit.
+
 ## A robot that hears nothing trusts retired keys
 
 A robot that has received no message since a retirement is in the same state as one whose keys were never retired, and that one must accept
