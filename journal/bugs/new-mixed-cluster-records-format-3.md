@@ -8,7 +8,8 @@
 
 **Fix.** It asks afterwards. A first version also counted a node that did not answer as one of an earlier release, and a tester (a model) found that two of three nodes
 on an empty external etcd then refused a restore. Such a node has never opened the metadata, so it counts as upgraded, and exits at its first start if it is not.
+A cluster counts as new until it has a token. Its list of nodes was not enough, because a second node can start between that commit and the format version.
 
 **Cost.** That first start waits up to 3 s for a silent node.
 
-**Test.** `TestNewClusterIsUpgradedUnlessANodeReportsAnEarlierRelease`.
+**Test.** `TestNewClusterIsUpgradedUnlessANodeReportsAnEarlierRelease`, `TestSecondNodeOfANewClusterCountsASilentNodeAsUpgraded`.

@@ -79,3 +79,19 @@ func TestNewClusterIsUpgradedUnlessANodeReportsAnEarlierRelease(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
+
+func TestSecondNodeOfANewClusterCountsASilentNodeAsUpgraded(t *testing.T) {
+	t.Parallel()
+	external, cluster := startExternalEtcd(t, nil), servertest.New(t, 3)
+	cluster.Configs[0].ExternalEtcd = external
+
+	// Another node has recorded the nodes, but not the format version yet.
+	etcd, keyPrefix := connectToEtcd(t, cluster)
+	for _, address := range cluster.Configs[0].Nodes {
+		node := metadata.Node{Name: address.Name, Endpoint: address.Endpoint(), RaftAddress: address.RaftAddress, FormatVersion: metadata.FormatVersion}
+		_, err := etcd.Put(t.Context(), keyPrefix+"tables/nodes/"+node.Name, string(protocol.Marshal(node)))
+		require.NoError(t, err)
+	}
+	cluster.LaunchNodes(0)()
+	require.NoError(t, cluster.Nodes[0].Metadata.RequireUpgradedNodes(t.Context(), metadata.FormatVersion))
+}

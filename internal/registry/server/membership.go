@@ -57,11 +57,9 @@ func (n *Node) registerNode(ctx context.Context) error {
 }
 
 func (n *Node) recordNode(ctx context.Context) error {
-	isNewCluster := false
 	if err := n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
-		isNewCluster = isNewCluster || len(nodes) == 0 // Another node that starts now may commit first.
 		nodes = n.recordOwnAddress(nodes)
-		return nodes, n.detectRelease1Nodes(ctx, nodes, isNewCluster)
+		return nodes, n.detectRelease1Nodes(ctx, nodes)
 	}); err != nil {
 		return err
 	}
@@ -126,7 +124,7 @@ func (n *Node) updateNodes(ctx context.Context, modify func([]metadata.Node) ([]
 		if err := validateNodes(addresses); err != nil {
 			return nil, protocol.Errorf(protocol.CodeInvalid, "%w", err)
 		}
-		return nodes, n.detectRelease1Nodes(ctx, nodes, false)
+		return nodes, n.detectRelease1Nodes(ctx, nodes)
 	})
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -14,11 +15,19 @@ const ownRecordCheckInterval = time.Second
 
 // detectRelease1Nodes corrects the format versions in nodes while an upgrade is incomplete. Release 1 does not write its
 // version, so a machine that runs it in place of an upgraded node keeps that node's. A node that does not answer counts
-// as one of release 1 until its maintainOwnRecord, unless isNewCluster is set: it has then never opened the metadata.
-func (n *Node) detectRelease1Nodes(ctx context.Context, nodes []metadata.Node, isNewCluster bool) error {
+// as one of release 1 until its maintainOwnRecord, unless the cluster is so new that no node has served.
+func (n *Node) detectRelease1Nodes(ctx context.Context, nodes []metadata.Node) error {
 	if version, err := n.Metadata.GetMinFormatVersion(ctx); err != nil || version >= metadata.Release2FormatVersion {
 		return err
 	}
+	// A node records the admin token before it serves, and after the format version, which is therefore read again.
+	tokens, tokenErr := n.Metadata.ListTokens(ctx)
+	version, versionErr := n.Metadata.GetMinFormatVersion(ctx)
+	if err := errors.Join(tokenErr, versionErr); err != nil || version >= metadata.Release2FormatVersion {
+		return err
+	}
+	isNewCluster := len(tokens) == 0
+
 	var queries sync.WaitGroup
 	for index, node := range nodes {
 		if node.Name == n.config.Name || node.FormatVersion < metadata.Release3FormatVersion {
