@@ -18,7 +18,7 @@ Letting a download return to its own replaced plan, instead of the first fix, st
 
 **Test.** `TestSimulatedStoppedPlansRepeatNoPartOfAFile`.
 
-**Two later fixes** reduced the failures of 20,000 workloads from 9 to 7, two of them new:
+**Two later fixes** reduced the failures of 20,000 workloads only from 9 to 8, three of them new (measured together with other changes of the engine):
 
 - A record expires while its holders are switched off, and the leader compared only recorded plans and its own. A robot that returned with a rolled-back download contributed nothing: 412 segments crossed twice in `TestSimulatedReleaseSequencesCostOnlyTheirMissingBytes`. The leader now compares its peers' plans too, and copies one that has an equal or similar file before it chooses. Choosing without that copy finished files in plans that had never run, and raised the failures to 17.
 - A new plan left a file to a stopped plan only by the bytes requested so far, although the site had already decided to finish that file. Those parts count as requested.
@@ -26,3 +26,4 @@ Letting a download return to its own replaced plan, instead of the first fix, st
 **What remains.** In some workloads, only an absent robot has the image, of another platform, that would name a delta base. In the others, a robot returns with a stopped plan after other downloads depend on a new one,
 a manifest has two stopped plans, a review gives up a started file whose last bundle is mostly held, or the small files of another platform's cancelled build are no bases.
 `TestKnownIssueOverlappingPlansRepeatPartOfAFile` has the seeds of the latter.
+On real processes, an independent tester (a model) of the site fixes saw 2.2 to 5.2 MB cross twice when four builds in two repositories had edited copies of a cancelled build's files. That case is not reduced.
