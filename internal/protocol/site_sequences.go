@@ -12,6 +12,8 @@ const (
 	versionPrefixLength   = 12
 	maxVersionGroupCount  = 8
 	maxVersionPrefixCount = 128
+	// maxTablePrefixCount is enough for 300 site groups with whole lists.
+	maxTablePrefixCount = 40_000
 )
 
 // VersionPrefixes is a comparable list: the first hexadecimal digits of some versions. Spaces separate groups, such as
@@ -48,10 +50,14 @@ func (p VersionPrefixes) ExtendGroup(added VersionPrefixes) VersionPrefixes {
 // AppendPrefixes returns the distinct elements of p followed by the group added. It keeps the last maxVersionGroupCount
 // groups, and of those the last maxVersionPrefixCount elements.
 func (p VersionPrefixes) AppendPrefixes(added VersionPrefixes) (_ VersionPrefixes, isTruncated bool) {
-	const maxLength = maxVersionPrefixCount*(versionPrefixLength+1) - 1
 	groups := append(p.RemovePrefixes(added).listGroups(), added.listGroups()...)
-	kept := strings.Join(groups[max(0, len(groups)-maxVersionGroupCount):], " ")
-	return VersionPrefixes(kept[max(0, len(kept)-maxLength):]), len(groups) > maxVersionGroupCount || len(kept) > maxLength
+	kept := VersionPrefixes(strings.Join(groups[max(0, len(groups)-maxVersionGroupCount):], " "))
+	limited := kept.keepLast(maxVersionPrefixCount)
+	return limited, len(groups) > maxVersionGroupCount || limited != kept
+}
+
+func (p VersionPrefixes) keepLast(count int) VersionPrefixes {
+	return p[max(0, len(p)+1-count*(versionPrefixLength+1)):]
 }
 
 // SiteSequences are the sequences of the latest changes of a tag that concerned one site.
@@ -85,6 +91,17 @@ type SiteSequenceTable struct {
 	// Default applies to the sites that are in no group.
 	Default SiteSequences       `cbor:"1,keyasint"`
 	Groups  []SiteSequenceGroup `cbor:"2,keyasint,omitempty"`
+}
+
+// ShortenLists divides maxTablePrefixCount among the groups of t, so that t fits in one metadata record.
+func (t *SiteSequenceTable) ShortenLists(sequence uint64) {
+	for index := range t.Groups {
+		sequences, count := &t.Groups[index].Sequences, max(maxVersionGroupCount, maxTablePrefixCount/len(t.Groups))
+		if kept := sequences.Withdrawn.keepLast(count); kept != sequences.Withdrawn {
+			sequences.Withdrawn, sequences.UnlistedWithdrawal = kept, sequence
+		}
+		sequences.ReplacedOverrides = sequences.ReplacedOverrides.keepLast(count)
+	}
 }
 
 // SiteSequenceGroup lists, in sorted order, the sites that have the same Sequences.

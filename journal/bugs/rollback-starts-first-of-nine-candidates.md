@@ -16,6 +16,9 @@ withdrawal of each of its images after that has left the list. A range of sequen
 **Cost.** 13 bytes for each withdrawn version, at most 1.7 KB, in each signed record and for each group of sites in the tag's metadata, until eight more withdrawals have happened. One optional field
 in the robot's state. A robot that misses the whole second release of a version that has left the list still does not fall back to it.
 
+**Regression.** An independent tester (a model) pinned 1,300 sites one by one, after which a return over 99 versions exceeded etcd's request limit. The groups of sites now share 40,000 versions, and keep at
+least eight each (`TestLongRollbackFitsInARecordWithManySiteGroups`). Up to 312 groups, and sites in no group, have whole lists; with 1,300, each has the last 30 versions.
+
 **Open.** A robot that is offline from before a withdrawal until eight more have happened never learns of the first. If the site's version then fails, it can return to the withdrawn image that it ran
 meanwhile. A record of bounded size cannot list every withdrawal, and distrusting all older images would leave such a robot on the failing one, also if nothing of its own was withdrawn.
 

@@ -81,6 +81,7 @@ func (t tagState) deriveSiteSequenceTable(change tagChange) *protocol.SiteSequen
 			table.Groups = append(table.Groups, protocol.SiteSequenceGroup{Sequences: sequences, Sites: []string{site}})
 		}
 	}
+	table.ShortenLists(change.event.Sequence)
 	return table
 }
 
