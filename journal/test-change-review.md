@@ -70,3 +70,27 @@ A model that had written none of them read 0707161, fa3184c, e725eda and 0cbde00
 |---|---|---|
 | 0707161 | A rollback to a stored image has no missing bytes, so the progress that triggers a fault divided by zero | Triggers use the changed bytes again. The checker's limit still uses the missing ones |
 | fa3184c | Restarts displaced a third of the erasures, isolations, corrupt reads and drains, and more schedules lost a disk | Half of the schedules draw the former faults alone, and CI runs twice as many |
+
+## Changes from e6bd692 to 9e79bf2
+
+A model that had written none of them read every changed test, checker and workload. Two tests were weaker, and are repaired.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| 94c25f7: the plain test stops the replica, which the known issue kept running | **Weaker.** It now has both cases | Run |
+| caf6f3c: ten reads within 10 s replace one within 5 s | **Weaker:** a `readHedgeDelay` of 9 s would pass. The test now bounds that constant by 5 s. It measures no read | Run |
+| 2fb191a: the test of b849fca has files of 32 KiB | As strict. `TestTemporarySizeCoversRepeatsOfRepeats` has the former periodic file, but no small disk | Fails without the fix |
+| 68c9625: fault triggers and draws | Stricter. The checker's limit is unchanged. Of 200 schedules, 100 have restarts, partly with other seeds than before | Only read |
+| 39d30c8: exports follow the split | As strict. All three robots' files are verified, with the same byte limit, but after the LAN has healed. The split is shorter by two exports | Only read |
+| 1a77c6b, 69cffd3: unmounts are repeated, and mount points removed | Accepted. Only `EBUSY` is repeated, for a minute, so a lasting leak of a descriptor still fails | Only read |
+| f83cd01: reserved ports | No assertion changed | Only read |
+| 66c9983: `TestVersionTagsSelectOneRelease...` calls `store.Activate` | As strict. The command now fails without an agent, which two new tests require | Only read |
+| 66d4492: two seeds of a known issue | Accepted. They moved to the plain test. The two that replace them are new failures | Only read |
+| 44da6c2: restored push and admin tokens no longer read | A changed expectation, which is the fix | Run |
+| 0dec3a7: a silent node of a new cluster counts as upgraded | A changed expectation. A node that answers as release 2 still prevents that | Run |
+| 7d2424b: a replaced node must not start | Accepted. The test waits only 2 s for the start, so a slow start would hide a fault; the fence has a test without a timeout | Run |
+| eddeb7c, d93af87, 3439872, b7034dd, ffee527: known issues narrowed | Accepted. Each has a plain test and a narrower known issue. In d93af87 and 3439872, that is the former test's own case | Plain tests run |
+| `TestChecksumsFollowASnapshotFromTheLeader`, `TestScrubFindsDamagedFilesOfARunningMember` | As strict, and stricter | Run |
+| The others | As strict or stricter | Only read |
+
+Most new tests with processes, mounts or clusters also passed 3 to 50 runs with `-race` on three overloaded cores. The three that need `-containerd-store` did not run.

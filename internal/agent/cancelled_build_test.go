@@ -136,20 +136,29 @@ func TestDiskBudgetKeepsAPausedDownloadOfARobotWithoutTheTagsVersion(t *testing.
 }
 
 func TestDiskBudgetDeletesReplicasOfAbandonedDownloads(t *testing.T) {
-	s := startSite(t)
-	follower := s.newRobot().startAgent("--follow", followedTag, "--disk-budget", "1MiB")
-	arguments := []string{"--disk-budget", "1MiB", follower.formatPeersFlag()}
-	replica := s.newRobot().startAgent(arguments...)
-	s.waitUntil("the agents are connected", func() bool { return follower.getStatus().PeerCount == 1 })
-	s.rollBackDownload(follower, generateLargeBuild("model", 16*mebibyte), 5*mebibyte)
-	paths, replicated := follower.listParts(), replica.listBundleParts()
-	require.NotEmpty(t, replicated)
-	replica.stopAgent(syscall.SIGTERM)
+	t.Parallel()
+	for name, isStopped := range map[string]bool{"running replica": false, "stopped replica": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startSite(t)
+			follower := s.newRobot().startAgent("--follow", followedTag, "--disk-budget", "1MiB")
+			arguments := []string{"--disk-budget", "1MiB", follower.formatPeersFlag()}
+			replica := s.newRobot().startAgent(arguments...)
+			s.waitUntil("the agents are connected", func() bool { return follower.getStatus().PeerCount == 1 })
+			s.rollBackDownload(follower, generateLargeBuild("model", 16*mebibyte), 5*mebibyte)
+			paths, replicated := follower.listParts(), replica.listBundleParts()
+			require.NotEmpty(t, replicated)
+			if isStopped {
+				replica.stopAgent(syscall.SIGTERM)
+			}
 
-	s.pushImage(followedTag, fileSizes{"fix": 1})
-	s.waitUntil("the follower has deleted the download", func() bool { return !follower.hasAnyPart(paths) })
-	replica.startAgent(arguments...)
-	s.waitUntil("the replica has deleted the download", func() bool { return !replica.hasAnyPart(replicated) })
+			s.pushImage(followedTag, fileSizes{"fix": 1})
+			s.waitUntil("the follower has deleted the download", func() bool { return !follower.hasAnyPart(paths) })
+			if isStopped {
+				replica.startAgent(arguments...)
+			}
+			s.waitUntil("the replica has deleted the download", func() bool { return !replica.hasAnyPart(replicated) })
+		})
+	}
 }
 
 func TestDiskBudgetKeepsAnInterruptedPullOfARolledBackBuild(t *testing.T) {

@@ -49,6 +49,7 @@ func TestReadsDoNotWaitUntilARemoteDiskCountsAsHung(t *testing.T) {
 		nodes[0].requireObjects(t, testContent)
 	}
 	require.NoError(t, nodes[hungIndex].WatchDisk().Err())
+	require.Less(t, readHedgeDelay, 5*time.Second, "the first read waits for readHedgeDelay, and must end within the stall limit")
 }
 
 func TestHungDiskCountsAsANodeThatIsDown(t *testing.T) {
