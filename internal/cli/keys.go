@@ -15,29 +15,35 @@ import (
 
 func init() {
 	registerGroup("keys", "Replace the signing key and the certificate authorities",
-		newRotateKeysCommand,
+		func() *cobra.Command {
+			return newKeysCommand("rotate", "Create new keys; the previous ones stay trusted", server.ClusterDirectory.RotateKeys)
+		},
 		func() *cobra.Command {
 			return newKeysCommand("retire", "End the trust in all keys but the newest", server.ClusterDirectory.RetireKeys)
 		})
 }
 
-func newRotateKeysCommand() *cobra.Command {
-	var acceptsOutdatedKeys bool
-	command := newKeysCommand("rotate", "Create new keys; the previous ones stay trusted", func(directory server.ClusterDirectory, status protocol.ClusterStatus) error {
-		hasProof := slices.ContainsFunc(status.Nodes, func(node protocol.NodeStatus) bool { return len(node.RobotTrustSignatures) > 0 })
-		if status.HasOnlyOutdatedReports && !hasProof && !acceptsOutdatedKeys {
-			return errors.New("no robot has connected since the restore or forced quorum, and robots with newer keys would not follow this rotation: " +
-				"wait for one, or pass --accept-outdated-keys")
-		}
-		return directory.RotateKeys(status)
-	})
-	command.Flags().BoolVar(&acceptsOutdatedKeys, "accept-outdated-keys", false, "after a restore, rotate before any robot has connected; robots with newer keys get no further release")
-	return command
+// requireRobotContact fails while no robot can have shown that the keys of a restored cluster are outdated.
+func requireRobotContact(status protocol.ClusterStatus) error {
+	hasProof := slices.ContainsFunc(status.Nodes, func(node protocol.NodeStatus) bool { return len(node.RobotTrustSignatures) > 0 })
+	if status.HasOnlyOutdatedReports && !hasProof {
+		return errors.New("no robot has connected since the restore or forced quorum, and robots with newer keys would not follow this change: " +
+			"wait for one, or pass --accept-outdated-keys")
+	}
+	return nil
 }
 
 func newKeysCommand(name, summary string, change func(server.ClusterDirectory, protocol.ClusterStatus) error) *cobra.Command {
 	command := &cobra.Command{Use: name + " --cluster-dir DIRECTORY", Short: summary, Args: cobra.NoArgs}
+	acceptsOutdatedKeys := command.Flags().Bool("accept-outdated-keys", false, "proceed although robots may have newer keys; those robots get no further release")
 	return addClusterDirectoryFlag(command, func(directory server.ClusterDirectory, status protocol.ClusterStatus) error {
+		if *acceptsOutdatedKeys {
+			for index := range status.Nodes {
+				status.Nodes[index].RobotTrustSignatures = nil
+			}
+		} else if err := requireRobotContact(status); err != nil {
+			return err
+		}
 		if err := change(directory, status); err != nil {
 			return err
 		}

@@ -306,6 +306,7 @@ func TestRotationIsRefusedOnceARobotProvesNewerKeys(t *testing.T) {
 	t.Parallel()
 	cluster, outdatedKeys, robot, _ := restoreWithOutdatedKeys(t, "rotate")
 	cluster.requireFailure("no robot has connected", "keys", "rotate", "--cluster-dir", outdatedKeys)
+	cluster.requireFailure("no robot has connected", "keys", "retire", "--cluster-dir", outdatedKeys)
 	copiedKeys := t.TempDir()
 	require.NoError(t, os.CopyFS(copiedKeys, os.DirFS(outdatedKeys)))
 	cluster.requireSuccess("keys", "rotate", "--cluster-dir", copiedKeys, "--accept-outdated-keys")
@@ -322,6 +323,18 @@ func TestRetirementThatARobotProvesCanBeRepeated(t *testing.T) {
 	waitForRefusedRotation(t, cluster, outdatedKeys)
 	cluster.requireSuccess("keys", "retire", "--cluster-dir", outdatedKeys)
 	cluster.requireSuccess("keys", "rotate", "--cluster-dir", outdatedKeys)
+}
+
+func TestProofOfNewerKeysPersistsUntilTheOperatorOverridesIt(t *testing.T) {
+	t.Parallel()
+	cluster, outdatedKeys, robot, _ := restoreWithOutdatedKeys(t, "rotate")
+	robot.startAgent()
+	waitForRefusedRotation(t, cluster, outdatedKeys)
+	stopProcess(t, robot.command)
+	cluster.stopAllNodes()
+	cluster.startAllNodes()
+	cluster.requireFailure("a robot has reported 2", "keys", "rotate", "--cluster-dir", outdatedKeys)
+	cluster.requireSuccess("keys", "retire", "--cluster-dir", outdatedKeys, "--accept-outdated-keys")
 }
 
 func waitForRefusedRotation(t *testing.T, cluster *clusterProcess, outdatedKeys string) {

@@ -62,7 +62,7 @@ type NodeStatus struct {
 	Metadata MetadataStatus `cbor:"20,keyasint,omitzero" json:"metadata"`
 	// FormatVersion is that of the node's metadata records. Releases 1 and 2 omit it.
 	FormatVersion int `cbor:"25,keyasint,omitempty" json:"-"`
-	// RobotTrustSignatures are the signatures of the longest TrustChain that a robot has proved to the node since its start.
+	// RobotTrustSignatures are the signatures of the longest extension of the cluster's TrustChain that a robot has proved.
 	RobotTrustSignatures [][]byte `cbor:"35,keyasint,omitempty" json:"-"`
 }
 

@@ -16,6 +16,6 @@ that it has not heard from its robots. `keys rotate` now refuses until one from 
 **Still open.** That robot may itself have missed the change. Waiting for every robot would let one that is off block the recovery from stolen keys, although
 a rotation must not need to wait for robots, and would still miss those that the snapshot lacks. Nor can a robot follow a fork: it would have to trust a replaced or retired key again.
 
-**Cost.** Three fields, and one flag of two commands. After a restore or forced quorum, a rotation needs a robot or that flag.
+**Cost.** Three fields, and one flag of three commands. After a restore or forced quorum, a rotation needs a robot or that flag.
 
 **Test.** `TestRestoreRefusesOutdatedKeys`, `TestRotationIsRefusedOnceARobotProvesNewerKeys`, `TestKnownIssueOutdatedKeysAreRotatedAfterAnOutdatedRobotConnects`.

@@ -89,7 +89,9 @@ func (s *Service) checkService(ctx context.Context, request protocol.LeaseCheckR
 	current := s.config.Metadata.GetTrustUpdate(caller.Site)
 	if len(request.Chain) > len(current.Chain) && len(current.Chain) >= s.config.InitialTrust.Number {
 		copy(request.Chain, current.Chain)
-		s.config.Metadata.RecordRobotTrustChain(request.Chain[:s.config.InitialTrust.ApplyChain(request.Chain).Number])
+		if err := s.config.Metadata.RecordRobotTrustChain(ctx, request.Chain[:s.config.InitialTrust.ApplyChain(request.Chain).Number]); err != nil {
+			return update, err
+		}
 	}
 	if missing := current.Subtract(request.TrustVersion); missing != nil {
 		update = *missing

@@ -63,8 +63,6 @@ type identityIndex struct {
 	// revokedNames has the protocol.RevocationList.Names of each site.
 	revokedNames map[string]map[string]Record[nameRevocation]
 	counterFloor uint64
-	// robotTrustSignatures is the result of Store.GetRobotTrustSignatures.
-	robotTrustSignatures [][]byte
 }
 
 func (s *Store) openIdentityIndex(ctx context.Context) (err error) {

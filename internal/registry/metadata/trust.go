@@ -8,7 +8,10 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-const trustChainKey = "chain"
+const (
+	trustChainKey      = "chain"
+	robotTrustChainKey = "robot-chain"
+)
 
 // PublishTrustChain records chain unless a longer one is recorded, so that every node announces new keys before
 // any node uses them. Call it once, before the other methods that concern trust.
@@ -66,23 +69,36 @@ func (s *Store) WaitForTrustChange(ctx context.Context, site string, known proto
 	}
 }
 
-// RecordRobotTrustChain takes the chain of a robot, after the verification of its signatures.
-func (s *Store) RecordRobotTrustChain(chain protocol.TrustChain) {
-	var signatures [][]byte
-	for _, signed := range chain {
-		signatures = append(signatures, signed.Signature)
+// RecordRobotTrustChain stores the chain of a robot if it is the longest known extension of the cluster's chain. The caller
+// has verified its signatures.
+func (s *Store) RecordRobotTrustChain(ctx context.Context, chain protocol.TrustChain) error {
+	_, err := s.trustMirror.table.Update(ctx, robotTrustChainKey, func(recorded protocol.TrustChain) protocol.TrustChain {
+		if s.extendsTrustChain(chain) && (len(chain) > len(recorded) || !s.extendsTrustChain(recorded)) {
+			return chain
+		}
+		return recorded
+	})
+	if err != nil {
+		return err
 	}
-	s.identities.mutex.Lock()
-	defer s.identities.mutex.Unlock()
-	if len(signatures) > len(s.identities.robotTrustSignatures) {
-		s.identities.robotTrustSignatures = signatures
-	}
+	return s.trustMirror.Sync(ctx)
 }
 
-// GetRobotTrustSignatures returns the signatures of the longest argument of RecordRobotTrustChain in this process. Robots
-// repeat their proofs after a restart.
-func (s *Store) GetRobotTrustSignatures() [][]byte {
-	s.identities.mutex.RLock()
-	defer s.identities.mutex.RUnlock()
-	return s.identities.robotTrustSignatures
+// GetRobotTrustSignatures returns the signatures of the chain of RecordRobotTrustChain, until the cluster's chain includes
+// or contradicts it.
+func (s *Store) GetRobotTrustSignatures() (signatures [][]byte) {
+	if s.trustMirror == nil {
+		return nil
+	}
+	if chain := s.trustMirror.Get(robotTrustChainKey).Value; s.extendsTrustChain(chain) {
+		for _, signed := range chain {
+			signatures = append(signatures, signed.Signature)
+		}
+	}
+	return signatures
+}
+
+func (s *Store) extendsTrustChain(chain protocol.TrustChain) bool {
+	published := s.trustMirror.Get(trustChainKey).Value
+	return len(chain) > len(published) && haveCommonHistory(chain, published)
 }
