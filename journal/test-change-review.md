@@ -71,7 +71,7 @@ A model that had written none of them read 0707161, fa3184c, e725eda and 0cbde00
 | 0707161 | A rollback to a stored image has no missing bytes, so the progress that triggers a fault divided by zero | Triggers use the changed bytes again. The checker's limit still uses the missing ones |
 | fa3184c | Restarts displaced a third of the erasures, isolations, corrupt reads and drains, and more schedules lost a disk | Half of the schedules draw the former faults alone, and CI runs twice as many |
 
-## Changes from e6bd692 to 9e79bf2
+## Changes from e6bd692 to aad1ba1
 
 A model that had written none of them read every changed test, checker and workload. Two tests were weaker, and are repaired.
 
