@@ -100,3 +100,15 @@ func TestRepeatedRollbackNeverReleasesAWithdrawnVersion(t *testing.T) {
 	}
 	require.ErrorContains(t, change.rollBack(&event), "no earlier version")
 }
+
+func TestRollbackDoesNotUndoARollbackOfRelease2(t *testing.T) {
+	t.Parallel()
+	var history []protocol.TagEvent
+	var event protocol.TagEvent
+	for _, event.Version = range []object.Digest{{1}, {2}, {3}, {1}, {3}, {2}, {3}} { // Only the last is a rollback.
+		history = append(history, event)
+	}
+	history[3].IsExplicitMove = true // Nodes of release 2 made the other changes.
+	change := rolloutChange{getHistory: func() ([]protocol.TagEvent, error) { return history, nil }}
+	require.ErrorContains(t, change.rollBack(&event), object.Digest{2}.String()+" was rolled back")
+}

@@ -31,8 +31,17 @@ func (c rolloutChange) rollBack(event *protocol.TagEvent) error {
 // that were rolled back after their latest move.
 func replayMoves(history []protocol.TagEvent) (versions []object.Digest, isRolledBack map[object.Digest]bool) {
 	var previous protocol.TagEvent
+	var release2Versions []object.Digest // Release 2 selects its targets as if no move were explicit.
 	isRolledBack = map[object.Digest]bool{}
 	for _, event := range history {
+		if index := slices.Index(release2Versions, event.Version); index >= 0 {
+			if !event.IsExplicitMove && index == len(release2Versions)-2 {
+				isRolledBack[previous.Version] = true
+			}
+			release2Versions = release2Versions[:index]
+		}
+		release2Versions = append(release2Versions, event.Version)
+
 		if !event.IsExplicitMove {
 			for slices.Contains(versions, event.Version) && versions[len(versions)-1] != event.Version {
 				isRolledBack[versions[len(versions)-1]], versions = true, versions[:len(versions)-1]
