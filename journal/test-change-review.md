@@ -94,3 +94,8 @@ A model that had written none of them read every changed test, checker and workl
 | The others | As strict or stricter | Only read |
 
 Most new tests with processes, mounts or clusters also passed 3 to 50 runs with `-race` on three overloaded cores. The three that need `-containerd-store` did not run.
+
+## Not reviewed
+
+`startWithLaggingFollower` also blocks the follower's other requests. Under load its writes took over 10 s, the follower replaced its member, and the test waited for a snapshot
+that was no longer needed. No assertion changed, and both tests pass with a pause of 20 s there.

@@ -356,6 +356,8 @@ func startWithLaggingFollower(t *testing.T) (c *testCluster, leaderIndex, follow
 	followerIndex = (leaderIndex + 1) % 3
 	leader, follower := c.members[leaderIndex].instance.Load(), c.members[followerIndex].instance.Load()
 
+	// A follower that reaches the others replaces its member after stallTimeout without a leader, and needs no snapshot.
+	allowRequests := c.disconnectMember(followerIndex)
 	peers := []*etcdInstance{leader, c.members[(leaderIndex+2)%3].instance.Load()}
 	for _, peer := range peers {
 		peer.CutPeer(follower.MemberID())
@@ -376,6 +378,7 @@ func startWithLaggingFollower(t *testing.T) (c *testCluster, leaderIndex, follow
 			peer.MendPeer(follower.MemberID())
 			follower.MendPeer(peer.MemberID())
 		}
+		allowRequests()
 	}
 }
 
