@@ -96,9 +96,8 @@ func copyMissingFiles(ctx context.Context, imageStore *store.Store, batch *store
 	defer release()
 
 	err = imported.ReadFiles(ctx, missing, func(info object.Info, content io.Reader) error {
-		var holes sparse.Counter
-		_, err := batch.PutObject(ctx, io.TeeReader(content, &holes))
-		writtenBytes.Add(store.ComputeSpace([]int64{info.Size}).Bytes - holes.HoleSize)
+		_, err := batch.PutObject(ctx, io.TeeReader(content, &writeMeter{writtenBytes: &writtenBytes}))
+		writtenBytes.Add(store.ComputeSpace([]int64{info.Size}).Bytes - info.Size)
 		writtenCount.Add(1)
 		return err
 	})
@@ -106,6 +105,19 @@ func copyMissingFiles(ctx context.Context, imageStore *store.Store, batch *store
 		return 0, err
 	}
 	return byteCount, batch.Commit(ctx)
+}
+
+// writeMeter adds the bytes of one file, without its holes, to writtenBytes while they are written.
+type writeMeter struct {
+	holes        sparse.Counter
+	writtenBytes *atomic.Int64
+}
+
+func (m *writeMeter) Write(data []byte) (int, error) {
+	previousHoleSize := m.holes.HoleSize
+	byteCount, err := m.holes.Write(data)
+	m.writtenBytes.Add(int64(byteCount) - (m.holes.HoleSize - previousHoleSize))
+	return byteCount, err
 }
 
 // measureHoles reads the given files of imported, and returns the total size of their holes.
