@@ -201,7 +201,8 @@ func (s *Service) saveActivity(ctx context.Context) {
 	}
 
 	t.remainingIncrementCount--
-	if sites := t.listBusySites(); len(sites) > 0 {
+	// Release 1 would add up the increments.
+	if sites := t.listBusySites(); len(sites) > 0 && s.store.RequireUpgradedNodes(ctx, metadata.Release2FormatVersion) == nil {
 		s.saveSites(ctx, fmt.Sprint("increment-", t.remainingIncrementCount), sites)
 	}
 }
