@@ -12,7 +12,6 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
-	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -181,7 +180,7 @@ func (k *trustStore) renewIdentity(ctx context.Context) error {
 	current := k.current.Load()
 	request := protocol.RenewalRequest{
 		Certificate: current.Enrollment.Certificate, TokenHash: protocol.HashToken(current.Enrollment.Token),
-		StoreLocation: computeStoreLocation(k.config), FollowedTags: listFollowedTags(k.config), Instance: peer.ProcessInstance,
+		StoreLocation: computeStoreLocation(k.config), FollowedTags: listFollowedTags(k.config),
 		Revocations: slices.Concat(current.EarlierRevocations, []protocol.Signed[protocol.RevocationList]{current.Enrollment.Update.Revocations}),
 	}
 	request.AcceptsChanges, request.ConfirmedFloor, request.IsFirstOfProcess = true, current.ConfirmedFloor, !hasProcessEnrolled.Load()
@@ -281,6 +280,6 @@ func (r *robot) publishAgentOnce() {
 	current := r.trustStore.current.Load()
 	r.coordinator.Publish(func(self *site.Member) {
 		self.Agent = protocol.AgentInfo{Version: r.trustStore.config.Version, Platform: r.trustStore.config.Platform, IsDuplicate: current.isDuplicate()}
-		self.KeyID, self.Instance = protocol.ComputeKeyID(protocol.EncodeRobotKey(current.getKey())), peer.ProcessInstance
+		self.KeyID = protocol.ComputeKeyID(protocol.EncodeRobotKey(current.getKey()))
 	})
 }

@@ -78,32 +78,6 @@ func (s *testSite) restartNode() {
 	require.NoError(s, s.cluster.Nodes[0].Start(s.Context()))
 }
 
-func TestRemovedRobotStaysUnlistedUntilItsAgentRestarts(t *testing.T) {
-	s := startSite(t)
-	leader, removed, arguments := s.startFollower()
-	s.runAdmin("robot", "remove", "picker", "--site", "depot")
-
-	s.restartNode() // The next session reports every robot.
-	s.requireRollout("second", leader)
-	leader.stopAgent(syscall.SIGTERM) // The removed robot renews its token to lead.
-	digest := s.pushImage(followedTag, fileSizes{"third": 100})
-	s.waitUntil("the removed robot has the build", func() bool { return removed.getStatus().Images[0].Digest == digest })
-	require.Len(t, s.getFleetStatus().Robots, 1)
-
-	removed.stopAgent(syscall.SIGTERM)
-	removed.startAgent(arguments...)
-	s.waitForRobotCount(2)
-}
-
-func TestRunningRemovedRobotStaysUnlistedBesideItsReplacement(t *testing.T) {
-	s := startSite(t)
-	leader, removed, arguments := s.startFollower()
-	s.runAdmin("robot", "remove", "picker", "--site", "depot")
-	replacement := s.newRobot().startAgent(arguments...)
-	s.waitUntil("the removed robot has another name", func() bool { return strings.HasPrefix(removed.getStatus().Name, "picker-") })
-	s.requireRollout("second", leader, replacement)
-}
-
 func TestReturnedFollowerReplacesALeaderWithoutUplink(t *testing.T) {
 	s := startSite(t)
 	leader, repaired, arguments := s.startFollower()

@@ -143,8 +143,6 @@ type StatusGroup struct {
 	Agent  AgentInfo `cbor:"4,keyasint,omitzero"`
 	// AbsentSeconds is the time since the last contact, if State.IsOffline.
 	AbsentSeconds uint32 `cbor:"5,keyasint,omitempty"`
-	// Instances has a LeaseRequest.Instance, or 0, for each of KeyIDs. A leader of release 2 omits it.
-	Instances []uint32 `cbor:"6,keyasint,omitempty"`
 }
 
 // DownloadProgress is a leader's estimate of its running downloads. The zero value means that none runs.

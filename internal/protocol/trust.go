@@ -129,8 +129,6 @@ type RenewalRequest struct {
 	// IsFirstOfProcess is false once the process has enrolled or renewed. A robot that has replaced it since then runs at
 	// the same time, so it is not the same machine with another disk.
 	IsFirstOfProcess bool `cbor:"12,keyasint,omitempty"`
-	// Instance is as in LeaseRequest.
-	Instance uint32 `cbor:"13,keyasint,omitempty"`
 }
 
 // SignatureDomain implements Signable.

@@ -134,8 +134,8 @@ func TestReporterSendsOnlyChangesInGroups(t *testing.T) {
 func TestReporterSendsAgentOnceAndAbsenceWithTheNextChange(t *testing.T) {
 	t.Parallel()
 	reporter, agent := statusReporter{}, protocol.AgentInfo{Version: "2"}
-	view := site.View{{Name: "a", KeyID: 1, Instance: 3, Agent: agent}, {Name: "b", KeyID: 2, Instance: 4, Agent: agent}}
-	require.Equal(t, []protocol.StatusGroup{{Robots: []string{"a", "b"}, KeyIDs: []protocol.KeyID{1, 2}, Instances: []uint32{3, 4}, Agent: agent}}, reporter.buildGroups(reporter.listChanges(view, false)))
+	view := site.View{{Name: "a", KeyID: 1, Agent: agent}, {Name: "b", KeyID: 2, Agent: agent}}
+	require.Equal(t, []protocol.StatusGroup{{Robots: []string{"a", "b"}, KeyIDs: []protocol.KeyID{1, 2}, Agent: agent}}, reporter.buildGroups(reporter.listChanges(view, false)))
 
 	view = view[:1]
 	require.Empty(t, reporter.listChanges(view, false))

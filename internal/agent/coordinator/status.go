@@ -52,10 +52,9 @@ type statusReporter map[string]*reportedRobot
 
 // robotReport is what a status report says about one robot.
 type robotReport struct {
-	state    protocol.RobotState
-	agent    protocol.AgentInfo
-	keyID    protocol.KeyID
-	instance uint32
+	state protocol.RobotState
+	agent protocol.AgentInfo
+	keyID protocol.KeyID
 	// statusID and robotStatusID are not sent.
 	statusID, robotStatusID uint32
 }
@@ -88,7 +87,7 @@ func (r statusReporter) listChanges(view site.View, isDownloadReported bool) map
 		}
 		sent.absenceTime = cmp.Or(sent.absenceTime, time.Now())
 		if !sent.state.IsOffline && (hasOtherChanges || time.Since(sent.absenceTime) >= sent.selectOfflineDelay(view)) {
-			changes[name] = robotReport{protocol.RobotState{IsOffline: true}, sent.agent, sent.keyID, sent.instance, sent.statusID, sent.robotStatusID}
+			changes[name] = robotReport{protocol.RobotState{IsOffline: true}, sent.agent, sent.keyID, sent.statusID, sent.robotStatusID}
 		}
 	}
 	return changes
@@ -136,15 +135,14 @@ func (r statusReporter) buildGroups(changes map[string]robotReport) (groups []pr
 			continue
 		}
 		groups[index].Robots, groups[index].KeyIDs = append(groups[index].Robots, name), append(groups[index].KeyIDs, added.KeyIDs...)
-		groups[index].Instances = append(groups[index].Instances, added.Instances...)
 	}
 	return groups
 }
 
 func buildGroup(name string, report robotReport, sent *reportedRobot) protocol.StatusGroup {
 	group := protocol.StatusGroup{Robots: []string{name}, State: report.state}
-	if report.keyID != sent.keyID || report.instance != sent.instance || !reflect.DeepEqual(report.agent, sent.agent) {
-		group.KeyIDs, group.Instances, group.Agent = []protocol.KeyID{report.keyID}, []uint32{report.instance}, report.agent
+	if report.keyID != sent.keyID || !reflect.DeepEqual(report.agent, sent.agent) {
+		group.KeyIDs, group.Agent = []protocol.KeyID{report.keyID}, report.agent
 	}
 	if report.state.IsOffline {
 		group.AbsentSeconds = uint32(time.Since(sent.absenceTime).Seconds())
@@ -171,5 +169,5 @@ func buildRobotReport(member site.Member, isDownloadReported bool) robotReport {
 	}
 
 	member.Agent.Codecs = member.Codecs
-	return robotReport{state.Truncate(), member.Agent, member.KeyID, member.Instance, member.StatusID, member.RobotStatusID}
+	return robotReport{state.Truncate(), member.Agent, member.KeyID, member.StatusID, member.RobotStatusID}
 }

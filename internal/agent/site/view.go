@@ -70,8 +70,6 @@ type Member struct {
 	// Agent, without its Codecs, and KeyID are for the leader's status report.
 	Agent protocol.AgentInfo `cbor:"40,keyasint,omitzero"`
 	KeyID protocol.KeyID     `cbor:"41,keyasint,omitempty"`
-	// Instance is protocol.LeaseRequest.Instance, for the leader's status report.
-	Instance uint32 `cbor:"49,keyasint,omitempty"`
 	// StatusID changes when the registry may no longer have what the leader has reported, which then reports every robot again.
 	// It is 0 until the process ends a session.
 	StatusID uint32 `cbor:"42,keyasint,omitempty"`

@@ -81,7 +81,6 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.GetRolloutStatus, s.getRolloutStatus)
 	access.Register(router, protocol.ChangeRollout, s.changeRollout)
 	access.Register(router, protocol.ChangeUplinkSettings, s.changeUplinkSettings)
-	access.Register(router, protocol.RemoveRobot, s.removeRobot)
 	access.Register(router, activityRoute, s.activity.listChanges)
 	router.Handle(telemetry.MetricsPattern, protocol.ScopeFleet, telemetry.NewMetricsHandler(s.readGauges))
 	router.ObserveRequests(s.meter.observeRequest)

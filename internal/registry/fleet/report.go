@@ -73,8 +73,6 @@ type robotRecord struct {
 	Template string `cbor:"11,keyasint,omitempty"`
 	// ReplacedImages assigns PreviousVersions to references. Use listReplacedImages: nodes of release 2 do not update it.
 	ReplacedImages []replacedImage `cbor:"12,keyasint,omitempty"`
-	// Instance is as in protocol.StatusGroup.Instances. Nodes of release 2 do not update it.
-	Instance uint32 `cbor:"13,keyasint,omitempty"`
 }
 
 // matchesRobot reports whether r is about the key of enrolled, and not about an earlier robot with its name.
@@ -87,7 +85,6 @@ type robotReport struct {
 	state       protocol.RobotState
 	agent       protocol.AgentInfo
 	keyID       protocol.KeyID
-	instance    uint32
 	contactTime int64
 	// isAbsent adds to state that the robot went out of contact after that report.
 	isAbsent bool
@@ -254,7 +251,6 @@ func (r robotRecord) applyReport(report robotReport, leaseKey string, findLayers
 
 	next := r.applyState(state, report.contactTime, findLayers)
 	next.KeyID, next.Agent, next.LeaseKey, next.ContactTime, next.IsOutdated = report.keyID, report.agent, leaseKey, 0, false
-	next.Instance = report.instance
 	if leaseKey == refusedLeaseKey {
 		next.ContactTime = report.contactTime
 	}

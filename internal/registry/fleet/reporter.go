@@ -215,15 +215,12 @@ func (s *Service) expandGroups(site string, groups []protocol.StatusGroup, agent
 			if index < len(group.KeyIDs) {
 				report.keyID, report.agent = group.KeyIDs[index], agent
 			}
-			if index < len(group.Instances) {
-				report.instance = group.Instances[index]
-			}
 			agents[name] = report
 
 			record, _ := findRobot(enrolled, name)
 			report.keyID = cmp.Or(report.keyID, record.KeyID) // Release 1 reports no key.
 			report.state, report.contactTime = state, now-int64(group.AbsentSeconds)
-			report.hasReturned = record.IsRemoved && record.KeyID == report.keyID && !state.IsOffline && !s.hasKeptRunning(record, report.instance)
+			report.hasReturned = record.IsRemoved && record.KeyID == report.keyID && !state.IsOffline
 			reports[name] = report
 		}
 	}

@@ -102,7 +102,7 @@ func TestRemovedRobotIsListedAgainWhenItReturns(t *testing.T) {
 	leader, removed := f.addRobot("leader"), f.addRobot("removed")
 	session := f.openSession(leader, 1)
 	session.HandleMessage(buildReport(buildState(1), leader, removed))
-	require.NoError(t, f.store.RemoveRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "removed"}, 0))
+	require.NoError(t, f.store.RemoveRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "removed"}))
 	require.Len(t, f.getRobots(), 1)
 	session.HandleMessage(buildReport(protocol.RobotState{IsOffline: true}, removed))
 	require.Len(t, f.getRobots(), 1)

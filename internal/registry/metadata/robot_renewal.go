@@ -91,10 +91,6 @@ func (s *Store) commitRenewal(ctx context.Context, r *renewal) (confirmed Robot,
 	if isRegistered {
 		confirmed.Address, confirmed.StoreLocation = stored.Address, cmp.Or(confirmed.StoreLocation, stored.StoreLocation)
 	}
-	if isRegistered && stored.IsRemovedInstance(r.Instance) { // It needs a valid token to lead its site, but has not returned.
-		confirmed.IsRemoved, confirmed.RemovedInstance, confirmed.NameSuccessorKey = true, stored.RemovedInstance, stored.NameSuccessorKey
-		r.transaction.auditPrefix = "renewed its identity; "
-	}
 	if confirmed.Name, err = s.chooseRenewedName(ctx, r); err != nil {
 		return confirmed, err
 	}

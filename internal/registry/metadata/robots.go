@@ -50,8 +50,6 @@ type Robot struct {
 	SuccessorKey []byte `cbor:"20,keyasint,omitempty"`
 	// NameSuccessorKey qualifies IsRemoved: it is the PublicKey of the enrollment that has taken the robot's name.
 	NameSuccessorKey []byte `cbor:"21,keyasint,omitempty"`
-	// RemovedInstance qualifies IsRemoved: it is the protocol.LeaseRequest.Instance that was online at the removal, or 0.
-	RemovedInstance uint32 `cbor:"22,keyasint,omitempty"`
 
 	// KeyID and IsRevoked are set only by ListRobots.
 	KeyID     protocol.KeyID `cbor:"-"`
@@ -68,11 +66,6 @@ func NewRobot(site string, request protocol.EnrollRequest) Robot {
 
 // IsActive reports whether a result of ListRobots is a member of the fleet.
 func (r Robot) IsActive() bool { return !r.IsRemoved && !r.IsRevoked }
-
-// IsRemovedInstance reports whether an operator has removed the robot while the process with instance was online.
-func (r Robot) IsRemovedInstance(instance uint32) bool {
-	return r.IsRemoved && instance != 0 && instance == r.RemovedInstance
-}
 
 func (r Robot) hasKeyOf(other Robot) bool { return bytes.Equal(r.PublicKey, other.PublicKey) }
 
@@ -252,7 +245,7 @@ func findLatestEnrollment(records []Record[Robot], robot Robot) (latest Record[R
 func (s *Store) displaceRobot(ctx context.Context, transaction *Transaction, robot, successor Robot) error {
 	robot.IsRemoved, robot.IsDisplaced = true, true
 	if robot.hasLocationOf(successor) {
-		robot.SuccessorKey, robot.RemovedInstance = successor.PublicKey, 0
+		robot.SuccessorKey = successor.PublicKey
 	}
 	if robot.Site == successor.Site && robot.Name == successor.Name {
 		robot.Name, robot.NameSuccessorKey = robot.formatSuffixedName(), successor.PublicKey
@@ -273,17 +266,17 @@ func (s *Store) retireToken(ctx context.Context, transaction *Transaction, id st
 	return token.Value.Info.IsRevoked, err
 }
 
-// RemoveRobot sets Robot.IsRemoved, with runningInstance as Robot.RemovedInstance.
-func (s *Store) RemoveRobot(ctx context.Context, request protocol.RobotRequest, runningInstance uint32) error {
-	return s.setRobotRemoved(ctx, request, true, runningInstance)
+// RemoveRobot implements protocol.RemoveRobot.
+func (s *Store) RemoveRobot(ctx context.Context, request protocol.RobotRequest) error {
+	return s.setRobotRemoved(ctx, request, true)
 }
 
 // ReadmitRobot lists a removed robot again, because its site has reported it. The robot renews its token itself.
 func (s *Store) ReadmitRobot(ctx context.Context, request protocol.RobotRequest) error {
-	return s.setRobotRemoved(ctx, request, false, 0)
+	return s.setRobotRemoved(ctx, request, false)
 }
 
-func (s *Store) setRobotRemoved(ctx context.Context, request protocol.RobotRequest, isRemoved bool, runningInstance uint32) error {
+func (s *Store) setRobotRemoved(ctx context.Context, request protocol.RobotRequest, isRemoved bool) error {
 	_, err := ApplyRequest(ctx, s, func(transaction *Transaction) (protocol.Empty, error) {
 		robot, err := s.getRobotForUpdate(ctx, transaction, request)
 		if err != nil || robot.Value.IsRemoved == isRemoved {
@@ -294,7 +287,6 @@ func (s *Store) setRobotRemoved(ctx context.Context, request protocol.RobotReque
 		}
 
 		robot.Value.IsRemoved, robot.Value.IsDisplaced, robot.Value.SuccessorKey, robot.Value.NameSuccessorKey = isRemoved, false, nil, nil
-		robot.Value.RemovedInstance = runningInstance
 		transaction.Then = append(transaction.Then, s.robots.Put(robot.Key, robot.Value))
 		return protocol.Empty{}, err
 	})

@@ -36,6 +36,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.GetTrustChain, n.getTrustChain)
 	access.Register(router, protocol.RenewIdentity, n.renewIdentity)
 	access.Register(router, protocol.RevokeRobot, store.RevokeRobot)
+	access.Register(router, protocol.RemoveRobot, withEmptyResponse(store.RemoveRobot))
 	access.Register(router, protocol.AddNode, withEmptyResponse(n.addNode))
 	access.Register(router, protocol.DrainNode, withEmptyResponse(n.drainNode))
 	access.Register(router, protocol.RemoveNode, withEmptyResponse(n.removeNode))
