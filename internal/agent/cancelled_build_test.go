@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestLaterUpdatesDoNotDownloadTheManifestOfARolledBackBuild(t *testing.T) {
@@ -191,6 +193,34 @@ func TestDiskBudgetKeepsAnInterruptedPullOfARolledBackBuild(t *testing.T) {
 	s.pushImage(followedTag, fileSizes{"fix": 1})
 	s.waitUntil("the abandoned download is deleted", func() bool { return !robot.hasAnyPart(abandoned) })
 	require.Subset(t, robot.listParts(), kept)
+}
+
+// Release 2 does not record which manifests a robot has requested, so its downloads count as replicas after the upgrade.
+func TestKnownIssueDiskBudgetDeletesAnInterruptedPullOfRelease2(t *testing.T) {
+	s := startSite(t)
+	follower, currentExecutable := s.newRobot().startAgent("--follow", followedTag), s.executable
+	s.rollBackDownload(follower, generateLargeBuild("model", 32*mebibyte), 3*mebibyte)
+
+	s.executable = testenv.BuildRelease2(t)
+	robot := s.newRobot().startAgent(follower.formatPeersFlag())
+	s.isUplinkSlow.Store(true)
+	pull := s.buildCommand(t.Context(), robot.endpoint, robot.token, "pull", "app:next", "--data-dir", robot.directory)
+	require.NoError(t, pull.Start())
+	s.waitUntil("the pull has stored a bundle", func() bool { return len(robot.listBundleParts()) > 0 })
+	require.NoError(t, pull.Process.Kill())
+	require.Error(t, pull.Wait())
+	robot.stopAgent(syscall.SIGTERM)
+
+	s.executable = currentExecutable
+	s.isUplinkSlow.Store(false)
+	robot.startAgent("--disk-budget", "1KiB", follower.formatPeersFlag())
+	paths := robot.listBundleParts()
+	require.NotEmpty(t, paths)
+	s.requireImage(followedTag, s.pushImage(followedTag, fileSizes{"fix": 1}), fileSizes{"fix": 1}, follower)
+	for deadline := time.Now().Add(waitTimeout); robot.hasAnyPart(paths) && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond)
+	}
+	testenv.ExpectFailure(t, robot.hasAnyPart(paths), "the parts of the interrupted pull were deleted")
 }
 
 func TestSmallEditUsesTheCancelledDownloadOfAPeer(t *testing.T) {

@@ -11,3 +11,5 @@
 **Cost.** A field of the peer state, and a small file for each cancelled update. A download that release 2 left has no record, so it counts as a replica.
 
 **Test.** `TestDiskBudgetDeletesReplicasOfAbandonedDownloads`.
+
+**Open.** Release 2 does not record its requests, so its downloads count as replicas after the upgrade (`TestKnownIssueDiskBudgetDeletesAnInterruptedPullOfRelease2`). No fix was attempted.
