@@ -8,7 +8,7 @@
 
 **Fix.** The shortage that a collection leaves excludes the unreferenced files that it could remove. The plans go first, and the next attempt collects the files.
 
-**Cost.** None. A leader whose own download protects those files still yields first, which repeats up to one window.
+**Cost.** None. A leader whose own download protects those files still yields first, which repeats up to one window, as any failure of a leader may. `TestKnownIssueLeaderWithAFullDiskRepeatsAWindow` simulates a full disk.
 
 **Test.** `TestBuildGetsTheSpaceOfTheSegmentsAndTheFilesOfACancelledOne`.
 Its first version had periodic files of 2 MiB, whose temporary files exceeded their estimate even without a cancelled build. It uses small files of the same total size.

@@ -47,3 +47,12 @@ func TestKnownIssueStarvedPeerIsLateToReplaceADamagedLeader(t *testing.T) {
 	duration := s.measureTakeover(t)
 	testenv.ExpectFailure(t, duration <= maxPeerDelay, "the takeover took", duration)
 }
+
+func TestKnownIssueLeaderWithAFullDiskRepeatsAWindow(t *testing.T) {
+	t.Parallel()
+	s := startDownload(0, 2)
+	s.injectFault(fullDisk, s.robots[:1], forever)
+	s.advanceUntilReady(t, s.robots[1])
+	require.LessOrEqual(t, s.repeatedCount, maxRepeatedSegments)
+	testenv.ExpectFailure(t, s.repeatedCount == 0, s.repeatedCount, "segments crossed the uplink twice")
+}
