@@ -12,4 +12,4 @@
 
 **Test.** `TestSimulatedLimitedPlanDownloadsItsUnsharedFilesWithoutItsHolder`, and the seed in `TestSimulatedSchedulesThatHaveFailed`, with an unchanged simulator.
 
-**What remains.** An unsent file still waits if another unfinished plan lists it, or if its bundle has a file that the site gets elsewhere. The latter would repeat bytes.
+**What remains.** An unsent file still waits if another unfinished plan lists it (`TestKnownIssueUnsentFileOfTwoStoppedPlansWaitsForTheirHolder`), or if its bundle has a file that the site gets elsewhere. The latter would repeat bytes.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestFileIsFinishedInTheStoppedPlanThatHasMostOfIt(t *testing.T) {
@@ -83,4 +84,33 @@ func TestSimulatedLimitedPlanDownloadsItsUnsharedFilesWithoutItsHolder(t *testin
 			}
 		})
 	}
+}
+
+func TestKnownIssueUnsentFileOfTwoStoppedPlansWaitsForTheirHolder(t *testing.T) {
+	t.Parallel()
+	w := newWorkload(0, 2)
+	stable, maps, leader, holder := w.tags[0], w.tags[2], w.members[0], w.members[1]
+	leader.addTags(stable, maps)
+	holder.addTags(stable)
+	shared, unsent := w.generateFiles(1, 192), w.generateFiles(1, 640)
+	w.pushFiles(stable, w.generateFiles(1, 624), shared, unsent)
+	w.runFor(8 * time.Second)
+	w.switchOff(leader, 20*time.Second)
+	w.runFor(15 * time.Second)
+	w.revertTag(stable)
+	w.runFor(4 * time.Second)
+	w.switchOff(holder, 4*time.Minute)
+	w.runFor(20 * time.Second)
+
+	w.pushFiles(maps, shared, w.generateFiles(1, 200), unsent)
+	w.runFor(8 * time.Second)
+	require.Equal(t, 1, w.requestCounts[[2]int{shared[0].name, 0}])
+	w.revertTag(maps)
+	w.runFor(4 * time.Second)
+	w.revertTag(stable)
+	w.runFor(2 * time.Minute)
+	require.Nil(t, holder.process)
+	requestCount := w.requestCounts[[2]int{unsent[0].name, 0}]
+	require.NoError(t, w.finishUpdates())
+	testenv.ExpectFailure(t, requestCount > 0, "the unsent file was not requested in 2 minutes without the holder")
 }
