@@ -1,12 +1,17 @@
 package agent_test
 
 import (
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/delta/gpu/gputest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestHolesNeedNoDiskSpace(t *testing.T) {
@@ -64,4 +69,47 @@ func TestUpdateOfASparseExecutableNeedsNoSpaceForHoles(t *testing.T) {
 
 	pushExecutable("other")
 	require.NotEqual(t, first.Digest, robot.pullImage(otherTag).Digest)
+}
+
+func TestKnownIssueSparseExecutableNeedsItsApparentSize(t *testing.T) {
+	t.Parallel()
+	data := make([]byte, 2*mebibyte)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // It cannot fail.
+	buildExecutable := func(section string, content []byte) []byte {
+		return gputest.BuildELF(gputest.Section{Name: section, Data: content})
+	}
+	for name, versions := range map[string][2]map[string][]byte{
+		"several bases": {
+			{"first": buildExecutable(".data", data[:mebibyte]), "second": buildExecutable(".data", data[mebibyte:])},
+			{"program": buildExecutable(".data", data)},
+		},
+		"GPU code": {
+			{"program": buildExecutable(".nv_fatbin", gputest.GenerateFatbins(2000, 0))},
+			{"program": buildExecutable(".nv_fatbin", gputest.GenerateFatbins(2000, 1))},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSite(t)
+			pushSparseFiles := func(files map[string][]byte) {
+				directory := t.TempDir()
+				for path, content := range files {
+					require.NoError(t, os.WriteFile(filepath.Join(directory, path), content, 0o600))
+				}
+				if files["program"] != nil {
+					require.NoError(t, os.Truncate(filepath.Join(directory, "program"), 33*mebibyte))
+				}
+				s.pushSource("rootfs:"+directory, otherTag)
+			}
+			pushSparseFiles(versions[0])
+			robot := s.startSmallRobot(16 * mebibyte)
+			robot.pullImage(otherTag)
+
+			pushSparseFiles(versions[1])
+			_, err := s.runCommand(robot.endpoint, robot.token, "pull", otherTag, "--data-dir", robot.directory)
+			if err != nil {
+				require.ErrorContains(t, err, store.ErrInsufficientSpace.Error())
+			}
+			testenv.ExpectFailure(t, err == nil, err)
+		})
+	}
 }
