@@ -217,10 +217,50 @@ func TestKnownIssueDiskBudgetDeletesAnInterruptedPullOfRelease2(t *testing.T) {
 	paths := robot.listBundleParts()
 	require.NotEmpty(t, paths)
 	s.requireImage(followedTag, s.pushImage(followedTag, fileSizes{"fix": 1}), fileSizes{"fix": 1}, follower)
-	for deadline := time.Now().Add(waitTimeout); robot.hasAnyPart(paths) && time.Now().Before(deadline); {
+	robot.expectDeletedParts(paths)
+}
+
+// A manifest has one cancellation record, so that of the second tag replaces that of the first.
+func TestKnownIssueDiskBudgetDeletesAPausedDownloadThatAnotherTagAbandons(t *testing.T) {
+	s := startSite(t)
+	robot := s.newRobot().startAgent("--follow", followedTag, "--follow", otherTag, "--disk-budget", "1KiB")
+	tags, baseFiles := []string{followedTag, otherTag}, fileSizes{"base": 1}
+	for _, tag := range tags {
+		s.requireImage(tag, s.pushImage(tag, baseFiles), baseFiles, robot)
+	}
+	s.pushImage("app:next", generateLargeBuild("model", 64*mebibyte))
+	s.isUplinkSlow.Store(true)
+	for _, tag := range tags {
+		s.runAdmin("rollout", "start", "app:next", tag, "--site", "depot")
+		s.uplinkBytes.Store(0)
+		s.waitForUplinkBytes(2 * mebibyte)
+	}
+	for _, tag := range tags {
+		s.runAdmin("rollout", "pause", tag)
+		s.waitUntil("the robot has returned to the base of "+tag, func() bool {
+			for _, image := range robot.getStatus().Images {
+				if fmt.Sprint(image.Reference) == tag && image.Sequence > 1 {
+					return true
+				}
+			}
+			return false
+		})
+	}
+	paths := robot.listBundleParts()
+	require.NotEmpty(t, paths)
+
+	s.isUplinkSlow.Store(false)
+	s.pushImage(otherTag, fileSizes{"fix": 1})
+	robot.expectDeletedParts(paths)
+}
+
+// expectDeletedParts ends the test of a known issue. A correct agent keeps the parts at paths until waitTimeout.
+func (r *testRobot) expectDeletedParts(paths []string) {
+	r.site.Helper()
+	for deadline := time.Now().Add(waitTimeout); r.hasAnyPart(paths) && time.Now().Before(deadline); {
 		time.Sleep(100 * time.Millisecond)
 	}
-	testenv.ExpectFailure(t, robot.hasAnyPart(paths), "the parts of the interrupted pull were deleted")
+	testenv.ExpectFailure(r.site, r.hasAnyPart(paths), "the parts of the download were deleted")
 }
 
 func TestSmallEditUsesTheCancelledDownloadOfAPeer(t *testing.T) {
