@@ -14,13 +14,14 @@ dist:
 docs:
 	go test ./internal/cli -run TestCommandReferenceIsCurrent -update-reference
 
-# Each of these packages runs dozens of clusters in one process. Together they starve each other's Raft heartbeats.
-CLUSTER_PACKAGES = /internal/registry/(cluster|distribution|packstore|planner|server)$$
+# Each of these registry packages runs dozens of clusters in one process. Together they starve each other's Raft heartbeats.
+# The others measure transfer rates, or wait for a syncfs, which includes the writes of every other process.
+SERIAL_PACKAGES = /internal/(registry/(cluster|distribution|packstore|planner|server)|client|lab/(runtimes|sitefault))$$
 
 # The fault campaigns check promises that have time limits, so they run after the packages that saturate the processors.
 test:
-	go test -race -p 4 -timeout 40m $$(go list ./... | grep -Ev '/internal/lab/fault$$|$(CLUSTER_PACKAGES)')
-	go test -race -p 1 -timeout 40m $$(go list ./... | grep -E '$(CLUSTER_PACKAGES)')
+	go test -race -p 4 -timeout 40m $$(go list ./... | grep -Ev '/internal/lab/fault$$|$(SERIAL_PACKAGES)')
+	go test -race -p 1 -timeout 40m $$(go list ./... | grep -E '$(SERIAL_PACKAGES)')
 	go test -race -timeout 40m ./internal/lab/fault
 
 # Decoders must give the same output on both architectures. This needs qemu-user-static.

@@ -99,3 +99,6 @@ Most new tests with processes, mounts or clusters also passed 3 to 50 runs with 
 
 `startWithLaggingFollower` also blocks the follower's other requests. Under load its writes took over 10 s, the follower replaced its member, and the test waited for a snapshot
 that was no longer needed. No assertion changed, and both tests pass with a pause of 20 s there.
+
+`make test` runs `client`, `lab/runtimes` and `lab/sitefault` without other packages beside them. At load averages above 100 and with a saturated disk, `TestLargeTransferLeavesSlowNode`
+failed once, probably because no node reached its rate, and several runtime tests exceeded their minute. No test changed.
