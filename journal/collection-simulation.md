@@ -55,7 +55,7 @@ written but not synced; `pack-fsync` of the [fault runs](guard-mutations.md) cov
 wait for up to a second, which widens the races that the revision guards close.
 
 Seeds 81,000,000 to 81,003,999 at 72599c1: no violation in 20,354 pushes, 20,215 collections and 4,002 restarts. The default 100 passed 13 times with `-race`.
-100,000 schedules have not run again.
+At 68c9625, 100,000 schedules from seed 82,000,000 had no violation.
 
 The mutation test was skipped without a flag, because one guard needed 1,865 schedules. All 14 removals now fail within 179, in each of seven runs, so it is part of CI.
 It costs about 90 s of CPU, or 7 minutes with its compilations, in 14 parallel subtests. The two mutations of orphan cleanup that be03b4f removed have no replacement:
