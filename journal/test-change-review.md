@@ -102,3 +102,6 @@ that was no longer needed. No assertion changed, and both tests pass with a paus
 
 `make test` runs `client`, `lab/runtimes` and `lab/sitefault` without other packages beside them. At load averages above 100 and with a saturated disk, `TestLargeTransferLeavesSlowNode`
 failed once, probably because no node reached its rate, and several runtime tests exceeded their minute. No test changed.
+
+`TestKnownIssueCorruptBaseRepeatsTheOtherDeltasOfItsBundle` once did not show its bug, probably because the decoder opened the corrupt base before its quarantine.
+The test now removes the base, as a quarantine does. Its limit is unchanged.

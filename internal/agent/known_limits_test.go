@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/relay"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
@@ -162,7 +163,8 @@ func TestKnownIssueCorruptBaseRepeatsTheOtherDeltasOfItsBundle(t *testing.T) {
 	s.upstreamMutex.Lock()
 	s.moveTag(digest)
 	robot.waitForLogText("Version:" + digest.String()) // The request for the plan does not know of the damage.
-	robot.corruptFile("library", 100_000)
+	// This is the state after a quarantine. A decoder that opens the corrupt file before that still yields "map".
+	require.NoError(t, immutable.RemoveAll(robot.getObjectPath("library", 100_000)))
 	s.upstreamMutex.Unlock()
 	s.waitUntil("the update is ready", func() bool { return robot.hasImage(digest) })
 	byteCount := s.uplinkBytes.Load()
