@@ -9,7 +9,7 @@
 **Fix.** The command asks the agent to register the image, and waits for that. It fails if the runtime does, or if no agent runs in a data directory that has been used with a runtime.
 The image is then active in the store, and the agent moves the name when it can.
 
-A second tester (a model) found two gaps in the first version. It succeeded without an agent under containerd, whose next start could still precede the move; the agent now also registers before it reports readiness. And it failed for a second after a
+A second tester (a model) found two gaps in the first version (activate-without-agent-starts-old-image). It succeeded without an agent under containerd, whose next start could still precede the move; the agent now also registers before it reports readiness. And it failed for a second after a
 restart of containerd; the agent now tries for 10 s.
 
 **Cost.** One route of the local agent. An agent of release 2 lacks it, and keeps the delay. `TestVersionTagsSelectOneReleaseWhateverTheOtherTagsName` needs an
