@@ -74,8 +74,10 @@ func (m *Manager) useInstance(ctx context.Context, reference string, allowsMemor
 	return (&instance{manager: m, image: pinned.Image, largeXattrEntries: entries, pin: pinned.GetPinFile(), isInMemory: true}).useDirectory(inMemory, use)
 }
 
+var writeFailures = []error{unix.EROFS, unix.ENOSPC, unix.EDQUOT, unix.EIO}
+
 func isWriteFailure(err error) bool {
-	return slices.ContainsFunc([]error{unix.EROFS, unix.ENOSPC, unix.EDQUOT, unix.EIO}, func(cause error) bool { return errors.Is(err, cause) })
+	return slices.ContainsFunc(writeFailures, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // useDirectory creates the directory of i in parent, and holds its lock while use runs.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path"
@@ -155,7 +156,6 @@ func (i *instance) runContainer(ctx context.Context, options RunOptions) (exitCo
 		return 0, err
 	}
 
-	i.hasStarted = true
 	go debug.FreeOSMemory() // This process lives as long as the container.
 	exitCode, err = i.runSupervised(ctx, supervisor, options)
 	return exitCode, errors.Join(err, deleteContainer(i.directory))
@@ -191,35 +191,52 @@ func (i *instance) runSupervised(ctx context.Context, config supervisorConfig, o
 	}
 	defer controlReader.Close()
 	defer control.Close()
+	creation, err := startCreationMonitor()
+	if err != nil {
+		return 0, err
+	}
+	defer creation.statusWriter.Close()
 
 	command := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{supervisorName, string(encodedConfig)}, ExtraFiles: []*os.File{controlReader, i.lock},
+		Path: "/proc/self/exe", Args: []string{supervisorName, string(encodedConfig)}, ExtraFiles: []*os.File{controlReader, i.lock, creation.statusWriter},
 		// In a session of its own, it receives a terminal's signals only once, through this process.
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGKILL, Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWNS},
 	}
 	if options.HasTerminal {
-		stopRelay, relayErr := i.startTerminalRelay(options)
+		stopRelay, relayErr := i.startTerminalRelay(creation, options)
 		if relayErr != nil {
 			return 0, relayErr
 		}
 		defer func() { err = errors.Join(err, stopRelay()) }()
 		options.Stdin = nil
 	}
-	if err := connectStreams(command, options); err != nil {
+	if err := connectStreams(command, creation, options); err != nil {
 		return 0, err
 	}
 
 	if err := command.Start(); err != nil {
 		return 0, fmt.Errorf("start the supervisor in a new PID namespace: %w", err)
 	}
-	return waitForSupervisor(ctx, command, control, options)
+	_ = creation.statusWriter.Close() // The pipe now ends with the supervisor.
+	exitCode, err = waitForSupervisor(ctx, command, control, creation, options)
+
+	if i.hasStarted = creation.waitForCreation(); err == nil && !i.hasStarted && !i.isInMemory {
+		if err = creation.findWriteFailure(i.directory); err != nil {
+			slog.Warn("repeating the start with a writable layer in memory", "cause", err)
+		}
+	}
+	return exitCode, err
 }
 
 // lossyWriter discards what its destination refuses, as on a full disk, unless the reader has gone. An error would
 // close the container's pipe for good.
-type lossyWriter struct{ destination io.Writer }
+type lossyWriter struct {
+	destination io.Writer
+	creation    *creationMonitor
+}
 
 func (w lossyWriter) Write(data []byte) (int, error) {
+	w.creation.scanOutput(data)
 	if count, err := w.destination.Write(data); errors.Is(err, unix.EPIPE) {
 		return count, err
 	}
@@ -228,11 +245,11 @@ func (w lossyWriter) Write(data []byte) (int, error) {
 
 // connectStreams gives the container pipes, because runc changes the owner of the descriptors that it
 // passes on, and because /dev/stdout cannot be opened if it is a socket of the journal.
-func connectStreams(command *exec.Cmd, options RunOptions) error {
+func connectStreams(command *exec.Cmd, creation *creationMonitor, options RunOptions) error {
 	command.Stdout, command.Stderr = options.Stdout, options.Stderr
 	for _, output := range []*io.Writer{&command.Stdout, &command.Stderr} {
 		if *output != nil {
-			*output = lossyWriter{*output}
+			*output = lossyWriter{*output, creation}
 		}
 	}
 	if options.Stdin == nil {
@@ -242,20 +259,25 @@ func connectStreams(command *exec.Cmd, options RunOptions) error {
 	if err == nil {
 		go func() {
 			defer input.Close()
-			_, _ = io.Copy(input, options.Stdin) // It fails if the container exits first.
+			creation.copyInput(input, options.Stdin)
 		}()
 	}
 	return err
 }
 
-func waitForSupervisor(ctx context.Context, command *exec.Cmd, control io.Writer, options RunOptions) (int, error) {
+func waitForSupervisor(ctx context.Context, command *exec.Cmd, control io.Writer, creation *creationMonitor, options RunOptions) (int, error) {
 	waitResult := make(chan error, 1)
 	go func() { waitResult <- command.Wait() }()
-	cancellation := ctx.Done()
+	cancellation, creationFinished := ctx.Done(), creation.finished
+	var signals <-chan os.Signal
 	var killTimer <-chan time.Time
 	for {
 		select {
-		case received := <-options.Signals:
+		case <-creationFinished:
+			if creationFinished = nil; creation.isCreated {
+				signals = options.Signals
+			}
+		case received := <-signals:
 			request, _ := received.(syscall.Signal)
 			if request == unix.SIGTERM {
 				request = stopRequest

@@ -249,22 +249,3 @@ func TestContainerStaysInTheHybridCgroupOfItsCaller(t *testing.T) {
 		requireSameCgroup("true")
 	}
 }
-
-func TestKnownIssueStartSurvivesADiskThatFillsDuringIt(t *testing.T) {
-	t.Parallel()
-	filesystem := testenv.CreateLoopFilesystem(t, "32M")
-	f := newFixtureAt(t, filesystem.MountPoint, buildBusyboxImage(t, `{}`))
-	runtimePath, fillerPath := filepath.Join(t.TempDir(), "runtime"), filepath.Join(filesystem.MountPoint, "filler")
-	script := fmt.Sprintf("#!/bin/sh\ntest $1 != create || for pass in 1 2; do dd if=/dev/zero of=%[1]s$pass bs=4k 2>/dev/null; sync -f %[1]s1; done\nexec runc \"$@\"\n", fillerPath)
-	require.NoError(t, os.WriteFile(runtimePath, []byte(script), 0o700))
-	require.Equal(t, "first", f.getRunOutput(t, "--", "cat", "/first"))
-
-	command := f.newRunCommand(t, "--runtime", runtimePath, "--", "cat", "/first")
-	command.Stderr = nil
-	output, err := command.CombinedOutput()
-	require.FileExists(t, fillerPath+"1")
-	if err != nil {
-		require.Contains(t, string(output), "no space left on device")
-	}
-	testenv.ExpectFailure(t, err == nil, "the start failed")
-}

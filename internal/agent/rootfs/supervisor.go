@@ -25,6 +25,8 @@ const (
 	// controlDescriptor delivers one byte for each signal to pass on. lockDescriptor holds the instance's lock.
 	controlDescriptor = 3
 	lockDescriptor    = 4
+	// statusDescriptor receives one byte after the runtime's "create" has succeeded, and before its "start".
+	statusDescriptor = 5
 	// stopRequest, in place of a signal number, selects the image's stop signal.
 	stopRequest = 0
 	// unitSignalDelay is how long a stop request waits for the SIGTERM that systemd may be sending to the whole unit.
@@ -47,6 +49,7 @@ func runSupervisor(config supervisorConfig) (exitCode int, err error) {
 	signal.Notify(unitSignals, unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT)
 	unix.CloseOnExec(controlDescriptor)
 	unix.CloseOnExec(lockDescriptor)
+	unix.CloseOnExec(statusDescriptor)
 	if err := unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NOEXEC|unix.MS_NODEV, ""); err != nil {
 		return 0, fmt.Errorf("mount /proc: %w", err)
 	}
@@ -91,6 +94,9 @@ func startContainer(config supervisorConfig) (processID, exitCode int, err error
 	}
 	if err := moveToOwnHybridCgroup(processID); err != nil {
 		slog.Warn("systemd will not list the container's processes", "error", err)
+	}
+	if _, err := unix.Write(statusDescriptor, []byte{0}); err != nil {
+		return 0, 0, fmt.Errorf("report the creation of container %s: %w", containerID, err)
 	}
 	exitCode, err = callRuntime(config.Runtime, "start", containerID)
 	return processID, exitCode, err

@@ -19,7 +19,7 @@ const consoleSocket = "console.sock"
 
 // startTerminalRelay connects the pseudoterminal that the runtime will send to the streams of options. Call stopRelay
 // once the container has exited. It waits for the remaining output and restores the user's terminal.
-func (i *instance) startTerminalRelay(options RunOptions) (stopRelay func() error, err error) {
+func (i *instance) startTerminalRelay(creation *creationMonitor, options RunOptions) (stopRelay func() error, err error) {
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: getDescriptorPath(i.lock) + "/" + consoleSocket})
 	if err != nil {
 		return nil, err
@@ -29,7 +29,7 @@ func (i *instance) startTerminalRelay(options RunOptions) (stopRelay func() erro
 	go func() {
 		terminal, err := receiveTerminal(listener)
 		if err == nil {
-			err = errors.Join(relayTerminal(terminal, options), terminal.Close())
+			err = errors.Join(relayTerminal(terminal, creation, options), terminal.Close())
 		}
 		result <- err
 	}()
@@ -67,7 +67,7 @@ func receiveTerminal(listener *net.UnixListener) (*os.File, error) {
 }
 
 // relayTerminal returns when no process has the other side of terminal open.
-func relayTerminal(terminal *os.File, options RunOptions) error {
+func relayTerminal(terminal *os.File, creation *creationMonitor, options RunOptions) error {
 	if input, isFile := options.Stdin.(*os.File); isFile && term.IsTerminal(int(input.Fd())) {
 		previous, err := term.MakeRaw(int(input.Fd()))
 		if err != nil {
@@ -82,9 +82,9 @@ func relayTerminal(terminal *os.File, options RunOptions) error {
 	}
 
 	if options.Stdin != nil {
-		go func() { _, _ = io.Copy(terminal, options.Stdin) }() // It fails if the container exits first.
+		go creation.copyInput(terminal, options.Stdin)
 	}
-	if _, err := io.Copy(lossyWriter{options.Stdout}, terminal); !errors.Is(err, unix.EIO) {
+	if _, err := io.Copy(lossyWriter{options.Stdout, creation}, terminal); !errors.Is(err, unix.EIO) {
 		return err
 	}
 	return nil
