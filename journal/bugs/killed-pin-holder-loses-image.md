@@ -10,13 +10,13 @@
 
 **Cost.** Two passes over `/proc` for each collection, and two for each layer that is removed.
 
-**Open.** A collector that has its own PID namespace too sees none of those tables. It then shares only the disk with the mount, and that refuses writes. Locks and leases
-belong to open files, of which an idle overlay has none, and overlayfs locks only directories on a writable mount. Refusing the mount would break the promise that a read-only disk
-starts its images. The pin holder stays for such a collector, and for release 2.
+**Isolated collectors.** A collector that has its own PID namespace too sees none of those tables, and still collected the image. Locks and leases belong to open files, of which an idle
+overlay has none, and overlayfs locks only directories on a writable mount. A review by another developer (a model) found that a loop device keeps a file open without a process.
 
-**Review** by another developer (a model). "No fix exists" is too strong. A loop device keeps a file open without a process, and in an experiment it kept that file's lock after its creator had exited.
-But nothing ends it with the mount: the collector in this case cannot see the instance, so the image would stay, and the damaged disk could not be unmounted for `fsck`, until a reboot.
-An autoclearing device ends only with a filesystem on it, which each such mount would have to build as a further layer. Both would burden every mount on a read-only disk to cover one
-set-up that a shared `/run/wisp-instances` repairs, so neither was implemented.
+Such a mount now has a further, empty layer: an ext2 filesystem of 8 KiB in a memfd, on an autoclearing loop device. The memfd has the name that the mount's source has, and collectors
+read it in `/sys/block`, which no namespace hides. The kernel detaches the device with the overlay's last reference, and it holds no file of the damaged disk.
 
-**Tests.** `TestMountOnReadOnlyDiskKeepsItsImageWithoutItsPinHolder`, `TestKnownIssueIsolatedCollectionMissesAMountWithoutItsPinHolder`.
+That costs one loop device for each mount on a read-only disk. Where `wisp mount` cannot get one, it warns and mounts, because a read-only disk must start its images. The mount table and
+the pin holder stay for that case, for a collector without sysfs, and for release 2.
+
+**Tests.** `TestMountOnReadOnlyDiskKeepsItsImageWithoutItsPinHolder`, `TestIsolatedCollectionKeepsAMountWithoutItsPinHolder`, `TestWriteOnReadOnlyDiskChangesEveryHardlink`.

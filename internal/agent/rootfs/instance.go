@@ -41,6 +41,8 @@ type instance struct {
 	pin *os.File
 	// lacksMarker means that store.MarkMemoryInstance has failed.
 	lacksMarker bool
+	// pinLayer, unless empty, is the directory that mountUnmarkedImage adds below the store.
+	pinLayer string
 	// largeXattrEntries is the layer of the entries that a disk may not store exactly. It is usually empty.
 	largeXattrEntries []manifest.Entry
 	// hasStarted means that the container may have run, so its start must not be repeated.
@@ -134,7 +136,7 @@ func (m *Manager) releaseInstance(directory string) (isUnused bool, err error) {
 	if isUsed, err := isMountedAnywhere(directory); isUsed || err != nil {
 		return false, err
 	}
-	for _, name := range []string{releaseDirectory, writableDirectory, stubsDirectory, stackedDirectory, memoryDirectory, xattrsDirectory} {
+	for _, name := range []string{releaseDirectory, writableDirectory, stubsDirectory, stackedDirectory, memoryDirectory, xattrsDirectory, pinDirectory} {
 		_ = unix.Unmount(filepath.Join(directory, name), unix.MNT_DETACH) // It fails if nothing is mounted there.
 	}
 	if target, _ := os.Readlink(m.getFormerLinkPath(directory)); target != "" {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
@@ -130,11 +131,14 @@ func TestPinHolderInheritsNoLock(t *testing.T) {
 // killedPinHolderScript mounts in a PID namespace, whose end kills the pin holder.
 const killedPinHolderScript = readOnlyDiskScript + ` && set -- unshare --pid --fork "$@"`
 
+// noLoopDeviceScript leaves only the mount table to show a mount.
+const noLoopDeviceScript = "mount --bind /dev/null /dev/loop-control && "
+
 func TestMountOnReadOnlyDiskKeepsItsImageWithoutItsPinHolder(t *testing.T) {
 	t.Parallel()
 	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))
 	f.removeMount(t, f.mountImage(t, rootfs.MountOptions{})) // The next mount uses these layers on the disk.
-	root, endNamespace := f.mountInPrivateNamespace(t, killedPinHolderScript, f.dataDirectory)
+	root, endNamespace := f.mountInPrivateNamespace(t, noLoopDeviceScript+killedPinHolderScript, f.dataDirectory)
 	f.replaceImage(t)
 	require.Equal(t, "first", readText(t, root, "first"))
 
@@ -143,14 +147,33 @@ func TestMountOnReadOnlyDiskKeepsItsImageWithoutItsPinHolder(t *testing.T) {
 	f.waitUntilCollected(t, []byte("first"))
 }
 
-func TestKnownIssueIsolatedCollectionMissesAMountWithoutItsPinHolder(t *testing.T) {
+func TestIsolatedCollectionKeepsAMountWithoutItsPinHolder(t *testing.T) {
 	t.Parallel()
-	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))
+	for _, flag := range []string{"--read-only=false", "--read-only"} {
+		f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))
+		f.removeMount(t, f.mountImage(t, rootfs.MountOptions{})) // The next mount uses these layers on the disk.
+		f.waitUntilReleased(t)
+		root, endNamespace := f.mountInPrivateNamespace(t, killedPinHolderScript+" "+flag, f.dataDirectory)
+		f.replaceImage(t)
+		testenv.RunCommand(t, exec.CommandContext(t.Context(), "unshare", "--pid", "--fork", "--mount-proc", testenv.BuildWisp(t), "prune", "--data-dir", f.dataDirectory))
+		require.Equal(t, "first", readText(t, root, "first"), flag)
+
+		endNamespace()
+		f.waitUntilCollected(t, []byte("first"))
+	}
+}
+
+func TestWriteOnReadOnlyDiskChangesEveryHardlink(t *testing.T) {
+	t.Parallel()
+	image := storetest.NewImage()
+	for _, path := range []string{"a", "b"} {
+		image.AddFile(manifest.Entry{Path: path, Mode: 0o644, HardlinkGroup: "inode"}, "old")
+	}
+	f := newFixtureAt(t, testenv.CreateLoopFilesystem(t, "16M").MountPoint, image)
 	root, _ := f.mountInPrivateNamespace(t, killedPinHolderScript, f.dataDirectory)
-	f.replaceImage(t)
-	testenv.RunCommand(t, exec.CommandContext(t.Context(), "unshare", "--pid", "--fork", "--mount-proc", testenv.BuildWisp(t), "prune", "--data-dir", f.dataDirectory))
-	_, err := os.ReadFile(filepath.Join(root, "first"))
-	testenv.ExpectFailure(t, err == nil, fmt.Sprint(err))
+	requireEqualTrees(t, f.exportImage(t), root)
+	require.NoError(t, os.WriteFile(filepath.Join(root, "a"), []byte("new"), 0))
+	require.Equal(t, "new", readText(t, root, "b"))
 }
 
 func TestCopyOfAnEndedMountIsRemoved(t *testing.T) {

@@ -44,8 +44,11 @@ func (m *Manager) Mount(ctx context.Context, reference, directory string, option
 			return err
 		}
 		image = created.image
-		err := created.mountImage(ctx, directory, options)
-		if err == nil && created.lacksMarker {
+		if !created.lacksMarker {
+			return created.mountImage(ctx, directory, options)
+		}
+		err := created.mountUnmarkedImage(ctx, directory, options)
+		if err == nil {
 			created.startPinHolder()
 		}
 		return err
@@ -122,6 +125,9 @@ func (i *instance) mountLayers(mountPoint string, options MountOptions, stubDire
 	}
 	if i.lacksMarker {
 		image.source += "." + i.manager.store.FormatMountPin(i.image.Manifest)
+	}
+	if i.pinLayer != "" {
+		image.lowerDirectories = append(image.lowerDirectories, i.pinLayer)
 	}
 	if i.isInMemory && !needsTmpfs && !options.IsReadOnly {
 		return i.mountWithPrivateTmpfs(image, mountPoint)

@@ -9,13 +9,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// FormatMountPin returns the text that, in the source of a mount, keeps the image with the given root digest from
-// collection. It needs neither a write nor a process, but binds only collectors that see a process with that mount.
+// FormatMountPin returns the text that, in the source of a mount or the name of a loop device's backing file, keeps the
+// image with the given root digest from collection. It needs neither a write nor a process. A source binds only
+// collectors that see a process with that mount.
 func (s *Store) FormatMountPin(root object.Digest) string {
 	return "pin." + formatInodeID(s.directory) + "." + root.Hex()
 }
 
-// ListMountPins returns the root digests of the held images that have a mount with the result of FormatMountPin.
+// ListMountPins returns the root digests of the held images that have a mount or loop device with the result of FormatMountPin.
 // It reads every mount table, so callers use it only before a deletion.
 func (s *Store) ListMountPins() ([]object.Digest, error) {
 	current, err := s.readState()
@@ -29,7 +30,7 @@ func (s *Store) findMountPins(records []manifestRecord) (roots []object.Digest) 
 	if len(records) == 0 {
 		return nil
 	}
-	tables := readMountTables()
+	tables := append(readMountTables(), readBackingFileNames()...)
 	for _, record := range records {
 		pin := []byte(s.FormatMountPin(record.Manifest))
 		if slices.ContainsFunc(tables, func(table []byte) bool { return bytes.Contains(table, pin) }) {
@@ -37,6 +38,16 @@ func (s *Store) findMountPins(records []manifestRecord) (roots []object.Digest) 
 		}
 	}
 	return roots
+}
+
+// readBackingFileNames returns the paths of the backing files of all loop devices, which no namespace hides.
+func readBackingFileNames() (names [][]byte) {
+	paths, _ := filepath.Glob("/sys/block/loop*/loop/backing_file") // It fails only for a malformed pattern.
+	for _, path := range paths {
+		name, _ := os.ReadFile(path) // It fails if the device has been detached.
+		names = append(names, name)
+	}
+	return names
 }
 
 // readMountTables returns the mountinfo of one process for each mount namespace and root directory.

@@ -1,0 +1,53 @@
+package rootfs
+
+import (
+	"context"
+	"log/slog"
+	"os"
+
+	"github.com/containerd/containerd/v2/core/mount"
+	"golang.org/x/sys/unix"
+)
+
+// A collector with its own /run and PID namespace sees neither an instance in memory nor its mount table, but sysfs shows
+// it the backing file of every loop device. So a mount without a marker has an empty layer on a loop device, whose
+// backing file is named by store.FormatMountPin. The kernel detaches that device when the overlay ends.
+
+// pinDirectory is the temporary mount point of that layer.
+const pinDirectory = "pin"
+
+// mountUnmarkedImage is mountImage, with that layer if the system can provide it.
+func (i *instance) mountUnmarkedImage(ctx context.Context, mountPoint string, options MountOptions) error {
+	mountLayer := func(directory string) error {
+		return mountEmptyLoopDevice(i.manager.store.FormatMountPin(i.image.Manifest), directory)
+	}
+	err := i.useTemporaryMount(pinDirectory, mountLayer, func(directory string) error {
+		i.pinLayer = directory
+		return i.mountImage(ctx, mountPoint, options)
+	})
+	if i.pinLayer != "" {
+		return err
+	}
+	slog.Warn("cannot mount a loop device; an agent with its own /run and PID namespace keeps this image only while "+pinHolderName+" runs", "error", err)
+	return i.mountImage(ctx, mountPoint, options)
+}
+
+// mountEmptyLoopDevice mounts an empty read-only filesystem, whose backing file is in memory and is called name.
+func mountEmptyLoopDevice(name, mountPoint string) error {
+	descriptor, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("memfd_create", err)
+	}
+	backingFile := os.NewFile(uintptr(descriptor), name)
+	defer backingFile.Close()
+	if _, err := backingFile.Write(buildEmptyExt2()); err != nil {
+		return err
+	}
+
+	device, err := mount.SetupLoop(getDescriptorPath(backingFile), mount.LoopParams{Readonly: true, Autoclear: true})
+	if err != nil {
+		return err
+	}
+	defer device.Close()
+	return os.NewSyscallError("mount", unix.Mount(device.Name(), mountPoint, "ext4", unix.MS_RDONLY, "")) // Most kernels have no other driver for ext2.
+}
