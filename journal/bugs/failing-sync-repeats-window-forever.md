@@ -8,6 +8,6 @@
 
 **Fix.** A failed sync of segments itself stops downloads, for 30 s that double up to 90 s. `ENOSPC` in the probe prolongs that. A first failure that the probe shows too ends as soon as the probe succeeds.
 
-**Cost.** One transient failure delays a lone robot by 30 s. A disk that passes every probe and fails every other sync still costs a window in 90 s. The first limit was 8 minutes, and an independent tester (a model) of the site fixes showed that a recovered disk then missed the 2 minutes for convergence.
+**Cost.** One transient failure delays a lone robot by 30 s. A disk that passes every probe and fails every other sync still costs a window in 90 s. The first limit was [too long](recovered-disk-waits-for-backoff.md).
 
 **Test.** `TestFailedSyncStopsDownloadsAlthoughTheProbeSucceeds`.
