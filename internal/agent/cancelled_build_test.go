@@ -13,6 +13,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
+// budgetInterval exceeds the inventory interval, in which an agent enforces --disk-budget once.
+const budgetInterval = 12 * time.Second
+
 func TestLaterUpdatesDoNotDownloadTheManifestOfARolledBackBuild(t *testing.T) {
 	s := startSite(t)
 	robot, cancelled := s.startAgents(1)[0], fileSizes{}
@@ -129,7 +132,7 @@ func TestDiskBudgetKeepsAPausedDownloadOfARobotWithoutTheTagsVersion(t *testing.
 	s.upstreamMutex.Unlock()
 	s.requireImage(followedTag, base, baseFiles, robot)
 	s.isUplinkSlow.Store(false)
-	time.Sleep(12 * time.Second) // The agent enforces the budget once per inventory interval.
+	time.Sleep(budgetInterval)
 
 	s.uplinkBytes.Store(0)
 	s.runAdmin("rollout", "resume", followedTag)
@@ -195,8 +198,8 @@ func TestDiskBudgetKeepsAnInterruptedPullOfARolledBackBuild(t *testing.T) {
 	require.Subset(t, robot.listParts(), kept)
 }
 
-// Release 2 does not record which manifests a robot has requested, so its downloads count as replicas after the upgrade.
-func TestKnownIssueDiskBudgetDeletesAnInterruptedPullOfRelease2(t *testing.T) {
+// Release 2 does not record which manifests a robot has requested.
+func TestDiskBudgetKeepsAnInterruptedPullOfRelease2(t *testing.T) {
 	s := startSite(t)
 	follower, currentExecutable := s.newRobot().startAgent("--follow", followedTag), s.executable
 	s.rollBackDownload(follower, generateLargeBuild("model", 32*mebibyte), 3*mebibyte)
@@ -217,11 +220,33 @@ func TestKnownIssueDiskBudgetDeletesAnInterruptedPullOfRelease2(t *testing.T) {
 	paths := robot.listBundleParts()
 	require.NotEmpty(t, paths)
 	s.requireImage(followedTag, s.pushImage(followedTag, fileSizes{"fix": 1}), fileSizes{"fix": 1}, follower)
-	robot.expectDeletedParts(paths)
+	time.Sleep(2 * budgetInterval) // The follower publishes the abandonment, and then the robot applies it.
+	require.Subset(t, robot.listParts(), paths)
 }
 
-// A manifest has one cancellation record, so that of the second tag replaces that of the first.
-func TestKnownIssueDiskBudgetDeletesAPausedDownloadThatAnotherTagAbandons(t *testing.T) {
+func TestDiskBudgetDeletesAnUpdateOfRelease2ThatIsAbandonedAfterTheUpgrade(t *testing.T) {
+	s := startSite(t)
+	currentExecutable, baseFiles := s.executable, fileSizes{"base": 1}
+	base := s.pushImage(followedTag, baseFiles)
+	s.executable = testenv.BuildRelease2(t)
+	robot := s.newRobot().startAgent("--follow", followedTag)
+	s.executable = currentExecutable
+	s.waitUntil("the base is ready", func() bool { return robot.hasImage(base) })
+	s.isUplinkSlow.Store(true)
+	s.pushImage(followedTag, generateLargeBuild("model", 32*mebibyte))
+	s.waitUntil("the update has stored a bundle", func() bool { return len(robot.listBundleParts()) > 0 })
+	robot.stopAgent(syscall.SIGTERM)
+	paths := robot.listBundleParts()
+	require.NotEmpty(t, paths)
+
+	s.runAdmin("rollout", "rollback", followedTag)
+	robot.startAgent("--follow", followedTag, "--disk-budget", "1KiB")
+	s.waitUntil("the robot has rolled back", func() bool { return robot.getStatus().Images[0].Sequence == 3 })
+	s.pushImage(followedTag, fileSizes{"fix": 1})
+	s.waitUntil("the abandoned download is deleted", func() bool { return !robot.hasAnyPart(paths) })
+}
+
+func TestDiskBudgetKeepsAPausedDownloadUntilEveryTagAbandonsIt(t *testing.T) {
 	s := startSite(t)
 	robot := s.newRobot().startAgent("--follow", followedTag, "--follow", otherTag, "--disk-budget", "1KiB")
 	tags, baseFiles := []string{followedTag, otherTag}, fileSizes{"base": 1}
@@ -250,17 +275,13 @@ func TestKnownIssueDiskBudgetDeletesAPausedDownloadThatAnotherTagAbandons(t *tes
 	require.NotEmpty(t, paths)
 
 	s.isUplinkSlow.Store(false)
-	s.pushImage(otherTag, fileSizes{"fix": 1})
-	robot.expectDeletedParts(paths)
-}
+	files := fileSizes{"fix": 1}
+	s.requireImage(otherTag, s.pushImage(otherTag, files), files, robot)
+	time.Sleep(budgetInterval)
+	require.Subset(t, robot.listParts(), paths)
 
-// expectDeletedParts ends the test of a known issue. A correct agent keeps the parts at paths until waitTimeout.
-func (r *testRobot) expectDeletedParts(paths []string) {
-	r.site.Helper()
-	for deadline := time.Now().Add(waitTimeout); r.hasAnyPart(paths) && time.Now().Before(deadline); {
-		time.Sleep(100 * time.Millisecond)
-	}
-	testenv.ExpectFailure(r.site, r.hasAnyPart(paths), "the parts of the download were deleted")
+	s.pushImage(followedTag, files)
+	s.waitUntil("the abandoned download is deleted", func() bool { return !robot.hasAnyPart(paths) })
 }
 
 func TestSmallEditUsesTheCancelledDownloadOfAPeer(t *testing.T) {

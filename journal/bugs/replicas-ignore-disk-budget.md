@@ -8,8 +8,6 @@
 
 **Fix.** That robot publishes the abandoned manifests of which a peer stores a plan. It keeps its record for 30 days, because a replica may be switched off. A robot that has itself requested the manifest ignores its peers' statements.
 
-**Cost.** A field of the peer state, and a small file for each cancelled update. A download that release 2 left has no record, so it counts as a replica.
+**Cost.** A field of the peer state, and a small file for each cancelled update. A download that release 2 left has no record, so it [counted as a replica](disk-budget-deletes-download-of-release-2.md).
 
 **Test.** `TestDiskBudgetDeletesReplicasOfAbandonedDownloads`.
-
-**Open.** Release 2 does not record its requests, so its downloads count as replicas after the upgrade (`TestKnownIssueDiskBudgetDeletesAnInterruptedPullOfRelease2`). No fix was attempted.

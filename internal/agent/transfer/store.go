@@ -48,6 +48,7 @@ type Store struct {
 	mesh                         *peer.Mesh
 	logger                       *slog.Logger
 	checkSpace                   func(*Transfer) error
+	notifyNewPlan                func(protocol.Plan)
 
 	changed      notify.Signal // any change, here or at a peer
 	localChanged notify.Signal // a change here
@@ -83,6 +84,7 @@ func Open(config Config) *Store {
 		trust: config.Trust, mesh: config.Mesh, logger: cmp.Or(config.Logger, slog.Default()),
 		transfers: map[object.Digest]*Transfer{}, parts: map[object.Digest]*part{}, removed: map[object.Digest]bool{},
 		unsynced: newSyncBatch(), orphans: map[object.Digest]string{}, checkSpace: func(*Transfer) error { return nil },
+		notifyNewPlan: func(protocol.Plan) {},
 	}
 	s.loadTransfers()
 	s.detectReadFailure()
@@ -108,6 +110,9 @@ func (s *Store) Run(ctx context.Context) error {
 // Changed returns a channel that is closed when a transfer next changes, here or at a peer.
 func (s *Store) Changed() <-chan struct{} { return s.changed.Wait() }
 
+// SetPlanListener makes Add call listener before it stores a new plan. Call it before Run and Add.
+func (s *Store) SetPlanListener(listener func(protocol.Plan)) { s.notifyNewPlan = listener }
+
 // Add verifies and stores a plan, or returns the transfer that has its ID. From then on the transfer copies
 // every descriptor and segment of that plan that a peer holds.
 func (s *Store) Add(signed protocol.Signed[protocol.Plan]) (*Transfer, error) {
@@ -121,6 +126,7 @@ func (s *Store) Add(signed protocol.Signed[protocol.Plan]) (*Transfer, error) {
 	if existing := s.FindTransfer(t.ID()); existing != nil {
 		return existing, existing.replaceSignature(signed)
 	}
+	s.notifyNewPlan(t.plan)
 	if err := t.appendRecord(signed); err != nil {
 		return nil, fmt.Errorf("store plan %s: %w", t.ID(), err)
 	}

@@ -1,8 +1,6 @@
 package updater
 
 import (
-	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,10 +15,15 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-const cancellationPrefix = "cancelled-v1-"
+const (
+	// cancellationPrefix is followed by a manifest's digest, and then by that of a reference or by replicaSuffix.
+	cancellationPrefix = "cancelled-v1-"
+	// replicaSuffix names an empty file which states that this robot's requests for the manifest, if any, have records.
+	replicaSuffix = "-replica"
+)
 
 // cancellation records that a move of a followed tag has ended this robot's update. A pause and a rollback
-// look alike until the tag has a further ready image. An interrupted update has an empty file instead, and a replica none.
+// look alike until the tag has a further ready image. An interrupted update has an empty file instead.
 type cancellation struct {
 	Reference protocol.Reference `cbor:"1,keyasint"`
 	// ReadyVersion was ready for Reference at that time. It is zero if none was.
@@ -29,95 +32,135 @@ type cancellation struct {
 	RollbackVersion object.Digest `cbor:"3,keyasint"`
 }
 
-func (u *Updater) getCancellationPath(manifest object.Digest) string {
-	return filepath.Join(u.config.PendingDirectory, cancellationPrefix+manifest.Hex())
+func formatRecordName(manifest object.Digest, reference protocol.Reference) string {
+	return cancellationPrefix + manifest.Hex() + "-" + object.ComputeDigest([]byte(reference.String())).Hex()
 }
 
-// resetCancellation records that this robot requests manifest, so that no earlier cancellation and none of a peer applies to it.
-func (u *Updater) resetCancellation(manifest object.Digest) {
+// writeRecord does not sync, because recordUnknownRequests keeps a download that has lost its records.
+func (u *Updater) writeRecord(name string, content []byte) {
 	err := durable.MakeDirectory(u.config.PendingDirectory, 0o700)
 	if err == nil {
-		err = os.WriteFile(u.getCancellationPath(manifest), nil, 0o600)
+		err = os.WriteFile(filepath.Join(u.config.PendingDirectory, name), content, 0o600)
 	}
 	if err != nil {
-		u.config.Logger.Warn("record requested update", "manifest", manifest, "error", err)
+		u.config.Logger.Warn("record the state of an update", "file", name, "error", err)
 	}
 }
 
-// saveCancellation does not sync, because a lost record only keeps a download.
+// resetCancellation records that this robot requests manifest for reference, so that no earlier cancellation, and none of
+// another reference or a peer, applies to it.
+func (u *Updater) resetCancellation(manifest object.Digest, reference protocol.Reference) {
+	u.writeRecord(formatRecordName(manifest, reference), nil)
+}
+
+func (u *Updater) recordReplica(plan protocol.Plan) {
+	u.writeRecord(cancellationPrefix+plan.Manifest.Hex()+replicaSuffix, nil)
+}
+
+// recordUnknownRequests treats the stored plans that have no record, such as those of release 2, as interrupted updates:
+// of the followed references that are going to resume them, or else of a pull.
+func (u *Updater) recordUnknownRequests() {
+	var resumed []object.Digest
+	for _, reference := range u.config.Followed {
+		if release, isPending := u.loadPendingRelease(reference); isPending {
+			image, _ := u.selectTarget(release) // It is zero if the version lacks the platform.
+			resumed = append(resumed, image.Manifest)
+		}
+	}
+
+	records := u.indexRecords()
+	for _, stored := range u.config.Transfers.List() {
+		if manifest := stored.Plan().Manifest; len(records[manifest]) == 0 && !slices.Contains(resumed, manifest) {
+			u.resetCancellation(manifest, protocol.Reference{})
+		}
+	}
+}
+
 func (u *Updater) saveCancellation(release coordinator.Release, manifest object.Digest) {
 	reference := release.Reference
 	references, err := u.store.ListReferences()
-	if err == nil {
-		record := cancellation{Reference: reference, ReadyVersion: references[reference.String()].Current.Version}
-		if latest := u.coordinator.Snapshot().Tags[reference]; latest.Record.RollbackSequence > release.Sequence {
-			record.RollbackVersion = latest.Digest
-		}
-		err = os.WriteFile(u.getCancellationPath(manifest), protocol.Marshal(record), 0o600)
-	}
 	if err != nil {
 		u.config.Logger.Warn("record cancelled update", "reference", reference, "error", err)
+		return
 	}
+	record := cancellation{Reference: reference, ReadyVersion: references[reference.String()].Current.Version}
+	if latest := u.coordinator.Snapshot().Tags[reference]; latest.Record.RollbackSequence > release.Sequence {
+		record.RollbackVersion = latest.Digest
+	}
+	u.writeRecord(formatRecordName(manifest, reference), protocol.Marshal(record))
 }
 
-func (u *Updater) loadCancellation(manifest object.Digest) (record cancellation, err error) {
-	data, err := os.ReadFile(u.getCancellationPath(manifest))
-	if err == nil {
-		err = protocol.Unmarshal(data, &record)
+// indexRecords returns the paths of the records by manifest.
+func (u *Updater) indexRecords() map[object.Digest][]string {
+	entries, _ := os.ReadDir(u.config.PendingDirectory) // The directory is absent before the first update.
+	paths := map[object.Digest][]string{}
+	for _, entry := range entries {
+		name, isRecord := strings.CutPrefix(entry.Name(), cancellationPrefix)
+		name, _, _ = strings.Cut(name, "-")
+		if manifest, err := object.ParseDigest("sha256:" + name); isRecord && err == nil {
+			paths[manifest] = append(paths[manifest], filepath.Join(u.config.PendingDirectory, entry.Name()))
+		}
 	}
-	return record, err
+	return paths
 }
 
-// isAbandoned reports whether a further version of its tag has become ready since the update to manifest was cancelled.
-// For a replica, the peers that requested manifest state that.
-func (u *Updater) isAbandoned(manifest object.Digest) bool {
-	snapshot := u.coordinator.Snapshot()
-	record, err := u.loadCancellation(manifest)
-	if errors.Is(err, fs.ErrNotExist) {
-		return slices.ContainsFunc(snapshot.View[1:], func(peer site.Member) bool { return slices.Contains(peer.AbandonedManifests, manifest) })
+func isRequestRecord(path string) bool { return !strings.HasSuffix(path, replicaSuffix) }
+
+// isRequestAbandoned reports whether path has a cancellation, since which a further version of its tag has become ready.
+func isRequestAbandoned(snapshot coordinator.Snapshot, path string) bool {
+	var record cancellation
+	data, err := os.ReadFile(path)
+	if err != nil || protocol.Unmarshal(data, &record) != nil {
+		return false
 	}
 	image, isReady := findReadyImage(snapshot, protocol.ImageStatus{Reference: record.Reference})
-	return err == nil && isReady && image.Digest != record.ReadyVersion && image.Digest != record.RollbackVersion
+	return isReady && image.Digest != record.ReadyVersion && image.Digest != record.RollbackVersion
+}
+
+// isAbandoned reports whether this robot has abandoned each of its requests for manifest, whose records are at paths.
+// For a replica, the peers that requested manifest state that.
+func isAbandoned(snapshot coordinator.Snapshot, manifest object.Digest, paths []string) bool {
+	if !slices.ContainsFunc(paths, isRequestRecord) {
+		return slices.ContainsFunc(snapshot.View[1:], func(peer site.Member) bool { return slices.Contains(peer.AbandonedManifests, manifest) })
+	}
+	return !slices.ContainsFunc(paths, func(path string) bool { return isRequestRecord(path) && !isRequestAbandoned(snapshot, path) })
 }
 
 // updateCancellations deletes the obsolete records, and publishes the abandoned updates of which a peer stores a plan.
 func (u *Updater) updateCancellations() {
-	entries, _ := os.ReadDir(u.config.PendingDirectory) // The directory is absent before the first update.
-	view := u.coordinator.Snapshot().View
+	records := u.indexRecords()
+	snapshot := u.coordinator.Snapshot()
 	var abandoned []object.Digest
-	for _, entry := range entries {
-		name, isRecord := strings.CutPrefix(entry.Name(), cancellationPrefix)
-		switch manifest, err := object.ParseDigest("sha256:" + name); {
-		case !isRecord || err != nil:
-		case u.isCancellationObsolete(view, manifest, entry):
-			_ = os.Remove(u.getCancellationPath(manifest)) // The next call tries again.
-		case len(view[1:].ListPlans(manifest)) > 0 && u.isAbandoned(manifest):
+	for manifest, paths := range records {
+		paths = slices.DeleteFunc(paths, func(path string) bool { return isRecordObsolete(snapshot, manifest, path) && os.Remove(path) == nil })
+		if len(snapshot.View[1:].ListPlans(manifest)) > 0 && slices.ContainsFunc(paths, isRequestRecord) && isAbandoned(snapshot, manifest, paths) {
 			abandoned = append(abandoned, manifest)
 		}
 	}
-	if !slices.Equal(abandoned, view[0].AbandonedManifests) {
+	if slices.SortFunc(abandoned, object.Digest.Compare); !slices.Equal(abandoned, snapshot.View[0].AbandonedManifests) {
 		u.coordinator.Publish(func(self *site.Member) { self.AbandonedManifests = abandoned })
 	}
 }
 
-// isCancellationObsolete reports whether the site has resumed an abandoned update, or no robot can have a plan for it.
+// isRecordObsolete reports whether the site has resumed an abandoned update, or no robot can have a plan for it.
 // A replica may be switched off, so a cancellation outlasts the plans of this robot.
-func (u *Updater) isCancellationObsolete(view site.View, manifest object.Digest, entry fs.DirEntry) bool {
-	if len(view.ListRequests(manifest)) > 0 || len(view[:1].ListPlans(manifest)) > 0 {
-		return view.NeedsDownload(manifest) && u.isAbandoned(manifest)
+func isRecordObsolete(snapshot coordinator.Snapshot, manifest object.Digest, path string) bool {
+	if view := snapshot.View; len(view.ListRequests(manifest)) > 0 || len(view[:1].ListPlans(manifest)) > 0 {
+		return view.NeedsDownload(manifest) && isRequestAbandoned(snapshot, path)
 	}
-	info, err := entry.Info()
+	info, err := os.Stat(path)
 	return err == nil && (info.Size() == 0 || time.Since(info.ModTime()) > transfer.MaxCancelledPlanAge)
 }
 
 // evictPlansBeyondBudget deletes abandoned plans, oldest first, to meet a configured budget. It waits for running
 // updates, which may use their files.
 func (u *Updater) evictPlansBeyondBudget() {
-	view := u.coordinator.Snapshot().View
-	if slices.ContainsFunc(view, func(member site.Member) bool { return len(member.Requests) > 0 }) {
+	snapshot := u.coordinator.Snapshot()
+	if slices.ContainsFunc(snapshot.View, func(member site.Member) bool { return len(member.Requests) > 0 }) {
 		return
 	}
-	plans := slices.DeleteFunc(view.ListCancelledPlans(), func(plan site.Plan) bool { return !u.isAbandoned(plan.Manifest) })
+	records := u.indexRecords()
+	plans := slices.DeleteFunc(snapshot.View.ListCancelledPlans(), func(plan site.Plan) bool { return !isAbandoned(snapshot, plan.Manifest, records[plan.Manifest]) })
 	for ; len(plans) > 0 && u.store.ExceedsConfiguredBudget(u.config.Transfers.CountStoredBytes(plans)); plans = plans[:len(plans)-1] {
 		u.removePlan(plans[len(plans)-1].ID)
 	}

@@ -67,7 +67,7 @@ func (u *Updater) installImage(ctx context.Context, image target) error {
 	if err := u.coordinator.AddRequest(ctx, u.describeTarget(image)); err != nil {
 		return err
 	}
-	u.resetCancellation(image.Manifest)
+	u.resetCancellation(image.Manifest, image.Status.Reference)
 	err := (&installation{Updater: u, target: image}).performAttempts(ctx)
 	ctx = context.WithoutCancel(ctx)
 	cleanupErr := u.publishInventory(ctx, err != nil)

@@ -80,6 +80,7 @@ type Updater struct {
 func New(ctx context.Context, config Config) (*Updater, error) {
 	u := &Updater{config: config, coordinator: config.Coordinator, store: config.Objects.store, decoders: decoding.NewPool(config.Mesh, config.Logger)}
 	config.Transfers.SetSpaceCheck(u.checkReplicationSpace)
+	config.Transfers.SetPlanListener(u.recordReplica)
 	u.coordinator.Publish(func(self *site.Member) {
 		self.FollowedTags = slices.DeleteFunc(slices.Clone(config.Followed), func(reference protocol.Reference) bool { return !reference.IsTag() })
 		self.Codecs = protocol.ListCodecIDs(bundle.SupportedCodecs())
@@ -87,7 +88,11 @@ func New(ctx context.Context, config Config) (*Updater, error) {
 			self.Codecs = protocol.ListCodecIDs([]bundle.Codec{bundle.CodecStored, bundle.CodecZstd})
 		}
 	})
-	return u, u.publishInventory(ctx, true)
+	err := u.publishInventory(ctx, true)
+	if err == nil {
+		u.recordUnknownRequests()
+	}
+	return u, err
 }
 
 // Run follows references and, while this robot leads, downloads for the site, until ctx ends.
