@@ -154,9 +154,13 @@ func (a *Activation) getRejection(image Image) Rejection {
 	return Rejection{}
 }
 
+func (s *state) canActivateCurrent(p Pointer) bool {
+	return p.IsCurrentActive() || !s.isWithdrawn(p.Current)
+}
+
 func (s *state) selectActive(p Pointer) Image {
 	isAutomatic := !s.IsActivationManual
-	if isAutomatic && p.findRejection(p.Current) == "" && (p.IsCurrentActive() || !s.isWithdrawn(p.Current)) {
+	if isAutomatic && p.findRejection(p.Current) == "" && s.canActivateCurrent(p) {
 		return p.Current
 	}
 	isWithdrawn := isAutomatic && s.isWithdrawn(p.Active) && !s.isAwaitingUntriedVersion(p)
@@ -215,12 +219,17 @@ func (a *Activation) removeRejection(image Image) {
 	a.Rejections = slices.DeleteFunc(a.Rejections, func(r Rejection) bool { return r.matchesImage(image) })
 }
 
-// activateCurrent selects the ready image even if it has failed.
-func (s *state) activateCurrent(p *Pointer) {
+// activateCurrent selects the ready image even if it has failed, but not if it is withdrawn.
+func (s *state) activateCurrent(p *Pointer) error {
+	if !s.canActivateCurrent(*p) {
+		return fmt.Errorf("the ready version %.12s of %s is withdrawn; activate the tag once its version %.12s is ready",
+			p.Current.Version.Hex(), p.Current.Reference, s.Tags[p.Current.Reference].Version.Hex())
+	}
 	if p.removeRejection(p.Current); p.IsCurrentActive() && p.Failure != "" {
 		p.restartSteps()
 	}
 	s.setActive(p, p.Current)
+	return nil
 }
 
 func (s *state) activatePending() (isModified bool) {

@@ -184,6 +184,29 @@ func newModelWithHistory(t *testing.T, count, failingVersion byte) *activationMo
 	return m
 }
 
+func TestManualActivationRefusesAWithdrawnVersion(t *testing.T) {
+	t.Parallel()
+	m := newModelWithHistory(t, 1, 0)
+	m.state.IsActivationManual = true
+	releaseVersion := func(version byte) {
+		m.releases = append(m.releases, object.Digest{version})
+		m.recordRelease(true)
+	}
+	releaseVersion(2)
+	m.finishDownload()
+	m.withdrawVersion()
+	releaseVersion(3)
+	p := m.getPointer()
+	require.ErrorContains(t, m.state.activateCurrent(&p), "is withdrawn")
+	require.Equal(t, object.Digest{1}, p.Active.Version)
+
+	releaseVersion(2)
+	require.NoError(t, m.state.activateCurrent(&p))
+	require.Equal(t, object.Digest{2}, p.Active.Version)
+	m.withdrawVersion()
+	require.NoError(t, m.state.activateCurrent(&p), "the version is already active")
+}
+
 func TestHealthyImageStaysUntilTheUntriedTargetOfARollbackIsReady(t *testing.T) {
 	t.Parallel()
 	for _, phase := range []Phase{PhaseHealthy, PhaseApplying, PhaseChecking} {

@@ -99,10 +99,13 @@ func (s *Store) FinishAnnouncement(image Image) error {
 }
 
 // Activate makes starts use the ready image of reference. If that has failed, its hook and health check run again.
+// It refuses a withdrawn image that is not already active.
 func (s *Store) Activate(reference string) (active Image, err error) {
 	err = s.runAfterActivation(func() error {
 		return s.updatePointer(reference, func(current *state, p *Pointer) error {
-			current.activateCurrent(p)
+			if err := current.activateCurrent(p); err != nil {
+				return err
+			}
 			active = p.Active
 			return nil
 		})
