@@ -1,7 +1,9 @@
 package agent_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -79,6 +81,25 @@ func TestLostManifestPageCostsNoFile(t *testing.T) {
 	next := fileSizes{"base": 2*mebibyte + 1000, "added": mebibyte}
 	s.requireImage(followedTag, s.pushImage(followedTag, next), next, robot)
 	s.requireUplinkBytes(mebibyte)
+}
+
+func TestWaitingUpdateDoesNotDelayARepairFromPeers(t *testing.T) {
+	s := startSite(t)
+	robots := s.startAgents(2)
+	s.requireImage(followedTag, s.pushImage(followedTag, firstBuild), firstBuild, robots...)
+	s.runAdmin("uplink", "pause", "depot")
+	s.pushImage(followedTag, fileSizes{"next": 2 * mebibyte})
+	s.waitUntil("the update waits", func() bool { return strings.Contains(robots[0].getStatus().StallReason, "paused") })
+
+	imageStore, err := store.OpenExisting(robots[0].directory)
+	require.NoError(t, err)
+	damageTime := time.Now()
+	damageFunctions["deleted"](robots[0], "first", mebibyte)
+	s.waitUntil("the image is repaired", func() bool {
+		pinned, err := imageStore.PinImage(t.Context(), followedTag)
+		return err == nil && pinned.Close() == nil
+	})
+	require.Less(t, time.Since(damageTime), time.Minute, "only a repair from the registry waits for maxRepairDelay")
 }
 
 func TestOlderImageInUseIsRepaired(t *testing.T) {

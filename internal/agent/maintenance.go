@@ -20,6 +20,8 @@ const (
 	minSealingInterval = time.Minute
 	// maxRepairInterval separates the attempts to repair an image whose content is unavailable.
 	maxRepairInterval = 5 * time.Minute
+	// maxRepairDelay is how long running updates postpone a repair from the registry.
+	maxRepairDelay = time.Minute
 )
 
 // maintainStore repairs the damage that any process detects, until ctx ends. Local repairs continue while a repair
@@ -33,9 +35,7 @@ func (r *robot) maintainStore(ctx context.Context, logger *slog.Logger) {
 			logger.Warn("repair the store", "error", err)
 		}
 
-		// A running update may replace the damaged image, and then the repair would waste the uplink. But that update
-		// may be waiting for the space of a collection.
-		if isDamaged && stopRepair == nil && (len(r.updater.ListProgress()) == 0 || r.store.IsCollectionBlocked()) {
+		if isDamaged && stopRepair == nil {
 			stopRepair = startTask(ctx, func(ctx context.Context) { r.repairImages(ctx, logger) })
 		} else if !isDamaged && stopRepair != nil {
 			stopRepair()
@@ -49,9 +49,28 @@ func (r *robot) maintainStore(ctx context.Context, logger *slog.Logger) {
 
 // repairImages repeats the repair of damaged images, from peers or the registry, until ctx ends.
 func (r *robot) repairImages(ctx context.Context, logger *slog.Logger) {
+	stopPeerRepair := startTask(ctx, func(ctx context.Context) { repeatRepair(ctx, logger, r.updater.RepairDuringUpdates) })
+	defer stopPeerRepair()
+
+	// A running update may replace the damaged image, and then the repair would waste the uplink. But that update
+	// may be waiting for the space of a collection.
+	delayRepair(ctx, func() bool { return len(r.updater.ListProgress()) > 0 && !r.store.IsCollectionBlocked() })
+	repeatRepair(ctx, logger, r.updater.RepairImages)
+}
+
+// delayRepair waits while shouldWait holds, for at most maxRepairDelay.
+func delayRepair(ctx context.Context, shouldWait func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, maxRepairDelay)
+	defer cancel()
+	for ctx.Err() == nil && shouldWait() {
+		_ = notify.Sleep(ctx, maintenanceInterval) // The loop checks ctx.
+	}
+}
+
+func repeatRepair(ctx context.Context, logger *slog.Logger, repair func(context.Context) error) {
 	delays := &backoff.ExponentialBackOff{InitialInterval: 2 * maintenanceInterval, Multiplier: 2, MaxInterval: maxRepairInterval}
 	for ctx.Err() == nil {
-		if err := r.updater.RepairImages(ctx); err != nil && !errors.Is(err, ctx.Err()) {
+		if err := repair(ctx); err != nil && !errors.Is(err, ctx.Err()) {
 			logger.Warn("repair damaged images", "error", err)
 		}
 		_ = notify.Sleep(ctx, delays.NextBackOff()) // The loop checks ctx.

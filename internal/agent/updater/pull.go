@@ -89,6 +89,30 @@ func (u *Updater) RepairImages(ctx context.Context) error {
 	return errors.Join(append(failures, err, u.publishInventory(ctx, true))...)
 }
 
+// RepairDuringUpdates is RepairImages without the uplink and the older images. It does nothing unless this robot is
+// requesting an image, and skips those images, whose installations copy the same objects.
+func (u *Updater) RepairDuringUpdates(ctx context.Context) error {
+	if u.config.Mesh == nil || len(u.coordinator.Snapshot().View[0].Requests) == 0 {
+		return nil
+	}
+	damaged, err := u.store.CheckImages(ctx)
+	if err = errors.Join(err, u.waitForPeers(ctx)); err != nil {
+		return err
+	}
+	isAnyRepaired := false
+	for _, damage := range damaged {
+		isRequested := len(u.coordinator.Snapshot().View[:1].ListRequests(damage.Manifest)) > 0
+		if !isRequested && (damage.IsOnlyInUse || len(damage.Images) > 0) && u.repairFromPeers(ctx, damage.HeldManifest) == nil {
+			isAnyRepaired = true
+		}
+	}
+	if !isAnyRepaired {
+		return nil
+	}
+	_, err = u.store.CheckImages(ctx)
+	return errors.Join(err, u.publishInventory(ctx, true))
+}
+
 // waitForPeers waits for a result of the first election, by which time the peers are known. A robot with a TagFailure starts none.
 func (u *Updater) waitForPeers(ctx context.Context) error {
 	_, err := u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool {
