@@ -15,14 +15,13 @@ Each read and transaction compares the key's revision, so a replaced node waits 
 
 - Resolving an instance ID does not write the key: a move that starts with unmounted disks also selects a new prefix, and must be able to return.
 - A trial restore must not disable a working cluster. It is refused while a node of that cluster answers. The old keys stay, and writing their prefix to the key selects them again.
-  At first only the last restored cluster was asked, and a tester (a model) disabled one that had been filled by pushes (`TestRestoreIsRefusedBesideARunningClusterThatWasNeverRestored`).
-- Releases 1 and 2 ignore the key, so the restore also raises the format version under their prefix, and they exit at their start. One that was never stopped, contrary to step 1 of a restore,
-  and that the restore cannot reach, still serves: only deleting its records would stop it (`TestKnownIssueRestoreDisablesAnUnreachableNodeOfRelease2`).
+  At first only the last restored cluster was asked, and a tester (a model) disabled one that had been filled by pushes (restore-disables-running-cluster). Every instance in the etcd is now asked (`TestRestoreIsRefusedBesideARunningClusterThatWasNeverRestored`).
+- Releases 1 and 2 ignore the key, and need [another fix](release2-node-outlives-restore.md).
 
 The same tester suspected two mistakes in `etcd-instance`, and both reproduced. A restored node without the file made a move select the metadata from before the restore; a move now never records a
 replaced instance. And a configuration without `instance_id` left an outdated file in place; it now writes the empty ID.
 
 **Cost.** One comparison in each request to an external etcd, without another round trip. A cluster of release 1 or 2 that returns after an abandoned restore must be upgraded.
 
-**Test.** `TestReplacedNodeDoesNotStartOnExternalEtcd`, `TestRestoreFencesARunningNodeUntilTheOperatorSelectsIt`, `TestRestoreKeepsReplacedNodesOfEarlierReleasesFromStarting`, `TestMoveDoesNotSelectReplacedMetadata`,
+**Test.** `TestReplacedNodeDoesNotStartOnExternalEtcd`, `TestRestoreFencesARunningNodeUntilTheOperatorSelectsIt`, `TestMoveDoesNotSelectReplacedMetadata`,
 `TestConfigurationWithoutInstanceIDReplacesTheSavedOne`. Separate processes showed the same for a restarted and a paused node, and for a restarted one of release 2.

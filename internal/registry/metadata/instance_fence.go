@@ -4,6 +4,8 @@ package metadata
 //
 // The etcd keeps their keys and its quorum, so one of their nodes could serve them alone. The restore therefore writes its
 // key prefix to currentInstanceKey, and each operation of a Store compares the revision of that key.
+//
+// Releases 1 and 2 ignore that key. They use the empty instance ID, where the restore adds records that no Store can decode.
 
 import (
 	"context"
@@ -16,7 +18,17 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-const currentInstanceKey = "current-instance"
+const (
+	currentInstanceKey = "current-instance"
+	// undecodableValue is invalid CBOR.
+	undecodableValue = "\xff"
+)
+
+// listBlockingKeys returns the keys whose undecodableValue stops the mirrors of the instance with instancePrefix. Each request
+// waits for the mirror of the tokens, each tag watch checks that of the tags, and a start loads both.
+func listBlockingKeys(instancePrefix string) []string {
+	return []string{instancePrefix + "tables/tokens/replaced-by-restore", instancePrefix + "tables/tags/replaced-by-restore"}
+}
 
 var errReplaced = errors.New("a restore has replaced this cluster")
 
@@ -65,10 +77,25 @@ func (f *instanceFence) sendOperation(ctx context.Context, client *clientv3.Clie
 		if response.Txn().Succeeded {
 			return unwrapResponse(response.Txn()), nil
 		}
+		if current := response.Txn().Responses[0].GetResponseRange().Kvs; len(current) > 0 && string(current[0].Value) == f.instancePrefix {
+			if err := f.deleteBlockingKeys(ctx, client, current[0].ModRevision); err != nil {
+				return clientv3.OpResponse{}, err
+			}
+		}
 		if err := f.checkResponses(response.Txn().Responses); err != nil {
 			return clientv3.OpResponse{}, fmt.Errorf("%w: stop this node, or abandon the restored cluster and its writes with \"etcdctl put %s %s\"", err, f.key, f.instancePrefix)
 		}
 	}
+}
+
+// deleteBlockingKeys enables an instance that was selected at selectionRevision, unless a later restore has replaced it.
+func (f *instanceFence) deleteBlockingKeys(ctx context.Context, client *clientv3.Client, selectionRevision int64) error {
+	var deletions []clientv3.Op
+	for _, key := range listBlockingKeys(f.instancePrefix) {
+		deletions = append(deletions, clientv3.OpDelete(key))
+	}
+	_, err := client.Do(ctx, clientv3.OpTxn([]clientv3.Cmp{Condition{key: f.key, revision: selectionRevision}.toComparison()}, deletions, nil))
+	return err
 }
 
 // unwrapResponse returns the response of the only operation of outer.
@@ -88,20 +115,16 @@ func getInstanceTable[V any](table *Table[V], instancePrefix string) *Table[V] {
 }
 
 // prepareReplacement adds to transaction the writes that replace all other instances.
-func (s *Store) prepareReplacement(ctx context.Context, transaction *Transaction) error {
+func (s *Store) prepareReplacement(transaction *Transaction) {
 	if s.fence == nil {
-		return nil
+		return
 	}
 	transaction.Then = append(transaction.Then, Operation{request: clientv3.OpPut(s.fence.key, s.keyPrefix), isRaw: true})
-
-	// Releases 1 and 2 ignore the fence. They use the empty instance ID, and do not start on a later format version.
-	firstPrefix := getKeyPrefix(s.signer.ClusterID, "")
-	table := getInstanceTable(s.getFormatTable(), firstPrefix)
-	version, err := getForUpdate(ctx, transaction, table, formatVersionKey)
-	if firstPrefix != s.keyPrefix && version.Value < Release3FormatVersion {
-		transaction.Then = append(transaction.Then, table.Put(formatVersionKey, Release3FormatVersion))
+	if firstPrefix := getKeyPrefix(s.signer.ClusterID, ""); firstPrefix != s.keyPrefix {
+		for _, key := range listBlockingKeys(firstPrefix) {
+			transaction.Then = append(transaction.Then, Operation{request: clientv3.OpPut(key, undecodableValue), isRaw: true})
+		}
 	}
-	return err
 }
 
 // ListReplaceableNodes returns the nodes of the instances that a restore into this one would disable.

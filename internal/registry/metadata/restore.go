@@ -123,9 +123,7 @@ func (s *Store) beginRestore(ctx context.Context, previous Record[restoreState],
 	}
 
 	transaction := Transaction{If: conditions, Then: []Operation{s.restores.Put(restoreStateKey, state), s.restores.Put(activeRestoreKey, state)}}
-	if err := s.prepareReplacement(ctx, &transaction); err != nil {
-		return err
-	}
+	s.prepareReplacement(&transaction)
 	_, err := s.Commit(ctx, transaction)
 	return err
 }

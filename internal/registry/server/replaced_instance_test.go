@@ -2,9 +2,12 @@ package server_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,9 +15,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
-	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -116,20 +119,6 @@ func TestRestoreIsRefusedBesideARunningClusterThatWasNeverRestored(t *testing.T)
 	require.NoError(t, restoreBackup(t, replacement, directory))
 }
 
-func TestRestoreKeepsReplacedNodesOfEarlierReleasesFromStarting(t *testing.T) {
-	t.Parallel()
-	original, directory := startWithBackup(t, 1)
-	original.StopNode(0)
-	etcd, keyPrefix := connectToEtcd(t, original)
-	_, err := etcd.Put(t.Context(), keyPrefix+"tables/format/version", string(protocol.Marshal(metadata.Release2FormatVersion)))
-	require.NoError(t, err)
-
-	require.NoError(t, restoreBackup(t, startReplacement(t, original), directory))
-	response, err := etcd.Get(t.Context(), keyPrefix+"tables/format/version")
-	require.NoError(t, err)
-	require.Equal(t, protocol.Marshal(metadata.Release3FormatVersion), response.Kvs[0].Value)
-}
-
 func TestMoveDoesNotSelectReplacedMetadata(t *testing.T) {
 	t.Parallel()
 	cluster, directory := startWithBackup(t, 3)
@@ -170,20 +159,56 @@ func TestConfigurationWithoutInstanceIDReplacesTheSavedOne(t *testing.T) {
 	requireTagCount(t, cluster, 1)
 }
 
-func TestKnownIssueRestoreDisablesAnUnreachableNodeOfRelease2(t *testing.T) {
-	t.Parallel()
-	original, directory := startWithBackup(t, 1)
-	original.StopNode(0)
-	config := original.Configs[0]
-	backend, err := cluster.ConnectExternal(config.ExternalEtcd.Endpoints, cluster.TLSFiles{})
-	require.NoError(t, err)
-	defer backend.Close()
-	// Like that of release 2, this store has no fence.
-	store, err := metadata.Open(t.Context(), backend, metadata.Options{Signer: protocol.Signer{ClusterID: config.ClusterID}, NodeName: config.Name, Logger: slog.New(slog.DiscardHandler)})
-	require.NoError(t, err)
-	defer store.Close()
+// newServeCommand returns the command that runs the only node of cluster with executable.
+func newServeCommand(t *testing.T, cluster *servertest.Cluster, executable string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	return exec.CommandContext(ctx, executable, "registry", "serve", "--config", cluster.Directory.ConfigPath("node1"), "--data-dir", cluster.DataDirectories[0])
+}
 
-	require.NoError(t, restoreBackup(t, startReplacement(t, original), directory))
-	tags, _ := store.ListTags(t.Context(), "") // A refusal is correct.
-	testenv.ExpectFailure(t, len(tags) == 0, "the node read the tags from before the restore")
+func TestRestoreDisablesAnUnreachableNodeOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	for name, buildRelease := range map[string]func(testing.TB) string{"release 1": testenv.BuildRelease1, "release 2": testenv.BuildRelease2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			executable := buildRelease(t)
+			original, directory := startWithBackup(t, 1)
+			original.StopNode(0)
+			original.Configs[0].ExternalEtcd, original.DataDirectories[0] = startExternalEtcd(t, nil), t.TempDir()
+			defer original.StopNode(0)
+			config, err := os.ReadFile(original.Directory.ConfigPath("node1"))
+			require.NoError(t, err)
+			config = fmt.Appendf(config, "[external_etcd]\nendpoints = [%q]\n", original.Configs[0].ExternalEtcd.Endpoints[0])
+			require.NoError(t, os.WriteFile(original.Directory.ConfigPath("node1"), config, 0o600))
+
+			node := newServeCommand(t, original, executable)
+			node.Stderr = t.Output()
+			require.NoError(t, node.Start())
+			killNode := func() { _, _ = node.Process.Kill(), node.Wait() }
+			defer killNode()
+			listTokens := func(token string) error {
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second) // A disabled node refuses the request after 15 s.
+				defer cancel()
+				_, err := client.Call(ctx, original.NewClient(token), protocol.ListTokens, protocol.Empty{})
+				return err
+			}
+			testenv.WaitUntil(t, func() bool { return listTokens(original.AdminToken) == nil })
+			token := original.CreateToken(protocol.ScopeAdmin, "")
+
+			require.NoError(t, node.Process.Signal(syscall.SIGSTOP))
+			require.NoError(t, restoreBackup(t, startReplacement(t, original), directory))
+			require.NoError(t, node.Process.Signal(syscall.SIGCONT))
+			require.Error(t, listTokens(token))
+			killNode()
+			output, err := newServeCommand(t, original, executable).CombinedOutput()
+			require.Error(t, err)
+			require.Contains(t, string(output), "replaced-by-restore")
+
+			etcd, keyPrefix := connectToEtcd(t, original)
+			_, err = etcd.Put(t.Context(), keyPrefix+"current-instance", keyPrefix)
+			require.NoError(t, err)
+			original.StartStoppedNodes()
+			servertest.CallRoute(t, original.NewClient(token), protocol.ListTokens, protocol.Empty{})
+		})
+	}
 }
