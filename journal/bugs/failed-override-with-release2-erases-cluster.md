@@ -8,9 +8,19 @@
 
 **Fix.** `force-quorum` is refused, before any node changes, if it would include a node of release 1 or 2. Upgrading that node needs no quorum.
 
-Still open: a command that is run for a node of release 2, which executes it. Its log and its reports are then the same as after an override that succeeded, which must win.
-Our nodes could refuse their part. But that node keeps its override until it restarts, so every such command would fail and stay pending, where nearly all succeed today.
+A command that is run for a node of release 2 is executed by that node. Its report is then the same as after an override that succeeded, but its database is not:
+both earlier releases raise the counter floor before the command returns. An override whose floor is absent, or equals that of the earlier epoch, has therefore failed.
 
-**Cost.** That upgrade.
+- A node outside the override does not install such a log unless its generation is established. It names the node to upgrade.
+- An upgraded node does not announce the epoch of such a log, and joins the serving nodes. It keeps the log in `etcd/replaced/`.
+- In a recovery it hands the log over to the newest earlier one, if that has all its revisions. Otherwise it waits for `force-quorum`.
+  The first version only withheld the log, and the lineage model lost a write when a disk was rolled back between the two fences.
+  Reports had also dropped the position of a handed-over log whose lineage was not saved yet.
 
-**Test.** `TestOverrideWithANodeOfAnEarlierReleaseIsRefused`, `TestKnownIssueFailedOverrideOfRelease2ReplacesNothing`. The refusal was also run with the binary of release 2.
+Still open: release 2 cannot cancel an override, and establishes it with its own nodes or with other nodes of release 2. That needs no step of a node outside it,
+and both epochs then have acknowledged writes, so no rule of this release can keep both.
+
+**Cost.** That upgrade, and one field in a node's report. An override of release 2 fails if an upgraded node of it restarts meanwhile.
+
+**Test.** `TestOverrideWithANodeOfAnEarlierReleaseIsRefused`, `TestFailedOverrideOfRelease2ReplacesNothing`, the other tests of `inferred_epoch_test.go`, and a scenario of the lineage model.
+`TestKnownIssueAbandonedOverrideOfRelease2FormsItsQuorum` shows the remainder. Failed and finished overrides were also run with the binary of release 2.

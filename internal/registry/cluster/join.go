@@ -76,7 +76,7 @@ func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if err := m.checkSource(staged.Lineage); err != nil {
+	if err := cmp.Or(m.checkInferredEpochs(source, staged), m.checkSource(staged.Lineage)); err != nil {
 		return fmt.Errorf("%w of node %s: %w", errStaging, source.Node.Name, err)
 	}
 	if !m.hasNodeSource {

@@ -11,7 +11,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
-	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
@@ -59,25 +58,17 @@ func TestKnownIssueRecoveryWhenHalfOfTheNodesNeverStarted(t *testing.T) {
 	testenv.ExpectFailure(t, err == nil, err)
 }
 
-func TestKnownIssueFailedOverrideOfRelease2ReplacesNothing(t *testing.T) {
+// Release 2 also establishes an override whose command has ended, and then acknowledges writes in it.
+func TestKnownIssueAbandonedOverrideOfRelease2FormsItsQuorum(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)
 	c.execute(0, clientv3.OpPut(historyIDKey, "id"))
 	c.waitForStoredChecksums()
 	c.stopMembers(0)
-
-	// Release 2 installs a forced log before any other node of the override has joined.
-	directory := raftlog.Directory(c.configs[0].Directory)
-	log, err := directory.ReadLog()
-	require.NoError(t, err)
-	lineage := log.Lineage.AdvanceTo(log.Position.Generation + raftlog.ForcedGenerationStep)
-	_, err = directory.StageGeneration(log, lineage, raftlog.Pair{}, newRaftMember(c.configs[0].Self, generateMemberID(), false))
-	require.NoError(t, err)
-	_, err = directory.InstallStaged(false)
-	require.NoError(t, err)
-
 	c.execute(1, clientv3.OpPut("key", "value"))
 	c.stopAll()
+
+	c.serveRoutes(0, c.runRelease2Override(true))
 	c.startStopped()
 	testenv.ExpectFailure(t, c.readAll(1)["key"] == "value", "the acknowledged write was erased")
 }

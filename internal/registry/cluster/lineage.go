@@ -120,7 +120,7 @@ func (m *Member) checkSource(source raftlog.Lineage) error {
 
 // listEpochs returns the known epochs with that of this node's log, which the stored state may have lost. It needs m.mutex.
 func (m *Member) listEpochs(own raftlog.Lineage) knownEpochs {
-	if instance := m.instance.Load(); instance != nil && instance.isProvisional.Load() {
+	if instance := m.instance.Load(); instance != nil && instance.isProvisional.Load() || m.hasUnconfirmedEpoch(own) {
 		return m.stored.KnownEpochs
 	}
 	return m.stored.KnownEpochs.addLineage(own)
@@ -157,6 +157,7 @@ func normalizeStates(states []memberState, selfName string) []memberState {
 		empty := memberState{Node: state.Node, HasOverride: state.HasOverride, isForeign: state.HistoryID.IsFinal()}
 		if !empty.isForeign {
 			empty.PromisedGeneration, empty.PreviousPromise = max(state.PromisedGeneration, state.Position.Generation), state.PreviousPromise
+			empty.HandedOverPosition = state.HandedOverPosition // A withheld log has no history unless its lineage was saved.
 		}
 		normalized[index] = empty
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"math/bits"
 
 	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
@@ -50,6 +51,8 @@ type modelLog struct {
 	isForced                  bool
 	voters, pair              nodeMask
 	isPairInherited, hasWrite bool
+	// isEpochInferred marks the log of a failed override of release 2.
+	isEpochInferred bool
 }
 
 type modelDisk struct {
@@ -64,6 +67,8 @@ type modelProcess struct {
 	provisionalLog                         modelLog
 	required, forced                       nodeMask
 	isRunning, isEstablished, isHandedOver bool
+	// replacementPosition is the log to which a failed override is handed over.
+	replacementPosition raftlog.Position
 }
 
 type modelNode struct {
@@ -80,14 +85,19 @@ func (n *modelNode) getActiveLog() *modelLog {
 	return &n.log
 }
 
+// hasUnconfirmedEpoch is Member.hasUnconfirmedEpoch. A running node with such a log is of release 2.
+func (n *modelNode) hasUnconfirmedEpoch() bool {
+	return n.log.isEpochInferred && n.log.voters.countNodes() == 1 && n.log.epoch > n.knownEpochs[n.log.history]
+}
+
 func (n *modelNode) stopInstance() { n.modelProcess = modelProcess{isHandedOver: n.isHandedOver} }
 
 type lineageState struct {
 	nodes                                                   [len(modelNodeNames)]modelNode
 	recoveryCount, overrideCount, faultCount, handoverCount uint8
 	// lastOverride is the highest overrideNumber of an established generation, and writeOverride that of the write.
-	lastOverride, writeOverride uint8
-	isAcknowledged              bool
+	lastOverride, writeOverride         uint8
+	isAcknowledged, hasRelease2Override bool
 }
 
 // findQuorum returns the running voters of the generation that the node at index runs, or 0 if they are no majority.
@@ -125,7 +135,7 @@ func (m *lineageModel) listEpochs(n *modelNode) knownEpochs {
 			known[modelHistoryIDs[history]] = uint64(epoch)
 		}
 	}
-	if m.mutation == withoutOwnEpoch {
+	if m.mutation == withoutOwnEpoch || n.hasUnconfirmedEpoch() {
 		return known
 	}
 	return known.addLineage(m.getLineage(n.log))
@@ -153,7 +163,7 @@ func (m *lineageModel) buildReport(s *lineageState, index int) (state memberStat
 		return state, log
 	}
 	if state.LogError = errSlowDisk.Error(); m.mutation != withoutHandedOverPosition {
-		state.HandedOverPosition = log.Position
+		state.HandedOverPosition = cmp.Or(n.replacementPosition, log.Position)
 	}
 	return state, raftlog.Log{}
 }

@@ -5,7 +5,9 @@ package cluster
 
 import (
 	"cmp"
+	"errors"
 	"hash/maphash"
+	"slices"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
@@ -23,6 +25,7 @@ type lineageModel struct {
 	overrides []nodeMask
 	// A fault mounts a node's spare disk, or erases the stored state of a node without one.
 	maxRecoveryCount, maxFaultCount, maxHandoverCount uint8
+	hasRelease2Override                               bool
 	mutation                                          lineageMutation
 }
 
@@ -70,6 +73,7 @@ func (m *lineageModel) VisitSuccessors(current *lineageState, visit func(recover
 		tryStep("the disk of node %[1]d is replaced, or loses the stored state", m.injectFault, index, 0)
 		tryStep("node %[1]d hands over its log", m.handOverLog, index, 0)
 		tryStep("node %[1]d applies the ID of a new history", m.applyHistoryID, index, 0)
+		tryStep("node %[1]d runs an override of release 2, which fails", m.failRelease2Override, index, 0)
 		for other := range (m.allNodes &^ (1 << index)).iterateIndexes {
 			tryStep("node %[1]d learns the epochs of %05[2]b", m.learnEpochs, index, 1<<other)
 			tryStep("node %[1]d joins through %05[2]b", m.joinGeneration, index, 1<<other)
@@ -102,6 +106,18 @@ func (m *lineageModel) handOverLog(s *lineageState, index int, _ nodeMask) bool 
 	n.isHandedOver, n.isPairEnded = true, n.log.pair != 0 && m.mutation != withoutPairEnd
 	s.handoverCount++
 	return !n.isRunning && s.handoverCount <= m.maxHandoverCount
+}
+
+// failRelease2Override leaves a running generation that other nodes may join. The node's next restart upgrades it.
+func (m *lineageModel) failRelease2Override(s *lineageState, index int, _ nodeMask) bool {
+	if !m.hasRelease2Override || s.hasRelease2Override {
+		return false
+	}
+	n := &s.nodes[index]
+	n.log = modelLog{history: n.log.history, hasWrite: n.log.hasWrite, generation: 100 * modelGenerationStep, epoch: 1, voters: 1 << index, isEpochInferred: true}
+	n.promise, n.isPairEnded, n.modelProcess = n.log.generation, false, modelProcess{isRunning: true}
+	s.hasRelease2Override = true
+	return true
 }
 
 func (m *lineageModel) applyHistoryID(s *lineageState, index int, _ nodeMask) bool {
@@ -145,6 +161,9 @@ func (m *lineageModel) joinGeneration(s *lineageState, index int, through nodeMa
 	log := *source.getActiveLog()
 	if n.isRunning || members == 0 || !source.isEstablished && log.generation < n.promise ||
 		!m.getLineage(n.log).AcceptsHistory(m.getLineage(log)) || m.listEpochs(n).checkEpoch(m.getLineage(log)) != nil {
+		return false
+	}
+	if log.isEpochInferred && !source.isEstablished && m.mutation != withoutSourceFloorCheck {
 		return false
 	}
 	if log.voters, log.hasWrite = log.voters|1<<index, hasWrite; log.voters&^log.pair != 0 {
@@ -219,7 +238,11 @@ func (m *lineageModel) startGeneration(s *lineageState, index int, group, forced
 	rule := recoveryRule{selfName: modelNodeNames[index], nodeNames: m.allNodes.listNames(), forcedNodeNames: forced.listNames()}
 	states = normalizeStates(states, rule.selfName)
 	pair, lineage, err := m.decideGeneration(s, index, rule, states)
-	if err != nil {
+	if errors.Is(err, errFailedOverride) {
+		_, log := m.buildReport(s, index)
+		s.nodes[index].isHandedOver, s.nodes[index].replacementPosition = true, findNewestState(selectEarlierLogs(log, states)).Position
+		return true
+	} else if err != nil {
 		return false
 	}
 	for _, state := range states {
@@ -233,7 +256,7 @@ func (m *lineageModel) startGeneration(s *lineageState, index int, group, forced
 
 	log := s.nodes[index].log
 	log.generation, log.epoch, log.voters = uint16(lineage.Generation), uint8(lineage.Epoch), 1<<index
-	log.pair, log.isPairInherited = toNodeMask(pair.Names), pair.IsInherited
+	log.pair, log.isPairInherited, log.isEpochInferred = toNodeMask(pair.Names), pair.IsInherited, false
 	if log.isForced = forced != 0; log.isForced {
 		log.overrideNumber = s.overrideCount
 	}
@@ -263,5 +286,19 @@ func (m *lineageModel) decideGeneration(s *lineageState, index int, rule recover
 	if m.mutation != withoutEpochCheck {
 		err = known.checkEpoch(lineage)
 	}
-	return pair, lineage, cmp.Or(err, rule.checkRevision(states, log))
+	return pair, lineage, cmp.Or(err, rule.checkRevision(states, log), m.checkUnconfirmedLog(&s.nodes[index], rule, log, states))
+}
+
+// checkUnconfirmedLog is the check of Member.resolveUnconfirmedEpoch. The write is the only revision.
+func (m *lineageModel) checkUnconfirmedLog(n *modelNode, rule recoveryRule, log raftlog.Log, states []memberState) error {
+	if !n.hasUnconfirmedEpoch() || m.mutation == withoutWithheldOverrides {
+		return nil
+	}
+	if states = slices.Clone(states); m.mutation != withoutWithheldRevision {
+		log.AppliedRevision, log.MaxRevision = int64(log.Position.Index), int64(log.Position.Index)
+		for index := range states {
+			states[index].CommittedRevision = int64(states[index].Position.Index)
+		}
+	}
+	return rule.checkUnconfirmedLog(log, states)
 }

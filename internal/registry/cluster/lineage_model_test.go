@@ -29,6 +29,9 @@ const (
 	withoutProvisionalLogs    lineageMutation = "without provisional logs"
 	withoutHandedOverPosition lineageMutation = "without the position of a withheld log"
 	withoutPairEnd            lineageMutation = "without the end of a withheld pair"
+	withoutSourceFloorCheck   lineageMutation = "without the check of a source's counter floor"
+	withoutWithheldOverrides  lineageMutation = "without withholding the log of a failed override"
+	withoutWithheldRevision   lineageMutation = "without the revision of a failed override"
 )
 
 // buildStoppedCluster returns nodes with equal logs, of which those of pair have since formed a pair.
@@ -52,6 +55,10 @@ func addWriteToPair(n *modelNode) { n.log.hasWrite = n.log.pair != 0 }
 func runPair(n *modelNode) { n.isRunning, n.isEstablished = n.log.pair != 0, n.log.pair != 0 }
 
 func addOldCopy(n *modelNode) { n.spareDisk = n.modelDisk }
+
+func runWithOldCopy(n *modelNode) {
+	n.spareDisk, n.isRunning, n.isEstablished = n.modelDisk, true, true
+}
 
 func addForeignDisk(n *modelNode) {
 	n.spareDisk.log = modelLog{history: otherHistory, epoch: 1, generation: 100 * modelGenerationStep, voters: n.log.voters}
@@ -77,6 +84,10 @@ func TestLineageModelLosesAWriteOnlyWithoutAGuard(t *testing.T) {
 		},
 		"override and a lost state": {
 			lineageModel{maxRecoveryCount: 1, overrides: []nodeMask{0b100}, maxFaultCount: 1}, 0b011, runPair, []lineageMutation{withoutOwnEpoch},
+		},
+		"failed override of release 2": {
+			lineageModel{maxRecoveryCount: 2, maxFaultCount: 1, hasRelease2Override: true}, 0, runWithOldCopy,
+			[]lineageMutation{withoutSourceFloorCheck, withoutWithheldOverrides, withoutWithheldRevision},
 		},
 		"two overrides":        {lineageModel{maxRecoveryCount: 2, overrides: []nodeMask{0b100, 0b001}}, 0, nil, []lineageMutation{withoutClock}},
 		"interrupted override": {lineageModel{maxRecoveryCount: 2, overrides: []nodeMask{0b100}}, 0b011, addWriteToPair, []lineageMutation{withoutProvisionalLogs}},

@@ -53,7 +53,9 @@ func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer 
 	instance := m.instance.Load()
 	if instance == nil {
 		log, _ = m.getStoppedLog() // states has the error.
+		m.confirmFinishedOverride(log, states)
 	}
+	isUnconfirmed := m.hasUnconfirmedEpoch(log.Lineage)
 	if newest := findNewestState(states); newest.HasLineage && newest.Position.Compare(log.Position) > 0 {
 		m.adoptNodes(newest.Nodes)
 	}
@@ -71,6 +73,11 @@ func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer 
 	}
 	if known := m.getKnownEpochs(); err == nil {
 		err = cmp.Or(rule.checkRevision(states, log), known.checkEpoch(rule.chooseLineage(states, 0, known, time.Now())))
+	}
+	if err == nil && isUnconfirmed {
+		if err = rule.checkUnconfirmedLog(log, states); errors.Is(err, errFailedOverride) {
+			err = nil // The handover needs the exact positions of a fence.
+		}
 	}
 	if err == nil && isElectionPossible(states) && !timer.isExpired() {
 		return errWaitingForRaft
@@ -124,6 +131,9 @@ func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, fence 
 	}
 	lineage := rule.chooseLineage(fenced, fence.Generation, m.stored.KnownEpochs, time.Now())
 	if err := cmp.Or(err, rule.checkRevision(fenced, log), m.stored.KnownEpochs.checkEpoch(lineage)); err != nil {
+		return err
+	}
+	if err := m.resolveUnconfirmedEpoch(rule, log, fenced); err != nil {
 		return err
 	}
 	if !m.hasDeclined && rule.hasFasterEqual(fenced) {

@@ -102,6 +102,8 @@ type memberState struct {
 	// PreviousPromise is PromisedGeneration before the fence that this report answers, if any. It is nil for releases 1 and 2.
 	PreviousPromise *uint64 `cbor:"24,keyasint,omitempty"`
 	HasOverride     bool    `cbor:"25,keyasint,omitempty"`
+	// CounterFloor is explained in inferred_epoch.go.
+	CounterFloor checksum.CounterFloor `cbor:"26,keyasint,omitempty"`
 	// isForeign is set by normalizeStates for a node that will not join this one's history.
 	isForeign bool
 }
@@ -192,7 +194,7 @@ func (m *Member) getLocalState() memberState {
 		}
 		state.IsEstablished, state.RequiredNames = instance.isEstablished.Load(), instance.requiredNames
 		state.Pair, state.IsWitness, state.ExcludedName = instance.getPairState(), state.IsEstablished, m.getExcludedName()
-		state.Position = instance.getLogEnd()
+		state.Position, state.CounterFloor = instance.getLogEnd(), instance.checksums.GetCounterFloor()
 		if state.Position.Epoch = lineage.Epoch; len(state.Pair.Names) > 0 {
 			state.Position.Term, state.Position.Index = instance.Term(), instance.AppliedIndex() // Pair ignores the later entries too.
 		}
@@ -206,7 +208,7 @@ func (m *Member) getLocalState() memberState {
 		handover, _ := errors.AsType[handoverError](err)
 		state.LogError, state.HandedOverPosition = err.Error(), handover.position
 	} else {
-		state.Position, state.Pair, state.MinVoterCount = log.Position, log.Pair, log.MinVoterCount
+		state.Position, state.Pair, state.MinVoterCount, state.CounterFloor = log.Position, log.Pair, log.MinVoterCount, log.CounterFloor
 		if len(log.FinalVoterIDs) > 1 {
 			state.CommittedRevision = log.AppliedRevision
 		}

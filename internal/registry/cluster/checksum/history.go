@@ -18,9 +18,10 @@ const emptyRevision = 1
 
 // History has the checksums of the revisions since the last compaction, and the hashes of their rows.
 type History struct {
-	nodeRecords map[string][]byte
-	id          HistoryID
-	revision    int64
+	nodeRecords  map[string][]byte
+	id           HistoryID
+	counterFloor CounterFloor
+	revision     int64
 	// checksums has one element for each revision, up to revision.
 	checksums []uint64
 	// liveRows maps the hash of each existing key to its newest row. recordBytes is the sum of their sizes.
@@ -59,7 +60,7 @@ func hashRow(row *mvccpb.KeyValue) uint64 {
 
 // applyRow adds a write of the current or the next revision. A deletion is a row without a version.
 func (h *History) applyRow(row *mvccpb.KeyValue) {
-	h.id = h.id.applyRow(row)
+	h.id, h.counterFloor = h.id.applyRow(row), h.counterFloor.ApplyWrite(row.Key, row.Value)
 	if row.ModRevision > h.revision {
 		h.revision, h.checksums = h.revision+1, append(h.checksums, h.checksums[len(h.checksums)-1])
 	}

@@ -3,6 +3,10 @@ package raftlog
 import (
 	"path/filepath"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 )
@@ -47,11 +51,33 @@ func (l Lineage) AcceptsHistory(source Lineage) bool {
 	return l.AdoptHistory(source.HistoryID).HistoryID == source.HistoryID
 }
 
-func readLineage(database checksum.Database, generation uint64) (lineage Lineage, err error) {
+// readLineage also reports whether the epoch is inferred from generation, instead of being recorded in database.
+func readLineage(database checksum.Database, generation uint64) (lineage Lineage, isEpochInferred bool, err error) {
+	var recorded Lineage
 	if encoded := database.Settings[lineageKey]; encoded != nil {
-		err = durable.DecodeJSON(encoded, &lineage)
+		err = durable.DecodeJSON(encoded, &recorded)
 	}
-	return lineage.AdvanceTo(generation).AdoptHistory(database.History.GetID()), err
+	lineage = recorded.AdvanceTo(generation).AdoptHistory(database.History.GetID())
+	return lineage, lineage.Epoch != recorded.Epoch, err
+}
+
+// findCounterFloor returns the last counter floor that entries can write, or else floor.
+func findCounterFloor(floor checksum.CounterFloor, entries []*raftpb.Entry) checksum.CounterFloor {
+	for _, entry := range entries {
+		var request etcdserverpb.InternalRaftRequest
+		if !isMembershipChange(entry) && proto.Unmarshal(entry.GetData(), &request) == nil {
+			floor = applyFloorWrites(floor, request.GetTxn())
+		}
+	}
+	return floor
+}
+
+func applyFloorWrites(floor checksum.CounterFloor, transaction *etcdserverpb.TxnRequest) checksum.CounterFloor {
+	for _, operation := range transaction.GetSuccess() {
+		put := operation.GetRequestPut()
+		floor = applyFloorWrites(floor.ApplyWrite(put.GetKey(), put.GetValue()), operation.GetRequestTxn())
+	}
+	return floor
 }
 
 // SaveLineage lets ReadSavedLineage return lineage while the member in path is current.

@@ -47,6 +47,10 @@ func (p Position) Compare(other Position) int {
 type Log struct {
 	Position Position
 	Lineage  Lineage
+	// IsEpochInferred is set if release 1 or 2 has started every generation of the epoch.
+	IsEpochInferred bool
+	// CounterFloor includes the entries that the database has not applied.
+	CounterFloor checksum.CounterFloor
 	// MemberNames lists the nodes that are voters or learners at the end of the log, or were so since the database's last entry.
 	MemberNames []string
 	// VoterNames lists those of MemberNames that were voters in that period, or whose promotion is in the log.
@@ -113,7 +117,7 @@ func (l *Log) loadDirectory(path string) error {
 		stored, err = ScanDatabase(l.databasePath)
 	}
 	if err == nil {
-		l.Lineage, err = readLineage(stored, generation)
+		l.Lineage, l.IsEpochInferred, err = readLineage(stored, generation)
 	}
 	if err != nil {
 		return err
@@ -149,6 +153,7 @@ func (l *Log) loadDirectory(path string) error {
 	}
 
 	l.NodeRecords, l.AppliedRevision = stored.History.ListNodeRecords(), stored.History.GetRevision()
+	l.CounterFloor = findCounterFloor(stored.History.GetCounterFloor(), l.entries[1:])
 	l.MaxRevision = l.AppliedRevision + int64(len(l.entries)-1)
 	l.AppliedRevision = max(l.AppliedRevision, min(readRecordedRevision(path), l.MaxRevision))
 	pair, err := readPair(stored.RaftState, generation)

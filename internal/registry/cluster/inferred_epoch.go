@@ -1,0 +1,112 @@
+package cluster
+
+// Overrides of releases 1 and 2.
+//
+// Such a node installs a forced log at once and keeps no previous one, so its epoch does not show that the command succeeded.
+// The counter floor does: the command raises it before it returns. A node of this release therefore helps to establish such a log
+// only as part of the override or if the floor was raised. Its own such log supersedes no other until the epoch is confirmed.
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
+)
+
+var (
+	errFailedOverride       = errors.New("the log is from a failed force-quorum of release 1 or 2")
+	errFailedOverrideSource = errors.New("it is from an unfinished force-quorum of release 1 or 2: upgrade that node")
+)
+
+func isFloorRaised(forced, previous checksum.CounterFloor) bool {
+	return forced != "" && forced != previous // Robots of a forced quorum can raise previous beyond forced.
+}
+
+// selectEarlierLogs returns the states whose logs the epoch of log would supersede.
+func selectEarlierLogs(log raftlog.Log, states []memberState) []memberState {
+	return slices.DeleteFunc(slices.Clone(states), func(state memberState) bool {
+		return state.Position.Generation == 0 || state.Position.Epoch >= log.Position.Epoch
+	})
+}
+
+// hasOverrideFailed reports whether states show that the override of log has not raised the floor.
+func hasOverrideFailed(log raftlog.Log, states []memberState) bool {
+	return slices.ContainsFunc(selectEarlierLogs(log, states), func(state memberState) bool { return !isFloorRaised(log.CounterFloor, state.CounterFloor) })
+}
+
+// hasOverrideFinished reports whether states show the opposite. Releases 1 and 2 report no floor.
+func hasOverrideFinished(log raftlog.Log, states []memberState) bool {
+	return !hasOverrideFailed(log, states) && slices.ContainsFunc(selectEarlierLogs(log, states), func(state memberState) bool { return state.HasLineage })
+}
+
+// checkUnconfirmedLog returns nil if log, whose epoch is unconfirmed, may start a generation, and errFailedOverride if it
+// must count as an empty disk. That needs another copy of its revisions, because another disk may still be rolled back.
+func (r recoveryRule) checkUnconfirmedLog(log raftlog.Log, states []memberState) error {
+	var revision int64
+	for _, state := range selectEarlierLogs(log, states) {
+		revision = max(revision, state.CommittedRevision)
+	}
+	switch {
+	case !hasOverrideFailed(log, states), len(r.forcedNodeNames) > 0 && revision <= log.MaxRevision:
+		return nil
+	case revision < log.AppliedRevision:
+		return fmt.Errorf("this node's log is from a failed force-quorum of release 1 or 2, and no other can replace it (expected metadata revision %d, actual revision %d): "+
+			"upgrade the other nodes, or run \"wisp registry force-quorum\" to continue from this log", log.AppliedRevision, revision)
+	}
+	return errFailedOverride
+}
+
+// hasUnconfirmedEpoch reports whether own, the lineage of this node's log, may be that of a failed override. It needs m.mutex.
+func (m *Member) hasUnconfirmedEpoch(own raftlog.Lineage) bool {
+	if own.Epoch <= m.stored.KnownEpochs[own.HistoryID] || m.instance.Load() != nil {
+		return false
+	}
+	log, _ := m.getStoppedLog() // An unreadable log starts no generation.
+	return log.IsEpochInferred && len(log.VoterNames) == 1
+}
+
+// confirmEpoch needs m.mutex.
+func (m *Member) confirmEpoch(log raftlog.Log) {
+	m.stored.KnownEpochs = m.stored.KnownEpochs.addLineage(log.Lineage)
+	m.saveState()
+}
+
+// confirmFinishedOverride needs m.mutex.
+func (m *Member) confirmFinishedOverride(log raftlog.Log, states []memberState) {
+	if m.hasUnconfirmedEpoch(log.Lineage) && hasOverrideFinished(log, states) {
+		m.confirmEpoch(log)
+	}
+}
+
+// resolveUnconfirmedEpoch hands over log or confirms its epoch, before log starts a generation. It needs m.mutex.
+func (m *Member) resolveUnconfirmedEpoch(rule recoveryRule, log raftlog.Log, fenced []memberState) error {
+	if !m.hasUnconfirmedEpoch(log.Lineage) {
+		return nil
+	}
+	err := rule.checkUnconfirmedLog(log, fenced)
+	if errors.Is(err, errFailedOverride) {
+		m.handOverLog(err, log, findNewestState(selectEarlierLogs(log, fenced)).Position)
+	} else if err == nil && len(rule.forcedNodeNames) == 0 { // An override has its own epoch, and may fail too.
+		m.confirmEpoch(log)
+	}
+	return err
+}
+
+// checkInferredEpochs compares the floors of this node's log and of staged, the copy from source. It needs m.mutex.
+func (m *Member) checkInferredEpochs(source memberState, staged raftlog.StagedMember) error {
+	own, _ := m.getLineage() // An unreadable log has no floor.
+	if own.Epoch == staged.Lineage.Epoch || !own.AcceptsHistory(staged.Lineage) {
+		return nil
+	}
+	log, _ := m.getStoppedLog()
+	source.HasLineage, source.Position.Epoch, source.CounterFloor = true, staged.Lineage.Epoch, staged.History.GetCounterFloor()
+	m.confirmFinishedOverride(log, []memberState{source})
+
+	isUnconfirmed := staged.IsEpochInferred && !source.IsEstablished && staged.Lineage.Epoch > m.listEpochs(own)[staged.Lineage.HistoryID]
+	if isUnconfirmed && len(m.forcedNodeNames) == 0 && !isFloorRaised(source.CounterFloor, log.CounterFloor) {
+		return errFailedOverrideSource
+	}
+	return nil
+}
