@@ -17,8 +17,11 @@ two recoveries, no search broke either. Each guard is needed:
 | Provisional logs | Nodes give up their logs for an override that is not established |
 | The position of a withheld log | An older log wins beside one rolled-back disk |
 | The end of a withheld pair | One rolled-back disk revives the pair |
+| The check of a source's counter floor | A node joins a failed override of release 2 |
+| Withholding the log of such an override | It is the newest log of the next recovery |
+| The revision of that log | It is withheld, although the other copy of a write was rolled back |
 
-Not modeled: progress, removed nodes, damage and earlier releases. Five nodes exceeded 3 million states with one override, and that search was not finished.
+Not modeled: progress, removed nodes, damage and earlier releases, except for their failed overrides. Five nodes exceeded 3 million states with one override, and that search was not finished.
 
 ## A suspicion that loses nothing
 

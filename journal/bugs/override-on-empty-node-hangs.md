@@ -1,6 +1,6 @@
 # An override for a node with an empty disk never finished
 
-**Found by** an independent tester (a model), part: recovery fixes.
+**Found by** an independent tester (a model), part: recovery fixes, as force-quorum-on-empty-node-hangs.
 
 **How it showed.** `force-quorum` for such a node hung, and the registry stayed down.
 
