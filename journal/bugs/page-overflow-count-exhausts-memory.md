@@ -12,3 +12,4 @@ A hang alone does not suffice: nodes whose disks pause together would lose their
 **Cost.** A node whose disk hangs while it starts a large encoding job may restart too.
 
 **Test.** `TestNodeRestartsOnlyIfItsHeapGrowsWhileItHangs` covers the rule. The commit itself was run only with separate processes, because it cannot be stopped.
+`TestRunningMemberWatchesItsHeap` shows that a member applies the rule.

@@ -31,3 +31,21 @@ func TestNodeRestartsOnlyIfItsHeapGrowsWhileItHangs(t *testing.T) {
 		require.True(t, allocateBytes(1))
 	})
 }
+
+func TestRunningMemberWatchesItsHeap(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	c.stopAll()
+	var heapBytes atomic.Uint64
+	var hasRestarted atomic.Bool
+	c.configs[0].HandleFatalError = func() { hasRestarted.Store(true); runtime.Goexit() }
+	member := c.serveIdleMembers(0)[0]
+	member.getHeapBytes = func() uint64 { return heapBytes.Add(2 * maxHungHeapGrowth) }
+	member.startBackgroundTasks(t.Context())
+	c.members[0] = member
+
+	require.Eventually(t, func() bool {
+		member.writeProbe.startTime.Store(new(time.Now().Add(-time.Hour)))
+		return hasRestarted.Load()
+	}, testTimeout, stepInterval)
+}

@@ -83,6 +83,7 @@ type Member struct {
 	// callers maps the name of each node that has sent its address to its metadata.Node. The stored list may be outdated.
 	callers               sync.Map
 	readProbe, writeProbe probeTimer
+	getHeapBytes          func() uint64
 	// speed is never nil.
 	speed atomic.Pointer[speedPeriod]
 	// admissionLock serializes the membership changes that this node proposes for others.
@@ -122,7 +123,7 @@ type leadership struct {
 
 // NewMember returns a member that is not running. Serve its routes, then call Start.
 func NewMember(config Config) (*Member, error) {
-	m := &Member{config: config, directory: raftlog.Directory(config.Directory)}
+	m := &Member{config: config, directory: raftlog.Directory(config.Directory), getHeapBytes: readHeapBytes}
 	m.speed.Store(newSpeedPeriod())
 	m.updateLeadership(context.Background())
 	return m, m.loadState()
@@ -152,7 +153,7 @@ func (m *Member) startBackgroundTasks(ctx context.Context) {
 	m.background.Go(func() { m.runComparisons(lifetime) })
 	m.background.Go(func() { m.runReadProbes(lifetime) })
 	m.background.Go(func() { m.runWriteProbes(lifetime) })
-	m.background.Go(func() { m.watchHeap(lifetime, readHeapBytes) })
+	m.background.Go(func() { m.watchHeap(lifetime, m.getHeapBytes) })
 	m.background.Go(func() {
 		// etcd has no notification for the loss of a leader.
 		for notify.Sleep(lifetime, stepInterval) == nil {
