@@ -10,10 +10,12 @@ import (
 
 const (
 	versionPrefixLength   = 12
-	maxVersionGroupCount  = 8
+	recentGroupCount      = 8
 	maxVersionPrefixCount = 128
 	// maxTablePrefixCount is enough for 300 site groups with whole lists.
 	maxTablePrefixCount = 40_000
+	// maxHistoryPrefixCount replaces it for lists of more than recentGroupCount groups, which every old tag can have.
+	maxHistoryPrefixCount = 8000
 )
 
 // VersionPrefixes is a comparable list: the first hexadecimal digits of some versions. Spaces separate groups, such as
@@ -47,13 +49,20 @@ func (p VersionPrefixes) ExtendGroup(added VersionPrefixes) VersionPrefixes {
 	return VersionPrefixes(strings.Trim(string(p.RemovePrefixes(added)+","+added), ","))
 }
 
-// AppendPrefixes returns the distinct elements of p followed by the group added. It keeps the last maxVersionGroupCount
-// groups, and of those the last maxVersionPrefixCount elements.
+// AppendPrefixes returns the distinct elements of p followed by the group added. It keeps the last maxVersionPrefixCount.
 func (p VersionPrefixes) AppendPrefixes(added VersionPrefixes) (_ VersionPrefixes, isTruncated bool) {
-	groups := append(p.RemovePrefixes(added).listGroups(), added.listGroups()...)
-	kept := VersionPrefixes(strings.Join(groups[max(0, len(groups)-maxVersionGroupCount):], " "))
-	limited := kept.keepLast(maxVersionPrefixCount)
-	return limited, len(groups) > maxVersionGroupCount || limited != kept
+	all := VersionPrefixes(strings.TrimSpace(string(p.RemovePrefixes(added) + " " + added)))
+	limited := all.keepLast(maxVersionPrefixCount)
+	return limited, limited != all
+}
+
+// countRecentPrefixes returns the number of elements in the last recentGroupCount groups of p.
+func (p VersionPrefixes) countRecentPrefixes() (prefixCount int) {
+	groups := p.listGroups()
+	for _, group := range groups[max(0, len(groups)-recentGroupCount):] {
+		prefixCount += 1 + strings.Count(group, ",")
+	}
+	return prefixCount
 }
 
 func (p VersionPrefixes) keepLast(count int) VersionPrefixes {
@@ -93,11 +102,12 @@ type SiteSequenceTable struct {
 	Groups  []SiteSequenceGroup `cbor:"2,keyasint,omitempty"`
 }
 
-// ShortenLists divides maxTablePrefixCount among the groups of t, so that t fits in one metadata record.
+// ShortenLists divides maxTablePrefixCount and maxHistoryPrefixCount among the groups of t, so that t fits in one metadata record.
 func (t *SiteSequenceTable) ShortenLists(sequence uint64) {
 	for index := range t.Groups {
-		sequences, count := &t.Groups[index].Sequences, max(maxVersionGroupCount, maxTablePrefixCount/len(t.Groups))
-		if kept := sequences.Withdrawn.keepLast(count); kept != sequences.Withdrawn {
+		sequences, count := &t.Groups[index].Sequences, max(recentGroupCount, maxTablePrefixCount/len(t.Groups))
+		historyCount := max(sequences.Withdrawn.countRecentPrefixes(), maxHistoryPrefixCount/len(t.Groups))
+		if kept := sequences.Withdrawn.keepLast(min(count, historyCount)); kept != sequences.Withdrawn {
 			sequences.Withdrawn, sequences.UnlistedWithdrawal = kept, sequence
 		}
 		sequences.ReplacedOverrides = sequences.ReplacedOverrides.keepLast(count)

@@ -271,7 +271,7 @@ func TestRollbackOfMoreCandidatesThanARecordListsReturnsToTheEarlierImage(t *tes
 func TestWithdrawalIsRememberedAfterItLeavesTheRecord(t *testing.T) {
 	t.Parallel()
 	m := newModelWithHistory(t, 3, 2)
-	for version := range byte(9) {
+	for version := range byte(129) {
 		m.withdrawVersion()
 		m.releases = append(m.releases, object.Digest{4 + version})
 		m.recordRelease(true)
@@ -280,21 +280,34 @@ func TestWithdrawalIsRememberedAfterItLeavesTheRecord(t *testing.T) {
 	m.lastPassed = object.Digest{1} // The model knows only the withdrawals in the record.
 	require.Equal(t, object.Digest{1}, m.failRelease())
 
-	for _, version := range []object.Digest{{3}, {20}} { // The first ends the withdrawal.
+	for _, version := range []object.Digest{{3}, {200}} { // The first ends the withdrawal.
 		m.releases = append(m.releases, version)
 		m.recordRelease(true)
 	}
 	require.False(t, m.state.isWithdrawn(Image{Reference: modelReference, Version: object.Digest{3}}))
 }
 
-func TestKnownIssueRobotThatMissedNineWithdrawalsReturnsToTheFirst(t *testing.T) {
-	t.Parallel()
+// failAfterMissedWithdrawals returns the active version after versions 1 and 2 have passed, count versions from 2 on were
+// withdrawn while the robot was offline, and the next release has failed.
+func failAfterMissedWithdrawals(t *testing.T, count byte) object.Digest {
 	m := newModelWithHistory(t, 2, 0)
-	for version := range byte(9) {
+	for version := range count {
 		m.appendWithdrawal(protocol.FormatVersionPrefix([]byte{2 + version, 5: 0}))
 	}
-	m.releases = []object.Digest{{1}, {20}}
+	m.releases = []object.Digest{{1}, {200}}
 	m.recordRelease(true)
-	active := m.failRelease()
+	return m.failRelease()
+}
+
+func TestRobotThatMissedManyWithdrawalsReturnsToNoneOfThem(t *testing.T) {
+	t.Parallel()
+	for _, count := range []byte{9, 128} {
+		require.Equal(t, object.Digest{1}, failAfterMissedWithdrawals(t, count), count)
+	}
+}
+
+func TestKnownIssueRobotThatMissed129WithdrawalsReturnsToTheFirst(t *testing.T) {
+	t.Parallel()
+	active := failAfterMissedWithdrawals(t, 129)
 	testenv.ExpectFailure(t, active == object.Digest{1}, "active version:", active[0])
 }
