@@ -3,9 +3,7 @@
 package cli
 
 import (
-	"errors"
 	"log/slog"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -23,16 +21,6 @@ func init() {
 		})
 }
 
-// requireRobotContact fails while no robot can have shown that the keys of a restored cluster are outdated.
-func requireRobotContact(status protocol.ClusterStatus) error {
-	hasProof := slices.ContainsFunc(status.Nodes, func(node protocol.NodeStatus) bool { return len(node.RobotTrustSignatures) > 0 })
-	if status.HasOnlyOutdatedReports && !hasProof {
-		return errors.New("no robot has connected since the restore or forced quorum, and robots with newer keys would not follow this change: " +
-			"wait for one, or pass --accept-outdated-keys")
-	}
-	return nil
-}
-
 func newKeysCommand(name, summary string, change func(server.ClusterDirectory, protocol.ClusterStatus) error) *cobra.Command {
 	command := &cobra.Command{Use: name + " --cluster-dir DIRECTORY", Short: summary, Args: cobra.NoArgs}
 	acceptsOutdatedKeys := command.Flags().Bool("accept-outdated-keys", false, "proceed although robots may have newer keys; those robots get no further release")
@@ -41,8 +29,7 @@ func newKeysCommand(name, summary string, change func(server.ClusterDirectory, p
 			for index := range status.Nodes {
 				status.Nodes[index].RobotTrustSignatures = nil
 			}
-		} else if err := requireRobotContact(status); err != nil {
-			return err
+			status.AwaitedRobot = ""
 		}
 		if err := change(directory, status); err != nil {
 			return err

@@ -293,20 +293,43 @@ func restoreWithOutdatedKeys(t *testing.T, lostCommand string) (_ *clusterProces
 	return cluster, keysDirectory, robot, outdatedRobot
 }
 
-func TestKnownIssueOutdatedKeysAreRotatedAfterAnOutdatedRobotConnects(t *testing.T) {
+func TestRotationAfterARestoreWaitsForEveryRobot(t *testing.T) {
 	t.Parallel()
 	cluster, outdatedKeys, _, outdatedRobot := restoreWithOutdatedKeys(t, "rotate")
 	outdatedRobot.startAgent()
 	cluster.requireSuccess("rollout", "wait", "app:stable", "--percent", "50")
-	_, err := cluster.runWisp("keys", "rotate", "--cluster-dir", outdatedKeys)
+	cluster.requireFailure("robot depot/picker has not connected", "keys", "rotate", "--cluster-dir", outdatedKeys)
+
+	cluster.requireSuccess("robot", "remove", "picker", "--site", "depot")
+	cluster.requireSuccess("keys", "rotate", "--cluster-dir", outdatedKeys)
+}
+
+func TestKnownIssueRotationIgnoresNewerKeysOfARobotThatTheSnapshotLacks(t *testing.T) {
+	t.Parallel()
+	directory, backupDirectory, outdatedKeys := t.TempDir(), t.TempDir(), t.TempDir()
+	cluster, keysDirectory := startCluster(t, directory, "--nodes", "1"), filepath.Join(directory, "config")
+	image := cluster.pushFile("one", "app:stable")
+	cluster.requireSuccess("backup", "create", backupDirectory)
+	require.NoError(t, os.CopyFS(outdatedKeys, os.DirFS(keysDirectory)))
+	cluster.requireSuccess("keys", "rotate", "--cluster-dir", keysDirectory)
+	cluster.stopAllNodes()
+	cluster.startAllNodes()
+	robot := cluster.startRobot("picker", cluster.requireSuccess("token", "create", "--site", "depot"))
+	waitForImage(image, robot)
+	stopProcess(t, robot.command)
+
+	require.NoError(t, os.RemoveAll(keysDirectory))
+	require.NoError(t, os.CopyFS(keysDirectory, os.DirFS(outdatedKeys)))
+	cluster.restoreOnEmptyDisk(backupDirectory)
+	_, err := cluster.runWisp("keys", "rotate", "--cluster-dir", keysDirectory)
 	testenv.ExpectFailure(t, err != nil, "the rotation forked the trust chain")
 }
 
 func TestRotationIsRefusedOnceARobotProvesNewerKeys(t *testing.T) {
 	t.Parallel()
 	cluster, outdatedKeys, robot, _ := restoreWithOutdatedKeys(t, "rotate")
-	cluster.requireFailure("no robot has connected", "keys", "rotate", "--cluster-dir", outdatedKeys)
-	cluster.requireFailure("no robot has connected", "keys", "retire", "--cluster-dir", outdatedKeys)
+	cluster.requireFailure("has not connected", "keys", "rotate", "--cluster-dir", outdatedKeys)
+	cluster.requireFailure("has not connected", "keys", "retire", "--cluster-dir", outdatedKeys)
 	copiedKeys := t.TempDir()
 	require.NoError(t, os.CopyFS(copiedKeys, os.DirFS(outdatedKeys)))
 	cluster.requireSuccess("keys", "rotate", "--cluster-dir", copiedKeys, "--accept-outdated-keys")
@@ -318,10 +341,14 @@ func TestRotationIsRefusedOnceARobotProvesNewerKeys(t *testing.T) {
 
 func TestRetirementThatARobotProvesCanBeRepeated(t *testing.T) {
 	t.Parallel()
-	cluster, outdatedKeys, robot, _ := restoreWithOutdatedKeys(t, "retire")
+	cluster, outdatedKeys, robot, outdatedRobot := restoreWithOutdatedKeys(t, "retire")
 	robot.startAgent()
 	waitForRefusedRotation(t, cluster, outdatedKeys)
 	cluster.requireSuccess("keys", "retire", "--cluster-dir", outdatedKeys)
+	cluster.requireFailure("has not connected", "keys", "rotate", "--cluster-dir", outdatedKeys)
+
+	outdatedRobot.startAgent()
+	cluster.requireSuccess("rollout", "wait", "app:stable", "--timeout", "1m")
 	cluster.requireSuccess("keys", "rotate", "--cluster-dir", outdatedKeys)
 }
 

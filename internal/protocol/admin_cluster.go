@@ -84,6 +84,6 @@ type ClusterStatus struct {
 	Replication *ReplicationStatus `cbor:"4,keyasint" json:"replication"`
 	// IsRestoring is set while a restore is unfinished.
 	IsRestoring bool `cbor:"19,keyasint,omitempty" json:"is_restoring,omitempty"`
-	// HasOnlyOutdatedReports is set after a restore or forced quorum until one of the earlier robots has reported.
-	HasOnlyOutdatedReports bool `cbor:"29,keyasint,omitempty" json:"-"`
+	// AwaitedRobot is SITE/NAME of a robot from before the latest restore or forced quorum that has not reported since, if any.
+	AwaitedRobot string `cbor:"41,keyasint,omitempty" json:"-"`
 }

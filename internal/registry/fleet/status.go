@@ -64,25 +64,23 @@ func (s *Service) syncMembers(ctx context.Context) (func(site string) []member, 
 	return func(site string) []member { return s.listMembers(site, counterFloor) }, errors.Join(err, s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
 }
 
-// HasOnlyOutdatedReports returns protocol.ClusterStatus.HasOnlyOutdatedReports.
-func (s *Service) HasOnlyOutdatedReports(ctx context.Context) (hasOutdatedReport bool, err error) {
+// FindAwaitedRobot returns protocol.ClusterStatus.AwaitedRobot.
+func (s *Service) FindAwaitedRobot(ctx context.Context) (string, error) {
 	counterFloor, err := s.store.GetCounterFloor(ctx)
 	if err != nil || counterFloor == 0 {
-		return false, err
+		return "", err
 	}
 	if err := errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx)); err != nil {
-		return false, err
+		return "", err
 	}
 	for _, site := range s.store.ListSites() {
 		for _, robot := range s.listMembers(site, counterFloor) {
-			if robot.record.IsOutdated {
-				hasOutdatedReport = true
-			} else if isEarlierRobot := robot.enrollment.PatternsVersion < counterFloor; isEarlierRobot && robot.record.IsReported {
-				return false, nil
+			if isEarlierRobot := robot.enrollment.PatternsVersion < counterFloor; robot.record.IsOutdated || isEarlierRobot && !robot.record.IsReported {
+				return site + "/" + robot.enrollment.Name, nil
 			}
 		}
 	}
-	return hasOutdatedReport, nil
+	return "", nil
 }
 
 // getImage returns the reported image of tag, or zero.

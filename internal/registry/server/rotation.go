@@ -33,6 +33,7 @@ func (d ClusterDirectory) modifySecrets(status protocol.ClusterStatus, modify fu
 	if err != nil {
 		return err
 	}
+	knownCount := len(secrets.Keys.Chain)
 	if err := modify(&secrets); err != nil {
 		return err
 	}
@@ -42,6 +43,11 @@ func (d ClusterDirectory) modifySecrets(status protocol.ClusterStatus, modify fu
 			return fmt.Errorf("directory %s is outdated: a robot has reported %d key changes to node %s and would not follow this one: "+
 				`use a current copy or repeat a missing "wisp keys retire"`, d, len(node.RobotTrustSignatures), node.Name)
 		}
+		knownCount = max(knownCount, len(node.RobotTrustSignatures))
+	}
+	if status.AwaitedRobot != "" && len(chain) > knownCount {
+		return fmt.Errorf("robot %s has not connected since the restore or forced quorum, and would not follow this change if it has newer keys: "+
+			"wait for it, or pass --accept-outdated-keys if directory %s has the latest key change", status.AwaitedRobot, d)
 	}
 	return d.writeFiles(secrets, listAddresses(status))
 }

@@ -130,7 +130,7 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 	}
 	_, restoreErr := n.Metadata.ExcludeRestore(ctx)
 	status.IsRestoring = errors.Is(restoreErr, metadata.ErrRestoring)
-	if status.HasOnlyOutdatedReports, err = n.fleet.HasOnlyOutdatedReports(ctx); err != nil {
+	if status.AwaitedRobot, err = n.fleet.FindAwaitedRobot(ctx); err != nil {
 		return status, err
 	}
 	summary, err := n.Packs.SummarizeReplication(ctx)
