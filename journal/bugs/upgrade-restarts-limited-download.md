@@ -12,7 +12,13 @@ The recipe of that mode is a diff against the target. A plan request consults th
 Trusting the site's pin was rejected, because the client writes it.
 
 **Cost.** One search of the token's manifests and one write for such a plan. A token that knows its ID sees the digests of its base manifests, and the entry indexes
-that the token's own files have there. A plan of release 2 whose base version retention has already deleted is still refused, which costs at most its partial file:
-nothing records which repository had that base, so it cannot be told from a hidden one.
+that the token's own files have there.
 
-**Test.** `TestPlanWithDescribedBaseAndNoReadersNeedsOnlyItsBaseFiles`, `TestRecreatedPlanRecordGetsItsReaderAgain`.
+**Deleted bases.** A plan of release 2 whose base version retention had deleted was still refused, because nothing records which repository had that base.
+But release 2 served a plan to any site that pinned it, so a pin from that time grants nothing new. A lease now lists the plans that later nodes added, at 34 bytes each,
+and the site may read the others for as long as it pins them.
+
+**Open.** A pull token has no lease, so its running download cannot be told from a request for a delta against a hidden base. The refusal costs at most its partial file, once.
+
+**Test.** `TestPlanWithDescribedBaseAndNoReadersNeedsOnlyItsBaseFiles`, `TestRecreatedPlanRecordGetsItsReaderAgain`, `TestSiteFinishesAPlanOfRelease2WhoseBaseWasDeleted`,
+`TestKnownIssuePlanOfRelease2WithDeletedBaseIsRefused`.

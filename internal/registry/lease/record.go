@@ -22,6 +22,8 @@ type Record struct {
 	// Senders are the node processes that may have sent segments which Transfer.Sent lacks. A process adds itself
 	// before it sends one.
 	Senders []ProcessID `cbor:"8,keyasint,omitempty"`
+	// AddedPlans are the plans of Transfers that a node of release 3 or later has added.
+	AddedPlans []object.Digest `cbor:"21,keyasint,omitempty"`
 }
 
 // ProcessID is a random number that identifies one run of a node.
@@ -68,11 +70,29 @@ func (r Record) IsOutranked(reply protocol.ProbeReply, challenger string, reques
 // all that was sent until then, so the earlier senders need not answer a later takeover.
 func (r Record) Continue(request protocol.LeaseRequest, process ProcessID) Record {
 	if request.Transfers.ID > r.UpdateID { // Otherwise the request was delayed, and more may have been sent since.
-		r.Transfers, r.UpdateID, r.Senders = request.Transfers.Transfers, request.Transfers.ID, nil
+		r = r.replaceTransfers(request.Transfers)
+		r.Senders = nil
 	}
 	r.LeaderAddresses = request.Addresses
 	r.SessionCount++
 	return r.AddSender(process)
+}
+
+func (r Record) replaceTransfers(update protocol.TransferUpdate) Record {
+	var addedPlans []object.Digest
+	for _, transfer := range update.Transfers {
+		if !transfer.Plan.IsZero() && !r.hasRelease2Pin(transfer.Plan) {
+			addedPlans = append(addedPlans, transfer.Plan)
+		}
+	}
+	r.Transfers, r.UpdateID, r.AddedPlans = update.Transfers, update.ID, addedPlans
+	return r
+}
+
+// hasRelease2Pin reports whether r has listed planID ever since a node of release 2 added it.
+func (r Record) hasRelease2Pin(planID object.Digest) bool {
+	isListed := slices.ContainsFunc(r.Transfers, func(transfer protocol.Transfer) bool { return transfer.Plan == planID })
+	return isListed && !slices.Contains(r.AddedPlans, planID)
 }
 
 // AddSender returns r with process among its Senders.
@@ -109,7 +129,7 @@ func (r Record) TakeOver(challenger string, request protocol.LeaseRequest, proce
 
 	return Record{
 		Epoch: r.Epoch + 1, Leader: challenger, LeaderAddresses: request.Addresses, Transfers: transfers,
-		SessionCount: r.SessionCount + 1, Senders: []ProcessID{process},
+		SessionCount: r.SessionCount + 1, Senders: []ProcessID{process}, AddedPlans: r.AddedPlans,
 	}
 }
 

@@ -195,7 +195,7 @@ func (s *session) saveTransfers(ctx context.Context, update protocol.TransferUpd
 	}
 	if err := s.updateOwnLease(ctx, func(record *Record) {
 		if !slices.EqualFunc(record.Transfers, update.Transfers, protocol.Transfer.Equal) { // A new offer alone needs no write.
-			record.Transfers, record.UpdateID = update.Transfers, update.ID
+			*record = record.replaceTransfers(update)
 		}
 	}); err != nil {
 		return err

@@ -84,7 +84,8 @@ func (s *Service) isPlanVisible(ctx context.Context, stored *storedPlan) (bool, 
 		return false, err
 	}
 	isReader := func() bool { return s.isReader(ctx, stored) }
-	if isReader() {
+	// Release 2 records no readers, and serves a plan to every site that pins it.
+	if isReader() || s.config.HasRelease2Pin(ctx, stored.Plan.ID) {
 		return true, nil
 	}
 	if hidden, err := s.config.Visibility.FindHiddenManifests(ctx, stored.Plan.Bases...); err != nil || len(hidden) == 0 {

@@ -214,11 +214,16 @@ func (f fixture) expireVersionAndRestart(request protocol.PlanRequest) {
 // removeReaders gives all artifact records the form that a new record, or one of release 2, has.
 func (f fixture) removeReaders() {
 	const readersField = 6
-	table := metadata.NewTable[map[int]any](f.cluster.Nodes[0].Metadata, "artifacts")
+	f.removeField("artifacts", readersField)
+}
+
+// removeField deletes the field with fieldKey from all records of a table.
+func (f fixture) removeField(tableName string, fieldKey int) {
+	table := metadata.NewTable[map[int]any](f.cluster.Nodes[0].Metadata, tableName)
 	records, _, err := table.List(f.Context(), "")
 	require.NoError(f, err)
 	for _, record := range records {
-		delete(record.Value, readersField)
+		delete(record.Value, fieldKey)
 		_, err := f.cluster.Nodes[0].Metadata.Commit(f.Context(), metadata.Transaction{Then: []metadata.Operation{table.Put(record.Key, record.Value)}})
 		require.NoError(f, err)
 	}
@@ -264,6 +269,55 @@ func TestPlanWithDescribedBaseAndNoReadersNeedsOnlyItsBaseFiles(t *testing.T) {
 
 	f.expireVersionAndRestart(previous)
 	f.limitClient(protocol.ScopePull).requireReadableBundle(described)
+}
+
+func TestSiteFinishesAPlanOfRelease2WhoseBaseWasDeleted(t *testing.T) {
+	checkAccessByPin(t, true)
+}
+
+func TestLaterPinGrantsNoPlanWithAHiddenBase(t *testing.T) {
+	checkAccessByPin(t, false)
+}
+
+// checkAccessByPin deletes the base of a plan that a site has pinned, and expects access only if isPinnedByRelease2.
+func checkAccessByPin(t *testing.T, isPinnedByRelease2 bool) {
+	const addedPlansField = 21
+	f := startFixture(t, 1)
+	previous, next := f.pushTwoRepositories()
+	plan, _ := f.requestPlan(f.copyToAllowedRepository(next), previous.Manifest) // An admin's request records no readers.
+	leader, successor := f.enrollLimitedRobot("leader", "acme/*").Token, f.enrollLimitedRobot("successor", "acme/*").Token
+	var epoch, updateID uint64
+	pinAndRead := func(token string, pinned object.Digest) error {
+		robot := f.cluster.NewClient(token)
+		session, err := robot.OpenSession(t.Context(), protocol.LeaseRequest{Epoch: epoch})
+		require.NoError(t, err)
+		defer session.Close()
+		require.True(t, session.Decision.IsGranted)
+		epoch, updateID = session.Decision.Epoch, updateID+1
+		transfers := []protocol.Transfer{{Manifest: plan.Manifest, Plan: pinned, Sent: protocol.NewPartSet(0, int(updateID))}}
+		require.NoError(t, session.Send(protocol.LeaderMessage{Transfers: &protocol.TransferUpdate{ID: updateID, Transfers: transfers}}))
+		for message := (protocol.RegistryMessage{}); message.TransfersSaved != updateID; {
+			message, err = session.Receive()
+			require.NoError(t, err)
+		}
+		return callForError(f, robot, protocol.GetDescriptor, protocol.DescriptorRequest{Epoch: epoch, Plan: plan.ID, Index: 1})
+	}
+	require.NoError(t, pinAndRead(leader, plan.ID))
+	if isPinnedByRelease2 {
+		f.removeField("leases", addedPlansField)
+	}
+	f.expireVersionAndRestart(previous)
+
+	for _, token := range []string{leader, successor} {
+		if err := pinAndRead(token, plan.ID); isPinnedByRelease2 {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "plan has expired")
+		}
+	}
+	for _, pinned := range []object.Digest{{}, plan.ID} {
+		require.ErrorContains(t, pinAndRead(successor, pinned), "plan has expired", "the access ends with the pin")
+	}
 }
 
 func TestKnownIssuePlanOfRelease2WithDeletedBaseIsRefused(t *testing.T) {

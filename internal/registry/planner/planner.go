@@ -49,7 +49,9 @@ type Config struct {
 	Transport http.RoundTripper
 	// CheckEpoch refuses a robot that does not hold its site's lease at epoch.
 	CheckEpoch func(ctx context.Context, epoch uint64) error
-	Logger     *slog.Logger
+	// HasRelease2Pin reports whether the caller's site has been downloading planID since before the upgrade from release 2.
+	HasRelease2Pin func(ctx context.Context, planID object.Digest) bool
+	Logger         *slog.Logger
 }
 
 // Service is one node's planner. It is safe for concurrent use.
