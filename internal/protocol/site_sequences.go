@@ -36,6 +36,9 @@ func (p VersionPrefixes) HasVersion(version object.Digest) bool {
 
 // RemovePrefixes returns p without the elements of removed.
 func (p VersionPrefixes) RemovePrefixes(removed VersionPrefixes) VersionPrefixes {
+	if removed == "" || len(removed) == versionPrefixLength && !strings.Contains(string(p), string(removed)) {
+		return p // Each change of a tag has these cases for every site of its rollout.
+	}
 	isRemoved := func(prefix string) bool { return strings.Contains(string(removed), prefix) }
 	groups := p.listGroups()
 	for index, group := range groups {

@@ -38,16 +38,21 @@ func (t tagState) listWithdrawnVersions(change tagChange, site string) []version
 	beforeIndex, afterIndex := slices.Index(order, versionPrefix(before[:])), slices.Index(order, versionPrefix(after[:]))
 	isCompletion := next.Version != t.Event.Version && (change.action == protocol.RolloutStart || change.action == protocol.RolloutExpand)
 	switch {
-	case before == after || !t.isLive():
+	case before == after:
 		return nil
 	case change.action == protocol.RolloutRollBack || t.isOverrideUndone(next, site):
 		return []versionPrefix{versionPrefix(before[:])}
 	case isCompletion || after == next.Rollout.Candidate || afterIndex < 0:
 		return nil
 	case beforeIndex < 0 && change.action != protocol.RolloutUnpin:
-		return append(order[afterIndex+1:], versionPrefix(before[:]))
+		return append(listNewVersions(order, afterIndex+1), versionPrefix(before[:]))
 	}
-	return order[afterIndex+1 : max(afterIndex, beforeIndex)+1]
+	return listNewVersions(order[:max(afterIndex, beforeIndex)+1], afterIndex+1)
+}
+
+// listNewVersions returns the elements of order from startIndex on that do not occur before it.
+func listNewVersions(order []versionPrefix, startIndex int) []versionPrefix {
+	return slices.DeleteFunc(slices.Clone(order[startIndex:]), func(version versionPrefix) bool { return slices.Contains(order[:startIndex], version) })
 }
 
 // isOverrideUndone reports whether next returns site to the tag's version from a candidate, or from a version that the

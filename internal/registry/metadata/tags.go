@@ -177,11 +177,17 @@ func (s *Store) DeleteTag(ctx context.Context, request protocol.DeleteRequest) e
 			err = protocol.Errorf(protocol.CodeConflict, "tag %s has a staged rollout or pinned sites: roll back and unpin first", request.Reference)
 		}
 		if err = cmp.Or(err, checkOwner(ctx, request.Reference, current.Owner)); err == nil {
-			s.appendTagWrites(ctx, transaction, tagState{Event: protocol.TagEvent{TagRecord: current.Event.TagRecord, IsDeletion: true}})
+			s.appendTagWrites(ctx, transaction, current.buildDeletion())
 		}
 		return protocol.TagRecord{}, err
 	})
 	return err
+}
+
+// buildDeletion returns the state after the deletion of t. Robots keep their images, so its withdrawals remain.
+func (t tagState) buildDeletion() tagState {
+	event := protocol.TagEvent{TagRecord: t.Event.TagRecord, IsDeletion: true, SiteSequences: t.Event.SiteSequences}
+	return tagState{Event: event, EarlierVersions: t.EarlierVersions}
 }
 
 func (s *Store) appendTagWrites(ctx context.Context, transaction *Transaction, state tagState) {

@@ -86,7 +86,7 @@ func (s *Store) prepareTagDeletions(ctx context.Context, versions []protocol.Ref
 			return nil, err
 		}
 		deletion := Transaction{If: []Condition{s.tags.IfUnchanged(tag)}}
-		s.appendTagWrites(ctx, &deletion, tagState{Event: protocol.TagEvent{TagRecord: event.TagRecord, IsDeletion: true}})
+		s.appendTagWrites(ctx, &deletion, tag.Value.buildDeletion())
 		deletions = append(deletions, deletion)
 	}
 	return deletions, err
