@@ -4,11 +4,16 @@ import (
 	"archive/tar"
 	"bufio"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
+
+	"github.com/opencontainers/image-spec/specs-go"
+	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -20,6 +25,9 @@ import (
 const (
 	tarBlockSize = 512
 	bufferSize   = 1 << 20
+	// indexSizeUnit gives index.json a constant size. containerd keeps the partial file of an interrupted load for a day,
+	// under the member's name. That fails the next load of a member of equal size, but every load of a smaller one.
+	indexSizeUnit = 16 << 10
 )
 
 // layerArchive generates the tar archive of one layer.
@@ -101,12 +109,14 @@ func (l layerArchive) writeTo(ctx context.Context, output io.Writer, files objec
 }
 
 // imageArchive writes the format of "docker save". Each layer that the engine already has is an empty file, which the
-// engine does not read.
+// engine does not read. Docker's containerd store would record that file as the layer, so it gets an OCI layout that
+// omits the blobs which it has.
 type imageArchive struct {
 	output     *bufio.Writer
 	members    *tar.Writer
 	layerPaths []string
 	layers     []object.Info
+	isLayout   bool
 }
 
 func newImageArchive(output io.Writer) *imageArchive {
@@ -114,13 +124,19 @@ func newImageArchive(output io.Writer) *imageArchive {
 	return &imageArchive{output: buffered, members: tar.NewWriter(buffered)}
 }
 
+// startLayer includes size in the member's name, for the reason at indexSizeUnit.
 func (a *imageArchive) startLayer(size int64) error {
-	name := fmt.Sprintf("layer-%d.tar", len(a.layerPaths))
+	name := fmt.Sprintf("layer-%d-%d.tar", len(a.layerPaths), size)
 	a.layerPaths = append(a.layerPaths, name)
 	return a.members.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: size})
 }
 
-func (a *imageArchive) addExistingLayers(layers []layerRecord) error {
+// addExistingLayers selects the OCI layout if root has the blobs of layers.
+func (a *imageArchive) addExistingLayers(layers []layerRecord, root containerdRoot) error {
+	if blobs, found := root.listLayerBlobs(layers); found {
+		a.layers, a.isLayout = blobs, true
+		return nil
+	}
 	for _, layer := range layers {
 		a.layers = append(a.layers, object.Info{Digest: layer.DiffID})
 		if err := a.startLayer(0); err != nil {
@@ -152,14 +168,45 @@ func (a *imageArchive) finishImage(name, platform string, originalConfig []byte)
 	if err != nil {
 		return err
 	}
+	if a.isLayout {
+		image.Manifest.Platform = nil // Docker then reads it from the config, as for the other format.
+		return a.finishLayout(map[string]v1.Descriptor{name: image.Manifest.Descriptor}, image.Config, image.Manifest)
+	}
 	configPath := image.Config.Digest.Encoded() + ".json"
 	listing, err := json.Marshal([]map[string]any{{"Config": configPath, "RepoTags": []string{name}, "Layers": a.layerPaths}})
 	if err != nil {
 		return err
 	}
+	return a.finishArchive(map[string][]byte{configPath: image.Config.Content, "manifest.json": listing})
+}
 
-	for memberName, content := range map[string][]byte{configPath: image.Config.Content, "manifest.json": listing} {
-		if err := a.members.WriteHeader(&tar.Header{Name: memberName, Mode: 0o600, Size: int64(len(content))}); err != nil {
+// finishLayout ends the archive with documents, and an index that gives each of manifests its key as a name.
+// containerd identifies a blob by its content, whatever its path.
+func (a *imageArchive) finishLayout(manifests map[string]v1.Descriptor, documents ...flatimage.Document) error {
+	// The salt keeps containerd from reusing an equal index whose file a power loss has removed.
+	index := v1.Index{Versioned: specs.Versioned{SchemaVersion: 2}, Annotations: map[string]string{"wisp.salt": rand.Text()}}
+	for name, descriptor := range manifests {
+		descriptor.Annotations = map[string]string{"io.containerd.image.name": name}
+		index.Manifests = append(index.Manifests, descriptor)
+	}
+	content, err := json.Marshal(index)
+	if err != nil {
+		return err
+	}
+
+	members := map[string][]byte{
+		v1.ImageLayoutFile: []byte(`{"imageLayoutVersion": "` + v1.ImageLayoutVersion + `"}`),
+		v1.ImageIndexFile:  append(content, strings.Repeat(" ", indexSizeUnit-len(content)%indexSizeUnit)...),
+	}
+	for _, document := range documents {
+		members[document.Digest.Encoded()+".json"] = document.Content
+	}
+	return a.finishArchive(members)
+}
+
+func (a *imageArchive) finishArchive(members map[string][]byte) error {
+	for name, content := range members {
+		if err := a.members.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: int64(len(content))}); err != nil {
 			return err
 		}
 		if _, err := a.members.Write(content); err != nil {

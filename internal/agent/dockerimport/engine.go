@@ -3,6 +3,7 @@ package dockerimport
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -210,12 +211,18 @@ func (e engine) loadArchive(ctx context.Context, writeArchive func(io.Writer) er
 
 	err := e.sendRequest(ctx, http.MethodPost, "/images/load?quiet=1", reader, func(body io.Reader) error {
 		for decoder := json.NewDecoder(body); decoder.More(); { // Docker reports a failure in the body of a successful response.
-			var message struct{ ErrorDetail *struct{ Message string } }
+			var message struct {
+				Stream      string
+				ErrorDetail *struct{ Message string }
+			}
 			if err := decoder.Decode(&message); err != nil {
 				return err
 			}
 			if message.ErrorDetail != nil {
 				return errors.New(message.ErrorDetail.Message)
+			}
+			if strings.HasPrefix(message.Stream, "Error unpacking image") { // Docker 29 keeps that image, and reports no other error.
+				return errors.New(strings.TrimSpace(message.Stream))
 			}
 		}
 		return nil
@@ -233,17 +240,26 @@ type storage struct {
 	DriverStatus  [][2]string
 	// BuildahVersion is set only by podman.
 	BuildahVersion string
+	containerdRoot containerdRoot
 }
 
 func (e engine) getStorage(ctx context.Context) (result storage, err error) {
 	err = e.callEndpoint(ctx, http.MethodGet, "/info", &result)
+	if err != nil || !result.usesContainerd() {
+		return result, err
+	}
+	imageIDs, err := e.listTags(ctx)
+	result.containerdRoot = findContainerdRoot(imageIDs)
 	return result, err
 }
 
+// getImageDirectory returns the directory of the layers and tags.
+func (s storage) getImageDirectory() string { return cmp.Or(string(s.containerdRoot), s.DockerRootDir) }
+
 func (s storage) measureSpace() (spaceLimit, error) {
 	var filesystem, temporary unix.Statfs_t
-	if err := unix.Statfs(s.DockerRootDir, &filesystem); err != nil {
-		return spaceLimit{}, fmt.Errorf("get free space of %s: %w", s.DockerRootDir, err)
+	if err := unix.Statfs(s.getImageDirectory(), &filesystem); err != nil {
+		return spaceLimit{}, fmt.Errorf("get free space of %s: %w", s.getImageDirectory(), err)
 	}
 	limit := spaceLimit{freeBytes: int64(filesystem.Bavail) * filesystem.Frsize, peakFactor: 2}
 	// Docker keeps one temporary copy beside its layers, and podman two in /var/tmp.
@@ -257,7 +273,7 @@ func (s storage) measureSpace() (spaceLimit, error) {
 func (s storage) omitOversizedXattrs(entries []manifest.Entry) []manifest.Entry {
 	entries = slices.Clone(entries)
 	for index := range entries {
-		entries[index].Xattrs = rootfs.SelectStorableXattrs(s.DockerRootDir, &entries[index])
+		entries[index].Xattrs = rootfs.SelectStorableXattrs(s.getImageDirectory(), &entries[index])
 	}
 	return entries
 }
@@ -269,7 +285,7 @@ func (s storage) usesContainerd() bool {
 // syncImages makes the engine's layers and tags durable, which the engine does not do.
 func (s storage) syncImages() error {
 	if s.usesContainerd() {
-		unix.Sync() // The API does not name containerd's directory.
+		unix.Sync() // containerdRoot may be unknown, and the snapshots may be on another filesystem.
 	}
 	return durable.SyncFilesystem(s.DockerRootDir)
 }

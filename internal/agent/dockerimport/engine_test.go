@@ -145,3 +145,12 @@ func TestPodmanNeedsRoomForTwoCopies(t *testing.T) {
 	require.NoError(t, err)
 	require.Negative(t, limit.getSpareBytes(layerPlan{diskBytes: limit.freeBytes * 2 / 5}))
 }
+
+func TestLoadFailsIfDockerCannotUnpackTheImage(t *testing.T) {
+	t.Parallel()
+	client := newEngine("")
+	client.client.Transport = hungTransport{
+		"/images/load": `{"stream": "Loaded image: app:stable\n"} {"stream": "Error unpacking image app:stable: no space left on device\n"}`,
+	}
+	require.ErrorContains(t, client.loadArchive(t.Context(), func(io.Writer) error { return nil }), "no space left on device")
+}

@@ -43,9 +43,12 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 	if err != nil {
 		return err
 	}
-	location, err := i.engine.getStorage(ctx)
+	location, err := i.engine.probeStorage(ctx)
 	if err != nil {
 		return err
+	}
+	if location.usesContainerd() && location.containerdRoot == "" {
+		i.config.Logger.Warn("cannot find containerd's directory, which --min-free, atomic tag moves and docker save need")
 	}
 	if salt := i.state.Load().UnfinishedSalt; salt != "" {
 		i.removeTemporaryCopies(salt)
@@ -55,9 +58,9 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 		return err
 	}
 	tree := layerdiff.NewTree(loaded)
-	plan, err := i.planLayer(ctx, image, tree, imageIDs, space)
+	plan, err := i.planLayer(ctx, image, tree, imageIDs, space, location.containerdRoot)
 	if err != nil {
-		return fmt.Errorf("%s: %w", location.DockerRootDir, err)
+		return fmt.Errorf("%s: %w", location.getImageDirectory(), err)
 	}
 	if err := i.writeIndex(image.Manifest, tree.Index); err != nil {
 		return err
@@ -70,7 +73,7 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 		}
 	}
 	plan.entries = location.omitOversizedXattrs(plan.entries)
-	if err := i.loadImage(ctx, image, loaded.Config, plan, salt); err != nil {
+	if err := i.loadImage(ctx, image, loaded.Config, plan, salt, location.containerdRoot); err != nil {
 		if isEngineFull(err) {
 			i.exhaustedLoad.freeBytes, i.exhaustedLoad.diskBytes = space.freeBytes, plan.diskBytes
 		}
@@ -91,7 +94,7 @@ func (i *Importer) isImported(root object.Digest, imageIDs map[string]string) bo
 	return found && imageIDs[formatHoldingName(root)] == record.ID
 }
 
-func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerdiff.Tree, imageIDs map[string]string, space spaceLimit) (layerPlan, error) {
+func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerdiff.Tree, imageIDs map[string]string, space spaceLimit, blobRoot containerdRoot) (layerPlan, error) {
 	pointers, _ := i.images.ListPointers(ctx) // An omitted image only makes its layers seem unshared.
 	var existing []imageRecord
 	isShared := map[object.Digest]bool{}
@@ -109,7 +112,12 @@ func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerd
 		}
 	}
 
-	plan, err := i.selectFittingPlan(i.listPlans(tree, existing), isShared, space, isRollback(image, pointers[image.Reference]))
+	plans := i.listPlans(tree, existing)
+	for index := range plans {
+		_, found := blobRoot.listLayerBlobs(plans[index].lowerLayers)
+		plans[index].lacksBlobs = blobRoot != "" && !found
+	}
+	plan, err := i.selectFittingPlan(plans, isShared, space, isRollback(image, pointers[image.Reference]))
 	if err != nil {
 		return plan, err
 	}
@@ -133,6 +141,10 @@ func (i *Importer) selectFittingPlan(plans []layerPlan, isShared map[object.Dige
 	if failed := i.exhaustedLoad; space.freeBytes < failed.freeBytes+failed.diskBytes {
 		limit.freeBytes = min(limit.freeBytes, space.peakFactor*max(failed.diskBytes/2, thinnest.diskBytes))
 	}
+	complete := slices.DeleteFunc(slices.Clone(plans), func(plan layerPlan) bool { return plan.lacksBlobs })
+	if plan, err := selectPlan(complete, isShared, limit); err == nil && !mayUseReserve { // A rollback must not wait for a new base.
+		return plan, nil
+	}
 	plan, err := selectPlan(plans, isShared, limit)
 	if err != nil && mayUseReserve && space.getSpareBytes(thinnest) >= 0 {
 		return thinnest, nil
@@ -142,7 +154,7 @@ func (i *Importer) selectFittingPlan(plans []layerPlan, isShared map[object.Dige
 
 // loadImage records the new stack as unfinished before it ends the archive, which is when the engine starts to unpack.
 // Each attempt has its own tag, because the engine may still finish a cancelled one.
-func (i *Importer) loadImage(ctx context.Context, image store.Image, config []byte, plan layerPlan, salt string) error {
+func (i *Importer) loadImage(ctx context.Context, image store.Image, config []byte, plan layerPlan, salt string, blobRoot containerdRoot) error {
 	platform, err := i.images.GetPlatform(ctx, image)
 	if err != nil {
 		return err
@@ -152,7 +164,7 @@ func (i *Importer) loadImage(ctx context.Context, image store.Image, config []by
 	defer cancel()
 	return i.engine.loadArchive(ctx, func(output io.Writer) (err error) {
 		archive, layer := newImageArchive(output), layerRecord{DiskBytes: plan.diskBytes, Manifest: image.Manifest}
-		if err := archive.addExistingLayers(plan.lowerLayers); err != nil {
+		if err := archive.addExistingLayers(plan.lowerLayers, blobRoot); err != nil {
 			return err
 		}
 		if layer.DiffID, err = archive.addLayer(ctx, newLayerArchive(plan.entries, salt), i.config.Store); err != nil {
@@ -215,7 +227,7 @@ func (i *Importer) removeUnfinishedImport(ctx context.Context) error {
 	defer cancel()
 	err = i.engine.loadArchive(ctx, func(output io.Writer) error {
 		archive := newImageArchive(output)
-		if err := archive.addExistingLayers(layers); err != nil {
+		if err := archive.addExistingLayers(layers, ""); err != nil {
 			return err
 		}
 		return archive.finishImage(name, "linux/"+runtime.GOARCH, nil)

@@ -28,6 +28,8 @@ type layerPlan struct {
 	lowerLayers []layerRecord
 	entries     []manifest.Entry
 	diskBytes   int64
+	// lacksBlobs means that "docker save" would omit a lower layer.
+	lacksBlobs bool
 }
 
 func newLayerPlan(lowerLayers []layerRecord, entries []manifest.Entry) layerPlan {

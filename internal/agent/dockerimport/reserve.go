@@ -18,7 +18,7 @@ const (
 )
 
 func (s storage) getReservePath(index int) string {
-	return filepath.Join(s.DockerRootDir, "wisp-reserve-"+strconv.Itoa(index))
+	return filepath.Join(s.getImageDirectory(), "wisp-reserve-"+strconv.Itoa(index))
 }
 
 func (s storage) allocateReserve() {
@@ -33,13 +33,13 @@ func (s storage) allocateReserve() {
 // releaseReserve removes one file of the reserve if the filesystem is nearly full.
 func (s storage) releaseReserve() {
 	var filesystem unix.Statfs_t
-	if unix.Statfs(s.DockerRootDir, &filesystem) != nil ||
+	if unix.Statfs(s.getImageDirectory(), &filesystem) != nil ||
 		int64(filesystem.Bavail)*filesystem.Frsize >= reserveFileSize && (filesystem.Files == 0 || filesystem.Ffree > 0) {
 		return
 	}
 	for index := range reserveFileCount {
 		if os.Remove(s.getReservePath(index)) == nil {
-			_ = durable.SyncDirectory(s.DockerRootDir) // ext4 reuses the blocks only after a commit.
+			_ = durable.SyncDirectory(s.getImageDirectory()) // ext4 reuses the blocks only after a commit.
 			return
 		}
 	}

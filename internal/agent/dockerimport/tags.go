@@ -154,7 +154,11 @@ func (i *Importer) applyTagChanges(ctx context.Context, additions, moves []tagCh
 	location.releaseReserve()
 	defer location.allocateReserve()
 	for _, changes := range append(slices.Collect(slices.Chunk(additions, 1)), moves) {
-		if err := i.engine.changeTags(ctx, changes); err != nil {
+		remaining, err := i.engine.replaceRecords(ctx, location.containerdRoot, changes)
+		if err != nil { // The tag endpoint needs less disk space, and a rollback must not wait.
+			i.config.Logger.Warn("cannot move tags by a load, so they are deleted and created", "error", err)
+		}
+		if err := i.engine.changeTags(ctx, remaining); err != nil {
 			return err
 		}
 	}

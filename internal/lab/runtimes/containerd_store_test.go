@@ -1,17 +1,28 @@
 package runtimes_test
 
 import (
+	"archive/tar"
+	"encoding/json"
 	"errors"
 	"flag"
+	"io"
+	"net/http"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	imagesapi "github.com/containerd/containerd/api/services/images/v1"
+	"github.com/containerd/containerd/v2/core/content"
+	"github.com/containerd/containerd/v2/core/content/proxy"
+	"github.com/opencontainers/go-digest"
+	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/metadata"
+	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/agent/dockerimport"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -53,7 +64,9 @@ func TestContainerdStoreUsesSnapshotterWithoutCopy(t *testing.T) {
 	})
 	e.requireUpdatesStart()
 
-	require.Regexp(t, `^localhost/app:stable [12](\.\d+)?MB$`, e.runProgram("docker", "images", "--all", "--format", "{{.Repository}}:{{.Tag}} {{.Size}}"))
+	images := strings.Split(e.runProgram("docker", "images", "--all", "--format", "{{.Repository}}:{{.Tag}} {{.Size}}"), "\n")
+	slices.Sort(images)
+	require.Regexp(t, `^localhost/app:stable [12](\.\d+)?MB,localhost/wisp-versions:sha256-\w+ [12](\.\d+)?MB$`, strings.Join(images, ","))
 	require.Empty(t, e.runProgram("find", "root", "docker", "data/containerd", "-xdev", "-type", "f", "-size", "+1500k"), "a copy of busybox exists")
 	e.waitUntil(func(t *assert.CollectT) {
 		e.collectStore(t)
@@ -67,41 +80,168 @@ func TestContainerdStoreAcceptsImports(t *testing.T) {
 	require.Len(t, strings.Fields(e.runProgram("find", "root", "-name", "busybox")), 1)
 }
 
-func TestKnownIssueContainerdStoreDeletesATagToMoveIt(t *testing.T) {
-	f := newContainerdStoreFixture(t)
-	f.startDaemon("containerd")
-	e, client := f.startDockerOnContainerd("overlayfs"), imagesapi.NewImagesClient(f.dialContainerd())
-	importer := e.newImporter(e.socketPath)
-	var creationTimes []time.Time
-	for _, version := range []string{"first", "second"} {
-		require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), version), reference))
-		response, err := client.Get(metadata.AppendToOutgoingContext(t.Context(), "containerd-namespace", "moby"), &imagesapi.GetImageRequest{Name: containerdName})
-		require.NoError(t, err)
-		creationTimes = append(creationTimes, response.GetImage().GetCreatedAt().AsTime())
-	}
-	testenv.ExpectFailure(t, creationTimes[0].Equal(creationTimes[1]), "creation times of the record:", creationTimes)
+func (e *engine) getRecordCreationTime() time.Time {
+	response, err := imagesapi.NewImagesClient(e.dialContainerd()).Get(addDockerNamespace(e.t.Context()), &imagesapi.GetImageRequest{Name: containerdName})
+	require.NoError(e.t, err)
+	return response.GetImage().GetCreatedAt().AsTime()
 }
 
-func TestKnownIssueContainerdStoreSavesAnUpdateWithoutItsBase(t *testing.T) {
-	f := newContainerdStoreFixture(t)
-	f.startDaemon("containerd")
-	e := f.startDockerOnContainerd("overlayfs")
-	importer := e.newImporter(e.socketPath)
-	for _, version := range []string{"first", "second"} {
-		require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), version), reference))
+// readSavedLayers returns the layers in the archive of "docker save", and whether they match the config's diff IDs.
+func (e *engine) readSavedLayers() (layers []string, isComplete bool) {
+	e.runProgram("docker save", "saved.tar", containerdName)
+	readMember := func(name string) []byte {
+		content, err := e.newCommand("tar", "-xOf", "saved.tar", name).Output()
+		require.NoError(e.t, err)
+		return content
 	}
-	const minBusyboxSize = 500 << 10
-	archiveSize := len(e.runProgram("docker", "save", containerdName))
-	testenv.ExpectFailure(t, archiveSize > minBusyboxSize, "bytes in the archive:", archiveSize)
+	var listing []struct {
+		Config string
+		Layers []string
+	}
+	var config v1.Image
+	require.NoError(e.t, json.Unmarshal(readMember("manifest.json"), &listing))
+	require.NoError(e.t, json.Unmarshal(readMember(listing[0].Config), &config))
+
+	for _, name := range listing[0].Layers {
+		layers = append(layers, string(readMember(name)))
+	}
+	return layers, slices.EqualFunc(layers, config.RootFS.DiffIDs, func(layer string, diffID digest.Digest) bool { return digest.FromString(layer) == diffID })
 }
 
-func TestKnownIssueImportIgnoresTheFreeSpaceOfContainerdsDisk(t *testing.T) {
-	f := newContainerdStoreFixture(t)
+func (e *engine) requireSavedImage(expectedVersion string, expectedLayerCount int) {
+	layers, isComplete := e.readSavedLayers()
+	require.True(e.t, isComplete, "a saved layer differs from its diff ID")
+	layerCount := len(layers)
+	require.Equal(e.t, expectedLayerCount, layerCount)
+	require.Equal(e.t, 1, strings.Count(layers[layerCount-1], expectedVersion))
+}
+
+func (e *engine) importVersions(importer *dockerimport.Importer, versions ...string) {
+	for _, version := range versions {
+		require.NoError(e.t, e.importImage(importer, newBusyboxImage(e.t, storetest.NewImage(), version), reference))
+		require.NoError(e.t, importer.Reconcile(e.t.Context()))
+	}
+}
+
+func TestContainerdStoreMovesATagWithoutDeletingIt(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startContainerdStore()
+	require.NoError(t, e.store.ConfigureActivation(false, []string{reference}))
+	importer := e.newImporter(e.socketPath)
+	e.importVersions(importer, "build-1")
+	creationTime := e.getRecordCreationTime()
+	e.importVersions(importer, "build-2")
+	require.Equal(t, creationTime, e.getRecordCreationTime())
+	e.requireSavedImage("build-2", 2)
+
+	e.rejectActiveImage(reference)
+	require.NoError(t, importer.RegisterImage(t.Context(), reference))
+	require.Equal(t, creationTime, e.getRecordCreationTime())
+	e.requireSavedImage("build-1", 1)
+}
+
+func TestContainerdStoreSavesAnUpdateWithItsBase(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startContainerdStore()
+	importer := e.newImporter(e.socketPath)
+	e.importVersions(importer, "build-1", "build-2", "build-3")
+	e.requireSavedImage("build-3", 2)
+
+	e.runProgram("wisp", "remove", reference)
+	require.NoError(t, importer.Reconcile(t.Context()))
+	require.Empty(t, e.runProgram("docker ctr", "images", "list", "--quiet"))
+}
+
+// startContainerdStoreWithoutBaseBlob returns an engine whose image lacks its base's blob, as after updates by release 2.
+func startContainerdStoreWithoutBaseBlob(t *testing.T) (*engine, *dockerimport.Importer) {
+	t.Parallel()
+	f := newFixture(t)
+	f.runProgram("mount", "--mkdir", "--bind", testenv.CreateLoopFilesystem(t, "64M").MountPoint, "root")
+	e := f.startContainerdStore()
+	// Release 2 sends the same archives as to the classic store.
+	socketPath := e.startProxy(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.URL.Path == "/info" {
+			assert.NoError(t, json.NewEncoder(response).Encode(map[string]string{"DockerRootDir": f.directory + "/docker"}))
+			return
+		}
+		forward.ServeHTTP(response, request)
+	})
+	e.importVersions(e.newImporter(socketPath), "old-1", "old-2", "old-3")
+	e.runProgram("docker ctr", "leases", "delete", "--sync", e.runProgram("docker ctr", "leases", "create"))
+	_, isComplete := e.readSavedLayers()
+	require.False(t, isComplete)
+	return e, e.newImporter(e.socketPath)
+}
+
+func TestContainerdStoreReplacesABaseWithoutABlob(t *testing.T) {
+	e, importer := startContainerdStoreWithoutBaseBlob(t)
+	e.importVersions(importer, "build-2")
+	e.requireSavedImage("build-2", 1)
+}
+
+func TestKnownIssueContainerdStoreKeepsABaseWithoutABlobOnASmallDisk(t *testing.T) {
+	e, importer := startContainerdStoreWithoutBaseBlob(t)
+	require.NoError(t, importer.Reconcile(t.Context())) // It allocates the reserve.
+	var filesystem unix.Statfs_t
+	require.NoError(t, unix.Statfs(e.directory+"/root", &filesystem))
+	require.NoError(t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(filesystem.Bavail)*filesystem.Frsize - 1<<20)}))
+	e.importVersions(importer, "build-2")
+	_, isComplete := e.readSavedLayers()
+	testenv.ExpectFailure(t, isComplete, "a saved layer differs from its diff ID")
+}
+
+func TestContainerdStoreKeepsMinFreeOnContainerdsDisk(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
 	f.runProgram("mount", "--mkdir", "--bind", testenv.CreateLoopFilesystem(t, "32M").MountPoint, "root")
 	f.runProgram("mount", "--mkdir", "--bind", testenv.CreateLoopFilesystem(t, "128M").MountPoint, "docker")
-	f.startDaemon("containerd")
-	e := f.startDockerOnContainerd("overlayfs")
+	e := f.startContainerdStore()
 	require.NoError(t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(48 << 20))}))
-	err := e.importImage(e.newImporter(e.socketPath), storetest.NewImage("file"), reference)
-	testenv.ExpectFailure(t, errors.Is(err, store.ErrInsufficientSpace), "result of the import:", err)
+	require.ErrorIs(t, e.importImage(e.newImporter(e.socketPath), storetest.NewImage("file"), reference), store.ErrInsufficientSpace)
+	require.Empty(t, e.runProgram("docker ctr", "images", "list", "--quiet"))
+}
+
+func TestContainerdStoreImportsASmallerLayerAfterAnInterruptedLoad(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startContainerdStore()
+	e.importVersions(e.newImporter(e.socketPath), "build-1")
+	blobs := proxy.NewContentStore(e.dialContainerd())
+	// This leaves what a Docker that is killed during a load leaves: an uncommitted write under the name of each member.
+	socketPath := e.startProxy(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.URL.Path != "/images/load" {
+			forward.ServeHTTP(response, request)
+			return
+		}
+		members := tar.NewReader(request.Body)
+		for header, err := members.Next(); err == nil; header, err = members.Next() {
+			writer, err := blobs.Writer(addDockerNamespace(t.Context()), content.WithRef("tar-"+header.Name), content.WithDescriptor(v1.Descriptor{Size: header.Size}))
+			if assert.NoError(t, err) {
+				_, err = io.Copy(writer, members)
+				assert.NoError(t, errors.Join(err, writer.Close()))
+			}
+		}
+		response.WriteHeader(http.StatusBadGateway)
+	})
+	require.Error(t, e.importImage(e.newImporter(socketPath), newBusyboxImage(t, storetest.NewImage(), strings.Repeat("large", 20_000)), reference))
+
+	importer := e.newImporter(e.socketPath)
+	_ = e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "build-2"), reference) // containerd resumes the former index once.
+	e.importVersions(importer, "build-2")
+	e.requireSavedImage("build-2", 2)
+}
+
+func TestContainerdStoreRollsBackOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	filesystem := testenv.CreateLoopFilesystem(t, "64M")
+	f := newFixture(t)
+	f.runProgram("mount", "--mkdir", "--bind", filesystem.MountPoint, "root")
+	e := f.startContainerdStore()
+	require.NoError(t, e.store.ConfigureActivation(false, []string{reference}))
+	importer := e.newImporter(e.socketPath)
+	e.importVersions(importer, "build-1", "build-2")
+
+	fillerPath := filesystem.FillSpace()
+	e.rejectActiveImage(reference)
+	require.NoError(t, errors.Join(importer.RegisterImage(t.Context(), reference), os.Remove(fillerPath)))
+	e.requireSavedImage("build-1", 1)
 }

@@ -1,0 +1,17 @@
+# `docker save` omitted an update's base under Docker's containerd store
+
+**Found by** an independent tester (a model), testing one robot with Docker 26.1 and containerd 1.7.
+
+**Symptom.** After an update, `docker save` succeeded, but its archive had an empty file for each lower layer.
+
+**Cause.** The agent sent an existing layer as an empty file, which this store records as the layer's blob. containerd then collected the real blob with the first image.
+
+**Fix.** The agent loads an OCI layout whose manifest names the real blobs, and omits them from the archive. It reads their sizes in
+[containerd's directory](containerd-store-import-ignores-min-free.md). If one was collected, the next update is a new base.
+
+**Cost.** containerd keeps each layer's uncompressed archive, so an import permanently takes twice its size. It formerly did so until the base's own image was removed.
+
+**Open.** An import of release 2 stays as it is until an update has room for a new base. Waiting for that room would stop the robot's updates, and the blob cannot be
+rebuilt, because its salt was not recorded.
+
+**Tests.** `TestContainerdStoreSavesAnUpdateWithItsBase`, `TestContainerdStoreReplacesABaseWithoutABlob`, `TestKnownIssueContainerdStoreKeepsABaseWithoutABlobOnASmallDisk`.
