@@ -50,9 +50,6 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 	if location.usesContainerd() && location.containerdRoot == "" {
 		i.config.Logger.Warn("cannot find containerd's directory, which --min-free, atomic tag moves and docker save need")
 	}
-	if salt := i.state.Load().UnfinishedSalt; salt != "" {
-		i.removeTemporaryCopies(salt)
-	}
 	space, err := location.measureSpace()
 	if err != nil {
 		return err
@@ -208,6 +205,9 @@ func (i *Importer) recordImage(ctx context.Context, root object.Digest) error {
 // removeUnfinishedImport frees what an interrupted import left. Docker never removes a layer that no image has used,
 // so this gives the layer an image and removes that.
 func (i *Importer) removeUnfinishedImport(ctx context.Context) error {
+	if salt := i.state.Load().UnfinishedSalt; salt != "" {
+		i.removeTemporaryCopies(salt)
+	}
 	layers := i.state.Load().UnfinishedLayers
 	if len(layers) == 0 {
 		return nil

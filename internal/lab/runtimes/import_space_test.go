@@ -206,10 +206,17 @@ func TestImportRemovesTheTemporaryFilesOfAKilledPodman(t *testing.T) {
 	require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "second"), reference))
 	require.Equal(t, "api_load.tar1\nstorage1", e.runProgram("ls", temporaryDirectory))
 
-	isKilled.Store(true)
-	require.Error(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "third"), reference))
-	e.runProgram("sh", "-ec", `mkdir $0/storage2; tar -xOf $0/api_load.tar2 --wildcards '*.tar' > $0/storage2/1`, temporaryDirectory)
-	isKilled.Store(false)
+	interruptImport := func(version string) {
+		isKilled.Store(true)
+		require.Error(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), version), reference))
+		e.runProgram("sh", "-ec", `mkdir $0/storage2; tar -xOf $0/api_load.tar2 --wildcards '*.tar' > $0/storage2/1`, temporaryDirectory)
+		isKilled.Store(false)
+	}
+	interruptImport("third")
 	require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "third"), reference))
+	require.Equal(t, "api_load.tar1\nstorage1", e.runProgram("ls", temporaryDirectory))
+
+	interruptImport("withdrawn")
+	require.NoError(t, importer.Reconcile(t.Context()))
 	require.Equal(t, "api_load.tar1\nstorage1", e.runProgram("ls", temporaryDirectory))
 }
