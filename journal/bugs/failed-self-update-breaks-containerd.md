@@ -12,10 +12,10 @@ with a label that binds it to its manifest, so release 2 also restarts its conta
 
 **Cost.** The label's key changes. Records with either key are read.
 
-**Open.** Release 2 mounts one snapshot name for each version. A second platform of that version needs another name, or its containers would share the files of the first.
+**Second platform.** A second platform of a version needs another snapshot name, which release 2 did not mount, so its containers did not start after a reboot. Release 2 also searches a
+container's ancestors, and compares only the last element of a name. So that snapshot now has an empty parent whose name ends in release 2's. Release 2 mounts a version's newest platform there,
+so only that platform's parent keeps the version label. The cost is one empty snapshot and lower layer.
 
-**Review** by another developer (a model), from release 2's source. It resolves a snapshot's name to the newest stored image of that version, so no label helps. One way remains: store
-the second platform under a second, invented version, and name its snapshot after that. Such a record would reach peers and the planner as a held version, and collection would have to
-keep two records in step, on every robot that changes its platform. That risk exceeds creating a container again after a downgrade, so it was not implemented.
+Release 2 cannot mount two platforms of one version. Under it, a container of the first platform gets the newest one's files, as its own containers do, and one of another earlier platform does not start.
 
-**Tests.** `TestRelease2StartsContainersAfterADowngrade`, `TestKnownIssueRelease2CannotRestartAContainerOfASecondPlatform`.
+**Tests.** `TestRelease2StartsContainersAfterADowngrade`, `TestRelease2RestartsAContainerOfASecondPlatform`, `TestRelease2DoesNotGiveASecondPlatformTheFilesOfAThird`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"strings"
 
 	"github.com/containerd/containerd/v2/core/snapshots"
 	"github.com/containerd/errdefs"
@@ -16,7 +17,7 @@ import (
 
 func (s *snapshotter) listImageSnapshots(ctx context.Context) (images []snapshots.Info, err error) {
 	err = s.Walk(ctx, func(_ context.Context, info snapshots.Info) error {
-		if formatSnapshotName(info.Labels) == path.Base(info.Name) {
+		if formatSnapshotName(info.Labels) == path.Base(info.Name) && !strings.Contains(info.Name, downgradeParentInfix) {
 			images = append(images, info)
 		}
 		return nil
@@ -36,13 +37,17 @@ func (s *snapshotter) bindSnapshots(ctx context.Context) error {
 		}
 		if image, resolveErr := s.store.ResolveImage(store.FormatHeldReference(info.Labels[versionLabel], "")); resolveErr == nil {
 			info.Labels[boundManifestLabel] = image.Manifest.String()
-			err = errors.Join(err, s.changeDatabase(func() error {
-				_, err := s.Update(ctx, info, "labels."+boundManifestLabel)
-				return err
-			}))
+			err = errors.Join(err, s.storeLabel(ctx, info, boundManifestLabel))
 		}
 	}
 	return err
+}
+
+func (s *snapshotter) storeLabel(ctx context.Context, info snapshots.Info, key string) error {
+	return s.changeDatabase(func() error {
+		_, err := s.Update(ctx, info, "labels."+key)
+		return err
+	})
 }
 
 // snapshotOwners maps the name of an image snapshot to the digest of its manifest.

@@ -207,13 +207,10 @@ func (s *Service) createImage(ctx context.Context, image target) (*storedManifes
 	if err != nil {
 		return nil, err
 	}
-	// containerd adds only a new snapshot to the lease by itself, and could collect an existing one.
-	snapshot := &leasesapi.Resource{Type: "snapshots/" + pluginName, ID: image.getSnapshotName()}
-	if _, err := leasesapi.NewLeasesClient(s.containerd).AddResource(ctx, &leasesapi.AddResourceRequest{ID: leaseID, Resource: snapshot}); err != nil {
-		return nil, fmt.Errorf("add snapshot to lease: %w", err)
-	}
 	leaseContext := metadata.AppendToOutgoingContext(ctx, "containerd-lease", leaseID)
-	if err := s.createSnapshot(leaseContext, image, diskBytes); err != nil {
+	labels := image.getLabels()
+	labels[sizeLabel] = strconv.FormatInt(diskBytes, 10)
+	if err := s.createSnapshot(leaseContext, image.getSnapshotName(), labels); err != nil {
 		return nil, fmt.Errorf("create snapshot with the proxy plugin %q: %w", pluginName, err)
 	}
 	err = errors.Join(
@@ -228,20 +225,28 @@ func (s *Service) createImage(ctx context.Context, image target) (*storedManifes
 	return &storedManifest{descriptor, documents.Config.Digest.String()}, nil
 }
 
-func (s *Service) createSnapshot(ctx context.Context, image target, diskBytes int64) error {
-	if exists, err := s.hasSnapshot(ctx, image.getSnapshotName()); exists || err != nil {
+func (s *Service) createSnapshot(ctx context.Context, name string, labels map[string]string) error {
+	// containerd adds only a new snapshot to the lease by itself, and could collect an existing one.
+	snapshot := &leasesapi.Resource{Type: "snapshots/" + pluginName, ID: name}
+	if _, err := leasesapi.NewLeasesClient(s.containerd).AddResource(ctx, &leasesapi.AddResourceRequest{ID: leaseID, Resource: snapshot}); err != nil {
+		return fmt.Errorf("add snapshot to lease: %w", err)
+	}
+	if exists, err := s.hasSnapshot(ctx, name); exists || err != nil {
 		return err
 	}
-	client, key, labels := snapshotsapi.NewSnapshotsClient(s.containerd), rand.Text(), image.getLabels()
-	labels[sizeLabel] = strconv.FormatInt(diskBytes, 10)
+	client, key := snapshotsapi.NewSnapshotsClient(s.containerd), rand.Text()
 	// containerd still lists the snapshot if the data directory was emptied.
-	if _, err := client.Remove(ctx, &snapshotsapi.RemoveSnapshotRequest{Snapshotter: pluginName, Key: image.getSnapshotName()}); ignoreCode(err, codes.NotFound) != nil {
-		return fmt.Errorf("replace the lost snapshot %s, whose containers must be removed first: %w", image.getSnapshotName(), err)
+	if _, err := client.Remove(ctx, &snapshotsapi.RemoveSnapshotRequest{Snapshotter: pluginName, Key: name}); ignoreCode(err, codes.NotFound) != nil {
+		return fmt.Errorf("replace the lost snapshot %s, whose containers must be removed first: %w", name, err)
 	}
-	if _, err := client.Prepare(ctx, &snapshotsapi.PrepareSnapshotRequest{Snapshotter: pluginName, Key: key, Labels: labels}); err != nil {
+	parent, err := s.createDowngradeParent(ctx, labels)
+	if err != nil {
 		return err
 	}
-	_, err := client.Commit(ctx, &snapshotsapi.CommitSnapshotRequest{Snapshotter: pluginName, Name: image.getSnapshotName(), Key: key, Labels: labels})
+	if _, err := client.Prepare(ctx, &snapshotsapi.PrepareSnapshotRequest{Snapshotter: pluginName, Key: key, Parent: parent, Labels: labels}); err != nil {
+		return err
+	}
+	_, err = client.Commit(ctx, &snapshotsapi.CommitSnapshotRequest{Snapshotter: pluginName, Name: name, Key: key, Labels: labels})
 	return err
 }
 

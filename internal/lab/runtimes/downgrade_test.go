@@ -2,6 +2,8 @@ package runtimes_test
 
 import (
 	"crypto/rand"
+	"os/exec"
+	"path"
 	"testing"
 
 	"github.com/containerd/containerd/v2/core/mount"
@@ -52,15 +54,41 @@ func TestRelease2StartsContainersAfterADowngrade(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRelease2CannotRestartAContainerOfASecondPlatform(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	killDaemon(f.createPlatformContainers(t, []string{"linux/amd64", "linux/amd64/v2"}))
+// rebootIntoRelease2 replaces agent, and returns when release 2 serves containerd.
+func (f *fixture) rebootIntoRelease2(t *testing.T, agent *exec.Cmd) *exec.Cmd {
+	killDaemon(agent)
 	require.NoError(t, mount.UnmountRecursive(f.directory+"/data", unix.MNT_DETACH))
 	f.prefixes["wisp"][0] = testenv.BuildRelease2(t)
+	agent = f.startAgent()
+	f.waitForOutput("Committed", "ctr", "snapshots", "--snapshotter", "wisp", "list")
+	return agent
+}
+
+func TestRelease2RestartsAContainerOfASecondPlatform(t *testing.T) {
+	t.Parallel()
+	f, platforms := newFixture(t), []string{"linux/amd64", "linux/amd64/v2"}
+	agent := f.rebootIntoRelease2(t, f.createPlatformContainers(t, platforms))
+	require.Equal(t, platforms[1], f.runProgram("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", "v2"))
+
+	killDaemon(agent)
+	f.prefixes["wisp"][0] = testenv.BuildWisp(t)
 	f.startAgent()
 	f.waitForOutput("Committed", "ctr", "snapshots", "--snapshotter", "wisp", "list")
+	require.NotContains(t, f.runProgram("cat", "/proc/self/mounts"), " "+f.directory+"/data/containerd/snapshots/", "release 2's mount remains")
+	for _, platform := range platforms {
+		require.Equal(t, platform, f.runProgram("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", path.Base(platform)))
+	}
+}
 
-	output, err := f.newCommand("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", "v2").Output()
-	testenv.ExpectFailure(t, string(output) == "linux/amd64/v2", err)
+func TestRelease2DoesNotGiveASecondPlatformTheFilesOfAThird(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	killDaemon(f.createPlatformContainers(t, []string{"linux/amd64", "linux/amd64/v2", "linux/amd64/v3"}))
+	agent := f.startAgent() // It updates the snapshots before it serves them, so the test need not wait for a poll.
+	f.waitForOutput("Committed", "ctr", "snapshots", "--snapshotter", "wisp", "list")
+	f.rebootIntoRelease2(t, agent)
+
+	require.Equal(t, "linux/amd64/v3", f.runProgram("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", "v3"))
+	output, _ := f.newCommand("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", "v2").Output()
+	require.NotEqual(t, "linux/amd64/v3", string(output))
 }
