@@ -8,4 +8,4 @@
 
 **Fix.** It deducts the bytes as it writes them, at no cost.
 
-**Test.** `TestAdoptionCountsAnUnfinishedFileWithoutItsHoles` covers only the counting. The tester's script covers the stopped process.
+**Tests.** `TestAdoptionDeductsAnUnfinishedFileFromItsReservation`, `TestAdoptionCountsAnUnfinishedFileWithoutItsHoles`.
