@@ -54,9 +54,9 @@ func AddEarlierVersions(selected []int, comparisons []*Comparison) []int {
 	return addVersions(slices.Clone(selected), comparisons, maxVersionCount, 0)
 }
 
-// HasReplacedFile reports whether one of the largest missing files resembles none of its versions in the selected bases.
+// HasReplacedFile reports whether a missing file resembles none of its versions in the selected bases.
+// It assumes so if the files are too many to compare.
 func HasReplacedFile(ctx context.Context, source object.Source, selected []int, comparisons []*Comparison) bool {
-	const maxFileCount = 64
 	const minLargeSize = 1 << 20 // From this size, a replaced part costs more than a plan that fewer sites share.
 	bases := map[object.Info][]object.Info{}
 	for _, index := range selected {
@@ -68,7 +68,10 @@ func HasReplacedFile(ctx context.Context, source object.Source, selected []int, 
 	}
 
 	targets, set := slices.SortedFunc(maps.Keys(bases), func(left, right object.Info) int { return compareBySize(right, left) }), newSketchSet(source)
-	targets, set.budget = targets[:min(len(targets), maxFileCount)], math.MaxInt64
+	if exceedsComparisonLimit(targets) {
+		return true
+	}
+	set.budget = math.MaxInt64
 	for _, target := range targets {
 		for _, info := range append(bases[target], target) {
 			set.addObject(ctx, info)
@@ -93,6 +96,16 @@ func HasReplacedFile(ctx context.Context, source object.Source, selected []int, 
 			return !hasReplacedChunks(ctx, source, target, base)
 		})
 	})
+}
+
+// exceedsComparisonLimit reports whether the targets after the largest ones, which come first, exceed maxWhollyComparedSize.
+func exceedsComparisonLimit(targets []object.Info) bool {
+	const largestFileCount = 64
+	var readCost int64
+	for _, target := range targets[min(len(targets), largestFileCount):] {
+		readCost += max(target.Size, minReadCost)
+	}
+	return readCost > maxWhollyComparedSize
 }
 
 // hasReplacedChunks reports whether base lacks minCheckedSize consecutive bytes of target. It returns false if either is unreadable.

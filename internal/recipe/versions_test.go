@@ -1,6 +1,7 @@
 package recipe_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -49,4 +50,23 @@ func TestSamplesDetectAReplacedSixteenth(t *testing.T) {
 func TestKnownIssueSamplesMissASmallReplacedRange(t *testing.T) {
 	t.Parallel()
 	testenv.ExpectFailure(t, isSampledFileReplaced(t, 250_000), "earlier versions are not searched for a replaced range of 250,000 bytes")
+}
+
+func TestLargerFilesDoNotHideAReplacedFile(t *testing.T) {
+	t.Parallel()
+	hasReplacedFile := func(editedCount int, baseSeed byte) bool {
+		target, base := fileContents{"data": archivetest.GenerateNoise(1, 16<<10)}, fileContents{"data": archivetest.GenerateNoise(baseSeed, 16<<10)}
+		library := archivetest.GenerateNoise(3, 16<<10)
+		for index := range editedCount {
+			path := fmt.Sprint("library", index)
+			target[path], base[path] = slices.Concat(library, []byte("new "+path)), slices.Concat(library, []byte("old "+path))
+		}
+		registry := &object.MemoryStore{}
+		comparison := recipe.Compare(target.storeImage(t, registry), base.storeImage(t, registry))
+		return recipe.HasReplacedFile(t.Context(), registry, []int{0}, []*recipe.Comparison{comparison})
+	}
+
+	assert.False(t, hasReplacedFile(200, 1), "only edited files")
+	assert.True(t, hasReplacedFile(200, 2), "within the read limit")
+	assert.True(t, hasReplacedFile(4200, 2), "beyond the read limit")
 }

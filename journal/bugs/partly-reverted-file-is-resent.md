@@ -6,7 +6,7 @@
 
 **Cause.** [Earlier versions](reverted-file-ignores-held-version.md) were compared only if the nearest had a similarity below a quarter.
 
-**Fix.** For a file of 1 MiB or more, the threshold is seven eighths. Smaller replaced parts, and files after the 64 largest, still cost what changed since
+**Fix.** For a file of 1 MiB or more, the threshold is seven eighths. Smaller replaced parts still cost what changed since
 the nearest build: always comparing would keep sites with different histories from sharing a plan.
 
 **Cost.** Sites with different histories share fewer plans.
