@@ -88,6 +88,8 @@ type SiteSequences struct {
 	// ReplacedOverrides are the candidates and pinned versions that directly preceded the site's version, and that the tag
 	// has never named. The site's return to a version of the tag withdraws them too.
 	ReplacedOverrides VersionPrefixes `cbor:"11,keyasint,omitempty"`
+	// OverriddenVersion is the tag's version at Change, if that gave the site a candidate or a pinned version.
+	OverriddenVersion VersionPrefixes `cbor:"12,keyasint,omitempty"`
 }
 
 // WithdrawVersions adds the group versions to s.Withdrawn for the change with the given sequence.

@@ -92,7 +92,10 @@ func (t tagState) deriveSiteSequences(change tagChange, site string) protocol.Si
 	isPinned, isPinChanged := !next.Rollout.Pins[site].IsZero(), next.Rollout.Pins[site] != t.Event.Rollout.Pins[site]
 	retrySequence := before.RetrySequence
 	if isChanged {
-		sequences.Change, retrySequence = next.Sequence, next.Sequence
+		sequences.Change, sequences.OverriddenVersion, retrySequence = next.Sequence, "", next.Sequence
+		if after.Site != "" {
+			sequences.OverriddenVersion = protocol.FormatVersionPrefix(next.Version[:])
+		}
 	}
 	t.recordWithdrawals(&sequences, change, site)
 	// An override that ends for another version is withdrawn, whatever ends it.

@@ -44,10 +44,17 @@ func (t tagState) listWithdrawnVersions(change tagChange, site string) []version
 		return []versionPrefix{versionPrefix(before[:])}
 	case isCompletion || after == next.Rollout.Candidate || afterIndex < 0:
 		return nil
-	case beforeIndex < 0 && change.action != protocol.RolloutUnpin:
+	case beforeIndex < 0 && change.action != protocol.RolloutUnpin && t.isOverrideNewer(site, listNewVersions(order, afterIndex)):
 		return append(listNewVersions(order, afterIndex+1), versionPrefix(before[:]))
 	}
 	return listNewVersions(order[:max(afterIndex, beforeIndex)+1], afterIndex+1)
+}
+
+// isOverrideNewer reports whether site has the candidate, or got its pinned version while the tag named one of versions.
+func (t tagState) isOverrideNewer(site string, versions []versionPrefix) bool {
+	overridden := t.Event.GetSiteSequences(site).OverriddenVersion
+	return t.Event.Rollout.Pins[site].IsZero() ||
+		slices.ContainsFunc(versions, func(version versionPrefix) bool { return protocol.FormatVersionPrefix(version[:]) == overridden })
 }
 
 // listNewVersions returns the elements of order from startIndex on that do not occur before it.

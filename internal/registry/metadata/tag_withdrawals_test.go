@@ -37,3 +37,20 @@ func TestLongRollbackFitsInARecordWithManySiteGroups(t *testing.T) {
 		require.Equal(t, expectsWholeList, pinned.UnlistedWithdrawal == 0)
 	}
 }
+
+func TestPinOfANewerVersionDoesNotWithdrawAPinFromBeforeTheEarlierVersions(t *testing.T) {
+	t.Parallel()
+	var state tagState
+	applyChange := func(action protocol.RolloutAction, version, pinned byte) {
+		event := protocol.TagEvent{Rollout: protocol.Rollout{Pins: map[string]object.Digest{"lab": {pinned}}}}
+		event.Sequence, event.Version = state.Event.GetLastSequence()+1, object.Digest{version}
+		state = tagState{Event: state.deriveSequences(tagChange{event: event, action: action}), EarlierVersions: state.listNamedVersions()}
+		state.Resolution.Record.Payload = []byte("live")
+	}
+	const buildCount = maxEarlierVersions + 10
+	for version := range byte(buildCount) {
+		applyChange(actionSetTag, 1+version, 1)
+	}
+	applyChange(protocol.RolloutPin, buildCount, buildCount-1)
+	require.Empty(t, state.Event.GetSiteRecord("lab").Withdrawn)
+}
