@@ -27,3 +27,20 @@ func TestKnownIssueNewSessionListsARemovedRobotThatKeptRunning(t *testing.T) {
 	require.True(t, found)
 	testenv.ExpectFailure(t, robot.IsRemoved, "the robot is listed")
 }
+
+func TestKnownIssueDelayedReportListsARemovedRobot(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	leader, retired := f.addRobot("leader"), f.addRobot("retired")
+	require.NoError(t, f.store.SyncRobots(t.Context()))
+	session, delayedReport := f.openSession(leader, 1), buildReport(buildState(1), leader, retired)
+	require.NoError(t, f.store.RemoveRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "retired"}))
+	require.NoError(t, f.store.SyncRobots(t.Context()))
+	session.HandleMessage(delayedReport)
+	f.flushReports()
+
+	require.NoError(t, f.store.SyncRobots(t.Context()))
+	robot, found := findRobot(f.store.ListRobots("depot"), "retired")
+	require.True(t, found)
+	testenv.ExpectFailure(t, robot.IsRemoved, "the robot is listed")
+}
