@@ -16,6 +16,8 @@ with a label that binds it to its manifest, so release 2 also restarts its conta
 container's ancestors, and compares only the last element of a name. So that snapshot now has an empty parent whose name ends in release 2's. Release 2 mounts a version's newest platform there,
 so only that platform's parent keeps the version label. The cost is one empty snapshot and lower layer.
 
-Release 2 cannot mount two platforms of one version. Under it, a container of the first platform gets the newest one's files, as its own containers do, and one of another earlier platform does not start.
+**Open.** Release 2 cannot mount two platforms of one version. Under it, a container of the first platform gets the newest one's files, as its own containers do, and one of another earlier platform does not start.
+Only an invented version for each platform would avoid that, and it would reach peers and the planner as a held version.
 
-**Tests.** `TestRelease2StartsContainersAfterADowngrade`, `TestRelease2RestartsAContainerOfASecondPlatform`, `TestRelease2DoesNotGiveASecondPlatformTheFilesOfAThird`.
+**Tests.** `TestRelease2StartsContainersAfterADowngrade`, `TestRelease2RestartsAContainerOfASecondPlatform`, `TestRelease2DoesNotGiveASecondPlatformTheFilesOfAThird`,
+`TestKnownIssueRelease2MountsOnlyTheNewestPlatform`.

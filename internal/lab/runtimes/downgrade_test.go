@@ -92,3 +92,11 @@ func TestRelease2DoesNotGiveASecondPlatformTheFilesOfAThird(t *testing.T) {
 	output, _ := f.newCommand("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", "v2").Output()
 	require.NotEqual(t, "linux/amd64/v3", string(output))
 }
+
+func TestKnownIssueRelease2MountsOnlyTheNewestPlatform(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.rebootIntoRelease2(t, f.createPlatformContainers(t, []string{"linux/amd64", "linux/amd64/v2"}))
+	output := f.runProgram("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", "amd64")
+	testenv.ExpectFailure(t, output == "linux/amd64", "platform of the container's files:", output)
+}
