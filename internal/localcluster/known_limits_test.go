@@ -98,21 +98,3 @@ func TestKnownIssueNodeDoesNotStartOnAFullFilesystem(t *testing.T) {
 	_, err = client.Call(ctx, cluster.newClient(), protocol.GetTrust, protocol.Empty{})
 	testenv.ExpectFailure(t, err == nil, err)
 }
-
-func TestKnownIssuePlanOfRelease2NeedsSpaceForHolesAfterTheUpgrade(t *testing.T) {
-	t.Parallel()
-	cluster, imageDirectory := startReleaseCluster(t, testenv.BuildRelease2(t), 1), t.TempDir()
-	require.NoError(t, os.WriteFile(imageDirectory+"/lastlog", []byte("root"), 0o600))
-	require.NoError(t, os.Truncate(imageDirectory+"/lastlog", 40<<20))
-	cluster.requireSuccess("push", "rootfs:"+imageDirectory, "app:stable")
-	pull := []string{"pull", "app:stable", "--data-dir", testenv.CreateLoopFilesystem(t, "32M").MountPoint}
-	cluster.requireFailure("insufficient disk space", pull...)
-
-	cluster.upgradeNode(cluster.Nodes[0])
-	cluster.executable = ""
-	_, err := cluster.runWisp(pull...)
-	if err != nil {
-		require.ErrorContains(t, err, "insufficient disk space")
-	}
-	testenv.ExpectFailure(t, err == nil, err)
-}

@@ -146,3 +146,17 @@ func TestNodeThatIsReplacedByRelease1CountsAsNotUpgraded(t *testing.T) {
 	cluster.upgradeNode(replaced)
 	cluster.requireSuccess("token", "create", "--scope", "push", "--expires=1d")
 }
+
+func TestPlanOfRelease2NeedsNoSpaceForHolesAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	cluster, imageDirectory := startReleaseCluster(t, testenv.BuildRelease2(t), 1), t.TempDir()
+	require.NoError(t, os.WriteFile(imageDirectory+"/lastlog", []byte("root"), 0o600))
+	require.NoError(t, os.Truncate(imageDirectory+"/lastlog", 40<<20))
+	cluster.requireSuccess("push", "rootfs:"+imageDirectory, "app:stable")
+	pull := []string{"pull", "app:stable", "--data-dir", testenv.CreateLoopFilesystem(t, "32M").MountPoint}
+	cluster.requireFailure("insufficient disk space", pull...)
+
+	cluster.upgradeNode(cluster.Nodes[0])
+	cluster.executable = ""
+	cluster.requireSuccess(pull...)
+}

@@ -19,8 +19,9 @@ tmpfs would allocate them. Planning such a file without the executable codec wou
 **Open.** Docker and podman write the zeros when they unpack a layer, so that space is really needed (`TestKnownIssueEngineStoresTheHolesOfASparseFile`).
 Sparse tar members do not help: Docker 20.10 and podman 4.3 both refused GNU's format, and allocated all 64 MiB of a member in the PAX format. Punching holes afterwards would not lower the peak.
 
-A plan that release 2 has made states no holes after the upgrade either (`TestKnownIssuePlanOfRelease2NeedsSpaceForHolesAfterTheUpgrade`). Its ID covers that field, and robots keep the first
-signed plan of an ID. Planning again under new IDs would restart every download that runs during an upgrade, for an update that the next build replaces anyway. No fix was written.
+**Plans of release 2.** Such a plan states no holes after the upgrade either. A copy with holes under a new ID did not help, because a robot resumes its stored plan.
+A leader that lacks space for a plan without holes now asks the registry to measure them (`plan/holes`). That costs one request for each such plan, and delays the report of the
+shortage by up to 5 s. A follower waits until it leads, or a peer has the files.
 
-**Tests.** `TestHolesNeedNoDiskSpace`, `TestDirectPullNeedsNoSpaceForHoles`, `TestCountedHolesEqualWrittenHolesForAnyWriteSize`,
+**Tests.** `TestPlanOfRelease2NeedsNoSpaceForHolesAfterTheUpgrade`, `TestHolesNeedNoDiskSpace`, `TestDirectPullNeedsNoSpaceForHoles`, `TestCountedHolesEqualWrittenHolesForAnyWriteSize`,
 `TestUpdateOfASparseExecutableNeedsNoSpaceForHoles`, `TestConcurrentUnitsNeedNoSpaceForHoles`.

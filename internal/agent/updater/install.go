@@ -59,6 +59,7 @@ type installation struct {
 	latestPlan protocol.Plan
 	// shortage is nil until a plan has lacked disk space.
 	shortage *spaceShortage
+	holes    holeMeasurement
 }
 
 // installImage requests image, and performs the attempts that the site's state machine starts, until the image is
@@ -96,6 +97,10 @@ func (i *installation) performAttempts(ctx context.Context) error {
 		}
 		if err = i.attemptInstall(ctx, view); isDiskFull(err) && i.evictPlans(err) > 0 {
 			i.failedPlans = nil
+			err = i.attemptInstall(ctx, i.coordinator.Snapshot().View)
+		}
+		if isDiskFull(err) && i.requestHoleSizes(ctx) {
+			i.failedPlans, i.shortage = nil, nil
 			err = i.attemptInstall(ctx, i.coordinator.Snapshot().View)
 		}
 		if err == nil || errors.Is(err, store.ErrStaleSequence) {

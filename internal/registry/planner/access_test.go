@@ -74,6 +74,7 @@ func TestRobotReadsOnlyTheRepositoriesOfItsSite(t *testing.T) {
 		"plan":                       callForError(f, robot, protocol.CreatePlan, forbidden),
 		"plan under an allowed name": callForError(f, robot, protocol.CreatePlan, renamed),
 		"stored plan":                callForError(f, robot, protocol.GetPlan, protocol.DescriptorRequest{Epoch: epoch, Plan: forbiddenPlan.ID}),
+		"holes of a plan":            callForError(f, robot, protocol.MeasureHoles, protocol.DescriptorRequest{Epoch: epoch, Plan: forbiddenPlan.ID}),
 		"file as a part":             servertest.ReadFirstSegment(t, robot, protocol.PartRequest{Epoch: epoch, Part: secretFile}),
 		"file as a part of a plan":   servertest.ReadFirstSegment(t, robot, protocol.PartRequest{Epoch: epoch, Part: secretFile, Plan: descriptor.Plan, Index: 1}),
 		"file as a page":             callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: secretFile, Manifest: allowed.Manifest}),

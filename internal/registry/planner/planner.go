@@ -29,6 +29,7 @@ const (
 	artifactCacheSize   = 32 << 20
 	comparisonCacheSize = 32 << 20
 	variantCacheSize    = 1 << 20
+	holeCacheSize       = 1 << 20
 	// entrySize approximates the memory of one manifest entry or bundle item.
 	entrySize = 256
 )
@@ -80,6 +81,7 @@ type Service struct {
 	replacements *cache[bool]
 	plans        *cache[*storedPlan]
 	variants     *cache[planVariant]
+	holeSizes    *cache[map[int]int64]
 	objects      *cache[[]byte]
 }
 
@@ -107,6 +109,7 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 		comparisons:   newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
 		plans:         newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
 		variants:      newCache(tasks, variantCacheSize, func(variant planVariant) int { return entrySize + len(variant.Choices) }),
+		holeSizes:     newCache(tasks, holeCacheSize, func(sizes map[int]int64) int { return (1 + len(sizes)) * entrySize }),
 		objects:       newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
 	}
 	s.attempts = newAttemptLog(config.Metadata, config.NodeName, s.getProcessID)
@@ -126,6 +129,7 @@ func (s *Service) Close() { s.tasks.stopTasks() }
 func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.CreatePlan, s.CreatePlan)
 	access.Register(router, protocol.GetPlan, s.getPlan)
+	access.Register(router, protocol.MeasureHoles, s.measurePlanHoles)
 	access.Register(router, protocol.GetDescriptor, addRepair(s, s.getDescriptor))
 	access.Register(router, protocol.ComparePlans, s.comparePlans)
 	access.Register(router, protocol.ReadPage, s.readPage)
