@@ -325,6 +325,26 @@ func TestKnownIssueRotationIgnoresNewerKeysOfARobotThatTheSnapshotLacks(t *testi
 	testenv.ExpectFailure(t, err != nil, "the rotation forked the trust chain")
 }
 
+func TestKnownIssueRetirementLocksOutARobotThatTheSnapshotLacks(t *testing.T) {
+	t.Parallel()
+	directory, backupDirectory := t.TempDir(), t.TempDir()
+	cluster := startCluster(t, directory, "--nodes", "1")
+	image := cluster.pushFile("one", "app:stable")
+	cluster.requireSuccess("backup", "create", backupDirectory)
+	robot := cluster.startRobot("picker", cluster.requireSuccess("token", "create", "--site", "depot"))
+	waitForImage(image, robot)
+	stopProcess(t, robot.command)
+
+	cluster.restoreOnEmptyDisk(backupDirectory)
+	for _, command := range []string{"rotate", "retire"} {
+		cluster.requireSuccess("keys", command, "--cluster-dir", filepath.Join(directory, "config"))
+		cluster.stopAllNodes()
+		cluster.startAllNodes()
+	}
+	robot.startAgent()
+	robot.expectStall("authentication failed", cluster.pushFile("two", "app:stable"))
+}
+
 func TestRotationIsRefusedOnceARobotProvesNewerKeys(t *testing.T) {
 	t.Parallel()
 	cluster, outdatedKeys, robot, _ := restoreWithOutdatedKeys(t, "rotate")
