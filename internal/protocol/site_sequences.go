@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -105,12 +106,32 @@ type SiteSequenceTable struct {
 	// Default applies to the sites that are in no group.
 	Default SiteSequences       `cbor:"1,keyasint"`
 	Groups  []SiteSequenceGroup `cbor:"2,keyasint,omitempty"`
+	// groupIndexes is built by the first lookup, after which the sites of Groups must not change.
+	groupIndexes map[string]int
+	indexOnce    sync.Once
+}
+
+func (t *SiteSequenceTable) findSequences(site string) SiteSequences {
+	t.indexOnce.Do(func() {
+		t.groupIndexes = map[string]int{}
+		for index, group := range t.Groups {
+			for _, member := range group.Sites {
+				t.groupIndexes[member] = index
+			}
+		}
+	})
+	if index, found := t.groupIndexes[site]; found {
+		return t.Groups[index].Sequences
+	}
+	return t.Default
 }
 
 // ShortenLists divides maxTablePrefixCount and maxHistoryPrefixCount among the groups of t, so that t fits in one metadata record.
 func (t *SiteSequenceTable) ShortenLists(sequence uint64) {
+	// The other fields of a group are as large as about five elements. Shorter lists also merge groups at the next change.
+	const groupCost = 5
 	for index := range t.Groups {
-		sequences, count := &t.Groups[index].Sequences, max(recentGroupCount, maxTablePrefixCount/len(t.Groups))
+		sequences, count := &t.Groups[index].Sequences, max(1, maxTablePrefixCount/len(t.Groups)-groupCost)
 		historyCount := max(sequences.Withdrawn.countRecentPrefixes(), maxHistoryPrefixCount/len(t.Groups))
 		if kept := sequences.Withdrawn.keepLast(min(count, historyCount)); kept != sequences.Withdrawn {
 			sequences.Withdrawn, sequences.UnlistedWithdrawal = kept, sequence
@@ -133,10 +154,5 @@ func (e TagEvent) GetSiteSequences(site string) SiteSequences {
 			Retry: e.RetrySequence, OverrideRetry: e.RetrySequence,
 		}
 	}
-	for _, group := range e.SiteSequences.Groups {
-		if _, found := slices.BinarySearch(group.Sites, site); found {
-			return group.Sequences
-		}
-	}
-	return e.SiteSequences.Default
+	return e.SiteSequences.findSequences(site)
 }

@@ -16,8 +16,8 @@ withdrawal of each of its images after that has left the list. A range of sequen
 **Cost.** 13 bytes for each withdrawn version, at most 1.7 KB, in each signed record and for each group of sites in the tag's metadata, until eight more withdrawals have happened. One optional field
 in the robot's state. A robot that misses the whole second release of a version that has left the list still does not fall back to it.
 
-**Regression.** An independent tester (a model) pinned 1,300 sites one by one, after which a return over 99 versions exceeded etcd's request limit. The groups of sites now share 40,000 versions, and keep at
-least eight each (`TestLongRollbackFitsInARecordWithManySiteGroups`). Up to 312 groups, and sites in no group, have whole lists; with 1,300, each has the last 30 versions.
+**Regression** (long-rollback-exceeds-record-limit). An independent tester (a model) pinned 1,300 sites one by one, after which a return over 99 versions exceeded etcd's request limit, because each had its own list. The groups of sites now share 40,000 versions
+(`TestLongRollbackFitsInARecordWithManySiteGroups`). Since [a later fix](rollbacks-overflow-tag-record.md), up to 300 groups, and sites in no group, have whole lists; with 1,300, each has the last 25 versions.
 
 **Third fix.** A robot that was offline during nine withdrawals never learned of the first, although the list had room for 119 more versions. The list now keeps 128 versions
 from any number of withdrawals. An old tag's signed record therefore stays at up to 1.7 KB. Groups of sites share 8,000 versions beyond their last eight withdrawals,

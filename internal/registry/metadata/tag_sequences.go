@@ -23,15 +23,35 @@ func (t *tagState) Expand() {
 	}
 }
 
-// maxEarlierVersions is how far back a move of a tag is recognized as a rollback.
-const maxEarlierVersions = 100
+const (
+	// maxEarlierVersions is how far back a move of a tag is recognized as a rollback.
+	maxEarlierVersions = 100
+	// maxOldPinCount limits the versions that stay listed before those, because a site was pinned at them.
+	maxOldPinCount = 28
+)
 
 type versionPrefix [6]byte
 
-// listNamedVersions returns the EarlierVersions of the state that follows t.
+// listNamedVersions returns the EarlierVersions of the state that follows t. The caller must not modify them.
 func (t tagState) listNamedVersions() []versionPrefix {
-	versions := slices.Compact(append(slices.Clone(t.EarlierVersions), versionPrefix(t.Event.Version[:])))
-	return versions[max(len(versions)-maxEarlierVersions, 0):]
+	versions, current := t.EarlierVersions, versionPrefix(t.Event.Version[:])
+	if len(versions) > 0 && versions[len(versions)-1] == current {
+		return versions
+	}
+	versions = append(slices.Clone(versions), current)
+	if index := len(versions) - maxEarlierVersions - 1; index >= 0 && !t.hasPinOf(versions[index]) {
+		versions = slices.Delete(versions, index, index+1)
+	}
+	return versions[max(len(versions)-maxEarlierVersions-maxOldPinCount, 0):]
+}
+
+func (t tagState) hasPinOf(version versionPrefix) bool {
+	for _, pin := range t.Event.Rollout.Pins {
+		if versionPrefix(pin[:]) == version {
+			return true
+		}
+	}
+	return false
 }
 
 // isReturnedBy reports whether next moves the tag to a version that it named before.
@@ -72,12 +92,14 @@ func (t tagState) deriveSiteSequenceTable(change tagChange) *protocol.SiteSequen
 	}
 	slices.Sort(sites)
 
-	table := &protocol.SiteSequenceTable{Default: t.deriveSiteSequences(change, "")}
+	t.EarlierVersions = t.listNamedVersions() // Otherwise each site would compute them.
+	table, groupIndexes := &protocol.SiteSequenceTable{Default: t.deriveSiteSequences(change, "")}, map[protocol.SiteSequences]int{}
 	for _, site := range slices.Compact(sites) {
 		sequences := t.deriveSiteSequences(change, site)
-		if index := slices.IndexFunc(table.Groups, func(group protocol.SiteSequenceGroup) bool { return group.Sequences == sequences }); index >= 0 {
+		if index, found := groupIndexes[sequences]; found {
 			table.Groups[index].Sites = append(table.Groups[index].Sites, site)
 		} else if sequences != table.Default {
+			groupIndexes[sequences] = len(table.Groups)
 			table.Groups = append(table.Groups, protocol.SiteSequenceGroup{Sequences: sequences, Sites: []string{site}})
 		}
 	}

@@ -9,14 +9,14 @@ import (
 // recordWithdrawals applies change, which follows t, to the withdrawn versions of site in sequences.
 func (t tagState) recordWithdrawals(sequences *protocol.SiteSequences, change tagChange, site string) {
 	before, after := t.Event.GetSiteRecord(site), change.event.GetSiteRecord(site)
-	withdrawn := t.listWithdrawnVersions(change, site)
+	withdrawn, order := t.listWithdrawnVersions(change, site), t.listNamedVersions()
 	var group protocol.VersionPrefixes
 	switch {
 	case before.Version == after.Version:
-	case len(withdrawn) > 0 && slices.Contains(t.listNamedVersions(), versionPrefix(after.Version[:])):
+	case len(withdrawn) > 0 && slices.Contains(order, versionPrefix(after.Version[:])):
 		group, sequences.ReplacedOverrides = sequences.ReplacedOverrides, ""
-	case slices.Contains(t.listNamedVersions(), versionPrefix(before.Version[:])):
-		sequences.ReplacedOverrides = ""
+	case slices.Contains(order, versionPrefix(before.Version[:])) || !t.isOverrideNewer(site, order[max(0, len(order)-2):]):
+		sequences.ReplacedOverrides = "" // A rollback does not undo a pin from before the tag's last two versions.
 	default:
 		replaced := sequences.ReplacedOverrides.ExtendGroup(protocol.FormatVersionPrefix(before.Version[:]))
 		sequences.ReplacedOverrides, _ = protocol.VersionPrefixes("").AppendPrefixes(replaced) // This bounds the group.

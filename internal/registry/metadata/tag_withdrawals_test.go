@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,19 +39,63 @@ func TestLongRollbackFitsInARecordWithManySiteGroups(t *testing.T) {
 	}
 }
 
+// applyChange returns the state after t in which the tag names version, with rollout.
+func (t tagState) applyChange(action protocol.RolloutAction, version byte, rollout protocol.Rollout) tagState {
+	event := protocol.TagEvent{Rollout: rollout}
+	event.Sequence, event.Version = t.Event.GetLastSequence()+1, object.Digest{version}
+	next := tagState{Event: t.deriveSequences(tagChange{event: event, action: action}), EarlierVersions: t.listNamedVersions()}
+	next.Resolution.Record.Payload = []byte("live")
+	return next
+}
+
+func buildLabPin(version byte) protocol.Rollout {
+	return protocol.Rollout{Pins: map[string]object.Digest{"lab": {version}}}
+}
+
+const newestBuild = maxEarlierVersions + 10
+
+// buildStateWithOldPin returns a tag that has named the versions 1 to newestBuild while the site lab was pinned at 1.
+func buildStateWithOldPin() (state tagState) {
+	for version := range byte(newestBuild) {
+		state = state.applyChange(actionSetTag, 1+version, buildLabPin(1))
+	}
+	return state
+}
+
 func TestPinOfANewerVersionDoesNotWithdrawAPinFromBeforeTheEarlierVersions(t *testing.T) {
 	t.Parallel()
-	var state tagState
-	applyChange := func(action protocol.RolloutAction, version, pinned byte) {
-		event := protocol.TagEvent{Rollout: protocol.Rollout{Pins: map[string]object.Digest{"lab": {pinned}}}}
-		event.Sequence, event.Version = state.Event.GetLastSequence()+1, object.Digest{version}
-		state = tagState{Event: state.deriveSequences(tagChange{event: event, action: action}), EarlierVersions: state.listNamedVersions()}
-		state.Resolution.Record.Payload = []byte("live")
-	}
-	const buildCount = maxEarlierVersions + 10
-	for version := range byte(buildCount) {
-		applyChange(actionSetTag, 1+version, 1)
-	}
-	applyChange(protocol.RolloutPin, buildCount, buildCount-1)
+	state := buildStateWithOldPin().applyChange(protocol.RolloutPin, newestBuild, buildLabPin(newestBuild-1))
 	require.Empty(t, state.Event.GetSiteRecord("lab").Withdrawn)
+}
+
+func TestOldPinPrecedesLaterVersionsAfterItsEnd(t *testing.T) {
+	t.Parallel()
+	unpinned := buildStateWithOldPin().applyChange(protocol.RolloutUnpin, newestBuild, protocol.Rollout{})
+	require.Len(t, unpinned.EarlierVersions, maxEarlierVersions+1)
+	for _, state := range []tagState{
+		unpinned.applyChange(protocol.RolloutRollBack, newestBuild-1, protocol.Rollout{}),
+		unpinned.applyChange(actionSetTag, newestBuild+1, protocol.Rollout{}).applyChange(protocol.RolloutPin, newestBuild+1, buildLabPin(1)),
+	} {
+		withdrawn := state.Event.GetSiteRecord("lab").Withdrawn
+		require.True(t, withdrawn.HasVersion(object.Digest{newestBuild}))
+		require.False(t, withdrawn.HasVersion(object.Digest{1}))
+	}
+}
+
+func TestRolledBackRolloutsOfManySitesFitInARecord(t *testing.T) {
+	t.Parallel()
+	state, random := tagState{}.applyChange(actionSetTag, 1, protocol.Rollout{}), rand.New(rand.NewPCG(1, 1))
+	for candidate := range byte(18) {
+		rollout := protocol.Rollout{Candidate: object.Digest{2 + candidate}}
+		for index := range 12_500 {
+			if random.IntN(2) == 0 {
+				rollout.Sites = append(rollout.Sites, fmt.Sprintf("customer-%05d-warehouse", index))
+			}
+		}
+		state = state.applyChange(protocol.RolloutStart, 1, rollout)
+		// The transaction has the event twice, and etcd accepts 1,536 KiB.
+		require.Less(t, len(protocol.Marshal(state.Event.SiteSequences))+2*len(protocol.Marshal(state.Event)), 1300<<10)
+		state = state.applyChange(protocol.RolloutRollBack, 1, protocol.Rollout{})
+		require.True(t, state.Event.GetSiteRecord(rollout.Sites[0]).Withdrawn.HasVersion(rollout.Candidate))
+	}
 }
