@@ -91,15 +91,43 @@ func TestWaitingUpdateDoesNotDelayARepairFromPeers(t *testing.T) {
 	s.pushImage(followedTag, fileSizes{"next": 2 * mebibyte})
 	s.waitUntil("the update waits", func() bool { return strings.Contains(robots[0].getStatus().StallReason, "paused") })
 
-	imageStore, err := store.OpenExisting(robots[0].directory)
-	require.NoError(t, err)
 	damageTime := time.Now()
 	damageFunctions["deleted"](robots[0], "first", mebibyte)
-	s.waitUntil("the image is repaired", func() bool {
-		pinned, err := imageStore.PinImage(t.Context(), followedTag)
+	robots[0].waitUntilRepaired()
+	require.Less(t, time.Since(damageTime), time.Minute, "only a repair from the registry waits for maxRepairDelay")
+}
+
+func TestOnlyARepairOfTheActiveImageUsesMinFree(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{"peer", "registry"} {
+		t.Run(source, func(t *testing.T) {
+			s := startSite(t)
+			robot, arguments := s.newRobot(), []string{"--follow", followedTag, "--min-free", "1PB"}
+			digest := s.pushImage(followedTag, firstBuild)
+			robot.pullImage(followedTag)
+			if source == "peer" {
+				holder := s.startAgents(1)[0]
+				s.requireImage(followedTag, digest, firstBuild, holder)
+				arguments = append(arguments, holder.formatPeersFlag())
+			}
+			robot.startAgent(arguments...)
+			damageFunctions["deleted"](robot, "first", mebibyte)
+			robot.waitUntilRepaired()
+
+			s.pushImage(followedTag, fileSizes{"next": mebibyte})
+			_, err := robot.runCommand("pull", followedTag)
+			require.ErrorContains(t, err, "to leave free (--min-free)")
+		})
+	}
+}
+
+func (r *testRobot) waitUntilRepaired() {
+	imageStore, err := store.OpenExisting(r.directory)
+	require.NoError(r.site, err)
+	r.site.waitUntil("the image is repaired", func() bool {
+		pinned, err := imageStore.PinImage(r.site.Context(), followedTag)
 		return err == nil && pinned.Close() == nil
 	})
-	require.Less(t, time.Since(damageTime), time.Minute, "only a repair from the registry waits for maxRepairDelay")
 }
 
 func TestOlderImageInUseIsRepaired(t *testing.T) {

@@ -13,6 +13,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 const (
@@ -149,6 +151,8 @@ type SpaceRequest struct {
 	TemporaryBytes int64
 	// IgnoresReservations is for small writes, which must not depend on the progress of another update.
 	IgnoresReservations bool
+	// Manifests are the images that the writes serve. If one is active and damaged, they may use the margin.
+	Manifests []object.Digest
 }
 
 // spaceReservations holds a function for each running update of this process, which returns what that will still write.
@@ -201,8 +205,8 @@ func (s *Store) CheckSpace(request SpaceRequest) error {
 }
 
 // EnsureFreeSpace is EnsureSpace for a few files, with SpaceRequest.IgnoresReservations.
-func (s *Store) EnsureFreeSpace(ctx context.Context, requiredBytes int64) error {
-	return s.EnsureRequestedSpace(ctx, SpaceRequest{Required: Space{requiredBytes, transientInodeCount}, IgnoresReservations: true})
+func (s *Store) EnsureFreeSpace(ctx context.Context, requiredBytes int64, manifests ...object.Digest) error {
+	return s.EnsureRequestedSpace(ctx, SpaceRequest{Required: Space{requiredBytes, transientInodeCount}, IgnoresReservations: true, Manifests: manifests})
 }
 
 // EnsureSpace is EnsureRequestedSpace for an update that has written nothing.
@@ -229,6 +233,15 @@ func (s *Store) EnsureRequestedSpace(ctx context.Context, request SpaceRequest) 
 	return errors.Join(err, collectErr)
 }
 
+func (s *state) isActiveAndDamaged(root object.Digest) bool {
+	for _, p := range s.Pointers {
+		if p.Active.Manifest == root && !s.isComplete(p.Active) {
+			return true
+		}
+	}
+	return false
+}
+
 // assessSpace returns the collection that request calls for, or nil, and the result of CheckSpace.
 func (s *Store) assessSpace(request SpaceRequest) (*CollectOptions, error) {
 	current, err := s.readState()
@@ -249,6 +262,9 @@ func (s *Store) assessSpace(request SpaceRequest) (*CollectOptions, error) {
 	margin.Bytes = max(margin.Bytes-request.TemporaryBytes, margin.Bytes/4)
 	if current.Limits.MinFreeBytes != nil {
 		margin.Bytes = options.MinFree.Bytes
+	}
+	if slices.ContainsFunc(request.Manifests, current.isActiveAndDamaged) { // The application cannot start without the repair.
+		margin = Space{}
 	}
 	options.MinFree, options.RequiredFree = options.MinFree.Add(required), margin.Add(required)
 	switch {

@@ -33,7 +33,7 @@ func (u *Updater) LoadArchive(ctx context.Context, source *archive.Archive) (sta
 	if _, err := coordinator.VerifyResolution(source.Reference, source.Resolution, u.config.Trust); err != nil {
 		return status, err
 	}
-	output, err := u.openWorkspace()
+	output, err := u.openWorkspace(image.Manifest)
 	if err != nil {
 		return status, err
 	}

@@ -133,7 +133,7 @@ func (e *executor) startJob(ctx context.Context, action site.Action) {
 
 func (d *download) runJob(ctx context.Context, operation any, result *site.Result) (err error) {
 	if d.bases == nil {
-		bases, err := d.openWorkspace()
+		bases, err := d.openWorkspace(d.manifest)
 		if err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 const (
@@ -89,7 +90,11 @@ func (u *Updater) ensureDownloadSpace(ctx context.Context, view site.View) error
 			return err
 		}
 	}
-	return u.store.EnsureFreeSpace(ctx, site.WindowSize)
+	var requested []object.Digest
+	for _, request := range view[0].Requests {
+		requested = append(requested, request.Target.Manifest)
+	}
+	return u.store.EnsureFreeSpace(ctx, site.WindowSize, requested...)
 }
 
 func (u *Updater) publishDiskFailure(reason string) {

@@ -137,7 +137,7 @@ func (i *installation) attemptInstall(ctx context.Context, view site.View) error
 		}
 	}
 
-	output, err := i.openWorkspace()
+	output, err := i.openWorkspace(i.target.Manifest)
 	if err != nil {
 		return err
 	}

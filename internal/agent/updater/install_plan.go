@@ -88,7 +88,7 @@ func (i *installation) isCheaperThanFiles(ctx context.Context, planID object.Dig
 
 func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer, output *workspace) error {
 	// Bases from peers belong to no image of this robot, so they get a workspace that is not committed.
-	bases, err := i.openWorkspace()
+	bases, err := i.openWorkspace(i.target.Manifest)
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ func markUnusable(err error) error {
 
 // createPlan performs a site.CreatePlan.
 func (d *download) createPlan(ctx context.Context, request protocol.PlanRequest, result *site.Result) error {
-	if err := d.store.EnsureFreeSpace(ctx, site.WindowSize); err != nil {
+	if err := d.store.EnsureFreeSpace(ctx, site.WindowSize, d.manifest); err != nil {
 		return err
 	}
 	response, err := d.requestPlan(ctx, request)

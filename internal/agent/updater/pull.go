@@ -127,7 +127,7 @@ func (u *Updater) waitForPeers(ctx context.Context) error {
 }
 
 func (u *Updater) repairFromPeers(ctx context.Context, held store.HeldManifest) error {
-	output, err := u.openWorkspace()
+	output, err := u.openWorkspace(held.Manifest)
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,8 @@ type spaceUsage struct {
 	files, headroom store.Space
 	// source, unless nil, is the plan whose segments arrive meanwhile. A part counts once its descriptor states its size.
 	source *transfer.Transfer
+	// manifests is store.SpaceRequest.Manifests.
+	manifests []object.Digest
 }
 
 func sumHoleSizes(plan protocol.Plan) (byteCount int64) {
@@ -40,7 +42,7 @@ func sumHoleSizes(plan protocol.Plan) (byteCount int64) {
 func (w *workspace) estimateUsage(ctx context.Context, update *recipe.Update, plan protocol.Plan) spaceUsage {
 	files := store.ComputeSpace(update.ListObjectSizes())
 	files.Bytes -= sumHoleSizes(plan)
-	return spaceUsage{files: files, headroom: store.ComputeSpace([]int64{update.EstimateTemporarySize(ctx, w, plan.HoleSizes)})}
+	return spaceUsage{manifests: w.manifests, files: files, headroom: store.ComputeSpace([]int64{update.EstimateTemporarySize(ctx, w, plan.HoleSizes)})}
 }
 
 // estimateCopies returns the space for copying objects from peers. If their apparent size does not fit beside usage, it
@@ -68,7 +70,7 @@ func computeObjectSpace(objects []object.Info, holeSizes map[object.Digest]int64
 }
 
 func (s spaceUsage) buildRequest() store.SpaceRequest {
-	request := store.SpaceRequest{Required: s.files.Add(s.headroom)}
+	request := store.SpaceRequest{Required: s.files.Add(s.headroom), Manifests: s.manifests}
 	if s.source != nil {
 		request.Required.Bytes += s.source.CountMissingBytes()
 		request.Accounted.Bytes = s.source.Progress().LocalBytes
@@ -133,10 +135,10 @@ func (u *Updater) reserveSharingSpace(usage spaceUsage) func(int64) (func(), err
 
 // buildSegmentRequest returns the space for the segments of source whose sizes are known.
 func (u *Updater) buildSegmentRequest(source *transfer.Transfer) store.SpaceRequest {
-	request := spaceUsage{source: source}.buildRequest()
+	request := spaceUsage{source: source, manifests: []object.Digest{source.Plan().Manifest}}.buildRequest()
 	if files, isReserved := u.decodedPlans.Load(source.ID()); isReserved {
 		segments := request.Required.Add(request.Accounted)
-		return store.SpaceRequest{Accounted: files.(store.Space).Add(segments), TemporaryBytes: segments.Bytes}
+		return store.SpaceRequest{Accounted: files.(store.Space).Add(segments), TemporaryBytes: segments.Bytes, Manifests: request.Manifests}
 	}
 	return request
 }
@@ -169,7 +171,7 @@ func (u *Updater) checkRequestedUpdateSpace(manifest object.Digest) error {
 		if _, isReserved := u.decodedPlans.Load(stored.ID()); plan.Manifest != manifest || isReserved || stored.Progress().IsComplete {
 			continue
 		}
-		usage := spaceUsage{files: store.Space{Bytes: plan.OutputSize - sumHoleSizes(plan)}, source: stored}
+		usage := spaceUsage{files: store.Space{Bytes: plan.OutputSize - sumHoleSizes(plan)}, source: stored, manifests: []object.Digest{manifest}}
 		if err := u.store.CheckSpace(usage.buildRequest()); isDiskFull(err) {
 			return err
 		}

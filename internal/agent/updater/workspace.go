@@ -41,13 +41,15 @@ type workspace struct {
 	*store.Batch
 	objects *Objects
 	mesh    *peer.Mesh
+	// manifests is store.SpaceRequest.Manifests for the writes to this workspace.
+	manifests []object.Digest
 	// uncommittedBytes is the size of the decoded and copied files since the last Commit.
 	uncommittedBytes atomic.Int64
 }
 
-func (u *Updater) openWorkspace() (*workspace, error) {
+func (u *Updater) openWorkspace(manifests ...object.Digest) (*workspace, error) {
 	batch, err := u.config.Objects.openBatch()
-	return &workspace{Batch: batch, objects: u.config.Objects, mesh: u.config.Mesh}, err
+	return &workspace{Batch: batch, objects: u.config.Objects, mesh: u.config.Mesh, manifests: manifests}, err
 }
 
 // Close discards the objects that are not committed.
@@ -86,8 +88,8 @@ func (w *workspace) obtainObjects(ctx context.Context, objects []object.Info) er
 }
 
 func (w *workspace) fetchObjects(ctx context.Context, objects []object.Info) (missing []object.Info, err error) {
-	space, isAbsent := w.estimateCopies(ctx, objects, spaceUsage{})
-	sink, err := w.reserveSpace(ctx, spaceUsage{files: space})
+	space, isAbsent := w.estimateCopies(ctx, objects, spaceUsage{manifests: w.manifests})
+	sink, err := w.reserveSpace(ctx, spaceUsage{files: space, manifests: w.manifests})
 	if err != nil {
 		return nil, err
 	}
