@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/dashboard"
@@ -120,7 +121,11 @@ func (n *Node) dispatchToServices(writer http.ResponseWriter, request *http.Requ
 		_, _ = controller.SetWriteDeadline(time.Unix(0, 0)), controller.SetReadDeadline(time.Unix(0, 0))
 		cancel()
 	})
-	if err != nil && !dashboard.WriteFailure(writer, request, err) {
+	if err != nil && request.URL.Path == "/v2/" && getToken(request) == "" {
+		// Without this challenge, Docker omits its token from all later requests, which may reach other nodes.
+		ocihttp.SetCommonHeaders(writer)
+		ocihttp.WriteError(writer, ocihttp.Errorf(ocihttp.Unauthorized, "the request has no token"))
+	} else if err != nil && !dashboard.WriteFailure(writer, request, err) {
 		protocol.WriteError(writer, err)
 	}
 }

@@ -1,0 +1,22 @@
+package server
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStartingNodeChallengesAnAnonymousOCIPing(t *testing.T) {
+	t.Parallel()
+	request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "https://registry/v2/", nil), httptest.NewRecorder()
+	new(Node).dispatchToServices(response, request)
+	require.Equal(t, http.StatusUnauthorized, response.Code)
+	require.Contains(t, response.Header().Get("WWW-Authenticate"), "Basic")
+
+	request.SetBasicAuth("user", "token")
+	response = httptest.NewRecorder()
+	new(Node).dispatchToServices(response, request)
+	require.Equal(t, http.StatusServiceUnavailable, response.Code)
+}
