@@ -1,12 +1,14 @@
 package recipe_test
 
 import (
+	"archive/tar"
 	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"slices"
 	"testing"
+	"testing/fstest"
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
@@ -84,4 +86,26 @@ func TestSimilarFilesOfAFirstPullShareBundles(t *testing.T) {
 		files[fmt.Sprint("firmware-", index)] = archivetest.GenerateNoise(1, fileSize+index)
 	}
 	require.Less(t, measureDownload(t, buildRecipe(t, registry, files.storeImage(t, registry)), registry), fileCount*fileSize/2)
+}
+
+func TestTarWithHeldMembersSendsARepeatedNewMemberOnce(t *testing.T) {
+	t.Parallel()
+	const heldCount, heldSize, newSize = 400, 10_000, 5_000_000
+	held, members := fileContents{}, fstest.MapFS{}
+	for index := range heldCount {
+		name := fmt.Sprint("held-", index)
+		held[name] = testenv.GenerateContent(name, heldSize)
+		members[name] = &fstest.MapFile{Data: held[name]}
+	}
+	for _, name := range []string{"first", "last"} {
+		members[name] = &fstest.MapFile{Data: testenv.GenerateContent("repeated", newSize)}
+	}
+	var archive bytes.Buffer
+	writer := tar.NewWriter(&archive)
+	require.NoError(t, writer.AddFS(members))
+	require.NoError(t, writer.Close())
+
+	registry := &object.MemoryStore{}
+	built := buildRecipe(t, registry, fileContents{"data.tar": archive.Bytes()}.storeImage(t, registry), held.storeImage(t, registry))
+	require.Less(t, measureDownload(t, built, registry), heldCount*heldSize+newSize+newSize/10)
 }

@@ -15,4 +15,6 @@
 **Still open** (`TestKnownIssueRevocationMissesADiskWithAnotherSiteAndAdapter`). A new disk with other MAC addresses at another site sends exactly what a new robot
 sends, so no rule can link it. A new disk with a new name shares only its MAC addresses. Those do not identify a robot: adapters and spare computers move between robots,
 and a wrong link [locks out a working one for good](revoked-spare-locks-out-repaired-robot.md). The stored digest also covers the name, so existing records could not be
-compared. In both cases the earlier disk keeps its own entry in `fleet status`, under which it can be revoked. This is reasoning, not an attempt.
+compared. In both cases the earlier disk keeps its own entry in `fleet status`, under which it can be revoked.
+An attempt followed a robot's current and former names to removed enrollments at all sites. That test then passed, but the rule revokes unrelated robots that had the same name,
+and `TestRevocationCoversDisksThatWereReplacedWithAnAdapter` failed. It was dropped.
