@@ -11,4 +11,5 @@ but the float16 pair grows by 15%. Why one orientation costs so much more is unk
 
 **Open.** Encoding whole matrices in both orientations would select correctly, at about three times the encoding time. That was not tried.
 
-**Test.** None: no small input is known.
+**Test.** `TestKnownIssueCornerMisjudgesTheOrientationOfAMatrix`: a generated matrix whose sampled corner is unchanged costs 27,372 bytes instead of 3,464. It shows that a corner
+can mislead, and not that the trained pair fails in this way. Another sample would change the choice for every model, so the encoder is unchanged.

@@ -9,6 +9,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/delta/arith"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 const testRowCount, testRowLength = 128, 1152
@@ -152,6 +155,29 @@ func TestTallMatricesAreTransposedUnlessTheirRowsHaveFactors(t *testing.T) {
 	require.True(t, segments[0].isTransposed)
 	require.False(t, segments[1].isTransposed)
 	requireRoundTrip(t, base, target)
+}
+
+func TestKnownIssueCornerMisjudgesTheOrientationOfAMatrix(t *testing.T) {
+	t.Parallel()
+	const rowLength = 256
+	old, columnFactors := generateNumbers(1, rowLength*rowLength, 0.02), generateNumbers(3, rowLength, 0.02)
+	clear(columnFactors[:rowLength/2]) // The sampled corner is unchanged.
+	changed := slices.Clone(old)
+	for index := range changed {
+		changed[index] *= 1 + columnFactors[index%rowLength]
+	}
+	base, target := buildSafetensors(testTensor{"a", "BF16", rowLength, old}), buildSafetensors(testTensor{"a", "BF16", rowLength, changed})
+	segments := findSegments(base, target, ListTensors(bytes.NewReader(target), int64(len(target))), 0)
+	require.Len(t, segments, 1)
+
+	measureSize := func(isTransposed bool) int {
+		numbers, matrix := &matrixCoder{coder: arith.NewEncoder()}, segments[0]
+		matrix.isTransposed = isTransposed
+		numbers.codeMatrix(matrix, base, target)
+		return len(numbers.coder.Finish())
+	}
+	selectedSize, otherSize := measureSize(segments[0].isTransposed), measureSize(!segments[0].isTransposed)
+	testenv.ExpectFailure(t, selectedSize <= otherSize, "bytes in the selected and the other orientation:", selectedSize, otherSize)
 }
 
 func TestEveryRangeOfAModelRoundTrips(t *testing.T) {
