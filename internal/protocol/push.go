@@ -7,6 +7,8 @@ const (
 	MaxDigestCount = 1 << 16
 	// MaxDigestListSize is the limit on the encoding of MaxDigestCount digests.
 	MaxDigestListSize = 40 * MaxDigestCount
+	// MaxStatedSizeCount entries of MissingRequest.Sizes, of up to 12 bytes each, fit beside those digests of 34 bytes.
+	MaxStatedSizeCount = 30_000
 	// MaxUploadWindow is the limit on the zstd window of an upload.
 	MaxUploadWindow = 8 << 20
 )
@@ -32,6 +34,8 @@ type MissingRequest struct {
 	Digests []object.Digest `cbor:"1,keyasint,omitempty"`
 	// Target is as in CommitRequest, and optional.
 	Target Reference `cbor:"2,keyasint,omitzero"`
+	// Sizes has the sizes of large files, by index in Digests. The registry searches more versions of a limited token for them.
+	Sizes map[int]int64 `cbor:"21,keyasint,omitempty"`
 }
 
 // CommitRequest completes a push.

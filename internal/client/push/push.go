@@ -95,16 +95,21 @@ func (s *session) uploadAndCommit(ctx context.Context, request protocol.CommitRe
 }
 
 func (s *session) findMissing(ctx context.Context, target protocol.Reference) ([]object.Digest, error) {
-	var digests []object.Digest
-	for _, info := range slices.Concat(s.imported.Files, s.pages.infos) {
-		digests = append(digests, info.Digest)
-	}
+	const minStatedSize = 128 << 10 // A smaller file hardly extends the registry's search.
+	digests := object.ListDigests(slices.Concat(s.imported.Files, s.pages.infos))
 	chunks := slices.Collect(slices.Chunk(digests, protocol.MaxDigestCount))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestConcurrency)
 	for index, chunk := range chunks {
+		request := protocol.MissingRequest{Digests: chunk, Target: target, Sizes: map[int]int64{}}
+		files := s.imported.Files[min(index*protocol.MaxDigestCount, len(s.imported.Files)):]
+		for offset, file := range files[:min(len(files), len(chunk))] {
+			if file.Size >= minStatedSize && len(request.Sizes) < protocol.MaxStatedSizeCount {
+				request.Sizes[offset] = file.Size
+			}
+		}
 		group.Go(func() error {
-			response, err := client.Call(ctx, s.registry, protocol.FindMissing, protocol.MissingRequest{Digests: chunk, Target: target})
+			response, err := client.Call(ctx, s.registry, protocol.FindMissing, request)
 			chunks[index] = response.Digests
 			return err
 		})

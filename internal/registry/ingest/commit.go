@@ -115,7 +115,7 @@ func (s *Service) loadVersion(ctx context.Context, request protocol.CommitReques
 // checkVisibility reports the objects that are hidden from the caller of ctx as missing. Of hidden pages it names only the
 // first, because the digests after it may be its content.
 func (s *Service) checkVisibility(ctx context.Context, request protocol.CommitRequest, version *validVersion) error {
-	isHidden, err := s.Visibility.FindHiddenObjects(ctx, version.digests, append(request.Members, request.Target)...)
+	isHidden, err := s.Visibility.FindHiddenObjects(ctx, version.digests, version.statedSizes, append(request.Members, request.Target)...)
 	if err != nil || len(isHidden) == 0 {
 		return err
 	}

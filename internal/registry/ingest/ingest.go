@@ -72,7 +72,13 @@ func (s *Service) FindMissing(ctx context.Context, request protocol.MissingReque
 	if len(request.Digests) > protocol.MaxDigestCount {
 		return protocol.DigestList{}, protocol.Errorf(protocol.CodeInvalid, "digest count %d exceeds the limit of %d", len(request.Digests), protocol.MaxDigestCount)
 	}
-	isHidden, err := s.Visibility.FindHiddenObjects(ctx, request.Digests, request.Target)
+	statedSizes := map[object.Digest]int64{}
+	for index, digest := range request.Digests {
+		if size, isStated := request.Sizes[index]; isStated {
+			statedSizes[digest] = size
+		}
+	}
+	isHidden, err := s.Visibility.FindHiddenObjects(ctx, request.Digests, statedSizes, request.Target)
 	if err != nil {
 		return protocol.DigestList{}, err
 	}
@@ -82,7 +88,8 @@ func (s *Service) FindMissing(ctx context.Context, request protocol.MissingReque
 
 // findUnusable returns, in order, those of digests that are in isUnusable, after it has added those that are not stored.
 func (s *Service) findUnusable(ctx context.Context, digests []object.Digest, isUnusable map[object.Digest]bool) ([]object.Digest, error) {
-	missing, err := s.packs.FindMissing(ctx, digests)
+	// The time for checking the replicas of a hidden object would show that it is stored.
+	missing, err := s.packs.FindMissing(ctx, slices.DeleteFunc(slices.Clone(digests), func(digest object.Digest) bool { return isUnusable[digest] }))
 	for _, digest := range missing {
 		isUnusable[digest] = true
 	}

@@ -106,11 +106,26 @@ func (s *Service) authorizeByBaseFiles(ctx context.Context, stored *storedPlan) 
 	}
 	// Without a token ID, the caller's own uploads grant nothing to the other tokens of its repositories.
 	reader := access.Principal{Repositories: access.GetPrincipal(ctx).Repositories}
-	hidden, err := s.config.Visibility.FindHiddenObjects(access.WithPrincipal(ctx, reader), bundle.ListBaseDigests(stored.Bundles))
+	var bases []object.Info
+	for _, spec := range stored.Bundles {
+		for _, item := range spec.Items {
+			bases = append(bases, object.Info{Digest: item.Base.Digest, Size: item.Base.Size()})
+		}
+		bases = append(bases, spec.OtherBases...)
+	}
+	hidden, err := s.config.Visibility.FindHiddenObjects(access.WithPrincipal(ctx, reader), bundle.ListBaseDigests(stored.Bundles), sumSizesByDigest(bases))
 	if err != nil || len(hidden) > 0 {
 		return false, err
 	}
 	return true, s.saveReader(ctx, s.recordedPlans.getRecordKey(stored.Plan.ID), stored.Plan.ID, reader.Repositories)
+}
+
+func sumSizesByDigest(objects []object.Info) map[object.Digest]int64 {
+	sizes := map[object.Digest]int64{}
+	for _, info := range objects {
+		sizes[info.Digest] += info.Size
+	}
+	return sizes
 }
 
 // isReader reports whether the caller of ctx is known to have had access to the bases of stored.

@@ -57,18 +57,21 @@ func (s *Service) loadBase(ctx context.Context, request protocol.PlanRequest, ro
 		return found
 	})
 	requester := access.WithPrincipal(ctx, access.Principal{Repositories: request.Base.Repositories})
-	isHidden, err := s.config.Visibility.FindHiddenObjects(requester, object.ListDigests(replaced))
+	isHidden, err := s.config.Visibility.FindHiddenObjects(requester, object.ListDigests(replaced), sumSizesByDigest(replaced))
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(isLost, isHidden)
 
 	for _, info := range replaced {
+		if isLost[info.Digest] {
+			continue
+		}
 		reader, err := s.config.Packs.OpenObject(ctx, info.Digest)
 		if err != nil && !errors.Is(err, object.ErrNotFound) {
 			return nil, err
 		}
-		if isLost[info.Digest] = isLost[info.Digest] || err != nil || reader.Size() != info.Size; err == nil {
+		if isLost[info.Digest] = err != nil || reader.Size() != info.Size; err == nil {
 			reader.Close()
 		}
 	}

@@ -13,16 +13,21 @@ import (
 )
 
 // Beyond its sources, a search ends after minSearchedEntries manifest entries, and one more for each bytesPerSearchedEntry that it has not
-// found. Uploading the rest is then about as fast as searching on.
+// found, up to maxSearchedEntries. Uploading the rest is then about as fast as searching on.
 const (
 	minSearchedEntries    = 1 << 20
+	maxSearchedEntries    = 1 << 24
 	bytesPerSearchedEntry = 1 << 10
+	// Opening a version takes as long as reading entriesPerVersion entries.
+	entriesPerVersion = 256
 )
 
 // FindHiddenObjects returns the set of those digests that the caller of ctx must upload before it may reference them:
 // it has not uploaded them, and they were not found in its repositories. The search begins at sources, which it reads
-// whatever that costs. The set is empty for a caller without repository patterns.
-func (x *Index) FindHiddenObjects(ctx context.Context, digests []object.Digest, sources ...protocol.Reference) (map[object.Digest]bool, error) {
+// whatever that costs. Its extent depends on statedSizes, which may be incomplete, and not on what other repositories
+// store. The set is empty for a caller without repository patterns.
+func (x *Index) FindHiddenObjects(ctx context.Context, digests []object.Digest, statedSizes map[object.Digest]int64, sources ...protocol.Reference,
+) (map[object.Digest]bool, error) {
 	caller := access.GetPrincipal(ctx)
 	if !caller.IsLimited() || len(digests) == 0 {
 		return map[object.Digest]bool{}, nil
@@ -35,7 +40,7 @@ func (x *Index) FindHiddenObjects(ctx context.Context, digests []object.Digest, 
 	versions := slices.Concat(required, x.listVersions(caller.Repositories, sources))
 	// The first version usually has nearly all objects, and reading it is faster than looking them up.
 	requiredCount := min(max(len(required), 1), len(versions))
-	s := newSearch(x.pages, digests)
+	s := newSearch(x.pages, digests, statedSizes)
 	s.searchVersions(ctx, versions[:requiredCount], func() bool { return true })
 
 	origins, err := x.packs.FindOrigins(ctx, slices.Collect(maps.Keys(s.isPending)), caller.TokenID)
@@ -43,16 +48,14 @@ func (x *Index) FindHiddenObjects(ctx context.Context, digests []object.Digest, 
 		return nil, err
 	}
 	for digest, origin := range origins {
-		if origin.IsOwn {
+		if origin.IsOwn { // Its size still counts, so that a commit searches as far as the request before the upload did.
 			delete(s.isPending, digest)
-		} else {
-			s.storedSizes[digest], s.storedBytes = origin.Size, s.storedBytes+origin.Size
 		}
 	}
 
 	s.entryCount = 0
 	s.searchVersions(ctx, versions[requiredCount:], func() bool {
-		return len(s.storedSizes) > 0 && s.entryCount < minSearchedEntries+s.storedBytes/bytesPerSearchedEntry
+		return len(s.isPending) > 0 && s.entryCount < min(minSearchedEntries+s.pendingBytes/bytesPerSearchedEntry, maxSearchedEntries)
 	})
 	return s.isPending, ctx.Err()
 }
@@ -62,15 +65,21 @@ type search struct {
 	walker     manifest.Walker
 	entryCount int64
 	isPending  map[object.Digest]bool
-	// storedSizes has the pending objects that are known to be stored, and storedBytes is their sum.
-	storedSizes map[object.Digest]int64
-	storedBytes int64
+	// pendingBytes is the sum of the statedSizes of the objects that were not found.
+	statedSizes  map[object.Digest]int64
+	pendingBytes int64
 }
 
-func newSearch(source object.Source, digests []object.Digest) *search {
-	s := &search{isPending: make(map[object.Digest]bool, len(digests)), storedSizes: map[object.Digest]int64{}}
+func (s *search) getStatedSize(digest object.Digest) int64 {
+	return min(max(s.statedSizes[digest], 0), object.MaxSize)
+}
+
+func newSearch(source object.Source, digests []object.Digest, statedSizes map[object.Digest]int64) *search {
+	s := &search{isPending: make(map[object.Digest]bool, len(digests)), statedSizes: statedSizes}
 	for _, digest := range digests {
-		s.isPending[digest] = true
+		if !s.isPending[digest] {
+			s.isPending[digest], s.pendingBytes = true, s.pendingBytes+s.getStatedSize(digest)
+		}
 	}
 	s.walker = manifest.Walker{Source: source, VisitPages: s.removePending, VisitObjects: func(ctx context.Context, found []object.Info) error {
 		return s.removePending(ctx, object.ListDigests(found))
@@ -81,9 +90,10 @@ func newSearch(source object.Source, digests []object.Digest) *search {
 func (s *search) removePending(_ context.Context, found []object.Digest) error {
 	s.entryCount += int64(len(found))
 	for _, digest := range found {
-		s.storedBytes -= s.storedSizes[digest]
-		delete(s.storedSizes, digest)
-		delete(s.isPending, digest)
+		if s.isPending[digest] {
+			s.pendingBytes -= s.getStatedSize(digest)
+			delete(s.isPending, digest)
+		}
 	}
 	return nil
 }
@@ -91,6 +101,7 @@ func (s *search) removePending(_ context.Context, found []object.Digest) error {
 func (s *search) searchVersions(ctx context.Context, versions []object.Digest, shouldContinue func() bool) {
 	for ; len(versions) > 0 && ctx.Err() == nil && shouldContinue(); versions = versions[1:] {
 		_ = s.walker.Walk(ctx, versions[0]) // An unreadable version only costs an upload.
+		s.entryCount += entriesPerVersion
 	}
 }
 

@@ -29,8 +29,8 @@ func (s *countingSource) OpenObject(ctx context.Context, digest object.Digest) (
 	return s.Source.OpenObject(ctx, digest)
 }
 
-func TestKnownIssueSearchEffortRevealsAFileOfAnotherRepository(t *testing.T) {
-	t.Parallel()
+// startClusterWithRepositories returns a cluster in which each repository has one file, whose content is its name.
+func startClusterWithRepositories(t *testing.T) *servertest.Cluster {
 	cluster := servertest.Start(t, 1)
 	for _, repository := range []string{"acme/first", "acme/second", "other/app"} {
 		directory := t.TempDir()
@@ -41,7 +41,19 @@ func TestKnownIssueSearchEffortRevealsAFileOfAnotherRepository(t *testing.T) {
 		_, err = push.PublishImages(t.Context(), cluster.NewClient(cluster.AdminToken), source.Images, protocol.Reference{Repository: repository, Tag: "stable"}, push.Options{})
 		require.NoError(t, err)
 	}
-	node := cluster.Nodes[0]
+	return cluster
+}
+
+func TestKnownIssueIndexLookupReadsTheEntryOfAnotherRepository(t *testing.T) {
+	t.Parallel()
+	origins, err := startClusterWithRepositories(t).Nodes[0].Packs.FindOrigins(t.Context(), []object.Digest{object.ComputeDigest([]byte("other/app"))}, "builder")
+	require.NoError(t, err)
+	testenv.ExpectFailure(t, len(origins) == 0, "entries that a lookup of the caller's uploads has read:", len(origins))
+}
+
+func TestSearchEffortDoesNotRevealAFileOfAnotherRepository(t *testing.T) {
+	t.Parallel()
+	node := startClusterWithRepositories(t).Nodes[0]
 	index, err := visibility.NewIndex(t.Context(), node.Metadata, node.Packs)
 	require.NoError(t, err)
 
@@ -49,11 +61,10 @@ func TestKnownIssueSearchEffortRevealsAFileOfAnotherRepository(t *testing.T) {
 	countPageReads := func(content string) int64 {
 		pages, digest := &countingSource{Source: node.Packs}, object.ComputeDigest([]byte(content))
 		index.SetPages(pages)
-		isHidden, err := index.FindHiddenObjects(ctx, []object.Digest{digest})
+		isHidden, err := index.FindHiddenObjects(ctx, []object.Digest{digest}, nil)
 		require.NoError(t, err)
 		require.True(t, isHidden[digest])
 		return pages.readCount.Load()
 	}
-	storedCount, absentCount := countPageReads("other/app"), countPageReads("absent")
-	testenv.ExpectFailure(t, storedCount == absentCount, "page reads for a stored and an absent file:", storedCount, absentCount)
+	require.Equal(t, countPageReads("absent"), countPageReads("other/app"))
 }
