@@ -15,6 +15,8 @@ Holes that the samples miss still count as data, as do those in plans, archives 
 **Executables.** A second tester found that the delta of a sparse executable above 32 MiB still needed its whole base and target. The estimate now measures the labels of the base,
 which the robot holds by then, and concurrent units decode into a sparse file instead of an allocated mapping. The holes of a mapped base are replaced by anonymous zeros, because
 tmpfs would allocate them. Planning such a file without the executable codec would have cost uplink bytes. One with several bases or with GPU code still counts its apparent size (`TestKnownIssueSparseExecutableNeedsItsApparentSize`).
+Those decoders copy their bases, or write their target, to allocated mappings, because a write to a mapped hole faults on a full disk. A lower estimate needs a bound for each of them, and one
+that is too low fills the disk. No fix was written.
 
 **Open.** Docker and podman write the zeros when they unpack a layer, so that space is really needed (`TestKnownIssueEngineStoresTheHolesOfASparseFile`).
 Sparse tar members do not help: Docker 20.10 and podman 4.3 both refused GNU's format, and allocated all 64 MiB of a member in the PAX format. Punching holes afterwards would not lower the peak.
