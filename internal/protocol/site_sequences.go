@@ -86,11 +86,36 @@ type SiteSequences struct {
 	Withdrawn VersionPrefixes `cbor:"9,keyasint,omitempty"`
 	// UnlistedWithdrawal is the site's TagRecord.UnlistedWithdrawalSequence.
 	UnlistedWithdrawal uint64 `cbor:"10,keyasint,omitempty"`
-	// ReplacedOverrides are the candidates and pinned versions that directly preceded the site's version, and that the tag
-	// has never named. The site's return to a version of the tag withdraws them too.
-	ReplacedOverrides VersionPrefixes `cbor:"11,keyasint,omitempty"`
-	// OverriddenVersion is the tag's version at Change, if that gave the site a candidate or a pinned version.
-	OverriddenVersion VersionPrefixes `cbor:"12,keyasint,omitempty"`
+	// Overrides rank the versions that the site got before the tag named them.
+	Overrides OverrideList `cbor:"13,keyasint,omitempty"`
+}
+
+// Override is a candidate or pinned version of a site. Predecessor is the tag's newest version when the site got it.
+type Override struct{ Predecessor, Version VersionPrefixes }
+
+// OverrideList is a VersionPrefixes with a group of two for each Override, oldest first.
+type OverrideList VersionPrefixes
+
+// EncodeOverrides keeps the last maxVersionPrefixCount of overrides.
+func EncodeOverrides(overrides []Override) OverrideList {
+	groups := make([]string, len(overrides))
+	for index, override := range overrides {
+		groups[index] = string(override.Predecessor + "," + override.Version)
+	}
+	return OverrideList(strings.Join(groups, " ")).keepLast(maxVersionPrefixCount)
+}
+
+// Decode reverses EncodeOverrides.
+func (l OverrideList) Decode() (overrides []Override) {
+	for _, group := range VersionPrefixes(l).listGroups() {
+		predecessor, version, _ := strings.Cut(group, ",")
+		overrides = append(overrides, Override{VersionPrefixes(predecessor), VersionPrefixes(version)})
+	}
+	return overrides
+}
+
+func (l OverrideList) keepLast(count int) OverrideList {
+	return OverrideList(VersionPrefixes(l).keepLast(2 * count))
 }
 
 // WithdrawVersions adds the group versions to s.Withdrawn for the change with the given sequence.
@@ -136,7 +161,7 @@ func (t *SiteSequenceTable) ShortenLists(sequence uint64) {
 		if kept := sequences.Withdrawn.keepLast(min(count, historyCount)); kept != sequences.Withdrawn {
 			sequences.Withdrawn, sequences.UnlistedWithdrawal = kept, sequence
 		}
-		sequences.ReplacedOverrides = sequences.ReplacedOverrides.keepLast(count)
+		sequences.Overrides = sequences.Overrides.keepLast(max(1, maxHistoryPrefixCount/2/len(t.Groups)))
 	}
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** A tag lists its last 100 versions, and any other version that a site had counted as a recent override.
 
-**Fix.** The list also keeps the last 28 versions that were pinned when they would have left it. Any other pin is withdrawn by a later rollback only if it began under one of the tag's last two versions.
+**Fix.** The list also keeps the last 28 versions that were pinned when they would have left it. [A later fix](pin-return-withdraws-nothing.md) orders the other pins.
 
 **Cost.** Up to 196 bytes for each tag. A node of release 2 drops them.
 

@@ -6,8 +6,6 @@
 
 **Cause.** A pinned version that was not among the tag's last 100 counted as newer than all of them.
 
-**Fix.** The tag's metadata has the version that the tag named when a site got its override. A pin counts as newer only than that version and earlier ones.
-
-**Cost.** 14 bytes for each group of sites with an override. After a change by a node of release 2, replacing such a pin with another withdraws nothing.
+**Fix.** A pin counts as newer only than the versions that the tag had named before it. [A later fix](pin-return-withdraws-nothing.md) has the rule and its cost.
 
 **Test.** `TestRecordListsTheVersionsWithdrawnFromItsSite`, `TestPinOfANewerVersionDoesNotWithdrawAPinFromBeforeTheEarlierVersions`.

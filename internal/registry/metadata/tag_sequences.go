@@ -92,10 +92,10 @@ func (t tagState) deriveSiteSequenceTable(change tagChange) *protocol.SiteSequen
 	}
 	slices.Sort(sites)
 
-	t.EarlierVersions = t.listNamedVersions() // Otherwise each site would compute them.
-	table, groupIndexes := &protocol.SiteSequenceTable{Default: t.deriveSiteSequences(change, "")}, map[protocol.SiteSequences]int{}
+	rule := t.newWithdrawalRule(change)
+	table, groupIndexes := &protocol.SiteSequenceTable{Default: t.deriveSiteSequences(change, rule, "")}, map[protocol.SiteSequences]int{}
 	for _, site := range slices.Compact(sites) {
-		sequences := t.deriveSiteSequences(change, site)
+		sequences := t.deriveSiteSequences(change, rule, site)
 		if index, found := groupIndexes[sequences]; found {
 			table.Groups[index].Sites = append(table.Groups[index].Sites, site)
 		} else if sequences != table.Default {
@@ -107,19 +107,16 @@ func (t tagState) deriveSiteSequenceTable(change tagChange) *protocol.SiteSequen
 	return table
 }
 
-func (t tagState) deriveSiteSequences(change tagChange, site string) protocol.SiteSequences {
+func (t tagState) deriveSiteSequences(change tagChange, rule withdrawalRule, site string) protocol.SiteSequences {
 	next, action := change.event, change.action
 	sequences, before, after := t.Event.GetSiteSequences(site), t.Event.GetSiteRecord(site), next.GetSiteRecord(site)
 	isChanged := after.Version != before.Version || !t.isLive()
 	isPinned, isPinChanged := !next.Rollout.Pins[site].IsZero(), next.Rollout.Pins[site] != t.Event.Rollout.Pins[site]
 	retrySequence := before.RetrySequence
 	if isChanged {
-		sequences.Change, sequences.OverriddenVersion, retrySequence = next.Sequence, "", next.Sequence
-		if after.Site != "" {
-			sequences.OverriddenVersion = protocol.FormatVersionPrefix(next.Version[:])
-		}
+		sequences.Change, retrySequence = next.Sequence, next.Sequence
 	}
-	t.recordWithdrawals(&sequences, change, site)
+	rule.recordWithdrawals(&sequences, site)
 	// An override that ends for another version is withdrawn, whatever ends it.
 	if isPinned && isPinChanged || isChanged && (before.Site != "" || action == protocol.RolloutRollBack || t.isReturnedBy(next)) {
 		sequences.Rollback = next.Sequence

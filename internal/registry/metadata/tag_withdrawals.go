@@ -6,68 +6,114 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// recordWithdrawals applies change, which follows t, to the withdrawn versions of site in sequences.
-func (t tagState) recordWithdrawals(sequences *protocol.SiteSequences, change tagChange, site string) {
-	before, after := t.Event.GetSiteRecord(site), change.event.GetSiteRecord(site)
-	withdrawn, order := t.listWithdrawnVersions(change, site), t.listNamedVersions()
-	var group protocol.VersionPrefixes
-	switch {
-	case before.Version == after.Version:
-	case len(withdrawn) > 0 && slices.Contains(order, versionPrefix(after.Version[:])):
-		group, sequences.ReplacedOverrides = sequences.ReplacedOverrides, ""
-	case slices.Contains(order, versionPrefix(before.Version[:])) || !t.isOverrideNewer(site, order[max(0, len(order)-2):]):
-		sequences.ReplacedOverrides = "" // A rollback does not undo a pin from before the tag's last two versions.
-	default:
-		replaced := sequences.ReplacedOverrides.ExtendGroup(protocol.FormatVersionPrefix(before.Version[:]))
-		sequences.ReplacedOverrides, _ = protocol.VersionPrefixes("").AppendPrefixes(replaced) // This bounds the group.
-	}
-
-	// What is withdrawn from the tag is withdrawn from a site with an override too, unless it is that site's version.
-	for _, version := range slices.Concat(t.listWithdrawnVersions(change, ""), withdrawn) {
-		group = group.ExtendGroup(protocol.FormatVersionPrefix(version[:]))
-	}
-	sequences.WithdrawVersions(group, change.event.Sequence)
-	sequences.Withdrawn = sequences.Withdrawn.RemovePrefixes(protocol.FormatVersionPrefix(after.Version[:]))
+// withdrawalRule decides what one change of a tag withdraws from each site.
+//
+// A site's versions are ordered by when the tag first named them or the site first got them. A withdrawn candidate or pin
+// loses that rank. A move to an earlier version withdraws those that it passes, unless a rollout makes it. A rollback, and
+// the return from a candidate to the tag's version, withdraw the site's previous version in any case. What is withdrawn
+// from the tag is withdrawn from every site that has another version.
+type withdrawalRule struct {
+	previous protocol.TagEvent
+	change   tagChange
+	// named has the distinct versions that the tag has named up to previous, oldest first.
+	named []protocol.VersionPrefixes
+	// tagGroup is withdrawn from the sites without an override.
+	tagGroup protocol.VersionPrefixes
 }
 
-// listWithdrawnVersions returns the versions from which change returns site. Versions are ordered by when the tag first
-// named them, so that the release of a withdrawn version does not withdraw its predecessor.
-func (t tagState) listWithdrawnVersions(change tagChange, site string) []versionPrefix {
-	next, order := change.event, t.listNamedVersions()
-	before, after := t.Event.GetSiteRecord(site).Version, next.GetSiteRecord(site).Version
-	beforeIndex, afterIndex := slices.Index(order, versionPrefix(before[:])), slices.Index(order, versionPrefix(after[:]))
-	isCompletion := next.Version != t.Event.Version && (change.action == protocol.RolloutStart || change.action == protocol.RolloutExpand)
-	switch {
-	case before == after:
-		return nil
-	case change.action == protocol.RolloutRollBack || t.isOverrideUndone(next, site):
-		return []versionPrefix{versionPrefix(before[:])}
-	case isCompletion || after == next.Rollout.Candidate || afterIndex < 0:
-		return nil
-	case beforeIndex < 0 && change.action != protocol.RolloutUnpin && t.isOverrideNewer(site, listNewVersions(order, afterIndex)):
-		return append(listNewVersions(order, afterIndex+1), versionPrefix(before[:]))
+func (t tagState) newWithdrawalRule(change tagChange) withdrawalRule {
+	rule := withdrawalRule{previous: t.Event, change: change}
+	for _, version := range t.listNamedVersions() {
+		rule.named = appendDistinct(rule.named, protocol.FormatVersionPrefix(version[:]))
 	}
-	return listNewVersions(order[:max(afterIndex, beforeIndex)+1], afterIndex+1)
+	rule.tagGroup = rule.findWithdrawnGroup("", nil)
+	return rule
 }
 
-// isOverrideNewer reports whether site has the candidate, or got its pinned version while the tag named one of versions.
-func (t tagState) isOverrideNewer(site string, versions []versionPrefix) bool {
-	overridden := t.Event.GetSiteSequences(site).OverriddenVersion
-	return t.Event.Rollout.Pins[site].IsZero() ||
-		slices.ContainsFunc(versions, func(version versionPrefix) bool { return protocol.FormatVersionPrefix(version[:]) == overridden })
-}
-
-// listNewVersions returns the elements of order from startIndex on that do not occur before it.
-func listNewVersions(order []versionPrefix, startIndex int) []versionPrefix {
-	return slices.DeleteFunc(slices.Clone(order[startIndex:]), func(version versionPrefix) bool { return slices.Contains(order[:startIndex], version) })
-}
-
-// isOverrideUndone reports whether next returns site to the tag's version from a candidate, or from a version that the
-// tag has never named and that was pinned after the tag's latest move.
-func (t tagState) isOverrideUndone(next protocol.TagEvent, site string) bool {
-	if next.Version != t.Event.Version || next.GetSiteRecord(site).Version != next.Version {
-		return false
+func appendDistinct(versions []protocol.VersionPrefixes, version protocol.VersionPrefixes) []protocol.VersionPrefixes {
+	if slices.Contains(versions, version) {
+		return versions
 	}
-	pin, isPinned := t.Event.Rollout.Pins[site]
-	return !isPinned || !slices.Contains(t.listNamedVersions(), versionPrefix(pin[:])) && t.Event.GetSiteSequences(site).Change > t.Event.GetSiteSequences("").Change
+	return append(versions, version)
+}
+
+func hasCandidate(event protocol.TagEvent, site string) bool {
+	_, hasOverride := event.Rollout.FindOverride(site)
+	return hasOverride && event.Rollout.Pins[site].IsZero()
+}
+
+func getSiteVersion(event protocol.TagEvent, site string) protocol.VersionPrefixes {
+	version := event.GetSiteRecord(site).Version
+	return protocol.FormatVersionPrefix(version[:])
+}
+
+// recordWithdrawals applies the change to the withdrawn versions and the overrides of site in sequences.
+func (r withdrawalRule) recordWithdrawals(sequences *protocol.SiteSequences, site string) {
+	after, overrides := getSiteVersion(r.change.event, site), r.addOverrides(sequences.Overrides.Decode(), site)
+	group := r.findWithdrawnGroup(site, overrides).RemovePrefixes(after)
+	sequences.WithdrawVersions(group, r.change.event.Sequence)
+	sequences.Withdrawn = sequences.Withdrawn.RemovePrefixes(after)
+
+	overrides = slices.DeleteFunc(overrides, func(override protocol.Override) bool { return override.Version.RemovePrefixes(group) == "" })
+	for len(overrides) > maxOldOverrideCount && !slices.Contains(r.named, overrides[maxOldOverrideCount].Predecessor) {
+		overrides = overrides[1:]
+	}
+	sequences.Overrides = protocol.EncodeOverrides(overrides)
+}
+
+// maxOldOverrideCount limits a site's overrides from before the tag's earlier versions, so that its group can merge with others.
+const maxOldOverrideCount = 2
+
+// addOverrides appends a new pin of site, and a candidate that ends there without becoming the tag's version.
+func (r withdrawalRule) addOverrides(overrides []protocol.Override, site string) []protocol.Override {
+	addVersion := func(version protocol.VersionPrefixes) {
+		isListed := slices.ContainsFunc(overrides, func(override protocol.Override) bool { return override.Version == version })
+		if !isListed && !slices.Contains(r.named, version) {
+			overrides = append(overrides, protocol.Override{Predecessor: r.named[len(r.named)-1], Version: version})
+		}
+	}
+
+	next := r.change.event
+	before, after := getSiteVersion(r.previous, site), getSiteVersion(next, site)
+	hasNewPin := !next.Rollout.Pins[site].IsZero() && next.Rollout.Pins[site] != r.previous.Rollout.Pins[site]
+	if hasCandidate(r.previous, site) && before != after {
+		addVersion(before)
+	}
+	if hasNewPin {
+		addVersion(after)
+	}
+	return overrides
+}
+
+// sortVersions returns r.named and overrides, oldest first. Only the first occurrence of a version is its rank.
+func (r withdrawalRule) sortVersions(overrides []protocol.Override) (order []protocol.VersionPrefixes) {
+	remaining := r.named
+	for _, override := range overrides {
+		precedingCount := slices.Index(remaining, override.Predecessor) + 1
+		order, remaining = append(append(order, remaining[:precedingCount]...), override.Version), remaining[precedingCount:]
+	}
+	return append(order, remaining...)
+}
+
+// findWithdrawnGroup returns r.tagGroup and the versions that the move of site withdraws.
+func (r withdrawalRule) findWithdrawnGroup(site string, overrides []protocol.Override) protocol.VersionPrefixes {
+	group, next, action := r.tagGroup, r.change.event, r.change.action
+	before, after := getSiteVersion(r.previous, site), getSiteVersion(next, site)
+	isCompletion := next.Version != r.previous.Version && (action == protocol.RolloutStart || action == protocol.RolloutExpand)
+	if before == after || isCompletion || hasCandidate(next, site) {
+		return group
+	}
+
+	order := r.sortVersions(overrides)
+	if afterIndex := slices.Index(order, after); afterIndex >= 0 {
+		for _, version := range order[afterIndex+1 : max(afterIndex, slices.Index(order, before))+1] {
+			if !slices.Contains(order[:afterIndex+1], version) {
+				group = group.ExtendGroup(version)
+			}
+		}
+	}
+	if action == protocol.RolloutRollBack || hasCandidate(r.previous, site) && after == getSiteVersion(r.previous, "") {
+		group = group.ExtendGroup(before)
+	}
+	return group
 }

@@ -82,6 +82,19 @@ func TestOldPinPrecedesLaterVersionsAfterItsEnd(t *testing.T) {
 	}
 }
 
+func TestOldHotfixPrecedesLaterVersions(t *testing.T) {
+	t.Parallel()
+	const hotfix = 200
+	state := tagState{}.applyChange(actionSetTag, 1, protocol.Rollout{}).applyChange(protocol.RolloutPin, 1, buildLabPin(hotfix))
+	for version := range byte(newestBuild) {
+		state = state.applyChange(actionSetTag, 1+version, buildLabPin(hotfix))
+	}
+	state = state.applyChange(protocol.RolloutUnpin, newestBuild, protocol.Rollout{})
+	require.Empty(t, state.Event.GetSiteRecord("lab").Withdrawn)
+	state = state.applyChange(protocol.RolloutPin, newestBuild, buildLabPin(hotfix))
+	require.True(t, state.Event.GetSiteRecord("lab").Withdrawn.HasVersion(object.Digest{newestBuild}))
+}
+
 func TestRolledBackRolloutsOfManySitesFitInARecord(t *testing.T) {
 	t.Parallel()
 	state, random := tagState{}.applyChange(actionSetTag, 1, protocol.Rollout{}), rand.New(rand.NewPCG(1, 1))
