@@ -378,3 +378,16 @@ func TestSegmentsOutliveAnUnreadableLog(t *testing.T) {
 		require.True(t, plan.addTo(t, reopened).Progress().IsComplete, name)
 	}
 }
+
+func TestPlanExpiresOnlyAtAPlausibleAge(t *testing.T) {
+	t.Parallel()
+	for age, isKept := range map[time.Duration]bool{time.Hour: true, MaxCancelledPlanAge + time.Hour: false, time.Since(time.Unix(600, 0)): true} {
+		directory, plan := t.TempDir(), newTestPlan("plan", 1, 2*protocol.MaxInlineBytes)
+		transfer := plan.addTo(t, openStore(t, directory))
+		plan.putMissing(t, transfer)
+		for _, described := range transfer.parts {
+			require.NoError(t, os.Chtimes(described.path, time.Time{}, time.Now().Add(-age)))
+		}
+		require.Equal(t, isKept, openStore(t, directory).ListPlans()[0].StartTime != 0, "age %s", age)
+	}
+}
