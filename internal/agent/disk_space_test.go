@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -138,7 +139,7 @@ func (s *testSite) startRolledBackRobot(arguments ...string) (robot *testRobot, 
 }
 
 // rollBackDownload releases files, and rolls them back once byteCount bytes have crossed the uplink.
-func (s *testSite) rollBackDownload(robot *testRobot, files fileSizes, byteCount int64) {
+func (s *testSite) rollBackDownload(robot *testRobot, files fileSizes, byteCount int64) object.Digest {
 	s.requireImage(followedTag, s.pushImage(followedTag, fileSizes{"base": 1}), fileSizes{"base": 1}, robot)
 	digest := s.pushImage("app:next", files)
 	s.isUplinkSlow.Store(true)
@@ -150,6 +151,7 @@ func (s *testSite) rollBackDownload(robot *testRobot, files fileSizes, byteCount
 	s.upstreamMutex.Unlock()
 	s.waitUntil("the robot has rolled back", func() bool { return robot.getStatus().Images[0].Sequence == 3 })
 	s.isUplinkSlow.Store(false)
+	return digest
 }
 
 func TestCancelledDownloadOutlivesABuildThatCannotFit(t *testing.T) {
@@ -213,6 +215,37 @@ func TestArchiveGetsTheSpaceOfACancelledDownload(t *testing.T) {
 		s.runAdmin("archive", "load", archive, "--data-dir", robot.directory)
 	}
 	s.requireImage(followedTag, digest, files, robot)
+}
+
+func TestArchiveGetsTheSpaceThatItsDownloadHasReserved(t *testing.T) {
+	s := startSite(t)
+	robot, files := s.startSmallRobot(52*mebibyte, "--follow", followedTag), buildSmallFiles("map", 44, mebibyte/2)
+	s.runAdmin("uplink", "set", "depot", "--mbps", "0.5")
+	digest := s.pushImage(followedTag, files)
+	archive, _ := s.saveArchive()
+	s.waitForUplinkBytes(200_000)
+	s.runAdmin("archive", "load", archive, "--data-dir", robot.directory)
+	s.requireImage(followedTag, digest, files, robot)
+}
+
+func TestInterruptedDownloadIsFinishedInLittleSpace(t *testing.T) {
+	t.Parallel()
+	for name, isResumed := range map[string]bool{"same build": true, "later build": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startSite(t)
+			robot, files := s.startSmallRobot(39*mebibyte, "--follow", followedTag), fileSizes{"first": 8 * mebibyte, "second": 8 * mebibyte}
+			digest := s.rollBackDownload(robot, files, 12*mebibyte)
+
+			if isResumed {
+				s.moveTag(digest)
+			} else {
+				files["fix"] = 1
+				digest = s.pushImage(followedTag, files)
+			}
+			s.requireImage(followedTag, digest, files, robot)
+			s.requireUplinkBytes(17 * mebibyte)
+		})
+	}
 }
 
 func TestArchiveThatLacksInodesKeepsACancelledDownload(t *testing.T) {

@@ -93,7 +93,10 @@ func (g bundleGroup) estimateTemporarySize(ctx context.Context, source object.So
 					size = min(size, labelSize+2*maxCopySize) // The window and the bundle's content are both sparse.
 				}
 			}
-			largestSize, bundleSizes = max(largestSize, size), append(bundleSizes, min(size, maxBundleCapacity))
+			// Queued content occupies the space of output that is not written yet, unless its holes are aligned differently.
+			if largestSize = max(largestSize, size); isLarge || maxCopySize < 2*g.outputSize {
+				bundleSizes = append(bundleSizes, min(size, maxBundleCapacity))
+			}
 		}
 	}
 	return max(largestSize, sumConcurrentSizes(bundleSizes)) + min(measureUnion(g.repeatedExtents), maxCopySize)

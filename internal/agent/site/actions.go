@@ -24,6 +24,8 @@ type (
 		IsDamaged bool
 		// The bundles that this robot stores of ReusedPlans are decoded first, so that the search finds their files.
 		ReusedPlans []object.Digest
+		// Comparisons names the equal and similar files of some of ReusedPlans.
+		Comparisons []protocol.SharedParts
 		// CancelledBases are unfinished images, which precede Request.Bases in a PlanContentOnly.
 		CancelledBases []object.Digest
 		// ManifestBases follow Request.Bases in a PlanManifestOnly, without a check of their pages.

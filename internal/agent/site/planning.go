@@ -277,7 +277,9 @@ func (l *leader) buildPlanOperation(d *download) any {
 			cancelled.addDigests(plan.Manifest)
 		}
 	}
-	search := SearchSite{Request: request, IsDamaged: view.isDamaged(target.Manifest), ReusedPlans: reused.digests, CancelledBases: cancelled.digests}
+	search := SearchSite{
+		Request: request, IsDamaged: view.isDamaged(target.Manifest), ReusedPlans: reused.digests, Comparisons: d.reusedParts, CancelledBases: cancelled.digests,
+	}
 	if d.planCount <= freePlanCount { // A later plan may follow one that has failed for a lost page.
 		search.ManifestBases = slices.DeleteFunc(bases, func(base object.Digest) bool { return slices.Contains(request.Bases, base) })
 	}

@@ -38,7 +38,11 @@ func (u *Updater) LoadArchive(ctx context.Context, source *archive.Archive) (sta
 		return status, err
 	}
 	defer output.Close()
-	err = output.decodeArchive(ctx, source)
+	ctx, resumeAttempts := context.WithCancel(ctx)
+	defer resumeAttempts()
+	if err = output.decodeArchive(ctx, source); isDiskFull(err) && u.suspendAttempts(ctx, image.Image) > 0 {
+		err = output.decodeArchive(ctx, source)
+	}
 	if shortage, _ := errors.AsType[store.ShortageError](err); shortage.MissingBytes > 0 && u.evictPlans(err) > 0 {
 		err = output.decodeArchive(ctx, source)
 	}

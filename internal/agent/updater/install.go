@@ -95,9 +95,9 @@ func (i *installation) performAttempts(ctx context.Context) error {
 		if i.failedPlans = nil; attempt.RepeatsPlans {
 			i.appliedPlans = nil
 		}
-		if err = i.attemptInstall(ctx, view); isDiskFull(err) && i.evictPlans(err) > 0 {
+		if err = i.runAttempt(ctx, view); isDiskFull(err) && i.evictPlans(err) > 0 {
 			i.failedPlans = nil
-			err = i.attemptInstall(ctx, i.coordinator.Snapshot().View)
+			err = i.runAttempt(ctx, i.coordinator.Snapshot().View)
 		}
 		if isDiskFull(err) && i.requestHoleSizes(ctx) {
 			i.failedPlans, i.shortage = nil, nil

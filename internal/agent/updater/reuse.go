@@ -13,9 +13,31 @@ import (
 	"github.com/wisp-registry/wisp/internal/recipe"
 )
 
-// decodeStoredBundles puts the files that have arrived of another plan among the bases of d, from where all robots
+// decodeReusedPlan calls decodeStoredBundles for all parts of a plan or, if their files do not fit, for those with the equal
+// and similar files of comparisons.
+func (d *download) decodeReusedPlan(ctx context.Context, planID object.Digest, comparisons []protocol.SharedParts) error {
+	var sharedParts protocol.SegmentSet
+	for _, shared := range comparisons {
+		if shared.Plan != planID {
+			continue
+		}
+		for _, parts := range slices.Concat(shared.Files.Groups, shared.BaseFiles.Groups) {
+			sharedParts = sharedParts.Union(parts)
+		}
+	}
+
+	if err := d.decodeStoredBundles(ctx, planID, protocol.NewFullSegmentSet()); !isDiskFull(err) || sharedParts.IsEmpty() {
+		return err
+	}
+	if err := d.decodeStoredBundles(ctx, planID, sharedParts); err != nil {
+		return err
+	}
+	return d.bases.Commit(ctx) // An installation would need space for copies of staged files.
+}
+
+// decodeStoredBundles puts the files that have arrived in parts of another plan among the bases of d, from where all robots
 // can copy them. A file that cannot be decoded is missing in the next search.
-func (d *download) decodeStoredBundles(ctx context.Context, planID object.Digest) error {
+func (d *download) decodeStoredBundles(ctx context.Context, planID object.Digest, parts protocol.SegmentSet) error {
 	present := d.config.Transfers.DescribePlans()[planID].Copies[d.coordinator.Snapshot().View[0].Name].Present
 	source := d.config.Transfers.FindTransfer(planID)
 	if source == nil || !hasPart(present, 0) || present.Difference(d.reusedSegments[planID]).IsEmpty() {
@@ -29,7 +51,7 @@ func (d *download) decodeStoredBundles(ctx context.Context, planID object.Digest
 		update, err = d.bases.prepareUpdate(ctx, source)
 	}
 	if update != nil {
-		err = d.bases.decodePresentBundles(ctx, update, source, present)
+		err = d.bases.decodePresentBundles(ctx, update, source, present.Intersection(parts))
 	}
 	if err != nil && !isContentUnavailable(err) {
 		delete(d.reusedSegments, planID)
@@ -129,7 +151,7 @@ func (d *download) restoreBases(ctx context.Context, plan protocol.Plan) error {
 			if stored.ID == plan.ID {
 				continue
 			}
-			if err := d.decodeStoredBundles(ctx, stored.ID); err != nil {
+			if err := d.decodeStoredBundles(ctx, stored.ID, protocol.NewFullSegmentSet()); err != nil {
 				return err
 			}
 		}

@@ -38,7 +38,7 @@ func (d *download) completeRequest(ctx context.Context, operation site.SearchSit
 		// A small update may fit although the files of another build do not.
 		stored := d.config.Transfers.FindTransfer(planID)
 		isOptional := stored == nil || stored.Plan().Manifest != d.manifest
-		if err := d.decodeStoredBundles(ctx, planID); err != nil && (!isOptional || !isDiskFull(err)) {
+		if err := d.decodeReusedPlan(ctx, planID, operation.Comparisons); err != nil && (!isOptional || !isDiskFull(err)) {
 			return request, nil, err
 		}
 	}

@@ -74,6 +74,8 @@ type Updater struct {
 	downloadedBytes, repeatedBytes atomic.Int64
 	// decodedPlans maps the ID of each plan that is being decoded to the store.Space of its files.
 	decodedPlans sync.Map
+	// runningAttempts has keys of type *runningAttempt.
+	runningAttempts sync.Map
 }
 
 // New publishes what this robot holds. Call it before Mesh.Run, so no leader plans without that content.
