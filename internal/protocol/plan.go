@@ -86,6 +86,17 @@ type ComparisonRequest struct {
 	Started SegmentSet `cbor:"4,keyasint,omitempty"`
 	// EstimatedPlans are those of Others for which the site needs SharedParts.BaseGain.
 	EstimatedPlans []object.Digest `cbor:"5,keyasint,omitempty"`
+	// PartialPlans has, by index in Others, the segments that the site gets of each plan which it does not download whole.
+	// SharedParts.StartedFiles ignores that plan's other files.
+	PartialPlans map[int]SegmentSet `cbor:"6,keyasint,omitempty"`
+}
+
+// GetUsedSegments returns the segments that the site gets of the plan at index in Others.
+func (r ComparisonRequest) GetUsedSegments(index int) SegmentSet {
+	if segments, isPartial := r.PartialPlans[index]; isPartial {
+		return segments
+	}
+	return NewFullSegmentSet()
 }
 
 // SharedParts are sets of bundles of a plan. Each set can be decoded without the other bundles.

@@ -12,4 +12,9 @@
 
 **Test.** `TestSimulatedLimitedPlanDownloadsItsUnsharedFilesWithoutItsHolder`, and the seed in `TestSimulatedSchedulesThatHaveFailed`, with an unchanged simulator.
 
-**What remains.** An unsent file still waits if another unfinished plan lists it (`TestKnownIssueUnsentFileOfTwoStoppedPlansWaitsForTheirHolder`), or if its bundle has a file that the site gets elsewhere. The latter would repeat bytes.
+**A second fix.** An unsent file still waited if another stopped plan listed it. A comparison now states the requested and scheduled segments of each stopped plan, in a new
+optional field, and only their files count as shared. The leader compares again when those segments grow, or when a running plan stops.
+`TestSimulatedUnsentFileOfTwoPlansCrossesOnceWithoutTheirHolder` shows it.
+
+**What remains.** An unsent file waits if its bundle has a file that the site gets elsewhere (`TestKnownIssueUnsentFileInASharedBundleWaitsForAHolder`). Requesting that bundle would repeat bytes.
+Only a second running plan for the manifest would avoid that, and the lease records one. No fix was attempted, because the update cannot finish without the holder in either case.

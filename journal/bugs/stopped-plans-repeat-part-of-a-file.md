@@ -23,6 +23,8 @@ Letting a download return to its own replaced plan, instead of the first fix, st
 - A record expires while its holders are switched off, and the leader compared only recorded plans and its own. A robot that returned with a rolled-back download contributed nothing: 412 segments crossed twice in `TestSimulatedReleaseSequencesCostOnlyTheirMissingBytes`. The leader now compares its peers' plans too, and copies one that has an equal or similar file before it chooses. Choosing without that copy finished files in plans that had never run, and raised the failures to 17.
 - A new plan left a file to a stopped plan only by the bytes requested so far, although the site had already decided to finish that file. Those parts count as requested.
 
+A [fix for resumed plans](resumed-plan-drops-started-file.md) reduced the failures of the 40,000 workloads from seed 20000 from 14 to 9, none of them new.
+
 **What remains.** In some workloads, only an absent robot has the image, of another platform, that would name a delta base. In the others, a robot returns with a stopped plan after other downloads depend on a new one,
 a manifest has two stopped plans, a review gives up a started file whose last bundle is mostly held, or the small files of another platform's cancelled build are no bases.
 `TestKnownIssueOverlappingPlansRepeatPartOfAFile` has the seeds of the latter.

@@ -30,7 +30,7 @@ func (l *leader) comparePlan(d *download) {
 			return
 		}
 		if l.isPlanStarted(d) {
-			request.Started = l.listRequestedSegments(p.state)
+			request.Started, request.PartialPlans = l.listRequestedSegments(p.state), l.indexPartialPlans(p, request.Others)
 		}
 		request.EstimatedPlans = l.listEstimatedPlans(d)
 		p.isComparing, p.comparedPlans = true, append(p.comparedPlans, request.Others...)
@@ -40,7 +40,7 @@ func (l *leader) comparePlan(d *download) {
 
 // isRunning reports whether d is going to download all of its plan.
 func (d *download) isRunning() bool {
-	return d.isActive && d.isWhollyNeeded() && !d.isDormant() && (d.progress == nil || d.progress.finalParts.IsEmpty() && !d.progress.isProvisional())
+	return d.isActive && d.isWhollyNeeded() && !d.isDormant() && !d.isDeferred && (d.progress == nil || d.progress.finalParts.IsEmpty() && !d.progress.isProvisional())
 }
 
 // isRunningPlan reports whether a running download has the given plan, or is about to resume it.
@@ -54,7 +54,11 @@ func (l *leader) isRunningPlan(manifest, planID object.Digest) bool {
 func (l *leader) updateRunningPlans() {
 	for _, d := range l.downloads {
 		p := d.progress
-		if p == nil || p.wasRunning == d.isRunning() {
+		if d.isDeferred = false; p == nil || p.wasRunning == d.isRunning() {
+			continue
+		}
+		if !p.wasRunning && l.isPlanStarted(d) && !l.isRecordedPlan(p.state.Plan) && slices.ContainsFunc(l.downloads, l.isResuming) {
+			d.isDeferred = true
 			continue
 		}
 		l.forgetComparisons(d.planID)
@@ -69,6 +73,12 @@ func (l *leader) updateRunningPlans() {
 			l.forgetReuse(d.planID)
 		}
 	}
+}
+
+// isResuming reports whether d runs a started plan again, and its comparison has neither finished nor failed.
+func (l *leader) isResuming(d *download) bool {
+	p := d.progress
+	return p != nil && p.wasRunning && !p.isCompared && d.isRunning() && d.failureCount == 0 && l.isPlanStarted(d)
 }
 
 // forgetReuse lets the downloads that have reused a plan do so again, because it is going to deliver more files.
@@ -237,7 +247,7 @@ func (l *leader) finishComparison(d *download, request protocol.ComparisonReques
 		return
 	}
 	if !p.finalParts.IsEmpty() && slices.Equal(request.Started, p.state.getAllSegments()) {
-		p.excludeSharedFiles(request.Others, result.Shared)
+		p.excludeSharedFiles(request, result.Shared)
 		return
 	}
 	if d.isWhollyNeeded() && l.isPlanOutdated(d) {

@@ -263,7 +263,7 @@ func (l *leader) handleMissingBases(d *download, decodable protocol.SegmentSet) 
 
 // canProceed reports whether d may start actions.
 func (l *leader) canProceed(d *download) bool {
-	return d.isActive && l.policy.HoldReason == "" && l.hasSession && l.view[0].ReadFailure == "" && l.isDue(d.retryTime)
+	return d.isActive && !d.isDeferred && l.policy.HoldReason == "" && l.hasSession && l.view[0].ReadFailure == "" && l.isDue(d.retryTime)
 }
 
 // publishDownloads states which plans this robot downloads, and why it does not download the other manifests.

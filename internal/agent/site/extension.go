@@ -14,8 +14,8 @@ type extension struct {
 	// hasUnsharedFiles is set.
 	unsharedFiles    []protocol.SegmentSet
 	hasUnsharedFiles bool
-	// excludedPlans are the plans whose files have been removed from unsharedFiles.
-	excludedPlans []object.Digest
+	// excludedSegments has, by plan ID, the segments whose files have been removed from unsharedFiles.
+	excludedSegments map[object.Digest]protocol.SegmentSet
 }
 
 // isExtensible reports whether extendPlan may add a file to finalParts.
@@ -27,14 +27,26 @@ func (p *planProgress) isExtensible() bool {
 // so that the plan ends soon after its holders return.
 func (l *leader) extendPlan(d *download) {
 	p := d.progress
-	if p == nil || !p.isExtensible() || !d.isWhollyNeeded() || d.isDormant() || !d.isOpen || d.hasJob || p.needsReview || p.isComparing {
+	if p == nil || !d.isWhollyNeeded() || d.isDormant() || !d.isOpen || d.hasJob || p.isComparing {
+		return
+	}
+	if !p.withheld.IsEmpty() && l.hasStoppedPlan(p) {
+		p.extension, p.needsReview = extension{}, true
+	}
+	if !p.isExtensible() || p.needsReview {
 		return
 	}
 
-	others := l.listPrecedingPlans(d, func(_, planID object.Digest) bool { return !slices.Contains(p.excludedPlans, planID) })
+	others := l.listPrecedingPlans(d, func(_, planID object.Digest) bool {
+		segments, _ := l.listUsedSegments(p, planID)
+		excluded, isCompared := p.excludedSegments[planID]
+		return !isCompared || !segments.Difference(excluded).IsEmpty()
+	})
 	if len(others) > 0 {
 		p.isComparing = true
-		l.startDownloadAction(d, ComparePlans{protocol.ComparisonRequest{Epoch: l.lease.Epoch, Plan: d.planID, Others: others, Started: p.state.getAllSegments()}})
+		l.startDownloadAction(d, ComparePlans{protocol.ComparisonRequest{
+			Epoch: l.lease.Epoch, Plan: d.planID, Others: others, Started: p.state.getAllSegments(), PartialPlans: l.indexPartialPlans(p, others),
+		}})
 		return
 	}
 
@@ -46,9 +58,24 @@ func (l *leader) extendPlan(d *download) {
 	}
 }
 
+// hasStoppedPlan reports whether p has left all shared files to a plan that no longer delivers them all.
+func (l *leader) hasStoppedPlan(p *planProgress) bool {
+	for planID, excluded := range p.excludedSegments {
+		if _, isPartial := l.listUsedSegments(p, planID); isPartial && slices.Equal(excluded, protocol.NewFullSegmentSet()) {
+			return true
+		}
+	}
+	return false
+}
+
 // excludeSharedFiles applies the result of a comparison of extendPlan.
-func (p *planProgress) excludeSharedFiles(planIDs []object.Digest, results []protocol.SharedParts) {
-	p.excludedPlans = append(p.excludedPlans, planIDs...)
+func (p *planProgress) excludeSharedFiles(request protocol.ComparisonRequest, results []protocol.SharedParts) {
+	if p.excludedSegments == nil {
+		p.excludedSegments = map[object.Digest]protocol.SegmentSet{}
+	}
+	for index, planID := range request.Others {
+		p.excludedSegments[planID] = p.excludedSegments[planID].Union(request.GetUsedSegments(index))
+	}
 	for _, shared := range results {
 		p.restrictUnsharedFiles(shared.StartedFiles)
 	}

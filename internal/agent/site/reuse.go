@@ -31,6 +31,33 @@ func (l *leader) listRequestedSegments(state PlanState) protocol.SegmentSet {
 	return segments
 }
 
+// listUsedSegments returns what the site has requested or scheduled of another plan than p, except the requested segments
+// of their common bundles. isPartial is false if the site may get any segment of that plan without a further comparison.
+func (l *leader) listUsedSegments(p *planProgress, planID object.Digest) (segments protocol.SegmentSet, isPartial bool) {
+	state, isStored := l.plans[planID]
+	if !isStored || l.isRunningPlan(state.Plan.Manifest, planID) || l.isRecordedPlan(state.Plan) {
+		return protocol.NewFullSegmentSet(), false
+	}
+	segments = l.listRequestedSegments(state)
+	for index, partID := range state.PartIDs {
+		if partID != 0 && slices.Contains(p.state.PartIDs, partID) {
+			segments = segments.Difference(protocol.NewPartSet(index, index+1))
+		}
+	}
+	return segments.Union(l.listScheduledParts(planID, &download{})), true
+}
+
+// indexPartialPlans returns protocol.ComparisonRequest.PartialPlans for a comparison of p with planIDs.
+func (l *leader) indexPartialPlans(p *planProgress, planIDs []object.Digest) map[int]protocol.SegmentSet {
+	partialPlans := map[int]protocol.SegmentSet{}
+	for index, planID := range planIDs {
+		if segments, isPartial := l.listUsedSegments(p, planID); isPartial {
+			partialPlans[index] = segments
+		}
+	}
+	return partialPlans
+}
+
 // estimateReplacementBytes returns what the compared plan needs for those of files that parts yield.
 func estimateReplacementBytes(state PlanState, files protocol.FileParts, parts protocol.SegmentSet) (byteCount int64) {
 	for run := range parts.Ranges(state.PartSizes) {

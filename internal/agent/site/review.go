@@ -99,6 +99,7 @@ func (l *leader) finishReview(d *download, result Result) {
 	// The replacement needs two recipes: those of a PlanManifestOnly and of a PlanContentOnly.
 	if byteCount+2*max(p.state.PartSizes[0], 0)+maxSharedBytes < remainingBytes || !p.finalParts.IsEmpty() {
 		l.limitPlan(d, started.Intersection(d.listNeededParts()))
+		p.extension = extension{} // The limit omits a file that extendPlan has added, if none of it is requested.
 	}
 	p.restrictUnsharedFiles(files)
 }

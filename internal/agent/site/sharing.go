@@ -19,6 +19,9 @@ type sharing struct {
 	// isAccepted reports that those robots are to switch to the target at once.
 	isAccepted bool
 	acceptTime time.Duration
+	// isDeferred keeps a started plan stopped while another one resumes. If both ran, one would leave its started files to
+	// the other, which would send them from their beginning.
+	isDeferred bool
 	// prerequisite, unless nil, must be stored before the download requests another plan.
 	prerequisite *prerequisite
 	// reusedPlans have supplied their shared files, or cannot.
@@ -80,6 +83,9 @@ func (l *leader) stepSharing() {
 	}
 
 	for _, d := range l.downloads {
+		if d.isDeferred && !slices.ContainsFunc(l.downloads, l.isResuming) {
+			l.isDue(l.now + time.Millisecond) // The next step resumes it.
+		}
 		if d.isSuperseded = d.isSuperseded || l.isObsolete(d); d.isSuperseded && !d.isRequested {
 			l.withdrawCredits(d, l.listRequiredSegments(d))
 			d.isSuperseded = false

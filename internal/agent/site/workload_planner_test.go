@@ -148,19 +148,21 @@ func (p *planner) addBundle(created *buildPlan, pieces []piece, size int) {
 // comparePlans, like the registry, finds no resemblance between small files.
 func (p *planner) comparePlans(request protocol.ComparisonRequest) (results []protocol.SharedParts) {
 	compared := p.plans[request.Plan]
-	for _, otherID := range request.Others {
+	for otherIndex, otherID := range request.Others {
 		other, shared := p.plans[otherID], protocol.SharedParts{Plan: otherID}
 		isEqual, isSimilar, isStarted := map[buildFile]bool{}, map[buildFile]bool{}, map[buildFile]bool{}
 		for _, file := range compared.files {
+			var counterpart buildFile
 			index := slices.IndexFunc(other.files, file.resembles)
 			switch base, isDelta := compared.bases[file]; {
 			case other.parts[file] != nil:
-				isEqual[file], shared.Parts = true, shared.Parts.Union(other.parts[file])
+				counterpart, isEqual[file], shared.Parts = file, true, shared.Parts.Union(other.parts[file])
 			case file.size > smallFileSize && index >= 0 && (!isDelta || base == other.bases[other.files[index]]):
-				isSimilar[other.files[index]], shared.BaseParts = true, shared.BaseParts.Union(other.parts[other.files[index]])
-			default:
-				isStarted[file] = !compared.parts[file].Intersection(request.Started).IsEmpty()
+				counterpart = other.files[index]
+				isSimilar[counterpart], shared.BaseParts = true, shared.BaseParts.Union(other.parts[counterpart])
 			}
+			isStarted[file] = !compared.parts[file].Intersection(request.Started).IsEmpty() &&
+				other.parts[counterpart].Intersection(request.GetUsedSegments(otherIndex)).IsEmpty()
 		}
 
 		if !shared.Parts.IsEmpty() || !shared.BaseParts.IsEmpty() {

@@ -32,7 +32,7 @@ func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonR
 	}
 
 	compared := stored.indexOutputs()
-	for _, otherID := range request.Others {
+	for index, otherID := range request.Others {
 		other, err := s.loadVisiblePlan(ctx, otherID)
 		if protocol.HasCode(err, protocol.CodeNotFound) {
 			continue
@@ -42,7 +42,7 @@ func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonR
 		}
 
 		indexed := other.indexOutputs()
-		parts := s.findSharedParts(ctx, compared, indexed, request.Started)
+		parts := s.findSharedParts(ctx, compared, indexed, request.Started, request.GetUsedSegments(index))
 		if slices.Contains(request.EstimatedPlans, otherID) {
 			if gain, err := s.estimateBaseGain(ctx, stored, indexed); err == nil { // Without an estimate, the site decides by size.
 				parts.BaseGain = new(gain - manifestBytesPerFile*int64(len(indexed.outputs)))
@@ -72,7 +72,7 @@ func (s *Service) estimateBaseGain(ctx context.Context, compared *storedPlan, ot
 	})
 }
 
-func (s *Service) findSharedParts(ctx context.Context, compared, other indexedPlan, started protocol.SegmentSet) protocol.SharedParts {
+func (s *Service) findSharedParts(ctx context.Context, compared, other indexedPlan, started, otherUsed protocol.SegmentSet) protocol.SharedParts {
 	equal := slices.DeleteFunc(other.listFiles(), func(file object.Digest) bool { return compared.outputs[file] == nil })
 	matches := findSimilarFiles(ctx, s.config.Packs, compared.listLargeOutputs(other.outputs), other.listLargeOutputs(compared.outputs))
 	counterparts := map[object.Digest]object.Digest{}
@@ -104,9 +104,8 @@ func (s *Service) findSharedParts(ctx context.Context, compared, other indexedPl
 	}
 
 	if !started.IsEmpty() {
-		isStarted := func(index int) bool { return !started.Intersection(protocol.NewPartSet(index+1, index+2)).IsEmpty() }
 		parts.StartedFiles = compared.describeFiles(slices.DeleteFunc(compared.listFiles(), func(file object.Digest) bool {
-			return !counterparts[file].IsZero() || !slices.ContainsFunc(compared.outputs[file], isStarted)
+			return other.hasBundleIn(counterparts[file], otherUsed) || !compared.hasBundleIn(file, started)
 		}), nil)
 	}
 	return parts
@@ -176,6 +175,11 @@ func (p *storedPlan) indexBases() map[object.Digest][]object.Digest {
 }
 
 func (p indexedPlan) listFiles() []object.Digest { return slices.Collect(maps.Keys(p.outputs)) }
+
+// hasBundleIn reports whether a bundle that yields file has one of segments.
+func (p indexedPlan) hasBundleIn(file object.Digest, segments protocol.SegmentSet) bool {
+	return slices.ContainsFunc(p.outputs[file], func(index int) bool { return !segments.Intersection(protocol.NewPartSet(index+1, index+2)).IsEmpty() })
+}
 
 // describeFiles returns the bundles of files. Another plan needs deltaSizes for some of them, and as much as p for the rest.
 // The shares include otherUsefulFiles, because finishing a bundle yields those too.

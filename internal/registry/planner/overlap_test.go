@@ -34,6 +34,13 @@ func TestComparisonStatesWhatEachSharedBundleSaves(t *testing.T) {
 	require.Equal(t, protocol.FileParts{Groups: []protocol.SegmentSet{model, last}, Shares: map[int]protocol.PartShare{4: {Permille: 250}}}, shared.Files)
 	require.Equal(t, protocol.FileParts{Groups: []protocol.SegmentSet{last}, Shares: map[int]protocol.PartShare{4: {Permille: 800}}}, shared.StartedFiles)
 
+	request := protocol.ComparisonRequest{Plan: other.ID, Others: []object.Digest{other.ID, other.ID, other.ID}, Started: model.Union(last)}
+	request.PartialPlans = map[int]protocol.SegmentSet{0: nil, 1: protocol.NewPartSet(2, 3)}
+	results := servertest.CallRoute(t, f.registry, protocol.ComparePlans, request)
+	for index, expected := range [][]protocol.SegmentSet{{model, last}, {last}, nil} {
+		require.Equal(t, expected, results[index].StartedFiles.Groups, "files that plan %d does not deliver", index)
+	}
+
 	edited := createPlan(map[string]int{"model": 2_000_064})
 	require.Equal(t, []protocol.SegmentSet{model}, comparePlan(edited, nil)[0].BaseFiles.Groups)
 	require.Empty(t, comparePlan(createPlan(map[string]int{"model": 2_000_128}, edited.Manifest), nil), "a file with a good base needs no other")
