@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // tlsRecordOverhead is what TLS 1.3 adds to each write.
@@ -112,4 +113,19 @@ func TestIdleSessionDetectsDroppedConnection(t *testing.T) {
 			require.LessOrEqual(t, time.Since(dropTime), 90*time.Second, "dropped after %s", idleTime)
 		})
 	}
+}
+
+func TestKnownIssueIdleSessionIsLateToDetectADroppedConnection(t *testing.T) {
+	t.Parallel()
+	const maxStallDuration = 5 * time.Second
+	var duration time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		uplink, ended := openIdleSession(t)
+		time.Sleep(time.Second)
+		uplink.isDropped.Store(true)
+		dropTime := time.Now()
+		<-ended
+		duration = time.Since(dropTime)
+	})
+	testenv.ExpectFailure(t, duration <= maxStallDuration, "the session ended after", duration)
 }

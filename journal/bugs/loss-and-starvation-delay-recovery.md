@@ -11,6 +11,9 @@ In a late `robot-damage` run (seed 1, on 5 cores beside simulations), the lease 
 A shorter probe would gain at most 0.4 s and move more leases wrongly, so nothing was changed.
 
 The 90 s in which an idle site detects a dropped connection has a similar bound. Silence looks the same whether or not the connection works, so detection needs
-[heartbeats](../idle-connections.md) of 140 bytes. One every 10 s would cost 50 KB an hour, against a target of 12. That delay is no known issue: convergence allows 2 minutes, and `scenarios/dropped-connection.toml` took at most 88.5 s.
+[heartbeats](../idle-connections.md) of 140 bytes. One every 10 s would cost 50 KB an hour, against a target of 12. `scenarios/dropped-connection.toml` took at most 88.5 s, within the 2 minutes for convergence.
+
+The guarantees once had both delays as exceptions. They state the promises again, and the README lists the delays.
 
 **Test.** `TestKnownIssueLostPacketsDelayATakeover` and `TestKnownIssueStarvedPeerIsLateToReplaceADamagedLeader`. They simulate the loss as an outage of the successor, and the saturation as repeated pauses.
+`TestKnownIssueIdleSessionIsLateToDetectADroppedConnection` shows the 90 s.
