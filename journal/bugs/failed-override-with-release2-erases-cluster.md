@@ -16,6 +16,8 @@ both earlier releases raise the counter floor before the command returns. An ove
 - In a recovery it hands the log over to the newest earlier one, if that has all its revisions. Otherwise it waits for `force-quorum`.
   The first version only withheld the log, and the lineage model lost a write when a disk was rolled back between the two fences.
   Reports had also dropped the position of a handed-over log whose lineage was not saved yet.
+- Release 2 reports no floor, so a recovery waits until a node of the earlier epoch is upgraded. At first the floor of a restore counted as raised, and
+  an independent tester (a model) lost a push (upgraded-failed-override-erases-restored-cluster, `TestReportsOfRelease2DoNotConfirmAnOverride`).
 
 Still open: release 2 cannot cancel an override, and establishes it with its own nodes or with other nodes of release 2. That needs no step of a node outside it,
 and both epochs then have acknowledged writes, so no rule of this release can keep both.

@@ -45,12 +45,15 @@ func hasOverrideFinished(log raftlog.Log, states []memberState) bool {
 // must count as an empty disk. That needs another copy of its revisions, because another disk may still be rolled back.
 func (r recoveryRule) checkUnconfirmedLog(log raftlog.Log, states []memberState) error {
 	var revision int64
-	for _, state := range selectEarlierLogs(log, states) {
+	earlier := selectEarlierLogs(log, states)
+	for _, state := range earlier {
 		revision = max(revision, state.CommittedRevision)
 	}
 	switch {
-	case !hasOverrideFailed(log, states), len(r.forcedNodeNames) > 0 && revision <= log.MaxRevision:
+	case len(earlier) == 0, hasOverrideFinished(log, states), len(r.forcedNodeNames) > 0 && revision <= log.MaxRevision:
 		return nil
+	case !hasOverrideFailed(log, states):
+		return fmt.Errorf("this node's log is from a force-quorum of release 1 or 2 that may have failed: upgrade node %s, whose log shows that", earlier[0].Node.Name)
 	case revision < log.AppliedRevision:
 		return fmt.Errorf("this node's log is from a failed force-quorum of release 1 or 2, and no other can replace it (expected metadata revision %d, actual revision %d): "+
 			"upgrade the other nodes, or run \"wisp registry force-quorum\" to continue from this log", log.AppliedRevision, revision)

@@ -151,3 +151,13 @@ func TestFailedOverrideOfRelease2KeepsWritesThatOtherLogsLack(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "value", c.readAll(2)["key"])
 }
+
+func TestReportsOfRelease2DoNotConfirmAnOverride(t *testing.T) {
+	t.Parallel()
+	log := raftlog.Log{Position: raftlog.Position{Epoch: 1, Generation: raftlog.ForcedGenerationStep}, CounterFloor: "01"}
+	states := []memberState{{Position: log.Position, HasLineage: true}, {Position: raftlog.Position{Generation: 1}}}
+	require.ErrorContains(t, recoveryRule{}.checkUnconfirmedLog(log, states), "upgrade node")
+
+	states[1].HasLineage = true
+	require.NoError(t, recoveryRule{}.checkUnconfirmedLog(log, states))
+}
