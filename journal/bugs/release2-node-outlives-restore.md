@@ -9,7 +9,10 @@
 **Fix.** The restore's first transaction instead adds an undecodable record to their tables of tokens and tags. Their mirrors stop at that revision. Each request waits for the mirror of the tokens,
 each tag watch ends when that of the tags falls behind, and a start loads both. No existing record changes. A node of this release deletes the two records once the operator selects the old cluster again.
 
-**Cost.** Such a node refuses a request only after 15 s. A request that it authenticated before the restore began can still finish, like any write between the snapshot and the restore.
+An independent tester (a model) then selected the restored cluster once more, and a node of release 2 served (reselected-restore-leaves-release2-node). A node of any other instance
+now writes the records again when it finds its instance selected.
+
+**Cost.** Such a node refuses a request only after 15 s, and still answers `/readyz`, which reads no record. A request that it authenticated before the restore began can still finish, like any write between the snapshot and the restore.
 
 **Test.** `TestRestoreDisablesAnUnreachableNodeOfAnEarlierRelease` pauses the binaries of both releases, restarts them, and returns to the old cluster.
 It replaces a test that imitated release 2 with this release's store, and one that only read the format version.

@@ -24,24 +24,21 @@ const (
 	undecodableValue = "\xff"
 )
 
-// listBlockingKeys returns the keys whose undecodableValue stops the mirrors of the instance with instancePrefix. Each request
-// waits for the mirror of the tokens, each tag watch checks that of the tags, and a start loads both.
-func listBlockingKeys(instancePrefix string) []string {
-	return []string{instancePrefix + "tables/tokens/replaced-by-restore", instancePrefix + "tables/tags/replaced-by-restore"}
-}
-
 var errReplaced = errors.New("a restore has replaced this cluster")
 
 // instanceFence refuses the operations of a replaced instance. It is safe for concurrent use.
 type instanceFence struct {
 	key            string
 	instancePrefix string
+	// firstPrefix is that of the empty instance ID.
+	firstPrefix string
 	// acceptedRevision is a revision of key that does not replace the instance. It is 0 for an absent key.
 	acceptedRevision atomic.Int64
 }
 
 func newInstanceFence(clusterID, instanceID string) *instanceFence {
-	return &instanceFence{key: getKeyPrefix(clusterID, "") + currentInstanceKey, instancePrefix: getKeyPrefix(clusterID, instanceID)}
+	firstPrefix := getKeyPrefix(clusterID, "")
+	return &instanceFence{key: firstPrefix + currentInstanceKey, instancePrefix: getKeyPrefix(clusterID, instanceID), firstPrefix: firstPrefix}
 }
 
 // buildReads returns the operations whose responses checkResponses needs.
@@ -78,7 +75,9 @@ func (f *instanceFence) sendOperation(ctx context.Context, client *clientv3.Clie
 			return unwrapResponse(response.Txn()), nil
 		}
 		if current := response.Txn().Responses[0].GetResponseRange().Kvs; len(current) > 0 && string(current[0].Value) == f.instancePrefix {
-			if err := f.deleteBlockingKeys(ctx, client, current[0].ModRevision); err != nil {
+			// The operator may have selected this instance with etcdctl.
+			isSelected := Condition{key: f.key, revision: current[0].ModRevision}.toComparison()
+			if _, err := client.Do(ctx, clientv3.OpTxn([]clientv3.Cmp{isSelected}, f.buildBlockingWrites(), nil)); err != nil {
 				return clientv3.OpResponse{}, err
 			}
 		}
@@ -88,14 +87,17 @@ func (f *instanceFence) sendOperation(ctx context.Context, client *clientv3.Clie
 	}
 }
 
-// deleteBlockingKeys enables an instance that was selected at selectionRevision, unless a later restore has replaced it.
-func (f *instanceFence) deleteBlockingKeys(ctx context.Context, client *clientv3.Client, selectionRevision int64) error {
-	var deletions []clientv3.Op
-	for _, key := range listBlockingKeys(f.instancePrefix) {
-		deletions = append(deletions, clientv3.OpDelete(key))
+// buildBlockingWrites returns the writes that add the undecodable records, or delete them if they are in this instance.
+// Each request waits for the mirror of the tokens, each tag watch checks that of the tags, and a start loads both.
+func (f *instanceFence) buildBlockingWrites() (writes []clientv3.Op) {
+	for _, table := range []string{"tokens", "tags"} {
+		if key := f.firstPrefix + "tables/" + table + "/replaced-by-restore"; f.instancePrefix == f.firstPrefix {
+			writes = append(writes, clientv3.OpDelete(key))
+		} else {
+			writes = append(writes, clientv3.OpPut(key, undecodableValue))
+		}
 	}
-	_, err := client.Do(ctx, clientv3.OpTxn([]clientv3.Cmp{Condition{key: f.key, revision: selectionRevision}.toComparison()}, deletions, nil))
-	return err
+	return writes
 }
 
 // unwrapResponse returns the response of the only operation of outer.
@@ -119,11 +121,8 @@ func (s *Store) prepareReplacement(transaction *Transaction) {
 	if s.fence == nil {
 		return
 	}
-	transaction.Then = append(transaction.Then, Operation{request: clientv3.OpPut(s.fence.key, s.keyPrefix), isRaw: true})
-	if firstPrefix := getKeyPrefix(s.signer.ClusterID, ""); firstPrefix != s.keyPrefix {
-		for _, key := range listBlockingKeys(firstPrefix) {
-			transaction.Then = append(transaction.Then, Operation{request: clientv3.OpPut(key, undecodableValue), isRaw: true})
-		}
+	for _, write := range append(s.fence.buildBlockingWrites(), clientv3.OpPut(s.fence.key, s.keyPrefix)) {
+		transaction.Then = append(transaction.Then, Operation{request: write, isRaw: true})
 	}
 }
 

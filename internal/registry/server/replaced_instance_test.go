@@ -196,19 +196,30 @@ func TestRestoreDisablesAnUnreachableNodeOfAnEarlierRelease(t *testing.T) {
 			token := original.CreateToken(protocol.ScopeAdmin, "")
 
 			require.NoError(t, node.Process.Signal(syscall.SIGSTOP))
-			require.NoError(t, restoreBackup(t, startReplacement(t, original), directory))
+			replacement := startReplacement(t, original)
+			require.NoError(t, restoreBackup(t, replacement, directory))
 			require.NoError(t, node.Process.Signal(syscall.SIGCONT))
 			require.Error(t, listTokens(token))
 			killNode()
-			output, err := newServeCommand(t, original, executable).CombinedOutput()
-			require.Error(t, err)
-			require.Contains(t, string(output), "replaced-by-restore")
+			requireRefusedStart := func() {
+				original.DataDirectories[0] = t.TempDir()
+				output, err := newServeCommand(t, original, executable).CombinedOutput()
+				require.Error(t, err)
+				require.Contains(t, string(output), "replaced-by-restore")
+			}
+			requireRefusedStart()
 
 			etcd, keyPrefix := connectToEtcd(t, original)
 			_, err = etcd.Put(t.Context(), keyPrefix+"current-instance", keyPrefix)
 			require.NoError(t, err)
 			original.StartStoppedNodes()
 			servertest.CallRoute(t, original.NewClient(token), protocol.ListTokens, protocol.Empty{})
+
+			original.StopNode(0)
+			_, err = etcd.Put(t.Context(), keyPrefix+"current-instance", keyPrefix+replacement.Configs[0].InstanceID+"/")
+			require.NoError(t, err)
+			advanceTag(t, replacement.NewClient(replacement.AdminToken))
+			requireRefusedStart()
 		})
 	}
 }
