@@ -3,8 +3,10 @@ package server_test
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
+	"net/http"
 	"net/url"
 	"path/filepath"
 	"sync/atomic"
@@ -87,6 +89,22 @@ func TestNodesShareExternalEtcd(t *testing.T) {
 	cluster.StopNode(0)
 	require.EqualValues(t, 2, advanceTag(t, registry))
 	require.NoDirExists(t, filepath.Join(cluster.DataDirectories[1], "etcd"))
+}
+
+func TestRemovedNodeRefusesRequestsOnExternalEtcd(t *testing.T) {
+	t.Parallel()
+	cluster := startWithExternalEtcd(t, 3, nil)
+	require.NoError(t, cluster.Nodes[0].Metadata.UpdateNodes(t.Context(), func(nodes []metadata.Node) ([]metadata.Node, error) { return nodes[:2], nil }))
+	pool := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: cluster.Roots}}
+	defer pool.CloseIdleConnections()
+	testenv.WaitUntil(t, func() bool {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.Endpoints[2]+"/readyz", nil)
+		require.NoError(t, err)
+		response, err := pool.RoundTrip(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		return response.StatusCode == http.StatusServiceUnavailable
+	})
 }
 
 func TestWatchesLeaveAHungMemberOfExternalEtcd(t *testing.T) {

@@ -96,6 +96,11 @@ func (n *Node) authorizeNode(name string) error {
 	return nil
 }
 
+// isRemovedFromExternalEtcd reports whether this node was removed, but keeps the quorum of an external etcd.
+func (n *Node) isRemovedFromExternalEtcd() bool {
+	return n.member == nil && n.authorizeNode(n.config.Name) != nil
+}
+
 // recordOwnAddress makes this node's configuration the source of its address. The first start records all configured nodes.
 func (n *Node) recordOwnAddress(nodes []metadata.Node) []metadata.Node {
 	if len(nodes) == 0 {

@@ -83,7 +83,7 @@ func (n *Node) holdServices(use func(*access.Router) error, abort func()) error 
 	}
 	defer n.requestLock.RUnlock()
 	services := n.services.Load()
-	if services == nil {
+	if services == nil || n.isRemovedFromExternalEtcd() {
 		return errNotServing
 	}
 
