@@ -192,6 +192,10 @@ func (m *Member) replaceMember(ctx context.Context, instance *etcdInstance, prev
 				err = changeMembership(ctx, instance, instance.RemoveMember, uint64(holder.ID))
 			}
 		case previousID:
+			// A node stops its member before it joins. Release 2 also joins from a disk of another history.
+			if previous := instance.Cluster().Member(types.ID(previousID)); previous != nil && !slices.Equal(previous.PeerURLs, learner.PeerURLs) && m.isMemberRunning(ctx, previous) {
+				return protocol.Errorf(protocol.CodeConflict, "another node with the name %s runs at the Raft address %s", learner.Name, previous.PeerURLs[0])
+			}
 			err = changeMembership(ctx, instance, instance.RemoveMember, previousID)
 		default:
 			return protocol.Errorf(protocol.CodeConflict, "node %s: expected Raft ID %x, actual Raft ID %x", learner.Name, previousID, actualID)

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"testing"
@@ -73,4 +74,20 @@ func TestDatabaseCopyDoesNotDeadlockWithWritesAndProgressRequests(t *testing.T) 
 	case <-time.After(2 * time.Minute):
 		t.Fatal("the writes, progress requests and database copies did not finish")
 	}
+}
+
+func TestNodeAtAnotherAddressDoesNotEvictARunningNodeOfItsName(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.waitUntilEqual()
+	duplicate := c.configs[2].Self
+	duplicate.RaftAddress = findRaftAddress(t)
+	previousID := uint64(c.members[2].instance.Load().MemberID())
+
+	var err error
+	require.Eventually(t, func() bool {
+		err = c.members[0].replaceMember(t.Context(), c.members[0].instance.Load(), previousID, newRaftMember(duplicate, generateMemberID(), true))
+		return !errors.Is(err, metadata.ErrUnavailable)
+	}, testTimeout, stepInterval)
+	require.ErrorContains(t, err, "another node with the name c")
 }
