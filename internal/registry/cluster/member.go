@@ -95,6 +95,10 @@ type Member struct {
 	saveDuration time.Duration
 	// hasDeclined is set once the member has left a generation to a faster node. It starts the next one itself.
 	hasDeclined bool
+	// recoveryBackoff is how long after fenceTime, that of another node's last fence, a recovery needs all reports. A node gives
+	// none while it stages a generation, so two with slow disks would otherwise supersede each other indefinitely.
+	recoveryBackoff time.Duration
+	fenceTime       time.Time
 	// stoppedLog caches the result of getStoppedLog, until logExpiryTime unless that is zero.
 	stoppedLog    func() (raftlog.Log, error)
 	logExpiryTime time.Time
@@ -252,7 +256,7 @@ func (m *Member) establishInstance(instance *etcdInstance) {
 			return
 		}
 	}
-	m.forcedNodeNames, m.overrideCommand = nil, nil
+	m.forcedNodeNames, m.overrideCommand, m.recoveryBackoff = nil, nil, 0
 	instance.isProvisional.Store(false)
 	m.epoch.Store(instance.staged.Lineage.Epoch)
 	m.epochChanged.Broadcast()

@@ -55,7 +55,7 @@ func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer 
 		log, _ = m.getStoppedLog() // states has the error.
 		m.confirmFinishedOverride(log, states)
 	}
-	isUnconfirmed := m.hasUnconfirmedEpoch(log.Lineage)
+	isUnconfirmed, isBackingOff := m.hasUnconfirmedEpoch(log.Lineage), time.Since(m.fenceTime) < m.recoveryBackoff
 	if newest := findNewestState(states); newest.HasLineage && newest.Position.Compare(log.Position) > 0 {
 		m.adoptNodes(newest.Nodes)
 	}
@@ -78,6 +78,9 @@ func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer 
 		if err = rule.checkUnconfirmedLog(log, states); errors.Is(err, errFailedOverride) {
 			err = nil // The handover needs the exact positions of a fence.
 		}
+	}
+	if err == nil && isBackingOff && len(states) < len(rule.nodeNames) {
+		return errSuperseded
 	}
 	if err == nil && isElectionPossible(states) && !timer.isExpired() {
 		return errWaitingForRaft
@@ -142,6 +145,8 @@ func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, fence 
 		return errSlowDisk
 	}
 
+	startTime := time.Now()
+	defer func() { m.recoveryBackoff = min(m.recoveryBackoff+2*time.Since(startTime), fenceTimeout) }()
 	staged, err := m.directory.StageGeneration(log, lineage, pair, newRaftMember(m.config.Self, generateMemberID(), false))
 	if err != nil {
 		err = fmt.Errorf("%w: %w", errStaging, err)
@@ -175,6 +180,9 @@ func (m *Member) fenceMember(ctx context.Context, request fenceRequest) (memberS
 		return memberState{}, errSuperseded
 	}
 	m.stored.PromisedGeneration = request.Generation
+	if request.Sender.Name != m.config.Self.Name {
+		m.fenceTime = time.Now()
+	}
 	if request.Lineage != nil && request.Lineage.HistoryID.IsFinal() {
 		m.stored.FencedLineage, m.stored.FencedRevision = *request.Lineage, request.CommittedRevision
 	}

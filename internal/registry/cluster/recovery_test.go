@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -140,4 +141,24 @@ func TestCrashedMemberReportsARevisionThatItsDatabaseLacks(t *testing.T) {
 	crashed, err := NewMember(c.configs[0])
 	require.NoError(t, err)
 	require.Equal(t, expected, crashed.getLocalState().CommittedRevision)
+}
+
+func TestSupersededNodeWaitsForANodeThatStagesAGeneration(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	c.stopAll()
+	member := c.serveIdleMembers(0)[0]
+	defer member.stopInstance()
+	require.NoError(t, member.recoverQuorum(t.Context(), member.queryStates(t.Context()), &stallTimer{}))
+	require.Positive(t, member.recoveryBackoff)
+
+	_, err := member.fenceMember(t.Context(), fenceRequest{Generation: member.stored.PromisedGeneration + 1})
+	require.NoError(t, err)
+	states := member.queryStates(t.Context())
+	member.SetNodes(append(member.ListNodes(), formerPeers...))
+	member.forcedNodeNames, member.recoveryBackoff = []string{"a"}, time.Hour
+	require.ErrorIs(t, member.recoverQuorum(t.Context(), states, &stallTimer{}), errSuperseded)
+
+	member.fenceTime = member.fenceTime.Add(-time.Hour)
+	require.NoError(t, member.recoverQuorum(t.Context(), states, &stallTimer{}))
 }
