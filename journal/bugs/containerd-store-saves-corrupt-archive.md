@@ -7,11 +7,13 @@
 **Cause.** The agent sent an existing layer as an empty file, which this store records as the layer's blob. containerd then collected the real blob with the first image.
 
 **Fix.** The agent loads an OCI layout whose manifest names the real blobs, and omits them from the archive. It reads their sizes in
-[containerd's directory](containerd-store-import-ignores-min-free.md). If one was collected, the next update is a new base.
+[containerd's directory](containerd-store-import-ignores-min-free.md). If one was collected, the next update is a new base, provided that all imports could still be replaced afterwards.
+The first version had no such condition, and a second tester (a model) saw that base take the space of a release's other member (optional-base-blocks-release).
 
 **Cost.** containerd keeps each layer's uncompressed archive, so an import permanently takes twice its size. It formerly did so until the base's own image was removed.
 
 **Open.** An import of release 2 stays as it is until an update has room for a new base. Waiting for that room would stop the robot's updates, and the blob cannot be
 rebuilt, because its salt was not recorded.
 
-**Tests.** `TestContainerdStoreSavesAnUpdateWithItsBase`, `TestContainerdStoreReplacesABaseWithoutABlob`, `TestKnownIssueContainerdStoreKeepsABaseWithoutABlobOnASmallDisk`.
+**Tests.** `TestContainerdStoreSavesAnUpdateWithItsBase`, `TestContainerdStoreReplacesABaseWithoutABlob`, `TestContainerdStoreReplacesNoBaseWithTheSpaceOfAnotherImage`,
+`TestKnownIssueContainerdStoreKeepsABaseWithoutABlobOnASmallDisk`.

@@ -57,13 +57,14 @@ func (i *Importer) canDeferRepair(ctx context.Context, root object.Digest, impor
 }
 
 // findDefaultACLs reads the engine's layers, because a file keeps an inherited ACL when a later build removes the default
-// ACL. If the storage driver does not expose them, it reads an export. If that fails, the whole image counts as inexact.
+// ACL. If the storage driver does not expose them, it reads an export, or else all of containerd's snapshots, because
+// an export lacks the base of release 2's updates. If that fails, the whole image counts as inexact.
 func (i *Importer) findDefaultACLs(ctx context.Context, record imageRecord) (ociimage.DefaultACLs, error) {
 	layerDirectories, err := i.engine.listLayerDirectories(ctx, record.ID)
 	if err != nil {
 		return nil, err
 	}
-	if directories, found := scanDefaultACLs(layerDirectories); found {
+	if directories, found := scanDefaultACLs(layerDirectories, false); found {
 		return directories, nil
 	}
 	location, err := i.engine.getStorage(ctx)
@@ -73,6 +74,9 @@ func (i *Importer) findDefaultACLs(ctx context.Context, record imageRecord) (oci
 
 	directories, err := i.scanExport(ctx, record, location)
 	if err != nil && ctx.Err() == nil {
+		if directories, found := scanDefaultACLs(location.containerdRoot.listSnapshots(location.Driver), true); found {
+			return directories, nil
+		}
 		i.config.Logger.Warn("cannot read the default ACLs of an import of release 2, so it will be imported again", "error", err)
 		directories = ociimage.DefaultACLs{manifest.RootPath: true}
 	}
@@ -117,11 +121,15 @@ func addDefaultACLs(directories ociimage.DefaultACLs, content io.Reader) {
 }
 
 // scanDefaultACLs returns the outermost directories that have a default ACL in any layer. found is false if there is no
-// layer, or one is unreadable or has inherited a default ACL of the host.
-func scanDefaultACLs(layerDirectories []string) (directories ociimage.DefaultACLs, found bool) {
+// layer, or one is unreadable or has inherited a default ACL of the host. If includesContainers is set, a directory
+// may disappear during the scan.
+func scanDefaultACLs(layerDirectories []string, includesContainers bool) (directories ociimage.DefaultACLs, found bool) {
 	directories = ociimage.DefaultACLs{}
 	for _, layerDirectory := range layerDirectories {
 		err := filepath.WalkDir(layerDirectory, func(path string, entry fs.DirEntry, err error) error {
+			if includesContainers && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR)) {
+				return nil
+			}
 			if err != nil || !entry.IsDir() {
 				return err
 			}

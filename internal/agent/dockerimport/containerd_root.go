@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -100,6 +101,15 @@ func (r containerdRoot) listLayerBlobs(layers []layerRecord) (blobs []object.Inf
 		blobs = append(blobs, object.Info{Digest: layer.DiffID, Size: r.getBlobSize(layer.DiffID.String())})
 	}
 	return blobs, !slices.ContainsFunc(blobs, func(blob object.Info) bool { return blob.Size == 0 })
+}
+
+// listSnapshots returns the unpacked layers of all images and containers, or nothing unless driver is an overlay snapshotter.
+func (r containerdRoot) listSnapshots(driver string) (directories []string) {
+	paths, _ := fs.Glob(os.DirFS(string(r)), "io.containerd.snapshotter.v1."+driver+"/snapshots/*/fs") // An empty r has no matches.
+	for _, path := range paths {
+		directories = append(directories, filepath.Join(string(r), path))
+	}
+	return directories
 }
 
 // readManifestDescriptor returns the target of containerd's records of imageID.

@@ -237,6 +237,7 @@ func (e engine) loadArchive(ctx context.Context, writeArchive func(io.Writer) er
 // storage describes where an engine keeps its images.
 type storage struct {
 	DockerRootDir string
+	Driver        string
 	DriverStatus  [][2]string
 	// BuildahVersion is set only by podman.
 	BuildahVersion string

@@ -138,13 +138,12 @@ func (i *Importer) selectFittingPlan(plans []layerPlan, isShared map[object.Dige
 	if failed := i.exhaustedLoad; space.freeBytes < failed.freeBytes+failed.diskBytes {
 		limit.freeBytes = min(limit.freeBytes, space.peakFactor*max(failed.diskBytes/2, thinnest.diskBytes))
 	}
-	complete := slices.DeleteFunc(slices.Clone(plans), func(plan layerPlan) bool { return plan.lacksBlobs })
-	if plan, err := selectPlan(complete, isShared, limit); err == nil && !mayUseReserve { // A rollback must not wait for a new base.
-		return plan, nil
-	}
 	plan, err := selectPlan(plans, isShared, limit)
 	if err != nil && mayUseReserve && space.getSpareBytes(thinnest) >= 0 {
 		return thinnest, nil
+	}
+	if plan.lacksBlobs && !mayUseReserve { // A rollback must not wait for a new base.
+		return preferCompletePlan(plan, plans, isShared, limit), nil
 	}
 	return plan, err
 }

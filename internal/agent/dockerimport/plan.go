@@ -121,3 +121,24 @@ func selectPlan(plans []layerPlan, isShared map[object.Digest]bool, limit spaceL
 	maxBytes := smallest.sumOwnBytes(isShared) + min(overheadBytes, limit.getSpareBytes(smallest)/2)
 	return plans[slices.IndexFunc(plans, func(plan layerPlan) bool { return plan.sumOwnBytes(isShared) <= maxBytes })], nil
 }
+
+// preferCompletePlan replaces selected, which lacks blobs, with a plan that has them. Other images and later updates
+// must not stall for that, so a much larger plan must leave room to replace every imported layer.
+func preferCompletePlan(selected layerPlan, plans []layerPlan, isShared map[object.Digest]bool, limit spaceLimit) layerPlan {
+	complete, err := selectPlan(slices.DeleteFunc(slices.Clone(plans), func(plan layerPlan) bool { return plan.lacksBlobs }), isShared, limit)
+	if err != nil {
+		return selected
+	}
+	isCounted := map[object.Digest]bool{}
+	for _, plan := range plans {
+		for _, layer := range plan.lowerLayers {
+			if !isCounted[layer.DiffID] {
+				isCounted[layer.DiffID], limit.freeBytes = true, limit.freeBytes-limit.peakFactor*layer.DiskBytes
+			}
+		}
+	}
+	if complete.diskBytes > selected.diskBytes+plans[0].diskBytes/overheadDivisor && limit.getSpareBytes(complete) < 0 {
+		return selected
+	}
+	return complete
+}

@@ -25,6 +25,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/dockerimport"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -179,12 +180,56 @@ func TestContainerdStoreReplacesABaseWithoutABlob(t *testing.T) {
 	e.requireSavedImage("build-2", 1)
 }
 
+// limitContainerdSpace sets --min-free so that spareBytes are available to imports.
+func (e *engine) limitContainerdSpace(spareBytes int64) {
+	var filesystem unix.Statfs_t
+	require.NoError(e.t, unix.Statfs(e.directory+"/root", &filesystem))
+	require.NoError(e.t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(filesystem.Bavail)*filesystem.Frsize - spareBytes)}))
+}
+
+func TestContainerdStoreRepairsAnUpdateOfRelease2WithAThinLayer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.runProgram("mount", "--mkdir", "--bind", testenv.CreateLoopFilesystem(t, "64M").MountPoint, "root")
+	e := f.startContainerdStore()
+	e.writeFile("tree/model", strings.Repeat("m", 4<<20))
+	e.writeFile("tree/shared/key", "key")
+	require.NoError(t, unix.Setxattr(e.directory+"/tree/shared", "system.posix_acl_default", []byte(acl), 0))
+	agent := e.startDaemon(testenv.BuildRelease2(t), "agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "warn", "--docker-address", e.socketPath)
+	e.pushTree(reference, "first")
+	e.waitForOutput(containerdName, "docker ctr", "images", "list")
+	e.writeFile("tree/version", "second")
+	e.runProgram("wisp", "--token-file", "token", "push", "rootfs:tree", reference)
+	e.waitUntil(func(t *assert.CollectT) {
+		baseBlob, err := e.newCommand("find", "root/io.containerd.content.v1.content/blobs", "-size", "+4M").Output()
+		require.NoError(t, err)
+		require.Empty(t, string(baseBlob))
+	})
+	killDaemon(agent)
+
+	e.runProgram("sync", "--file-system", "root") // ext4 frees the blob's blocks with a commit.
+	e.limitContainerdSpace(4 << 20)
+	require.NoError(t, e.newImporter(e.socketPath).Reconcile(t.Context()))
+	require.Len(t, strings.Fields(e.runProgram("sh", "-c", "ls root/*/snapshots/*/fs/shared/key")), 2, "the file with the inherited ACL is not replaced")
+}
+
+func TestContainerdStoreReplacesNoBaseWithTheSpaceOfAnotherImage(t *testing.T) {
+	e, importer := startContainerdStoreWithoutBaseBlob(t)
+	require.NoError(t, importer.Reconcile(t.Context())) // It allocates the reserve.
+	busybox, err := os.Stat(testenv.RequireProgram(t, "busybox"))
+	require.NoError(t, err)
+	e.limitContainerdSpace(2*busybox.Size() + 1<<20)
+	require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "build-2"), reference))
+
+	other := storetest.NewImage()
+	other.AddFile(manifest.Entry{Path: "model"}, strings.Repeat("m", 1<<20))
+	require.NoError(t, e.importImage(importer, other, "other:stable"))
+}
+
 func TestKnownIssueContainerdStoreKeepsABaseWithoutABlobOnASmallDisk(t *testing.T) {
 	e, importer := startContainerdStoreWithoutBaseBlob(t)
 	require.NoError(t, importer.Reconcile(t.Context())) // It allocates the reserve.
-	var filesystem unix.Statfs_t
-	require.NoError(t, unix.Statfs(e.directory+"/root", &filesystem))
-	require.NoError(t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(filesystem.Bavail)*filesystem.Frsize - 1<<20)}))
+	e.limitContainerdSpace(1 << 20)
 	e.importVersions(importer, "build-2")
 	_, isComplete := e.readSavedLayers()
 	testenv.ExpectFailure(t, isComplete, "a saved layer differs from its diff ID")

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	imagesapi "github.com/containerd/containerd/api/services/images/v1"
+	"github.com/containerd/containerd/api/types"
+	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -63,7 +65,7 @@ func (m dockerMock) handleRequest(ctx context.Context, request *http.Request) (a
 	name := strings.TrimPrefix(request.URL.Path, "/images/")
 	switch {
 	case name == "/info":
-		return map[string]any{"DockerRootDir": m.directory + "/docker", "DriverStatus": [][]string{{"driver-type", "io.containerd.snapshotter.v1"}}}, nil
+		return map[string]any{"DockerRootDir": m.directory + "/docker", "Driver": "overlayfs", "DriverStatus": [][]string{{"driver-type", "io.containerd.snapshotter.v1"}}}, nil
 	case name == "json":
 		records, err := m.images.List(ctx, &imagesapi.ListImagesRequest{})
 		var summaries []map[string]any
@@ -79,6 +81,8 @@ func (m dockerMock) handleRequest(ctx context.Context, request *http.Request) (a
 			return nil, fmt.Errorf("%w: %s", err, output)
 		}
 		return map[string]string{"stream": string(output)}, nil
+	case strings.HasSuffix(name, "/json"):
+		return m.inspectImage(ctx, strings.TrimSuffix(name, "/json"))
 	case request.Method == http.MethodDelete:
 		return m.images.Delete(ctx, &imagesapi.DeleteImageRequest{Name: name, Sync: true})
 	case strings.HasSuffix(name, "/tag"):
@@ -87,16 +91,45 @@ func (m dockerMock) handleRequest(ctx context.Context, request *http.Request) (a
 	return nil, fmt.Errorf("unknown endpoint %s", request.URL.Path)
 }
 
-func (m dockerMock) tagImage(ctx context.Context, source, name string) (any, error) {
-	records, err := m.images.List(ctx, &imagesapi.ListImagesRequest{Filters: []string{fmt.Sprintf("name==%q", source), fmt.Sprintf("target.digest==%q", source)}})
+func (m dockerMock) findTarget(ctx context.Context, nameOrID string) (*types.Descriptor, error) {
+	records, err := m.images.List(ctx, &imagesapi.ListImagesRequest{Filters: []string{fmt.Sprintf("name==%q", nameOrID), fmt.Sprintf("target.digest==%q", nameOrID)}})
 	if err != nil {
 		return nil, err
 	}
 	if len(records.GetImages()) == 0 {
-		return nil, fmt.Errorf("no such image: %s", source)
+		return nil, fmt.Errorf("no such image: %s", nameOrID)
+	}
+	return records.GetImages()[0].GetTarget(), nil
+}
+
+func (m dockerMock) tagImage(ctx context.Context, source, name string) (any, error) {
+	target, err := m.findTarget(ctx, source)
+	if err != nil {
+		return nil, err
 	}
 	if _, err := m.images.Delete(ctx, &imagesapi.DeleteImageRequest{Name: name}); err != nil && status.Code(err) != codes.NotFound {
 		return nil, err
 	}
-	return m.images.Create(ctx, &imagesapi.CreateImageRequest{Image: &imagesapi.Image{Name: name, Target: records.GetImages()[0].GetTarget()}})
+	return m.images.Create(ctx, &imagesapi.CreateImageRequest{Image: &imagesapi.Image{Name: name, Target: target}})
+}
+
+func (m dockerMock) inspectImage(ctx context.Context, name string) (any, error) {
+	var manifest v1.Manifest
+	var config v1.Image
+	target, err := m.findTarget(ctx, name)
+	if err == nil {
+		err = m.readDocument(target.GetDigest(), &manifest)
+	}
+	if err == nil {
+		err = m.readDocument(manifest.Config.Digest.String(), &config)
+	}
+	return map[string]any{"Id": target.GetDigest(), "RootFS": map[string]any{"Layers": config.RootFS.DiffIDs}}, err
+}
+
+func (m dockerMock) readDocument(blobDigest string, document any) error {
+	content, err := m.newCommand("docker ctr", "content", "get", blobDigest).Output()
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(content, document)
 }
