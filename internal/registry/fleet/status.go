@@ -65,7 +65,7 @@ func (s *Service) syncMembers(ctx context.Context) (func(site string) []member, 
 }
 
 // FindAwaitedRobot returns protocol.ClusterStatus.AwaitedRobot.
-func (s *Service) FindAwaitedRobot(ctx context.Context) (string, error) {
+func (s *Service) FindAwaitedRobot(ctx context.Context, nodes []protocol.NodeStatus) (name string, _ error) {
 	counterFloor, err := s.store.GetCounterFloor(ctx)
 	if err != nil || counterFloor == 0 {
 		return "", err
@@ -80,7 +80,10 @@ func (s *Service) FindAwaitedRobot(ctx context.Context) (string, error) {
 			}
 		}
 	}
-	return "", nil
+	for _, node := range nodes {
+		name = cmp.Or(name, node.RobotWithUnprovenKeys)
+	}
+	return name, nil
 }
 
 // getImage returns the reported image of tag, or zero.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -50,6 +51,8 @@ type Service struct {
 	downloads sync.Map
 
 	createPlan PlanFunc
+	// trustClaim is the latest report of key changes that this node lacked.
+	trustClaim atomic.Pointer[trustClaim]
 
 	processID ProcessID
 	sentMutex sync.Mutex

@@ -6,6 +6,20 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
+type trustClaim struct {
+	robotID
+	chainLength int
+}
+
+// FindRobotWithUnprovenKeys returns protocol.NodeStatus.RobotWithUnprovenKeys.
+func (s *Service) FindRobotWithUnprovenKeys() string {
+	claim, store := s.trustClaim.Load(), s.config.Metadata
+	if claim == nil || claim.chainLength <= max(len(store.GetTrustUpdate(claim.Site).Chain), len(store.GetRobotTrustSignatures())) {
+		return ""
+	}
+	return claim.Site + "/" + claim.Robot
+}
+
 // endOnTrustChange ends the session once the site's trust differs from known. The leader keeps its lease, and
 // receives the update when it opens the next session.
 func (s *session) endOnTrustChange(ctx context.Context, known protocol.TrustVersion) error {

@@ -22,3 +22,13 @@ func TestUnprovenTrustNumberBlocksNoRotation(t *testing.T) {
 	servertest.CallRoute(t, robot, protocol.CheckLeaseService, protocol.LeaseCheckRequest{Chain: protocol.TrustChain{protocol.Sign(signer, forged)}})
 	require.NoError(t, cluster.Directory.RotateKeys(servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.GetClusterStatus, protocol.Empty{})))
 }
+
+func TestUnprovenTrustNumberBlocksARotationAfterARestore(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	require.NoError(t, cluster.Nodes[0].Metadata.AdvanceCounters(t.Context(), 1000))
+	_, err := enrollRobot(cluster, "picker").OpenSession(t.Context(), protocol.LeaseRequest{TrustVersion: protocol.TrustVersion{ChainLength: 1}})
+	require.NoError(t, err)
+	status := servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.GetClusterStatus, protocol.Empty{})
+	require.ErrorContains(t, cluster.Directory.RotateKeys(status), "/picker ")
+}

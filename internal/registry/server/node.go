@@ -20,6 +20,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
+	"github.com/wisp-registry/wisp/internal/registry/lease"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
@@ -51,6 +52,7 @@ type Node struct {
 	platformGuard ingest.PlatformGuard
 	visibility    *visibility.Index
 	fleet         *fleet.Service
+	leases        *lease.Service
 	// member is nil with external etcd.
 	member      *cluster.Member
 	server      *http.Server

@@ -46,8 +46,8 @@ func (d ClusterDirectory) modifySecrets(status protocol.ClusterStatus, modify fu
 		knownCount = max(knownCount, len(node.RobotTrustSignatures))
 	}
 	if status.AwaitedRobot != "" && len(chain) > knownCount {
-		return fmt.Errorf("robot %s has not connected since the restore or forced quorum, and would not follow this change if it has newer keys: "+
-			"wait for it, or pass --accept-outdated-keys if directory %s has the latest key change", status.AwaitedRobot, d)
+		return fmt.Errorf("robot %s has not connected since the restore or forced quorum, or reports newer keys without a proof, and might not follow this change: "+
+			"wait for it, upgrade its agent, or pass --accept-outdated-keys if directory %s has the latest key change", status.AwaitedRobot, d)
 	}
 	return d.writeFiles(secrets, listAddresses(status))
 }

@@ -96,6 +96,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	if err != nil {
 		return err
 	}
+	n.leases = leaseService
 	leaseService.RegisterRoutes(router)
 	n.Collector.AddRootProvider(gc.ImageLister(leaseService.ListTransferredManifests))
 

@@ -42,7 +42,7 @@ func (n *Node) getNodeStatus(ctx context.Context, _ protocol.Empty) (protocol.No
 	status := protocol.NodeStatus{State: protocol.NodeJoining, Error: n.getWaitReason()}
 	_ = n.useServices(ctx, func(ctx context.Context) error { // Without services, the node is joining.
 		status = n.probeQuorum(ctx)
-		status.RobotTrustSignatures = n.Metadata.GetRobotTrustSignatures()
+		status.RobotTrustSignatures, status.RobotWithUnprovenKeys = n.Metadata.GetRobotTrustSignatures(), n.leases.FindRobotWithUnprovenKeys()
 		if err := n.Packs.CheckHealth(); err != nil {
 			status.StorageError = err.Error()
 		}
@@ -130,7 +130,7 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 	}
 	_, restoreErr := n.Metadata.ExcludeRestore(ctx)
 	status.IsRestoring = errors.Is(restoreErr, metadata.ErrRestoring)
-	if status.AwaitedRobot, err = n.fleet.FindAwaitedRobot(ctx); err != nil {
+	if status.AwaitedRobot, err = n.fleet.FindAwaitedRobot(ctx, status.Nodes); err != nil {
 		return status, err
 	}
 	summary, err := n.Packs.SummarizeReplication(ctx)

@@ -1,0 +1,14 @@
+# A robot of release 2 with newer keys ended the wait that protected it
+
+**Found by** an independent tester (a model), who tested the fixes to key changes.
+
+**Symptom.** After a restore with outdated keys, `keys rotate` succeeded once that robot had connected. It then got no further release.
+
+**Cause.** Any report ended [the wait](restore-forks-trust-chain.md), and such a robot cannot [prove its keys](false-report-blocks-rotation.md).
+
+**Fix.** After a restore or forced quorum, a robot that reports unproven key changes to a running node is still awaited.
+
+**Cost.** One field of a node's status. In such a cluster, a false report makes key changes need `--accept-outdated-keys` until that node restarts.
+A restart also forgets a true report until the robot connects again.
+
+**Test.** `TestUnprovenTrustNumberBlocksARotationAfterARestore`.
