@@ -23,8 +23,8 @@ func (r TagRecord) decodeSigned() (record protocol.TagRecord) {
 func (s *state) listUnlistedWithdrawals(reference string, next protocol.TagRecord) (versions []object.Digest) {
 	stored, p := s.Tags[reference], s.Pointers[reference]
 	var truncated protocol.VersionPrefixes
-	if next.UnlistedWithdrawalSequence > stored.Sequence {
-		truncated = stored.decodeSigned().Withdrawn
+	if earlier := stored.decodeSigned(); mayOmitWithdrawals(next, earlier) {
+		truncated = earlier.Withdrawn
 	}
 	for _, image := range append([]Image{p.Current, p.Previous, p.Active, p.Fallback}, p.PassedImages...) {
 		version := image.Version
@@ -34,6 +34,13 @@ func (s *state) listUnlistedWithdrawals(reference string, next protocol.TagRecor
 		}
 	}
 	return versions
+}
+
+// mayOmitWithdrawals reports whether next may lack a withdrawal of earlier that has not ended. A node of release 2 signs
+// no list and no recipient. After it has changed the tag, other nodes list nothing up to the latest rollback.
+func mayOmitWithdrawals(next, earlier protocol.TagRecord) bool {
+	isSignedByRelease2 := next.Recipient+next.Site == "" && earlier.Recipient+earlier.Site != ""
+	return isSignedByRelease2 || next.UnlistedWithdrawalSequence >= max(earlier.RollbackSequence, 1)
 }
 
 // isWithdrawn reads the signed record, because a command of release 2 drops other fields when it writes the state.

@@ -287,6 +287,25 @@ func TestWithdrawalIsRememberedAfterItLeavesTheRecord(t *testing.T) {
 	require.False(t, m.state.isWithdrawn(Image{Reference: modelReference, Version: object.Digest{3}}))
 }
 
+func TestWithdrawalIsRememberedAfterANodeOfRelease2HasMovedTheTag(t *testing.T) {
+	t.Parallel()
+	for _, isSignedByRelease2 := range []bool{false, true} {
+		m := newModelWithHistory(t, 2, 0)
+		m.record.Recipient, m.record.RollbackSequence = "lab", m.record.Sequence+1
+		m.withdrawVersion()
+		m.releases = append(m.releases, object.Digest{3})
+		m.recordRelease(true)
+
+		m.releases, m.record.Withdrawn = append(m.releases, object.Digest{4}), ""
+		if m.record.UnlistedWithdrawalSequence = m.record.RollbackSequence; isSignedByRelease2 {
+			m.record.Recipient, m.record.UnlistedWithdrawalSequence = "", 0
+		}
+		m.recordRelease(true)
+		m.lastPassed = object.Digest{1} // The model knows only the withdrawals in the record.
+		require.Equal(t, object.Digest{1}, m.failRelease(), isSignedByRelease2)
+	}
+}
+
 // failAfterMissedWithdrawals returns the active version after versions 1 and 2 have passed, count versions from 2 on were
 // withdrawn while the robot was offline, and the next release has failed.
 func failAfterMissedWithdrawals(t *testing.T, count byte) object.Digest {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestLongRollbackFitsInARecordWithManySiteGroups(t *testing.T) {
@@ -93,6 +94,21 @@ func TestOldHotfixPrecedesLaterVersions(t *testing.T) {
 	require.Empty(t, state.Event.GetSiteRecord("lab").Withdrawn)
 	state = state.applyChange(protocol.RolloutPin, newestBuild, buildLabPin(hotfix))
 	require.True(t, state.Event.GetSiteRecord("lab").Withdrawn.HasVersion(object.Digest{newestBuild}))
+}
+
+func TestKnownIssueReturnOverMoreThan100MovesWithdrawsNothing(t *testing.T) {
+	t.Parallel()
+	record := buildStateWithOldPin().applyChange(actionSetTag, 2, buildLabPin(1)).Event.GetSiteRecord("")
+	testenv.ExpectFailure(t, record.Withdrawn.HasVersion(object.Digest{newestBuild}), "the newest build is not withdrawn")
+}
+
+func TestKnownIssueTagChangeByRelease2DropsTheWithdrawals(t *testing.T) {
+	t.Parallel()
+	state := buildStateWithOldPin().applyChange(protocol.RolloutRollBack, newestBuild-1, buildLabPin(1))
+	state.StoredSiteSequences = storedSiteSequences{state.Event.Sequence, state.Event.SiteSequences}
+	state.Event.Sequence, state.Event.Version, state.Event.SiteSequences = state.Event.GetLastSequence()+1, object.Digest{newestBuild + 1}, nil
+	state.Expand()
+	testenv.ExpectFailure(t, state.Event.GetSiteRecord("").Withdrawn.HasVersion(object.Digest{newestBuild}), "the rolled-back build is not listed")
 }
 
 func TestRolledBackRolloutsOfManySitesFitInARecord(t *testing.T) {
