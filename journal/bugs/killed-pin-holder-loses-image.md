@@ -19,4 +19,6 @@ read it in `/sys/block`, which no namespace hides. The kernel detaches the devic
 That costs one loop device for each mount on a read-only disk. Where `wisp mount` cannot get one, it warns and mounts, because a read-only disk must start its images. The mount table and
 the pin holder stay for that case, for a collector without sysfs, and for release 2.
 
+**Open.** If all three are missing, the collector shares only a disk that refused writes with the mount, and collects the image (`TestKnownIssueIsolatedCollectionMissesAMountWithoutALoopDevice`).
+
 **Tests.** `TestMountOnReadOnlyDiskKeepsItsImageWithoutItsPinHolder`, `TestIsolatedCollectionKeepsAMountWithoutItsPinHolder`, `TestWriteOnReadOnlyDiskChangesEveryHardlink`.

@@ -147,6 +147,12 @@ func TestMountOnReadOnlyDiskKeepsItsImageWithoutItsPinHolder(t *testing.T) {
 	f.waitUntilCollected(t, []byte("first"))
 }
 
+// pruneInPIDNamespace replaces the image, and then collects without seeing other processes.
+func (f *fixture) pruneInPIDNamespace(t *testing.T) {
+	f.replaceImage(t)
+	testenv.RunCommand(t, exec.CommandContext(t.Context(), "unshare", "--pid", "--fork", "--mount-proc", testenv.BuildWisp(t), "prune", "--data-dir", f.dataDirectory))
+}
+
 func TestIsolatedCollectionKeepsAMountWithoutItsPinHolder(t *testing.T) {
 	t.Parallel()
 	for _, flag := range []string{"--read-only=false", "--read-only"} {
@@ -154,13 +160,21 @@ func TestIsolatedCollectionKeepsAMountWithoutItsPinHolder(t *testing.T) {
 		f.removeMount(t, f.mountImage(t, rootfs.MountOptions{})) // The next mount uses these layers on the disk.
 		f.waitUntilReleased(t)
 		root, endNamespace := f.mountInPrivateNamespace(t, killedPinHolderScript+" "+flag, f.dataDirectory)
-		f.replaceImage(t)
-		testenv.RunCommand(t, exec.CommandContext(t.Context(), "unshare", "--pid", "--fork", "--mount-proc", testenv.BuildWisp(t), "prune", "--data-dir", f.dataDirectory))
+		f.pruneInPIDNamespace(t)
 		require.Equal(t, "first", readText(t, root, "first"), flag)
 
 		endNamespace()
 		f.waitUntilCollected(t, []byte("first"))
 	}
+}
+
+func TestKnownIssueIsolatedCollectionMissesAMountWithoutALoopDevice(t *testing.T) {
+	t.Parallel()
+	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))
+	root, _ := f.mountInPrivateNamespace(t, noLoopDeviceScript+killedPinHolderScript, f.dataDirectory)
+	f.pruneInPIDNamespace(t)
+	_, err := os.ReadFile(filepath.Join(root, "first"))
+	testenv.ExpectFailure(t, err == nil, fmt.Sprint(err))
 }
 
 func TestWriteOnReadOnlyDiskChangesEveryHardlink(t *testing.T) {
