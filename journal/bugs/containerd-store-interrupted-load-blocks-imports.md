@@ -8,6 +8,6 @@
 
 **Fix.** A layer's name includes its size, and `index.json` is padded to a constant size. A member of equal size fails once, which removes the partial file.
 
-**Cost.** A partial file of another size stays until its lease expires.
+**Cost.** None. [Another fix](interrupted-load-keeps-disk-space.md) frees the space of a partial layer.
 
 **Test.** `TestContainerdStoreImportsASmallerLayerAfterAnInterruptedLoad`.

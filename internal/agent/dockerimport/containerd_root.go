@@ -20,9 +20,8 @@ import (
 )
 
 const (
-	defaultContainerdRoot  = "/var/lib/containerd"
-	containerdDatabasePath = "/io.containerd.metadata.v1.bolt/meta.db"
-	containerdBlobPath     = "io.containerd.content.v1.content/blobs/sha256"
+	defaultContainerdRoot = "/var/lib/containerd"
+	containerdBlobPath    = "io.containerd.content.v1.content/blobs/sha256"
 )
 
 // containerdRoot is the directory of the containerd that stores Docker's images, or empty if none is known.
@@ -30,18 +29,8 @@ type containerdRoot string
 
 // listContainerdRoots returns the directory of each visible containerd process, and then the default.
 func listContainerdRoots() (roots []containerdRoot) {
-	processes, _ := filepath.Glob("/proc/[0-9]*") // It fails only for a malformed pattern.
-	for _, process := range processes {
-		if name, _ := os.ReadFile(process + "/comm"); strings.TrimSpace(string(name)) != "containerd" {
-			continue
-		}
-		descriptors, _ := filepath.Glob(process + "/fd/*")
-		for _, descriptor := range descriptors {
-			path, _ := os.Readlink(descriptor) // The descriptor may have been closed.
-			if root, found := strings.CutSuffix(path, containerdDatabasePath); found {
-				roots = append(roots, containerdRoot(root))
-			}
-		}
+	for _, process := range listContainerdProcesses() {
+		roots = append(roots, process.root)
 	}
 	return append(roots, defaultContainerdRoot)
 }

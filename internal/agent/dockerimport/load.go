@@ -50,6 +50,7 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 	if location.usesContainerd() && location.containerdRoot == "" {
 		i.config.Logger.Warn("cannot find containerd's directory, which --min-free, atomic tag moves and docker save need")
 	}
+	i.releaseInterruptedLoads(ctx, location.containerdRoot)
 	space, err := location.measureSpace()
 	if err != nil {
 		return err
@@ -215,6 +216,8 @@ func (i *Importer) removeUnfinishedImport(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	location, _ := i.engine.probeStorage(ctx) // It can fail on a full disk, which must not prevent the removals.
+	i.releaseInterruptedLoads(ctx, location.containerdRoot)
 	if name := formatHoldingName(layers[len(layers)-1].DiffID); imageIDs[name] != "" {
 		if err := i.removeTag(ctx, name); err != nil {
 			return err

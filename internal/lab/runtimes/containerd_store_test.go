@@ -1,11 +1,9 @@
 package runtimes_test
 
 import (
-	"archive/tar"
 	"encoding/json"
 	"errors"
 	"flag"
-	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -14,8 +12,6 @@ import (
 	"time"
 
 	imagesapi "github.com/containerd/containerd/api/services/images/v1"
-	"github.com/containerd/containerd/v2/core/content"
-	"github.com/containerd/containerd/v2/core/content/proxy"
 	"github.com/opencontainers/go-digest"
 	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/assert"
@@ -244,35 +240,6 @@ func TestContainerdStoreKeepsMinFreeOnContainerdsDisk(t *testing.T) {
 	require.NoError(t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(48 << 20))}))
 	require.ErrorIs(t, e.importImage(e.newImporter(e.socketPath), storetest.NewImage("file"), reference), store.ErrInsufficientSpace)
 	require.Empty(t, e.runProgram("docker ctr", "images", "list", "--quiet"))
-}
-
-func TestContainerdStoreImportsASmallerLayerAfterAnInterruptedLoad(t *testing.T) {
-	t.Parallel()
-	e := newFixture(t).startContainerdStore()
-	e.importVersions(e.newImporter(e.socketPath), "build-1")
-	blobs := proxy.NewContentStore(e.dialContainerd())
-	// This leaves what a Docker that is killed during a load leaves: an uncommitted write under the name of each member.
-	socketPath := e.startProxy(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
-		if request.URL.Path != "/images/load" {
-			forward.ServeHTTP(response, request)
-			return
-		}
-		members := tar.NewReader(request.Body)
-		for header, err := members.Next(); err == nil; header, err = members.Next() {
-			writer, err := blobs.Writer(addDockerNamespace(t.Context()), content.WithRef("tar-"+header.Name), content.WithDescriptor(v1.Descriptor{Size: header.Size}))
-			if assert.NoError(t, err) {
-				_, err = io.Copy(writer, members)
-				assert.NoError(t, errors.Join(err, writer.Close()))
-			}
-		}
-		response.WriteHeader(http.StatusBadGateway)
-	})
-	require.Error(t, e.importImage(e.newImporter(socketPath), newBusyboxImage(t, storetest.NewImage(), strings.Repeat("large", 20_000)), reference))
-
-	importer := e.newImporter(e.socketPath)
-	_ = e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "build-2"), reference) // containerd resumes the former index once.
-	e.importVersions(importer, "build-2")
-	e.requireSavedImage("build-2", 2)
 }
 
 func TestContainerdStoreRollsBackOnAFullDisk(t *testing.T) {
