@@ -95,13 +95,29 @@ A model that had written none of them read every changed test, checker and workl
 
 Most new tests with processes, mounts or clusters also passed 3 to 50 runs with `-race` on three overloaded cores. The three that need `-containerd-store` did not run.
 
-## Not reviewed
+## Three fixes of flaky tests, and changes from 42e3137 to aee52d7
 
-`startWithLaggingFollower` also blocks the follower's other requests. Under load its writes took over 10 s, the follower replaced its member, and the test waited for a snapshot
-that was no longer needed. No assertion changed, and both tests pass with a pause of 20 s there.
+The reviewer was a model that did not write the changes. It read every changed test, and mutated the product where reading left doubt.
 
-`make test` runs `client`, `lab/runtimes` and `lab/sitefault` without other packages beside them. At load averages above 100 and with a saturated disk, `TestLargeTransferLeavesSlowNode`
-failed once, probably because no node reached its rate, and several runtime tests exceeded their minute. No test changed.
+| Change | Verdict | Evidence |
+|---|---|---|
+| 2b24f39: the lagging follower's other requests are blocked | As strict | Without the database's lock, the snapshot test fails |
+| 9489da0: three more packages run alone | Accepted. The same tests run with the same flags and limits, under less incidental load | Only read |
+| 42e3137: the corrupt base is removed instead | Accepted. It has the same limit, and no longer covers the quarantine itself | It showed its bug in 4 of 4 runs |
+| d9bb27f: two budget tests wait 12 and 24 s for a deletion, not 90 s | Accepted. A starved agent could hide a fault, but not fail the test | Each fails without its fix |
+| 9ad1ed6: the disk fills at the first `create` only | As strict | Four of five cases fail if the start is repeated on the disk. The former test no longer shows its bug |
+| 8526c9b: the test of the mount table hides the loop devices | As strict | It fails if mount tables are not read. The former known issue no longer shows its bug |
+| 0aa47ac, 3632b0e: binaries of releases 1 and 2 replace two tests of a restore | Stricter for requests and starts. **Weaker for tags** | It fails without the undecodable record among the tokens, but passes without that among the tags |
+| b312a0a: the failed override's log has no lineage; a new scenario of the lineage model | Accepted. The model's checkers and other scenarios are unchanged | The former set-up still loses its write, but neither earlier release's binary contains the key that it stored |
+| 044f046: the unsent file of two plans | **Weaker:** a random pause adds up to 12 s to its 2 minutes | The former test no longer shows its bug, and the new one passes with 108 s |
+| 044f046: the planner model has `PartialPlans`, and two seeds became plain | Accepted. Those seeds need the model's change, which is the registry's rule. No checker changed | Run with the former model; compared with `findSharedParts` |
+| 76a5bcd: three known issues of Docker's containerd store became plain | Stricter. CI skipped them, and now runs them with a mock of Docker | Each fails if containerd's directory is not found. Not run with Docker |
+| 76a5bcd: the snapshotter's list of images has the fallback record | A changed expectation. The list is still exact | Only read |
+| ab2475d: 128 versions replace eight withdrawals | A changed expectation, which is the fix | Only read |
+| 83a6c73: a rotation waits for the second robot | A changed expectation, which is the fix. The test requires the refusal before that | Run |
+| 1f69415, c5eab71, 6eacf7c and the others | As strict or stricter. Every former case of the withdrawal table remains | Only read |
 
-`TestKnownIssueCorruptBaseRepeatsTheOtherDeltasOfItsBundle` once did not show its bug, probably because the decoder opened the corrupt base before its quarantine.
-The test now removes the base, as a quarantine does. Its limit is unchanged.
+Most new tests with processes, mounts or clusters passed 3 to 15 runs with `-race` on four overloaded cores, and none failed.
+
+Four rows had left the README's known issues although their fixes have conditions. The mount without a pin holder needs a loop device, and has a narrower row and a test again.
+The three fixes for Docker's containerd store need containerd's directory, and a tag is still deleted and created if its load fails.
