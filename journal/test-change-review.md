@@ -95,7 +95,7 @@ A model that had written none of them read every changed test, checker and workl
 
 Most new tests with processes, mounts or clusters also passed 3 to 50 runs with `-race` on three overloaded cores. The three that need `-containerd-store` did not run.
 
-## Three fixes of flaky tests, and changes from 42e3137 to aee52d7
+## Three fixes of flaky tests, and changes from 42e3137 to a85d8d8
 
 The reviewer was a model that did not write the changes. It read every changed test, and mutated the product where reading left doubt.
 
