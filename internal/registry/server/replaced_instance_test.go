@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
+	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -182,7 +184,10 @@ func TestRestoreDisablesAnUnreachableNodeOfAnEarlierRelease(t *testing.T) {
 			require.NoError(t, os.WriteFile(original.Directory.ConfigPath("node1"), config, 0o600))
 
 			node := newServeCommand(t, original, executable)
-			node.Stderr = t.Output()
+			log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+			require.NoError(t, err)
+			defer log.Close()
+			node.Stderr = log
 			require.NoError(t, node.Start())
 			killNode := func() { _, _ = node.Process.Kill(), node.Wait() }
 			defer killNode()
@@ -194,12 +199,17 @@ func TestRestoreDisablesAnUnreachableNodeOfAnEarlierRelease(t *testing.T) {
 			}
 			testenv.WaitUntil(t, func() bool { return listTokens(original.AdminToken) == nil })
 			token := original.CreateToken(protocol.ScopeAdmin, "")
+			testenv.WaitUntil(t, func() bool { return listTokens(token) == nil })
 
 			require.NoError(t, node.Process.Signal(syscall.SIGSTOP))
 			replacement := startReplacement(t, original)
 			require.NoError(t, restoreBackup(t, replacement, directory))
 			require.NoError(t, node.Process.Signal(syscall.SIGCONT))
-			require.Error(t, listTokens(token))
+			require.ErrorIs(t, listTokens(token), context.DeadlineExceeded)
+			testenv.WaitUntil(t, func() bool { // Both mirrors have stopped.
+				output, _ := os.ReadFile(log.Name())
+				return strings.Contains(string(output), "tokens/replaced-by-restore") && strings.Contains(string(output), "tags/replaced-by-restore")
+			})
 			killNode()
 			requireRefusedStart := func() {
 				original.DataDirectories[0] = t.TempDir()
@@ -222,4 +232,22 @@ func TestRestoreDisablesAnUnreachableNodeOfAnEarlierRelease(t *testing.T) {
 			requireRefusedStart()
 		})
 	}
+}
+
+func TestStoreWithoutAFenceReadsNoTagsAfterARestore(t *testing.T) {
+	t.Parallel()
+	original, directory := startWithBackup(t, 1)
+	original.StopNode(0)
+	config := original.Configs[0]
+	backend, err := cluster.ConnectExternal(config.ExternalEtcd.Endpoints, cluster.TLSFiles{})
+	require.NoError(t, err)
+	defer backend.Close()
+	// Like that of release 2, this store has no fence.
+	store, err := metadata.Open(t.Context(), backend, metadata.Options{Signer: protocol.Signer{ClusterID: config.ClusterID}, NodeName: config.Name, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer store.Close()
+
+	require.NoError(t, restoreBackup(t, startReplacement(t, original), directory))
+	_, err = store.ListTags(t.Context(), "")
+	require.ErrorContains(t, err, "tables/tags/replaced-by-restore")
 }
