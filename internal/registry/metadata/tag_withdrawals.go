@@ -9,9 +9,9 @@ import (
 // withdrawalRule decides what one change of a tag withdraws from each site.
 //
 // A site's versions are ordered by when the tag first named them or the site first got them. A withdrawn candidate or pin
-// loses that rank. A move to an earlier version withdraws those that it passes, unless a rollout makes it. A rollback, and
-// the return from a candidate to the tag's version, withdraw the site's previous version in any case. What is withdrawn
-// from the tag is withdrawn from every site that has another version.
+// loses that rank, and between two versions of the tag, the tag's order applies. A move to an earlier version withdraws those that
+// it passes, unless a rollout makes it. A rollback, and the return from a candidate to the tag's version, withdraw the
+// site's previous version in any case. What is withdrawn from the tag is withdrawn from every site that has another version.
 type withdrawalRule struct {
 	previous protocol.TagEvent
 	change   tagChange
@@ -100,10 +100,16 @@ func (r withdrawalRule) findWithdrawnGroup(site string, overrides []protocol.Ove
 	group, next, action := r.tagGroup, r.change.event, r.change.action
 	before, after := getSiteVersion(r.previous, site), getSiteVersion(next, site)
 	isCompletion := next.Version != r.previous.Version && (action == protocol.RolloutStart || action == protocol.RolloutExpand)
-	if before == after || isCompletion || hasCandidate(next, site) {
+	if before == after || isCompletion || hasCandidate(next, site) && action != protocol.RolloutUnpin {
 		return group
 	}
 
+	isNamed := func(version protocol.VersionPrefixes) bool {
+		return slices.Contains(r.named, version) || version == getSiteVersion(next, "")
+	}
+	if isNamed(before) && isNamed(after) {
+		overrides = slices.DeleteFunc(slices.Clone(overrides), func(override protocol.Override) bool { return isNamed(override.Version) })
+	}
 	order := r.sortVersions(overrides)
 	if afterIndex := slices.Index(order, after); afterIndex >= 0 {
 		for _, version := range order[afterIndex+1 : max(afterIndex, slices.Index(order, before))+1] {

@@ -23,7 +23,14 @@ type siteModel struct {
 	isWithdrawn map[byte]bool
 }
 
-func (m *siteModel) findRank(version byte) int {
+func (m *siteModel) findTagRank(version byte) int {
+	return slices.Index(m.releases, modelRelease{version, false})
+}
+
+func (m *siteModel) findRank(version byte, prefersTagRank bool) int {
+	if rank := m.findTagRank(version); rank >= 0 && prefersTagRank {
+		return rank
+	}
 	return slices.IndexFunc(m.releases, func(release modelRelease) bool { return release.version == version })
 }
 
@@ -36,9 +43,10 @@ func (m *siteModel) applyMove(site string, action protocol.RolloutAction, previo
 	m.releases = append(m.releases, modelRelease{next.Version[0], false}, modelRelease{after, true})
 
 	withdrawn := slices.Clone(tagVersions)
-	if isRollout := hasCandidate(next) || action == protocol.RolloutExpand; before != after && !isRollout {
+	if isRollout := hasCandidate(next) && action != protocol.RolloutUnpin || action == protocol.RolloutExpand; before != after && !isRollout {
+		areNamed := m.findTagRank(before) >= 0 && m.findTagRank(after) >= 0
 		for _, release := range m.releases {
-			if rank := m.findRank(release.version); m.findRank(after) < rank && rank <= m.findRank(before) {
+			if rank := m.findRank(release.version, areNamed); m.findRank(after, areNamed) < rank && rank <= m.findRank(before, areNamed) {
 				withdrawn = append(withdrawn, release.version)
 			}
 		}
