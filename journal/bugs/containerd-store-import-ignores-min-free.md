@@ -9,6 +9,8 @@
 **Fix.** Docker 26 reports neither containerd's directory nor its socket. The candidates are the directories of the databases that containerd processes have open, and the default.
 The agent selects the one with the manifest of one of its imports. Before the first import it loads and removes an empty image for that purpose.
 
-**Cost.** One scan of `/proc` for each import and tag change. An agent that cannot see containerd's directory still uses Docker's.
+**Cost.** One scan of `/proc` for each import and tag change.
+
+**Open.** An agent that cannot see containerd's directory still uses Docker's, and lacks the fixes of saved archives and tag moves.
 
 **Test.** `TestContainerdStoreKeepsMinFreeOnContainerdsDisk`.

@@ -11,4 +11,4 @@ If that load fails twice, as on a full disk without a reserve, it uses the tag e
 
 **Cost.** A move writes a blob of 16 KiB, which containerd collects.
 
-**Tests.** `TestContainerdStoreMovesATagWithoutDeletingIt`, `TestContainerdStoreRollsBackOnAFullDisk`.
+**Tests.** `TestContainerdStoreMovesATagWithoutDeletingIt`, `TestContainerdStoreRollsBackOnAFullDisk`. `TestKnownIssueContainerdStoreDeletesATagIfALoadFails` shows the case that remains open.

@@ -100,3 +100,18 @@ func TestKnownIssueRelease2MountsOnlyTheNewestPlatform(t *testing.T) {
 	output := f.runProgram("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", "amd64")
 	testenv.ExpectFailure(t, output == "linux/amd64", "platform of the container's files:", output)
 }
+
+func TestKnownIssueContainerOfRelease2GetsTheFirstPlatformAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	agent := f.rebootIntoRelease2(t, f.createPlatformContainers(t, []string{"linux/amd64", "linux/amd64/v2"}))
+	f.waitForOutput("containerd.io/snapshot/wisp.version", "ctr", "images", "list", "name==localhost/other:stable")
+	f.runProgram("ctr", "containers", "create", "--snapshotter", "wisp", "localhost/other:stable", "old", "/bin/busybox", "cat", "/version")
+
+	killDaemon(agent)
+	f.prefixes["wisp"][0] = testenv.BuildWisp(t)
+	f.startAgent()
+	f.waitForOutput("Committed", "ctr", "snapshots", "--snapshotter", "wisp", "list")
+	output := f.runProgram("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", "old")
+	testenv.ExpectFailure(t, output == "linux/amd64/v2", "platform of the container's files:", output)
+}

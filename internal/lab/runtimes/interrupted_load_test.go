@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestContainerdStoreImportsASmallerLayerAfterAnInterruptedLoad(t *testing.T) {
@@ -91,4 +92,23 @@ func TestContainerdStoreReleasesOnlyTheLeasesOfItsInterruptedLoad(t *testing.T) 
 	require.ErrorContains(t, e.importImage(e.newImporter(socketPath), storetest.NewImage("file"), reference), "502")
 	require.NoError(t, e.importImage(e.newImporter(e.socketPath), storetest.NewImage("file"), reference))
 	require.ElementsMatch(t, []string{"other-write", "other-unpack"}, strings.Fields(e.runProgram("docker ctr", "leases", "list", "--quiet")))
+}
+
+func TestKnownIssueContainerdStoreDeletesATagIfALoadFails(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startContainerdStore()
+	require.NoError(t, e.store.ConfigureActivation(false, []string{reference}))
+	e.importVersions(e.newImporter(e.socketPath), "build-1", "build-2")
+	creationTime := e.getRecordCreationTime()
+	socketPath := e.startProxy(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.URL.Path == "/images/load" {
+			http.Error(response, "no space left on device", http.StatusInternalServerError)
+			return
+		}
+		forward.ServeHTTP(response, request)
+	})
+
+	e.rejectActiveImage(reference)
+	require.NoError(t, e.newImporter(socketPath).RegisterImage(t.Context(), reference))
+	testenv.ExpectFailure(t, creationTime.Equal(e.getRecordCreationTime()), "the record was created again")
 }
