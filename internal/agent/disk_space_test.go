@@ -228,6 +228,18 @@ func TestArchiveGetsTheSpaceThatItsDownloadHasReserved(t *testing.T) {
 	s.requireImage(followedTag, digest, files, robot)
 }
 
+func TestOutdatedArchiveTakesNoSpaceFromARunningDownload(t *testing.T) {
+	s := startSite(t)
+	s.pushImage(followedTag, buildSmallFiles("tile", 72, mebibyte/2))
+	archive, _ := s.saveArchive()
+	s.pushImage(followedTag, buildSmallFiles("map", 44, mebibyte/2))
+	s.runAdmin("uplink", "set", "depot", "--mbps", "0.5")
+	robot := s.startSmallRobot(52*mebibyte, "--follow", followedTag)
+	s.waitForUplinkBytes(300_000)
+	_, err := robot.runCommand("archive", "load", archive)
+	require.ErrorContains(t, err, "insufficient disk space")
+}
+
 func TestInterruptedDownloadIsFinishedInLittleSpace(t *testing.T) {
 	t.Parallel()
 	for name, isResumed := range map[string]bool{"same build": true, "later build": false} {

@@ -6,7 +6,7 @@
 
 **Cause.** The installation had reserved space for the same files.
 
-**Fix.** A load that lacks space suspends the installations of its manifest and its reference until it ends. Ignoring their reservations instead would let both write, and use `--min-free`.
+**Fix.** A load that lacks space suspends the installations of its manifest, and of the versions that it supersedes, until it ends. Ignoring their reservations instead would let both write, and use `--min-free`.
 
 **Cost.** If the load fails, the installation decodes its stored segments again.
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/client/archive"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -38,9 +39,13 @@ func (u *Updater) LoadArchive(ctx context.Context, source *archive.Archive) (sta
 		return status, err
 	}
 	defer output.Close()
+	isReplaced := func(other site.Image) bool {
+		return other.Manifest == image.Manifest ||
+			other.Status.Reference == release.Reference && other.Status.Sequence < release.Sequence && u.coordinator.CanImport(release.Record)
+	}
 	ctx, resumeAttempts := context.WithCancel(ctx)
 	defer resumeAttempts()
-	if err = output.decodeArchive(ctx, source); isDiskFull(err) && u.suspendAttempts(ctx, image.Image) > 0 {
+	if err = output.decodeArchive(ctx, source); isDiskFull(err) && u.suspendAttempts(ctx, isReplaced) > 0 {
 		err = output.decodeArchive(ctx, source)
 	}
 	if shortage, _ := errors.AsType[store.ShortageError](err); shortage.MissingBytes > 0 && u.evictPlans(err) > 0 {

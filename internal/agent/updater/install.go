@@ -101,7 +101,7 @@ func (i *installation) performAttempts(ctx context.Context) error {
 		}
 		if isDiskFull(err) && i.requestHoleSizes(ctx) {
 			i.failedPlans, i.shortage = nil, nil
-			err = i.attemptInstall(ctx, i.coordinator.Snapshot().View)
+			err = i.runAttempt(ctx, i.coordinator.Snapshot().View)
 		}
 		if err == nil || errors.Is(err, store.ErrStaleSequence) {
 			return nil

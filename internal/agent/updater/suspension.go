@@ -46,10 +46,10 @@ func (i *installation) runAttempt(ctx context.Context, view site.View) error {
 	}
 }
 
-// suspendAttempts interrupts the attempts for the manifest or the reference of image until ctx ends, and returns their number.
-func (u *Updater) suspendAttempts(ctx context.Context, image site.Image) (attemptCount int) {
+// suspendAttempts interrupts the attempts for the selected images until ctx ends, and returns their number.
+func (u *Updater) suspendAttempts(ctx context.Context, isSelected func(site.Image) bool) (attemptCount int) {
 	for key := range u.runningAttempts.Range {
-		if attempt := key.(*runningAttempt); attempt.image.Manifest == image.Manifest || attempt.image.Status.Reference == image.Status.Reference {
+		if attempt := key.(*runningAttempt); isSelected(attempt.image) {
 			attempt.cancel(suspensionError{ctx.Done()})
 			attemptCount++
 			select {
