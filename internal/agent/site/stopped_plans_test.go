@@ -125,7 +125,7 @@ func TestSimulatedUnsentFileOfTwoPlansCrossesOnceWithoutTheirHolder(t *testing.T
 					w.revertTag(w.tags[index])
 					w.runFor(w.drawDuration(12 * time.Second))
 				}
-				w.runFor(2 * time.Minute)
+				w.runFor(108 * time.Second)
 				require.Nil(t, w.members[1].process)
 				for _, file := range unsent {
 					require.Equal(t, 1, w.requestCounts[[2]int{file.name, 0}], "seed %d", seed)
