@@ -8,7 +8,9 @@
 
 **Fix.** After a restore or forced quorum, a robot that reports unproven key changes to a running node is still awaited.
 
-**Cost.** One field of a node's status. In such a cluster, a false report makes key changes need `--accept-outdated-keys` until that node restarts.
-A restart also forgets a true report until the robot connects again.
+**Cost.** One field of a node's status. In such a cluster, a false report makes key changes need `--accept-outdated-keys` until that robot is removed or revoked.
 
-**Test.** `TestUnprovenTrustNumberBlocksARotationAfterARestore`.
+**Open** (node-restart-forgets-unproven-keys, found by another such tester). A node keeps only the latest report, in memory, so after its restart the rotation succeeds until the robot
+connects again. Storing the report was not attempted.
+
+**Test.** `TestUnprovenTrustNumberBlocksARotationAfterARestore`, `TestKnownIssueNodeRestartForgetsAnUnprovenTrustNumber`.

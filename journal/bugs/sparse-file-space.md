@@ -23,7 +23,8 @@ Sparse tar members do not help: Docker 20.10 and podman 4.3 both refused GNU's f
 
 **Plans of release 2.** Such a plan states no holes after the upgrade either. A copy with holes under a new ID did not help, because a robot resumes its stored plan.
 A leader that lacks space for a plan without holes now asks the registry to measure them (`plan/holes`). That costs one request for each such plan, and delays the report of the
-shortage by up to 5 s. A follower waits until it leads, or a peer has the files.
+shortage by up to 5 s. A follower waits until it leads, or a peer has the files. An independent tester (a model) showed that it stalls if its leader follows
+another tag (follower-never-learns-holes, `TestKnownIssueFollowerDoesNotLearnTheHolesOfARelease2Plan`). The leader would have to relay the answer, which was not written.
 
 **Tests.** `TestPlanOfRelease2NeedsNoSpaceForHolesAfterTheUpgrade`, `TestHolesNeedNoDiskSpace`, `TestDirectPullNeedsNoSpaceForHoles`, `TestCountedHolesEqualWrittenHolesForAnyWriteSize`,
 `TestUpdateOfASparseExecutableNeedsNoSpaceForHoles`, `TestConcurrentUnitsNeedNoSpaceForHoles`.

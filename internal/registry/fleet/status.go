@@ -65,7 +65,7 @@ func (s *Service) syncMembers(ctx context.Context) (func(site string) []member, 
 }
 
 // FindAwaitedRobot returns protocol.ClusterStatus.AwaitedRobot.
-func (s *Service) FindAwaitedRobot(ctx context.Context, nodes []protocol.NodeStatus) (name string, _ error) {
+func (s *Service) FindAwaitedRobot(ctx context.Context, nodes []protocol.NodeStatus) (string, error) {
 	counterFloor, err := s.store.GetCounterFloor(ctx)
 	if err != nil || counterFloor == 0 {
 		return "", err
@@ -75,15 +75,14 @@ func (s *Service) FindAwaitedRobot(ctx context.Context, nodes []protocol.NodeSta
 	}
 	for _, site := range s.store.ListSites() {
 		for _, robot := range s.listMembers(site, counterFloor) {
-			if isEarlierRobot := robot.enrollment.PatternsVersion < counterFloor; robot.record.IsOutdated || isEarlierRobot && !robot.record.IsReported {
-				return site + "/" + robot.enrollment.Name, nil
+			name, isEarlierRobot := site+"/"+robot.enrollment.Name, robot.enrollment.PatternsVersion < counterFloor
+			hasUnprovenKeys := slices.ContainsFunc(nodes, func(node protocol.NodeStatus) bool { return node.RobotWithUnprovenKeys == name })
+			if hasUnprovenKeys || robot.record.IsOutdated || isEarlierRobot && !robot.record.IsReported {
+				return name, nil
 			}
 		}
 	}
-	for _, node := range nodes {
-		name = cmp.Or(name, node.RobotWithUnprovenKeys)
-	}
-	return name, nil
+	return "", nil
 }
 
 // getImage returns the reported image of tag, or zero.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestUnprovenTrustNumberBlocksNoRotation(t *testing.T) {
@@ -23,12 +24,31 @@ func TestUnprovenTrustNumberBlocksNoRotation(t *testing.T) {
 	require.NoError(t, cluster.Directory.RotateKeys(servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.GetClusterStatus, protocol.Empty{})))
 }
 
-func TestUnprovenTrustNumberBlocksARotationAfterARestore(t *testing.T) {
-	t.Parallel()
+// startClusterWithUnprovenReport returns a cluster that has lost writes, and a function that rotates its keys.
+func startClusterWithUnprovenReport(t *testing.T) (_ *servertest.Cluster, rotateKeys func() error) {
 	cluster := servertest.Start(t, 1)
 	require.NoError(t, cluster.Nodes[0].Metadata.AdvanceCounters(t.Context(), 1000))
 	_, err := enrollRobot(cluster, "picker").OpenSession(t.Context(), protocol.LeaseRequest{TrustVersion: protocol.TrustVersion{ChainLength: 1}})
 	require.NoError(t, err)
-	status := servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.GetClusterStatus, protocol.Empty{})
-	require.ErrorContains(t, cluster.Directory.RotateKeys(status), "/picker ")
+	return cluster, func() error {
+		return cluster.Directory.RotateKeys(servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.GetClusterStatus, protocol.Empty{}))
+	}
+}
+
+func TestUnprovenTrustNumberBlocksARotationAfterARestore(t *testing.T) {
+	t.Parallel()
+	cluster, rotateKeys := startClusterWithUnprovenReport(t)
+	require.ErrorContains(t, rotateKeys(), "/picker ")
+
+	removal := protocol.RobotRequest{Site: cluster.Nodes[0].Metadata.ListSites()[0], Robot: "picker"}
+	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RemoveRobot, removal)
+	require.NoError(t, rotateKeys())
+}
+
+func TestKnownIssueNodeRestartForgetsAnUnprovenTrustNumber(t *testing.T) {
+	t.Parallel()
+	cluster, rotateKeys := startClusterWithUnprovenReport(t)
+	cluster.StopNode(0)
+	cluster.StartStoppedNodes()
+	testenv.ExpectFailure(t, rotateKeys() != nil, "the rotation forked the trust chain")
 }
