@@ -9,6 +9,9 @@ So the whole image counted as inexact.
 
 **Fix.** If the export fails, the agent searches containerd's snapshots. Only containerd's locked database names an image's own, so it searches all of them.
 
-**Cost.** One walk of their directories for each import of release 2. A directory that has a default ACL in another image is rewritten too. Snapshotters with another layout than overlayfs's still need a new base.
+**Cost.** One walk of their directories for each import of release 2.
 
-**Test.** `TestContainerdStoreRepairsAnUpdateOfRelease2WithAThinLayer`.
+**Open.** A directory that has a default ACL in another image is rewritten too, so an update waits for that space (acl-scan-blocks-containerd-store-updates, from another tester).
+No fix was written: an update without the rewrite could leave a root-only file readable. Snapshotters with another layout than overlayfs's still need a new base.
+
+**Tests.** `TestContainerdStoreRepairsAnUpdateOfRelease2WithAThinLayer`, `TestKnownIssueContainerdStoreCountsTheDefaultACLOfAnotherImage`.

@@ -24,7 +24,7 @@ func (i *Importer) removeTemporaryCopies(salt string) {
 		return
 	}
 	defer root.Close()
-	for _, pattern := range []string{"api_load.tar*", "storage[0-9]*/*", "container_images_storage[0-9]*/*"} {
+	for _, pattern := range []string{"api_load.tar*", "storage[0-9]*/*", "container_images_storage[0-9]*/*", "oci[0-9]*/*", "container_images_oci[0-9]*/*"} {
 		paths, _ := fs.Glob(root.FS(), pattern) // It fails only for a malformed pattern.
 		for _, path := range paths {
 			if bytes.Contains(readFileStart(root, path), []byte(salt)) {

@@ -183,12 +183,13 @@ func (e *engine) limitContainerdSpace(spareBytes int64) {
 	require.NoError(e.t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(filesystem.Bavail)*filesystem.Frsize - spareBytes)}))
 }
 
-func TestContainerdStoreRepairsAnUpdateOfRelease2WithAThinLayer(t *testing.T) {
+// updateContainerdStoreWithRelease2 returns an engine that has no room for a new base.
+func updateContainerdStoreWithRelease2(t *testing.T) *engine {
 	t.Parallel()
 	f := newFixture(t)
 	f.runProgram("mount", "--mkdir", "--bind", testenv.CreateLoopFilesystem(t, "64M").MountPoint, "root")
 	e := f.startContainerdStore()
-	e.writeFile("tree/model", strings.Repeat("m", 4<<20))
+	e.writeFile("tree/opt/model", strings.Repeat("m", 4<<20))
 	e.writeFile("tree/shared/key", "key")
 	require.NoError(t, unix.Setxattr(e.directory+"/tree/shared", "system.posix_acl_default", []byte(acl), 0))
 	agent := e.startDaemon(testenv.BuildRelease2(t), "agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "warn", "--docker-address", e.socketPath)
@@ -205,6 +206,24 @@ func TestContainerdStoreRepairsAnUpdateOfRelease2WithAThinLayer(t *testing.T) {
 
 	e.runProgram("sync", "--file-system", "root") // ext4 frees the blob's blocks with a commit.
 	e.limitContainerdSpace(4 << 20)
+	return e
+}
+
+func TestKnownIssueContainerdStoreCountsTheDefaultACLOfAnotherImage(t *testing.T) {
+	e := updateContainerdStoreWithRelease2(t)
+	e.runProgram("docker ctr", "snapshots", "prepare", "other")
+	e.runProgram("sh", "-ec", "mkdir other; "+e.runProgram("docker ctr", "snapshots", "mounts", e.directory+"/other", "other")+"; mkdir other/opt")
+	require.NoError(t, unix.Setxattr(e.directory+"/other/opt", "system.posix_acl_default", []byte(acl), 0))
+
+	err := e.newImporter(e.socketPath).Reconcile(t.Context())
+	if err != nil {
+		require.ErrorIs(t, err, store.ErrInsufficientSpace)
+	}
+	testenv.ExpectFailure(t, err == nil, err)
+}
+
+func TestContainerdStoreRepairsAnUpdateOfRelease2WithAThinLayer(t *testing.T) {
+	e := updateContainerdStoreWithRelease2(t)
 	require.NoError(t, e.newImporter(e.socketPath).Reconcile(t.Context()))
 	require.Len(t, strings.Fields(e.runProgram("sh", "-c", "ls root/*/snapshots/*/fs/shared/key")), 2, "the file with the inherited ACL is not replaced")
 }

@@ -209,7 +209,8 @@ func TestImportRemovesTheTemporaryFilesOfAKilledPodman(t *testing.T) {
 	interruptImport := func(version string) {
 		isKilled.Store(true)
 		require.Error(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), version), reference))
-		e.runProgram("sh", "-ec", `mkdir $0/storage2; tar -xOf $0/api_load.tar2 --wildcards '*.tar' > $0/storage2/1`, temporaryDirectory)
+		e.runProgram("sh", "-ec", `mkdir $0/storage2; tar -xOf $0/api_load.tar2 --wildcards '*.tar' > $0/storage2/1
+			mkdir $0/oci2; tar -xf $0/api_load.tar2 -C $0/oci2 --touch`, temporaryDirectory)
 		isKilled.Store(false)
 	}
 	interruptImport("third")
