@@ -177,6 +177,23 @@ func TestKnownIssueIsolatedCollectionMissesAMountWithoutALoopDevice(t *testing.T
 	testenv.ExpectFailure(t, err == nil, fmt.Sprint(err))
 }
 
+func TestWipeRefusesAMountOfAnotherRunDirectory(t *testing.T) {
+	t.Parallel()
+	for disk, script := range map[string]string{"full": "mount -t tmpfs tmpfs /run", "read-only": killedPinHolderScript} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			filesystem := testenv.CreateLoopFilesystem(t, "16M")
+			f := newFixtureAt(t, filesystem.MountPoint, storetest.NewImage("first"))
+			require.NoError(t, rootfs.RemoveLayers(f.dataDirectory, f.store))
+			if disk == "full" {
+				filesystem.FillSpace()
+			}
+			f.mountInPrivateNamespace(t, script, f.dataDirectory)
+			require.ErrorContains(t, rootfs.RemoveLayers(f.dataDirectory, f.store), "another /run")
+		})
+	}
+}
+
 func TestWriteOnReadOnlyDiskChangesEveryHardlink(t *testing.T) {
 	t.Parallel()
 	image := storetest.NewImage()

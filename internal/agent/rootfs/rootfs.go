@@ -88,6 +88,13 @@ func RemoveLayers(dataDirectory string, imageStore *store.Store) error {
 		return fmt.Errorf("%s its images; \"findmnt -t overlay\" lists the mounts, with the source %s*",
 			english.Plural(len(instances), "mount or container uses", "mounts or containers use"), mountSourcePrefix)
 	}
+	markedNames, err := imageStore.PruneMemoryMarkers()
+	if err != nil {
+		return err
+	}
+	if len(markedNames) > 0 || imageStore.HasMountPin() {
+		return errors.New(`a mount or container with another /run or another path of the data directory uses its images; stop it or run "wisp unmount" there, or reboot`)
+	}
 	return os.RemoveAll(m.treesDirectory)
 }
 

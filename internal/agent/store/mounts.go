@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -13,7 +12,18 @@ import (
 // image with the given root digest from collection. It needs neither a write nor a process. A source binds only
 // collectors that see a process with that mount.
 func (s *Store) FormatMountPin(root object.Digest) string {
-	return "pin." + formatInodeID(s.directory) + "." + root.Hex()
+	return s.formatMountPinPrefix() + root.Hex()
+}
+
+func (s *Store) formatMountPinPrefix() string { return "pin." + formatInodeID(s.directory) + "." }
+
+// HasMountPin reports whether a mount or loop device has a result of FormatMountPin. It needs no state file.
+func (s *Store) HasMountPin() bool {
+	return bytes.Contains(readMountPinSources(), []byte(s.formatMountPinPrefix()))
+}
+
+func readMountPinSources() []byte {
+	return bytes.Join(append(readMountTables(), readBackingFileNames()...), []byte("\n"))
 }
 
 // ListMountPins returns the root digests of the held images that have a mount or loop device with the result of FormatMountPin.
@@ -30,10 +40,9 @@ func (s *Store) findMountPins(records []manifestRecord) (roots []object.Digest) 
 	if len(records) == 0 {
 		return nil
 	}
-	tables := append(readMountTables(), readBackingFileNames()...)
+	sources := readMountPinSources()
 	for _, record := range records {
-		pin := []byte(s.FormatMountPin(record.Manifest))
-		if slices.ContainsFunc(tables, func(table []byte) bool { return bytes.Contains(table, pin) }) {
+		if bytes.Contains(sources, []byte(s.FormatMountPin(record.Manifest))) {
 			roots = append(roots, record.Manifest)
 		}
 	}
