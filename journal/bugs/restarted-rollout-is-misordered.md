@@ -10,6 +10,8 @@ from a bad build to its candidate. One failed health check then started the bad 
 
 **Fix.** Between two versions that the tag has named, its order applies. An unpin is no rollout.
 
+**A third case.** The same tester saw a second rollback withdraw a version that the first had left at a pinned site. A rollback now passes no other version of the tag, as before the rule.
+
 **Cost.** None.
 
 **Test.** `TestRecordListsTheVersionsWithdrawnFromItsSite`, `TestWithdrawalsFollowTheRuleForRandomHistories`.

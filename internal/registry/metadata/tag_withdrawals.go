@@ -11,7 +11,8 @@ import (
 // A site's versions are ordered by when the tag first named them or the site first got them. A withdrawn candidate or pin
 // loses that rank, and between two versions of the tag, the tag's order applies. A move to an earlier version withdraws those that
 // it passes, unless a rollout makes it. A rollback, and the return from a candidate to the tag's version, withdraw the
-// site's previous version in any case. What is withdrawn from the tag is withdrawn from every site that has another version.
+// site's previous version in any case. A rollback undoes one move, so it passes no other version of the tag.
+// What is withdrawn from the tag is withdrawn from every site that has another version.
 type withdrawalRule struct {
 	previous protocol.TagEvent
 	change   tagChange
@@ -113,7 +114,7 @@ func (r withdrawalRule) findWithdrawnGroup(site string, overrides []protocol.Ove
 	order := r.sortVersions(overrides)
 	if afterIndex := slices.Index(order, after); afterIndex >= 0 {
 		for _, version := range order[afterIndex+1 : max(afterIndex, slices.Index(order, before))+1] {
-			if !slices.Contains(order[:afterIndex+1], version) {
+			if !slices.Contains(order[:afterIndex+1], version) && (action != protocol.RolloutRollBack || !isNamed(version)) {
 				group = group.ExtendGroup(version)
 			}
 		}
