@@ -9,6 +9,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -216,8 +218,20 @@ func (i *etcdInstance) findMemberAt(peerURLs []string) *membership.Member {
 	return nil
 }
 
+// isMemberRunning asks each address of the member's name, because a second machine with that name may answer at one.
 func (m *Member) isMemberRunning(ctx context.Context, member *membership.Member) bool {
-	hasAnswered := func(states []memberState) bool { _, isFound := findState(states, member.Name); return isFound }
-	state, _ := findState(m.queryStatesUntil(ctx, hasAnswered), member.Name)
-	return state.RunningID == member.ID
+	ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
+	defer cancel()
+	var isRunning atomic.Bool
+	var queries sync.WaitGroup
+	for _, node := range slices.DeleteFunc(m.listAddresses(), func(node metadata.Node) bool { return node.Name != member.Name }) {
+		queries.Go(func() {
+			if state, err := callNode(ctx, m, node, getMemberState, m.getState, m.getCallerInfo()); err == nil && state.RunningID == member.ID {
+				isRunning.Store(true)
+				cancel()
+			}
+		})
+	}
+	queries.Wait()
+	return isRunning.Load()
 }

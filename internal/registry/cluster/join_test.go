@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"io"
 	"log/slog"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -82,10 +85,16 @@ func TestNodeAtAnotherAddressDoesNotEvictARunningNodeOfItsName(t *testing.T) {
 	c.waitUntilEqual()
 	duplicate := c.configs[2].Self
 	duplicate.RaftAddress = findRaftAddress(t)
+	router := newNodeRouter()
+	server := httptest.NewServer(router)
+	defer server.Close()
+	duplicate.Endpoint = server.URL
+	access.Register(router, getMemberState, func(context.Context, callerInfo) (memberState, error) { return memberState{Node: duplicate}, nil })
 	previousID := uint64(c.members[2].instance.Load().MemberID())
 
 	var err error
 	require.Eventually(t, func() bool {
+		c.members[0].recordCaller(callerInfo{Node: duplicate})
 		err = c.members[0].replaceMember(t.Context(), c.members[0].instance.Load(), previousID, newRaftMember(duplicate, generateMemberID(), true))
 		return !errors.Is(err, metadata.ErrUnavailable)
 	}, testTimeout, stepInterval)

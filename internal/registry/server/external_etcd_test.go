@@ -107,6 +107,21 @@ func TestRemovedNodeRefusesRequestsOnExternalEtcd(t *testing.T) {
 	})
 }
 
+func TestNodeMovesOnExternalEtcdOnlyAfterItHasStopped(t *testing.T) {
+	t.Parallel()
+	cluster, moved := startWithExternalEtcd(t, 1, nil), servertest.New(t, 1)
+	config := cluster.Configs[0]
+	config.Nodes, config.Listen = moved.Configs[0].Nodes, moved.Configs[0].Listen
+	moved.Configs[0] = config
+	var err error
+	moved.Nodes[0], err = server.Start(t.Context(), config, moved.DataDirectories[0], slog.New(slog.DiscardHandler))
+	defer moved.StopNode(0)
+	require.ErrorContains(t, err, "another node with the name node1")
+
+	cluster.StopNode(0)
+	moved.StartStoppedNodes()
+}
+
 func TestWatchesLeaveAHungMemberOfExternalEtcd(t *testing.T) {
 	t.Parallel()
 	var hungEndpoint atomic.Value

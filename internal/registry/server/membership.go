@@ -3,12 +3,14 @@ package server
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 func listAddresses(status protocol.ClusterStatus) (addresses []NodeAddress) {
@@ -43,6 +45,9 @@ func (n *Node) registerNode(ctx context.Context) error {
 	if err := n.Metadata.CheckFormatVersion(ctx); err != nil {
 		return err
 	}
+	if err := n.requireUnusedName(ctx); err != nil {
+		return err
+	}
 	if err := n.recordNode(ctx); err != nil {
 		return err
 	}
@@ -54,6 +59,25 @@ func (n *Node) registerNode(ctx context.Context) error {
 			n.member.SetNodes(nodes)
 		}
 	})
+}
+
+// requireUnusedName fails if a node with this one's name serves at another address. The embedded etcd checks that at the admission.
+func (n *Node) requireUnusedName(ctx context.Context) error {
+	if n.member != nil {
+		return nil
+	}
+	nodes, err := n.Metadata.ListNodes(ctx)
+	self, _ := metadata.FindNode(n.config.listNodes(), n.config.Name)
+	recorded, isFound := metadata.FindNode(nodes, self.Name)
+	if !isFound || recorded.Endpoint == self.Endpoint {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+	defer cancel()
+	if status, err := getNodeStatus.Invoke(ctx, transport.RequirePeer(n.transport, self.Name), recorded.Endpoint, protocol.Empty{}); err == nil && status.State == protocol.NodeVoter {
+		return fmt.Errorf("another node with the name %s serves at %s", self.Name, recorded.Endpoint)
+	}
+	return nil
 }
 
 func (n *Node) recordNode(ctx context.Context) error {
