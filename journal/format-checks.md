@@ -61,3 +61,6 @@ RoundTrip is the weakest result, because each execution encodes two files of up 
 | `registry/packstore/pack` | DecodeEntry 4,764,640; Pack 4,820,468 |
 | `registry/server` | LoadConfig 567,850; ParseNodeAddress 738,620 |
 | `wire` | ReadBlock 4,062,195 |
+
+At 69031a94, all 63 targets ran for 15 s each on shared cores: 2,187,693 executions and no failing input. `FuzzAnalyze` of `delta/deflate` ended with
+"context deadline exceeded" at the end of its time, without an input, and then passed 60 s. That is a smoke test: `FuzzRoundTrip` of `delta` reached only 512 executions in a further 60 s.
