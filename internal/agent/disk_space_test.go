@@ -260,6 +260,16 @@ func TestInterruptedDownloadIsFinishedInLittleSpace(t *testing.T) {
 	}
 }
 
+func TestBasesFromACancelledDownloadNeedNoSpaceForCopies(t *testing.T) {
+	s := startSite(t)
+	robot := s.startSmallRobot(42*mebibyte, "--follow", followedTag)
+	s.rollBackDownload(robot, fileSizes{"first": 8 * mebibyte, "second": 7 * mebibyte}, 12*mebibyte)
+
+	files := fileSizes{"first": 8*mebibyte + 1, "second": 7*mebibyte + 1}
+	s.requireImage(followedTag, s.pushImage(followedTag, files), files, robot)
+	s.requireUplinkBytes(16 * mebibyte)
+}
+
 func TestArchiveThatLacksInodesKeepsACancelledDownload(t *testing.T) {
 	s := startSite(t)
 	robot, _ := s.startRolledBackRobot()

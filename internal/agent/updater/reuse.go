@@ -26,10 +26,11 @@ func (d *download) decodeReusedPlan(ctx context.Context, planID object.Digest, c
 		}
 	}
 
-	if err := d.decodeStoredBundles(ctx, planID, protocol.NewFullSegmentSet()); !isDiskFull(err) || sharedParts.IsEmpty() {
-		return err
+	err := d.decodeStoredBundles(ctx, planID, protocol.NewFullSegmentSet())
+	if isDiskFull(err) && !sharedParts.IsEmpty() {
+		err = d.decodeStoredBundles(ctx, planID, sharedParts)
 	}
-	if err := d.decodeStoredBundles(ctx, planID, sharedParts); err != nil {
+	if err != nil || sharedParts.IsEmpty() {
 		return err
 	}
 	return d.bases.Commit(ctx) // An installation would need space for copies of staged files.
