@@ -122,6 +122,21 @@ func TestNodeMovesOnExternalEtcdOnlyAfterItHasStopped(t *testing.T) {
 	moved.StartStoppedNodes()
 }
 
+// Both machines have valid certificates for the name, so the second one counts as a move of the first.
+func TestKnownIssueOldMachineLocksOutARestartingNodeOfItsName(t *testing.T) {
+	t.Parallel()
+	cluster, old := startWithExternalEtcd(t, 1, nil), servertest.New(t, 1)
+	config := cluster.Configs[0]
+	config.Nodes, config.Listen = old.Configs[0].Nodes, old.Configs[0].Listen
+	old.Configs[0] = config
+	cluster.StopNode(0)
+	old.StartStoppedNodes()
+
+	var err error
+	cluster.Nodes[0], err = server.Start(t.Context(), cluster.Configs[0], cluster.DataDirectories[0], slog.New(slog.DiscardHandler))
+	testenv.ExpectFailure(t, err == nil, err)
+}
+
 func TestWatchesLeaveAHungMemberOfExternalEtcd(t *testing.T) {
 	t.Parallel()
 	var hungEndpoint atomic.Value
