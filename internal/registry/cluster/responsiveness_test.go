@@ -34,9 +34,10 @@ func TestLeaderWithASlowDiskTransfersLeadership(t *testing.T) {
 	transaction.LockOutsideApply()
 	resume := sync.OnceFunc(transaction.Unlock)
 	defer resume()
-	slow.instance.Load().disk.durations.Store(&[diskSampleCount]time.Duration{time.Second})
 	var period context.Context
 	require.Eventually(t, func() bool {
+		// One slow sample makes an idle member probe its disk. A probe that ended just before the lock may overwrite it.
+		slow.instance.Load().disk.durations.Store(&[diskSampleCount]time.Duration{time.Second})
 		period = slow.WatchSpeed()
 		return period.Err() != nil && !slow.IsLeader()
 	}, testTimeout, stepInterval)
