@@ -13,4 +13,4 @@ The agent selects the one with the manifest of one of its imports. Before the fi
 
 **Open.** An agent that cannot see containerd's directory still uses Docker's, and lacks the fixes of saved archives and tag moves.
 
-**Test.** `TestContainerdStoreKeepsMinFreeOnContainerdsDisk`.
+**Tests.** `TestContainerdStoreKeepsMinFreeOnContainerdsDisk`, `TestKnownIssueContainerdStoreIgnoresMinFreeInAHiddenDirectory`.

@@ -276,3 +276,18 @@ func TestContainerdStoreRollsBackOnAFullDisk(t *testing.T) {
 	require.NoError(t, errors.Join(importer.RegisterImage(t.Context(), reference), os.Remove(fillerPath)))
 	e.requireSavedImage("build-1", 1)
 }
+
+func TestKnownIssueContainerdStoreIgnoresMinFreeInAHiddenDirectory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.runProgram("mount", "--mkdir", "--bind", testenv.CreateLoopFilesystem(t, "128M").MountPoint, "docker")
+	f.prefixes["containerd"] = append([]string{"unshare", "--mount", "--propagation", "slave", "sh", "-c", `mount --mkdir -t tmpfs -o size=32M tmpfs root && exec "$0" "$@"`}, f.prefixes["containerd"]...)
+	e := f.startContainerdStore()
+	require.NoError(t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(48 << 20))}))
+
+	err := e.importImage(e.newImporter(e.socketPath), storetest.NewImage("file"), reference)
+	if err != nil {
+		require.ErrorIs(t, err, store.ErrInsufficientSpace)
+	}
+	testenv.ExpectFailure(t, err != nil, "the import has used --min-free")
+}
