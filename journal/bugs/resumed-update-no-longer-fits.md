@@ -10,4 +10,4 @@
 
 **Cost.** None. A resumed update still needs those temporary files free beside all of its files and segments, which a first attempt checks only before the segments arrive. Waiving that could use `--min-free`.
 
-**Test.** `TestInterruptedDownloadIsFinishedInLittleSpace`.
+**Test.** `TestInterruptedDownloadIsFinishedInLittleSpace`. `TestKnownIssueResumedUpdateNeedsMoreSpaceThanItsFirstAttempt` shows what is still open.

@@ -379,15 +379,27 @@ func TestSegmentsOutliveAnUnreadableLog(t *testing.T) {
 	}
 }
 
+// isPlanKeptAfterRestart reports whether a plan is unexpired in a reopened store if its parts' modification times are age ago.
+func isPlanKeptAfterRestart(t *testing.T, age time.Duration) bool {
+	t.Helper()
+	directory, plan := t.TempDir(), newTestPlan("plan", 1, 2*protocol.MaxInlineBytes)
+	transfer := plan.addTo(t, openStore(t, directory))
+	plan.putMissing(t, transfer)
+	for _, described := range transfer.parts {
+		require.NoError(t, os.Chtimes(described.path, time.Time{}, time.Now().Add(-age)))
+	}
+	return openStore(t, directory).ListPlans()[0].StartTime != 0
+}
+
 func TestPlanExpiresOnlyAtAPlausibleAge(t *testing.T) {
 	t.Parallel()
 	for age, isKept := range map[time.Duration]bool{time.Hour: true, MaxCancelledPlanAge + time.Hour: false, time.Since(time.Unix(600, 0)): true} {
-		directory, plan := t.TempDir(), newTestPlan("plan", 1, 2*protocol.MaxInlineBytes)
-		transfer := plan.addTo(t, openStore(t, directory))
-		plan.putMissing(t, transfer)
-		for _, described := range transfer.parts {
-			require.NoError(t, os.Chtimes(described.path, time.Time{}, time.Now().Add(-age)))
-		}
-		require.Equal(t, isKept, openStore(t, directory).ListPlans()[0].StartTime != 0, "age %s", age)
+		require.Equal(t, isKept, isPlanKeptAfterRestart(t, age), "age %s", age)
 	}
+}
+
+func TestKnownIssueClockThatWas45DaysBehindExpiresAPlan(t *testing.T) {
+	t.Parallel()
+	const clockOffset = 45 * 24 * time.Hour
+	testenv.ExpectFailure(t, isPlanKeptAfterRestart(t, clockOffset), "a new plan has expired after a clock correction of", clockOffset)
 }
