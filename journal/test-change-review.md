@@ -107,17 +107,28 @@ The reviewer was a model that did not write the changes. It read every changed t
 | d9bb27f: two budget tests wait 12 and 24 s for a deletion, not 90 s | Accepted. A starved agent could hide a fault, but not fail the test | Each fails without its fix |
 | 9ad1ed6: the disk fills at the first `create` only | As strict | Four of five cases fail if the start is repeated on the disk. The former test no longer shows its bug |
 | 8526c9b: the test of the mount table hides the loop devices | As strict | It fails if mount tables are not read. The former known issue no longer shows its bug |
-| 0aa47ac, 3632b0e: binaries of releases 1 and 2 replace two tests of a restore | Stricter for requests and starts. **Weaker for tags** | It fails without the undecodable record among the tokens, but passes without that among the tags |
-| b312a0a: the failed override's log has no lineage; a new scenario of the lineage model | Accepted. The model's checkers and other scenarios are unchanged | The former set-up still loses its write, but neither earlier release's binary contains the key that it stored |
-| 044f046: the unsent file of two plans | **Weaker:** a random pause adds up to 12 s to its 2 minutes | The former test no longer shows its bug, and the new one passes with 108 s |
+| 0aa47ac, 3632b0e: binaries of releases 1 and 2 replace two tests of a restore | Stricter for requests and starts. **Weaker for tags; repaired** in 7012d35 | It failed without the undecodable record among the tokens, but passed without that among the tags. It now requires both in the node's log, and `TestStoreWithoutAFenceReadsNoTagsAfterARestore` fails without the second |
+| b312a0a: `TestFailedOverrideOfRelease2ReplacesNothing` became plain, and its log has no lineage; a new scenario of the lineage model | Accepted. The model's checkers and other scenarios are unchanged | The former set-up still loses its write, but neither earlier release's binary contains the key that it stored |
+| 044f046: the unsent file of two plans | **Weaker; repaired** in 4a5a2b8 | A random pause added up to 12 s to its 2 minutes. It now waits 108 s after that pause, and passes. The former test no longer shows its bug |
 | 044f046: the planner model has `PartialPlans`, and two seeds became plain | Accepted. Those seeds need the model's change, which is the registry's rule. No checker changed | Run with the former model; compared with `findSharedParts` |
 | 76a5bcd: three known issues of Docker's containerd store became plain | Stricter. CI skipped them, and now runs them with a mock of Docker | Each fails if containerd's directory is not found. Not run with Docker |
 | 76a5bcd: the snapshotter's list of images has the fallback record | A changed expectation. The list is still exact | Only read |
-| ab2475d: 128 versions replace eight withdrawals | A changed expectation, which is the fix | Only read |
-| 83a6c73: a rotation waits for the second robot | A changed expectation, which is the fix. The test requires the refusal before that | Run |
+| ab2475d: 128 versions replace eight withdrawals in `TestVersionPrefixesKeepTheLatestElements` and `TestWithdrawalIsRememberedAfterItLeavesTheRecord` | A changed expectation, which is the fix. Every former case remains, and the withdrawal must still leave the record | Run |
+| 83a6c73: the rotation in `TestRetirementThatARobotProvesCanBeRepeated` waits for the second robot | A changed expectation, which is the fix. The test requires the refusal before that | Run |
+| 83a6c73: `TestRotationIsRefusedOnceARobotProvesNewerKeys` expects the new error message | As strict. It requires the same refusals | Run |
 | 1f69415, c5eab71, 6eacf7c and the others | As strict or stricter. Every former case of the withdrawal table remains | Only read |
 
 Most new tests with processes, mounts or clusters passed 3 to 15 runs with `-race` on four overloaded cores, and none failed.
 
 Four rows had left the README's known issues although their fixes have conditions. The mount without a pin holder needs a loop device, and has a narrower row and a test again.
 The three fixes for Docker's containerd store need containerd's directory, and a tag is still deleted and created if its load fails.
+
+## The slow leader's test, at ace2948
+
+`TestLeaderWithASlowDiskTransfersLeadership` timed out once in CI. The suspected cause is a finishing probe that overwrote the test's slow
+sample, so that the idle member never probed again. The test now stores the sample at each poll. The author forced that order, with a sleep
+of 400 ms before `measureCommit` stores its sample and the lock taken in that window: the former test hung in 6 of 6 runs, the new one in 0 of 6.
+
+A model that did not write the change judged it **as strict**, without repeating that experiment. No assertion or timeout changed. The sample
+alone counts as 333 ms, below the threshold of 400 ms, so a real probe must still hang. The stores end before the check of the recovery.
+The test fails if `getCommitDuration` ignores a running commit, and without `MoveLeader`. It passed 15 of 15 runs with `-race`.
