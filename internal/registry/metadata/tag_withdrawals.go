@@ -12,6 +12,7 @@ import (
 // loses that rank, and between two versions of the tag, the tag's order applies. A move to an earlier version withdraws those that
 // it passes, unless a rollout makes it. A rollback, and the return from a candidate to the tag's version, withdraw the
 // site's previous version in any case. A rollback undoes one move, so it passes no other version of the tag.
+// An unpin to a candidate does not withdraw the tag's version, which is that candidate's fallback.
 // What is withdrawn from the tag is withdrawn from every site that has another version.
 type withdrawalRule struct {
 	previous protocol.TagEvent
@@ -114,7 +115,8 @@ func (r withdrawalRule) findWithdrawnGroup(site string, overrides []protocol.Ove
 	order := r.sortVersions(overrides)
 	if afterIndex := slices.Index(order, after); afterIndex >= 0 {
 		for _, version := range order[afterIndex+1 : max(afterIndex, slices.Index(order, before))+1] {
-			if !slices.Contains(order[:afterIndex+1], version) && (action != protocol.RolloutRollBack || !isNamed(version)) {
+			isFallback := hasCandidate(next, site) && version == getSiteVersion(next, "")
+			if !isFallback && !slices.Contains(order[:afterIndex+1], version) && (action != protocol.RolloutRollBack || !isNamed(version)) {
 				group = group.ExtendGroup(version)
 			}
 		}

@@ -46,7 +46,7 @@ func (m *siteModel) applyMove(site string, action protocol.RolloutAction, previo
 	if isRollout := hasCandidate(next) && action != protocol.RolloutUnpin || action == protocol.RolloutExpand; before != after && !isRollout {
 		areNamed := m.findTagRank(before) >= 0 && m.findTagRank(after) >= 0
 		for _, release := range m.releases {
-			if action == protocol.RolloutRollBack && m.findTagRank(release.version) >= 0 {
+			if action == protocol.RolloutRollBack && m.findTagRank(release.version) >= 0 || hasCandidate(next) && release.version == next.Version[0] {
 				continue
 			}
 			if rank := m.findRank(release.version, areNamed); m.findRank(after, areNamed) < rank && rank <= m.findRank(before, areNamed) {
