@@ -64,8 +64,8 @@ type NodeStatus struct {
 	FormatVersion int `cbor:"25,keyasint,omitempty" json:"-"`
 	// RobotTrustSignatures are the signatures of the longest extension of the cluster's TrustChain that a robot has proved.
 	RobotTrustSignatures [][]byte `cbor:"35,keyasint,omitempty" json:"-"`
-	// RobotWithUnprovenKeys is SITE/NAME of a robot that has reported further changes since the node's start, if any.
-	RobotWithUnprovenKeys string `cbor:"42,keyasint,omitempty" json:"-"`
+	// RobotsWithUnprovenKeys has SITE/NAME of each robot that has reported further changes since the node's start.
+	RobotsWithUnprovenKeys []string `cbor:"42,keyasint,omitempty" json:"-"`
 }
 
 // ReplicationStatus counts live packs by the replicas that reachable nodes confirm.
@@ -87,6 +87,6 @@ type ClusterStatus struct {
 	// IsRestoring is set while a restore is unfinished.
 	IsRestoring bool `cbor:"19,keyasint,omitempty" json:"is_restoring,omitempty"`
 	// AwaitedRobot is SITE/NAME of a robot from before the latest restore or forced quorum that has not reported since,
-	// or else, in such a cluster, a NodeStatus.RobotWithUnprovenKeys.
+	// or else, in such a cluster, one of NodeStatus.RobotsWithUnprovenKeys.
 	AwaitedRobot string `cbor:"41,keyasint,omitempty" json:"-"`
 }

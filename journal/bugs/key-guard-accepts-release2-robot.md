@@ -10,7 +10,7 @@
 
 **Cost.** One field of a node's status. In such a cluster, a false report makes key changes need `--accept-outdated-keys` until that robot is removed or revoked.
 
-**Open** (node-restart-forgets-unproven-keys, found by another such tester). A node keeps only the latest report, in memory, so after its restart the rotation succeeds until the robot
+**Open** (node-restart-forgets-unproven-keys, found by another such tester). A node keeps these reports only in memory, so after its restart the rotation succeeds until the robot
 connects again. Storing the report was not attempted.
 
 **Test.** `TestUnprovenTrustNumberBlocksARotationAfterARestore`, `TestKnownIssueNodeRestartForgetsAnUnprovenTrustNumber`.

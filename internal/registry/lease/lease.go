@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -51,8 +50,8 @@ type Service struct {
 	downloads sync.Map
 
 	createPlan PlanFunc
-	// trustClaim is the latest report of key changes that this node lacked.
-	trustClaim atomic.Pointer[trustClaim]
+	// trustClaims maps a robotID to the chain length (int) in its latest report of key changes that this node lacked.
+	trustClaims sync.Map
 
 	processID ProcessID
 	sentMutex sync.Mutex

@@ -86,7 +86,7 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	trust := s.config.Metadata.GetTrustUpdate(caller.Site)
 	if number := first.Lease.TrustVersion.ChainLength; number > max(len(trust.Chain), len(s.config.Metadata.GetRobotTrustSignatures())) {
 		decision.MissingTrustNumber = len(trust.Chain) + 1
-		s.trustClaim.Store(&trustClaim{robotID{caller.Site, caller.Robot}, number})
+		s.trustClaims.Store(robotID{caller.Site, caller.Robot}, number)
 		s.config.Logger.Warn("a robot reports key changes that this node lacks", "site", caller.Site, "robot", caller.Robot, "trust_number", number)
 	}
 	decision.TrustUpdate, current.trustVersion = trust.Subtract(first.Lease.TrustVersion), trust.Version()

@@ -6,18 +6,17 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-type trustClaim struct {
-	robotID
-	chainLength int
-}
-
-// FindRobotWithUnprovenKeys returns protocol.NodeStatus.RobotWithUnprovenKeys.
-func (s *Service) FindRobotWithUnprovenKeys() string {
-	claim, store := s.trustClaim.Load(), s.config.Metadata
-	if claim == nil || claim.chainLength <= max(len(store.GetTrustUpdate(claim.Site).Chain), len(store.GetRobotTrustSignatures())) {
-		return ""
+// ListRobotsWithUnprovenKeys returns protocol.NodeStatus.RobotsWithUnprovenKeys.
+func (s *Service) ListRobotsWithUnprovenKeys() (names []string) {
+	store := s.config.Metadata
+	knownLength := max(len(store.GetTrustUpdate("").Chain), len(store.GetRobotTrustSignatures()))
+	for key, value := range s.trustClaims.Range {
+		robot, _ := key.(robotID)
+		if chainLength, _ := value.(int); chainLength > knownLength {
+			names = append(names, robot.Site+"/"+robot.Robot)
+		}
 	}
-	return claim.Site + "/" + claim.Robot
+	return names
 }
 
 // endOnTrustChange ends the session once the site's trust differs from known. The leader keeps its lease, and

@@ -52,3 +52,14 @@ func TestKnownIssueNodeRestartForgetsAnUnprovenTrustNumber(t *testing.T) {
 	cluster.StartStoppedNodes()
 	testenv.ExpectFailure(t, rotateKeys() != nil, "the rotation forked the trust chain")
 }
+
+func TestRobotRemovalKeepsTheUnprovenTrustNumberOfAnotherRobot(t *testing.T) {
+	t.Parallel()
+	cluster, rotateKeys := startClusterWithUnprovenReport(t)
+	lastReporter := cluster.NewClient(cluster.EnrollRobot("depot", "retired").Token)
+	_, err := lastReporter.OpenSession(t.Context(), protocol.LeaseRequest{TrustVersion: protocol.TrustVersion{ChainLength: 1}})
+	require.NoError(t, err)
+
+	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RemoveRobot, protocol.RobotRequest{Site: "depot", Robot: "retired"})
+	require.ErrorContains(t, rotateKeys(), "/picker ")
+}

@@ -42,7 +42,7 @@ func (n *Node) getNodeStatus(ctx context.Context, _ protocol.Empty) (protocol.No
 	status := protocol.NodeStatus{State: protocol.NodeJoining, Error: n.getWaitReason()}
 	_ = n.useServices(ctx, func(ctx context.Context) error { // Without services, the node is joining.
 		status = n.probeQuorum(ctx)
-		status.RobotTrustSignatures, status.RobotWithUnprovenKeys = n.Metadata.GetRobotTrustSignatures(), n.leases.FindRobotWithUnprovenKeys()
+		status.RobotTrustSignatures, status.RobotsWithUnprovenKeys = n.Metadata.GetRobotTrustSignatures(), n.leases.ListRobotsWithUnprovenKeys()
 		if err := n.Packs.CheckHealth(); err != nil {
 			status.StorageError = err.Error()
 		}
