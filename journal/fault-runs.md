@@ -272,6 +272,18 @@ With seeds from 81000000 and 40 s each, `paused-rollouts`, `membership` and `cor
 `retention` with seed 10 and 45 s, by 82 KB, at 72599c1. Seed 2, which CI runs, failed once in four runs, by 781 KB; that run's cause was not traced.
 After the [planner's fix](bugs/cancelled-base-displaces-complete-base.md) for seed 10, seed 2 passed 15 of 15 runs, at least 319 KB below the limit.
 
+## Overlapping schedules on saturated processors
+
+Two campaigns of `overlapping-releases` and `overlapping-damage` from seed 89400000 ended early, each on `contained-damage`. No other checker failed.
+
+| Commit | Machine of 32 cores | Faults | Late updates of a damaged robot's peers |
+|---|---|--:|---|
+| 3878804 | 8 runs beside other checks; load average about 170 | 95 | Seed 89400003: 25.0 s for a limit of 20.3 |
+| 32f7d57 | 16 runs; load average about 150 | 196 | Seed 89400003: 22.6 s for 20.6. Seed 89400001: 25.1 s for 20.1 |
+
+In the first, the leader waited 4.8 s for the plan of a manifest and 7.6 s for that of the files and its first bundle. The other two traces were not read.
+With only those two seeds running, the slowest of 37 updates took 9.7 s. That points to the known delay on saturated processors, which remains open; it is no fix.
+
 ## Mistakes in the harness
 
 - Runs passed while every OCI push failed with 404, because a failed write violates nothing. OCI pushers, collectors and lease clients must now
