@@ -41,8 +41,11 @@ func (s *pacedSocket) followRoundTrip(connection *net.TCPConn, roundTrip time.Du
 	}
 }
 
-// isUnresponsive reports that the latest sample found the socket in a retransmission timeout.
-func (s *pacedSocket) isUnresponsive() bool { return s.info != nil && s.info.Backoff > 0 }
+// isUnresponsive reports that the latest sample found the socket in a retransmission timeout. Without TCP timestamps,
+// Backoff stays set after the retransmissions are acknowledged.
+func (s *pacedSocket) isUnresponsive() bool {
+	return s.info != nil && s.info.Backoff > 0 && s.info.Unacked > 0
+}
 
 // countNewBytes returns the bytes that s.info shows as delivered, and as lost, since the previous call.
 func (s *pacedSocket) countNewBytes() (deliveredBytes, lostBytes float64) {

@@ -98,3 +98,17 @@ func TestClientsTakeTurnsAndEachIsServedByRank(t *testing.T) {
 		}
 	}
 }
+
+// Without TCP timestamps, the kernel resets Backoff only when it measures the round trip of new data.
+func TestSocketGetsATurnOnceItsRetransmissionsAreAcknowledged(t *testing.T) {
+	t.Parallel()
+	var pacers PacerSet
+	sender := addTestSender(t.Context(), t, &pacers, "site")
+	sender.pacer.isSampling = true // The test provides the samples.
+	socket := sender.pacer.sockets[sender.socket.TCPConn]
+
+	socket.info = &unix.TCPInfo{Backoff: 1, Unacked: 1}
+	require.Equal(t, unresponsiveDelay, sender.RequestTurn(Rank{}, 1))
+	socket.info = &unix.TCPInfo{Backoff: 1}
+	require.Zero(t, sender.RequestTurn(Rank{}, 1))
+}
