@@ -34,7 +34,7 @@ type RemoveNodeRequest struct {
 // NodeState is a registry node's part in the metadata quorum.
 type NodeState string
 
-// The node states. With external etcd, a node that can read the metadata counts as a voter.
+// The node states.
 const (
 	NodeVoter       NodeState = "voter"
 	NodeJoining     NodeState = "joining"

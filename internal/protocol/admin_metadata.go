@@ -3,7 +3,7 @@ package protocol
 import "time"
 
 // CheckMetadata makes every node verify its metadata files, and returns the result by node name. A node that does not
-// answer is absent. The result is empty with an external etcd.
+// answer is absent.
 var CheckMetadata = NewRoute[Empty, map[string]MetadataStatus]("cluster/check-metadata", ScopeAdmin)
 
 // MetadataStatus describes one node's copy of the metadata.

@@ -1,5 +1,5 @@
 // Package cluster runs the etcd cluster that holds the metadata: a member inside each node, with the rules by which
-// it joins and recovers, or a connection to an external etcd.
+// it joins and recovers.
 package cluster
 
 import (

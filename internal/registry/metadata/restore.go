@@ -123,7 +123,6 @@ func (s *Store) beginRestore(ctx context.Context, previous Record[restoreState],
 	}
 
 	transaction := Transaction{If: conditions, Then: []Operation{s.restores.Put(restoreStateKey, state), s.restores.Put(activeRestoreKey, state)}}
-	s.prepareReplacement(&transaction)
 	_, err := s.Commit(ctx, transaction)
 	return err
 }

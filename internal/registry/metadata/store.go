@@ -37,7 +37,7 @@ var (
 	ErrConflict = errors.New("metadata changed concurrently")
 )
 
-// Backend is a connection to an etcd cluster: a cluster.Member or the result of cluster.ConnectExternal.
+// Backend is a connection to an etcd cluster: cluster.Member implements it.
 type Backend interface {
 	// Client returns an etcd client that supports at least Do, Watch and RequestProgress.
 	Client() *clientv3.Client
@@ -55,12 +55,8 @@ type Backend interface {
 
 // Options configures a Store.
 type Options struct {
-	// Signer signs tag records. Its ClusterID separates this registry's keys from others in the same etcd.
+	// Signer signs tag records. Its ClusterID is part of every key.
 	Signer protocol.Signer
-	// InstanceID, unless empty, separates the keys of registries with one ClusterID.
-	InstanceID string
-	// IsEtcdShared is set if other instances may use the same etcd. A restore into one of them then disables this one.
-	IsEtcdShared bool
 	// NodeName must be unique among the open stores of a cluster.
 	NodeName string
 	Logger   *slog.Logger
@@ -75,8 +71,6 @@ type Store struct {
 	keyPrefix     string
 	outcomeSlots  chan *outcomeSlot
 	unknownFields unknownFields
-	// fence is nil unless Options.IsEtcdShared is set.
-	fence *instanceFence
 	// conflictRetries lets one request at a time repeat its transaction after a conflict.
 	conflictRetries *semaphore.Weighted
 
@@ -121,12 +115,9 @@ func Open(ctx context.Context, backend Backend, options Options) (*Store, error)
 		client:    backend.Client(),
 		logger:    options.Logger,
 		signer:    options.Signer,
-		keyPrefix: getKeyPrefix(options.Signer.ClusterID, options.InstanceID),
+		keyPrefix: "/wisp/v1/" + options.Signer.ClusterID + "/",
 
 		conflictRetries: semaphore.NewWeighted(1),
-	}
-	if options.IsEtcdShared {
-		s.fence = newInstanceFence(options.Signer.ClusterID, options.InstanceID)
 	}
 	s.lifetime, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	s.outcomeSlots = newOutcomeSlots(s.keyPrefix + "receipts/" + options.NodeName + "/")
@@ -175,7 +166,7 @@ func (s *Store) executeOperation(ctx context.Context, operation clientv3.Op) (cl
 		if err != nil {
 			return clientv3.OpResponse{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
-		response, err := s.fence.sendOperation(attemptContext, s.client, operation)
+		response, err := s.client.Do(attemptContext, operation)
 		if errors.Is(attemptContext.Err(), context.DeadlineExceeded) {
 			timeoutCount++
 		}
@@ -183,7 +174,7 @@ func (s *Store) executeOperation(ctx context.Context, operation clientv3.Op) (cl
 		if err == nil || isPermanent(err) {
 			return response, err
 		}
-		if time.Now().After(deadline) || s.lifetime.Err() != nil || errors.Is(err, errReplaced) {
+		if time.Now().After(deadline) || s.lifetime.Err() != nil {
 			// The attempt's context error is not wrapped: it is not the caller's.
 			return response, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 		}

@@ -26,7 +26,7 @@ func (n *Node) authenticateRequest(request *http.Request) (access.Principal, err
 		if cluster.IsOpenToRemovedNodes(request.URL.Path) {
 			return access.Principal{Scope: protocol.ScopeNode}, nil
 		}
-		return access.Principal{Scope: protocol.ScopeNode}, n.authorizeNode(request.TLS.PeerCertificates[0].Subject.CommonName)
+		return access.Principal{Scope: protocol.ScopeNode}, n.member.AuthorizeNode(request.TLS.PeerCertificates[0].Subject.CommonName)
 	}
 	token := getToken(request)
 	if token == "" {

@@ -16,7 +16,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
@@ -37,11 +36,13 @@ type Config struct {
 	Listen         string        `toml:"listen" comment:"IP:port for clients and for other nodes."`
 	RaftListen     string        `toml:"raft_listen" comment:"IP:port for metadata replication between nodes."`
 	AdminTokenHash object.Digest `toml:"admin_token_hash" comment:"SHA-256 of the first admin token."`
-	InstanceID     string        `toml:"instance_id,omitempty" comment:"Separates this cluster from the one that it replaces in an external etcd."`
 	// KeepsOriginalLayers is as in distribution.Config.
 	KeepsOriginalLayers bool          `toml:"keep_original_layers,omitempty"`
-	ExternalEtcd        *ExternalEtcd `toml:"external_etcd,omitempty"`
 	Nodes               []NodeAddress `toml:"nodes"`
+
+	// InstanceID and ExternalEtcd occur in files that release 3 wrote. The first is ignored, and the second is refused.
+	InstanceID   string         `toml:"instance_id,omitempty"`
+	ExternalEtcd map[string]any `toml:"external_etcd,omitempty"`
 
 	// HandleFatalError is as in cluster.Config.
 	HandleFatalError func() `toml:"-"`
@@ -62,14 +63,6 @@ func (a NodeAddress) Endpoint() string { return "https://" + a.Address }
 
 func (a NodeAddress) toNode() metadata.Node {
 	return metadata.Node{Name: a.Name, Endpoint: a.Endpoint(), RaftAddress: a.RaftAddress, FormatVersion: metadata.FormatVersion}
-}
-
-// ExternalEtcd replaces the embedded etcd. Relative paths start at the configuration file's directory.
-type ExternalEtcd struct {
-	Endpoints       []string `toml:"endpoints"`
-	CAFile          string   `toml:"ca_file"`
-	CertificateFile string   `toml:"certificate_file"`
-	KeyFile         string   `toml:"key_file"`
 }
 
 // LoadConfig reads and validates a configuration file. Unknown keys are errors.
@@ -97,8 +90,8 @@ func (c Config) validateValues() error {
 	switch {
 	case !slices.ContainsFunc(c.Nodes, func(node NodeAddress) bool { return node.Name == c.Name }):
 		return fmt.Errorf("name %q is not listed in nodes", c.Name)
-	case c.ExternalEtcd != nil && len(c.ExternalEtcd.Endpoints) == 0:
-		return errors.New("external_etcd.endpoints is empty")
+	case c.ExternalEtcd != nil:
+		return errors.New(`external_etcd is no longer supported: run "wisp backup create" with release 3, and restore that backup into nodes with empty data directories`)
 	case c.AdminTokenHash.IsZero():
 		return errors.New("admin_token_hash is missing")
 	}
@@ -108,18 +101,6 @@ func (c Config) validateValues() error {
 		}
 	}
 	return errors.Join(protocol.ValidateName("cluster", c.ClusterID), validateNodes(c.Nodes))
-}
-
-// resolvePath interprets a path from the configuration. An empty path stays empty.
-func (c Config) resolvePath(path string) string {
-	if path == "" || filepath.IsAbs(path) {
-		return path
-	}
-	return filepath.Join(c.directory, path)
-}
-
-func (c Config) resolveTLSFiles(caFile, certificateFile, keyFile string) cluster.TLSFiles {
-	return cluster.TLSFiles{CAFile: c.resolvePath(caFile), CertificateFile: c.resolvePath(certificateFile), KeyFile: c.resolvePath(keyFile)}
 }
 
 // ValidateNodeCount checks the size of a cluster.

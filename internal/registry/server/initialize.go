@@ -1,7 +1,6 @@
 package server
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -29,7 +28,8 @@ type clusterSecrets struct {
 	Keys           credentials.Cluster `cbor:"1,keyasint"`
 	ExtraHosts     []string            `cbor:"2,keyasint,omitempty"`
 	AdminTokenHash object.Digest       `cbor:"3,keyasint"`
-	InstanceID     string              `cbor:"4,keyasint,omitempty"`
+	// Release 3 used key 4.
+
 	// keepsOriginalLayers is not stored, but read from the nodes' configurations.
 	keepsOriginalLayers bool
 }
@@ -73,7 +73,7 @@ func (d ClusterDirectory) InitializeFrom(source ClusterDirectory, nodes []NodeAd
 	if err != nil {
 		return err
 	}
-	secrets.ExtraHosts, secrets.InstanceID = append(secrets.ExtraHosts, extraHosts...), rand.Text()
+	secrets.ExtraHosts = append(secrets.ExtraHosts, extraHosts...)
 	return d.initializeWithKeys(secrets, nodes)
 }
 
@@ -147,7 +147,7 @@ func (d ClusterDirectory) writeNode(secrets clusterSecrets, nodes []NodeAddress,
 	}
 	if !slices.Contains(config.Nodes, node) {
 		config = Config{
-			Version: configVersion, ClusterID: secrets.Keys.Trust.ClusterID, AdminTokenHash: secrets.AdminTokenHash, InstanceID: secrets.InstanceID,
+			Version: configVersion, ClusterID: secrets.Keys.Trust.ClusterID, AdminTokenHash: secrets.AdminTokenHash,
 			Name: node.Name, Listen: chooseListenAddress(host, port), RaftListen: chooseListenAddress(raftHost, raftPort),
 			KeepsOriginalLayers: secrets.keepsOriginalLayers,
 		}

@@ -3,14 +3,12 @@ package server
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
-	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 func listAddresses(status protocol.ClusterStatus) (addresses []NodeAddress) {
@@ -45,9 +43,6 @@ func (n *Node) registerNode(ctx context.Context) error {
 	if err := n.Metadata.CheckFormatVersion(ctx); err != nil {
 		return err
 	}
-	if err := n.requireUnusedName(ctx); err != nil {
-		return err
-	}
 	if err := n.recordNode(ctx); err != nil {
 		return err
 	}
@@ -55,29 +50,8 @@ func (n *Node) registerNode(ctx context.Context) error {
 
 	return n.Metadata.FollowNodes(ctx, func(nodes []metadata.Node) {
 		n.nodes.Store(&nodes)
-		if n.member != nil {
-			n.member.SetNodes(nodes)
-		}
+		n.member.SetNodes(nodes)
 	})
-}
-
-// requireUnusedName fails if a node with this one's name serves at another address. The embedded etcd checks that at the admission.
-func (n *Node) requireUnusedName(ctx context.Context) error {
-	if n.member != nil {
-		return nil
-	}
-	nodes, err := n.Metadata.ListNodes(ctx)
-	self, _ := metadata.FindNode(n.config.listNodes(), n.config.Name)
-	recorded, isFound := metadata.FindNode(nodes, self.Name)
-	if !isFound || recorded.Endpoint == self.Endpoint {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
-	defer cancel()
-	if status, err := getNodeStatus.Invoke(ctx, transport.RequirePeer(n.transport, self.Name), recorded.Endpoint, protocol.Empty{}); err == nil && status.State == protocol.NodeVoter {
-		return fmt.Errorf("another node with the name %s serves at %s", self.Name, recorded.Endpoint)
-	}
-	return nil
 }
 
 func (n *Node) recordNode(ctx context.Context) error {
@@ -107,22 +81,6 @@ func (n *Node) recordStartedNodes(ctx context.Context) {
 			})
 		})
 	}
-}
-
-// authorizeNode refuses a removed node, whose certificate stays valid until the keys are retired.
-func (n *Node) authorizeNode(name string) error {
-	if n.member != nil {
-		return n.member.AuthorizeNode(name)
-	}
-	if nodes := n.nodes.Load(); nodes != nil && !slices.Contains(metadata.ListNodeNames(*nodes), name) {
-		return metadata.NewUnknownNodeError(name)
-	}
-	return nil
-}
-
-// isRemovedFromExternalEtcd reports whether this node was removed, but keeps the quorum of an external etcd.
-func (n *Node) isRemovedFromExternalEtcd() bool {
-	return n.member == nil && n.authorizeNode(n.config.Name) != nil
 }
 
 // recordOwnAddress makes this node's configuration the source of its address. The first start records all configured nodes.
@@ -167,7 +125,7 @@ func (n *Node) addNode(ctx context.Context, request protocol.AddNodeRequest) err
 		version, err := n.Metadata.GetMinFormatVersion(ctx)
 		node := added.toNode()
 		node.FormatVersion = version
-		node.IsUnstarted = n.member != nil && version >= metadata.Release3FormatVersion // Release 2 would admit such a node.
+		node.IsUnstarted = version >= metadata.Release3FormatVersion // Release 2 would admit such a node.
 		return append(nodes, node), err
 	})
 }
@@ -199,7 +157,7 @@ func (n *Node) removeNode(ctx context.Context, request protocol.RemoveNodeReques
 		return err
 	}
 	// This node's own eviction may interrupt CompleteUpgrade. The next start of a node repeats it.
-	if err := n.Metadata.CompleteUpgrade(ctx); err != nil && request.Name != n.config.Name || n.member == nil {
+	if err := n.Metadata.CompleteUpgrade(ctx); err != nil && request.Name != n.config.Name {
 		return err
 	}
 	return n.member.WaitForEviction(ctx, request.Name)

@@ -48,16 +48,14 @@ type Node struct {
 	logger        *slog.Logger
 	credentials   *credentials.Node
 	transport     *transport.PeerPool
-	backend       metadata.Backend
 	platformGuard ingest.PlatformGuard
 	visibility    *visibility.Index
 	fleet         *fleet.Service
 	leases        *lease.Service
-	// member is nil with external etcd.
-	member      *cluster.Member
-	server      *http.Server
-	serveErrors chan error
-	closers     []func() error
+	member        *cluster.Member
+	server        *http.Server
+	serveErrors   chan error
+	closers       []func() error
 	// Handshakes have their own queue, because a client cannot ping a node until its handshake ends.
 	handshakes, downloads *stepQueue
 
@@ -67,8 +65,6 @@ type Node struct {
 	services atomic.Pointer[serviceSet]
 	// epoch is that of the metadata on which the services were opened.
 	epoch uint64
-	// instanceID is metadata.Options.InstanceID.
-	instanceID string
 	// stopEpochWatch, unless nil, returns once the services are no longer opened again.
 	stopEpochWatch func()
 	// startupRouter serves the routes that need no metadata.
@@ -129,7 +125,6 @@ func (n *Node) startComponents(ctx context.Context) (err error) {
 		return err
 	}
 	access.Register(startupRouter, getNodeStatus, n.getNodeStatus)
-	access.Register(startupRouter, getUsedInstanceID, n.getUsedInstanceID)
 	n.registerHealthRoutes(startupRouter)
 	startupRouter.Handle("/", protocol.ScopePublic, http.HandlerFunc(n.dispatchToServices))
 	n.server = transport.NewServer(startupRouter, n.handshakes.throttleHandshakes(n.credentials.NewServerTLSConfig()))
@@ -137,30 +132,24 @@ func (n *Node) startComponents(ctx context.Context) (err error) {
 	n.deferStop(func() { _ = listener.Close() }) // The server closes it first, unless ServeTLS has not begun.
 	n.deferStop(n.transport.CloseIdleConnections)
 
-	if n.backend, err = n.startBackend(ctx); err != nil {
+	if err := n.member.Start(ctx); err != nil {
 		return err
 	}
-	n.deferStop(n.backend.Close)
+	n.deferStop(n.member.Close)
 	return n.startServices(ctx)
 }
 
-func (n *Node) startBackend(ctx context.Context) (metadata.Backend, error) {
-	if external := n.config.ExternalEtcd; external != nil {
-		return cluster.ConnectExternal(external.Endpoints, n.config.resolveTLSFiles(external.CAFile, external.CertificateFile, external.KeyFile))
-	}
-	return n.member, n.member.Start(ctx)
-}
-
 func (n *Node) createMember(router *access.Router) (err error) {
-	if n.config.ExternalEtcd != nil {
-		return nil
-	}
 	config := cluster.Config{
 		Directory:     filepath.Join(n.dataDirectory, "etcd"),
 		ListenAddress: n.config.RaftListen,
-		TLS:           n.config.resolveTLSFiles(credentials.CAFileName, credentials.NodeCertificateFileName, credentials.NodeKeyFileName),
-		Transport:     n.transport,
-		Logger:        n.logger,
+		TLS: cluster.TLSFiles{
+			CAFile:          filepath.Join(n.config.directory, credentials.CAFileName),
+			CertificateFile: filepath.Join(n.config.directory, credentials.NodeCertificateFileName),
+			KeyFile:         filepath.Join(n.config.directory, credentials.NodeKeyFileName),
+		},
+		Transport: n.transport,
+		Logger:    n.logger,
 
 		HandleFatalError: n.config.HandleFatalError,
 	}
@@ -182,9 +171,7 @@ func (n *Node) createMember(router *access.Router) (err error) {
 func (n *Node) Wait(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
-		if n.member != nil {
-			n.member.PrepareStop(context.WithoutCancel(ctx))
-		}
+		n.member.PrepareStop(context.WithoutCancel(ctx))
 		return nil
 	case err := <-n.serveErrors:
 		return fmt.Errorf("serve %s: %w", n.config.Listen, err)

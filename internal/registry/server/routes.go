@@ -40,7 +40,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.AddNode, withEmptyResponse(n.addNode))
 	access.Register(router, protocol.DrainNode, withEmptyResponse(n.drainNode))
 	access.Register(router, protocol.RemoveNode, withEmptyResponse(n.removeNode))
-	access.Register(router, protocol.ApplyRestoreStep, n.applyRestoreStep)
+	access.Register(router, protocol.ApplyRestoreStep, n.Metadata.ApplyRestoreStep)
 	access.Register(router, protocol.Enroll, n.enrollRobot)
 	access.Register(router, protocol.GetClusterStatus, n.getClusterStatus)
 	access.Register(router, protocol.CheckMetadata, n.checkMetadata)

@@ -27,7 +27,7 @@ type serviceSet struct {
 // revisions again, which invalidates every cache. ctx bounds only the call.
 func (n *Node) startServices(ctx context.Context) error {
 	closerCount := len(n.closers)
-	if err := n.openServicesWithRetry(ctx); err != nil || n.member == nil {
+	if err := n.openServicesWithRetry(ctx); err != nil {
 		return err
 	}
 
@@ -83,7 +83,7 @@ func (n *Node) holdServices(use func(*access.Router) error, abort func()) error 
 	}
 	defer n.requestLock.RUnlock()
 	services := n.services.Load()
-	if services == nil || n.isRemovedFromExternalEtcd() {
+	if services == nil {
 		return errNotServing
 	}
 
@@ -113,7 +113,7 @@ func (n *Node) dispatchToServices(writer http.ResponseWriter, request *http.Requ
 		handler := func(writer http.ResponseWriter, request *http.Request) {
 			serveUnlessSlow(n.Packs.WatchDisk(), router, writer, request)
 		}
-		serveUnlessSlow(n.watchSpeed(), http.HandlerFunc(handler), writer, request.WithContext(ctx))
+		serveUnlessSlow(n.member.WatchSpeed(), http.HandlerFunc(handler), writer, request.WithContext(ctx))
 		return nil
 	}, func() {
 		// The client sees a broken stream, as when the node stops, and repeats its request.

@@ -48,7 +48,6 @@ func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (
 		return err
 	}
 	n.deferClose(n.Packs.Close)
-	n.saveInstanceID()
 	n.Packs.RegisterRoutes(router)
 	n.Packs.StartMaintenance()
 	n.Collector = gc.NewService(n.Metadata, n.Packs, n.logger)
@@ -131,18 +130,13 @@ func (n *Node) listEndpoints(ctx context.Context) (endpoints []string, err error
 
 // openMetadata opens the store and records the configured nodes and admin token, unless they are recorded.
 func (n *Node) openMetadata(ctx context.Context) (err error) {
-	if err := n.resolveInstanceID(ctx); err != nil {
-		return err
-	}
-	options := metadata.Options{InstanceID: n.instanceID, IsEtcdShared: n.member == nil, Signer: n.credentials.Signer, NodeName: n.config.Name, Logger: n.logger}
-	n.Metadata, err = metadata.Open(ctx, n.backend, options)
+	options := metadata.Options{Signer: n.credentials.Signer, NodeName: n.config.Name, Logger: n.logger}
+	n.Metadata, err = metadata.Open(ctx, n.member, options)
 	if err != nil {
 		return err
 	}
 	n.deferStop(n.Metadata.Close)
-	if n.member != nil {
-		n.epoch = n.member.GetEpoch() // If it has changed since Open, the next call fails.
-	}
+	n.epoch = n.member.GetEpoch() // If it has changed since Open, the next call fails.
 	if err := n.registerNode(ctx); err != nil {
 		return err
 	}

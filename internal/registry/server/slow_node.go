@@ -13,15 +13,7 @@ import (
 // errSlowNode is the cause with which serveUnlessSlow cancels a request.
 var errSlowNode = errors.New("the client should use a faster node")
 
-// watchSpeed is cluster.Member.WatchSpeed. An external etcd never counts as slow.
-func (n *Node) watchSpeed() context.Context {
-	if n.member == nil {
-		return context.Background()
-	}
-	return n.member.WatchSpeed()
-}
-
-func (n *Node) checkSpeed() error { return context.Cause(n.watchSpeed()) }
+func (n *Node) checkSpeed() error { return context.Cause(n.member.WatchSpeed()) }
 
 // serveUnlessSlow refuses request if speed ends before the response begins, and the caller will try another node.
 // Every other request is executed however slow the node is: OCI clients and browsers have only one address.

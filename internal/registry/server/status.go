@@ -56,18 +56,15 @@ func (n *Node) getNodeStatus(ctx context.Context, _ protocol.Empty) (protocol.No
 func (n *Node) listNodes(ctx context.Context) ([]metadata.Node, error) {
 	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
 	defer cancel()
-	switch nodes, err := n.Metadata.ListNodes(ctx); {
-	case err == nil:
-		return nodes, nil
-	case n.member != nil:
+	nodes, err := n.Metadata.ListNodes(ctx)
+	if err != nil {
 		return n.member.ListNodes(), err
-	default:
-		return n.config.listNodes(), err
 	}
+	return nodes, nil
 }
 
 func (n *Node) probeQuorum(ctx context.Context) protocol.NodeStatus {
-	if n.member != nil && n.member.IsHung() {
+	if n.member.IsHung() {
 		return protocol.NodeStatus{State: protocol.NodeNoQuorum, Error: cluster.ErrStalled.Error()}
 	}
 	if err := n.checkSpeed(); err != nil && !errors.Is(err, cluster.ErrStalled) {
@@ -76,7 +73,7 @@ func (n *Node) probeQuorum(ctx context.Context) protocol.NodeStatus {
 	if err := n.checkQuorum(ctx); err != nil {
 		return protocol.NodeStatus{State: protocol.NodeNoQuorum, Error: cmp.Or(n.getWaitReason(), err.Error())}
 	}
-	return protocol.NodeStatus{State: protocol.NodeVoter, IsLeader: n.backend.IsLeader()}
+	return protocol.NodeStatus{State: protocol.NodeVoter, IsLeader: n.member.IsLeader()}
 }
 
 func (n *Node) checkQuorum(ctx context.Context) error {
@@ -87,10 +84,8 @@ func (n *Node) checkQuorum(ctx context.Context) error {
 }
 
 func (n *Node) getWaitReason() string {
-	if n.member != nil {
-		if reason := n.member.GetWaitReason(); reason != nil {
-			return reason.Error()
-		}
+	if reason := n.member.GetWaitReason(); reason != nil {
+		return reason.Error()
 	}
 	return ""
 }
@@ -102,7 +97,7 @@ func (n *Node) queryNodeStatuses(ctx context.Context, nodes []metadata.Node) pro
 	queries.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 		defer cancel()
-		copies = n.compareMetadata(ctx, false)
+		copies = n.member.CompareMetadata(ctx, false)
 	})
 	for index, node := range nodes {
 		queries.Go(func() { status.Nodes[index] = n.queryNodeStatus(ctx, node) })
@@ -151,15 +146,8 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 	return status, err
 }
 
-func (n *Node) compareMetadata(ctx context.Context, isScrub bool) map[string]protocol.MetadataStatus {
-	if n.member == nil {
-		return nil
-	}
-	return n.member.CompareMetadata(ctx, isScrub)
-}
-
 func (n *Node) checkMetadata(ctx context.Context, _ protocol.Empty) (map[string]protocol.MetadataStatus, error) {
-	return n.compareMetadata(ctx, true), nil
+	return n.member.CompareMetadata(ctx, true), nil
 }
 
 func (n *Node) queryNodeStatus(ctx context.Context, node metadata.Node) (status protocol.NodeStatus) {
