@@ -32,7 +32,7 @@ It needs no registry and no enrollment. SOURCE is any source of "wisp push", suc
 		RunE:    runAdopt,
 	}
 	command.Flags().String("platform", "", "platform to select from a multi-platform image (default: the agent's in the config file, or this machine's)")
-	return addJSONFlag(command)
+	return addJSONFlag(addPlainHTTPFlag(command))
 }
 
 func runAdopt(command *cobra.Command, arguments []string) error {
@@ -73,11 +73,11 @@ func openAdoptedSource(command *cobra.Command, location, platform string) (*ocii
 	isExplicit := command.Flag("platform").Changed
 	// podman would download the other platforms of a list.
 	if isExplicit || strings.HasPrefix(location, "containers-storage:") || strings.HasPrefix(location, "rootfs:") {
-		if source, err := ociimage.Open(command.Context(), location, platform); err == nil || isExplicit {
+		if source, err := openSource(command, location, platform); err == nil || isExplicit {
 			return source, err
 		}
 	}
-	return ociimage.Open(command.Context(), location, "")
+	return openSource(command, location, "")
 }
 
 // selectImage matches platform as a pull does.

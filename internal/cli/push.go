@@ -44,7 +44,18 @@ SOURCE is one of:
 	}
 	command.Flags().String("platform", "", "push only this platform, such as linux/arm64; for rootfs, the platform to record (default: all; for rootfs, this machine's)")
 	command.Flags().Bool("force", false, forceUsage)
-	return addJSONFlag(command)
+	return addJSONFlag(addPlainHTTPFlag(command))
+}
+
+func addPlainHTTPFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().Bool("plain-http", false, "let a docker:// source use HTTP without TLS, over which the network can replace the image; loopback needs no flag")
+	return command
+}
+
+// openSource opens location for a command that has the flag of addPlainHTTPFlag.
+func openSource(command *cobra.Command, location, platform string) (*ociimage.Source, error) {
+	options := ociimage.SourceOptions{Platform: platform, AllowsPlainHTTP: command.Flag("plain-http").Value.String() == "true"}
+	return ociimage.OpenWithOptions(command.Context(), location, options)
 }
 
 func runPush(command *cobra.Command, arguments []string) error {
@@ -61,7 +72,7 @@ func runPush(command *cobra.Command, arguments []string) error {
 		return err
 	}
 	defer registry.Close()
-	source, err := ociimage.Open(command.Context(), arguments[0], command.Flag("platform").Value.String())
+	source, err := openSource(command, arguments[0], command.Flag("platform").Value.String())
 	if err != nil {
 		return err
 	}

@@ -82,7 +82,7 @@ func TestCredentialsNeedTLSBeyondLoopback(t *testing.T) {
 		authorized := httptest.NewRequest(http.MethodGet, url, nil)
 		authorized.SetBasicAuth("user", "password")
 		for _, request := range []*http.Request{authorized, httptest.NewRequest(http.MethodPost, url, nil)} {
-			if _, err := (credentialFilter{failingTransport{}}).RoundTrip(request); isSent { //nolint:bodyclose // There is no response.
+			if _, err := (plainHTTPFilter{failingTransport{}, true}).RoundTrip(request); isSent { //nolint:bodyclose // There is no response.
 				require.ErrorIs(t, err, assert.AnError, url)
 			} else {
 				require.ErrorContains(t, err, "plain HTTP", url)

@@ -3,9 +3,9 @@ package ociimage
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"time"
 
@@ -28,35 +28,26 @@ type remoteRepository struct {
 }
 
 // resolveRemote returns the images of a reference, using the credentials of `docker login` or `podman login`.
-func resolveRemote(ctx context.Context, text string) ([]Image, error) {
-	reference, err := name.ParseReference(text)
+func resolveRemote(ctx context.Context, text string, allowsPlainHTTP bool) ([]Image, error) {
+	reference, err := parseRemoteReference(text, allowsPlainHTTP)
 	if err != nil {
 		return nil, err
 	}
 	transport := remote.DefaultTransport.(*http.Transport).Clone()
 	transport.ResponseHeaderTimeout = remoteResponseTimeout
-	puller, err := remote.NewPuller(remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(credentialFilter{rangeTransport{transport}}), remote.WithUserAgent("wisp"))
+	filter := plainHTTPFilter{rangeTransport{transport}, allowsPlainHTTP}
+	puller, err := remote.NewPuller(remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(filter), remote.WithUserAgent("wisp"))
 	if err != nil {
 		return nil, err
 	}
 	root, err := puller.Get(ctx, reference)
+	if errors.Is(err, http.ErrSchemeMismatch) && !allowsPlainHTTP {
+		return nil, newPlainHTTPError(reference.Context().RegistryStr())
+	}
 	if err != nil {
 		return nil, err
 	}
 	return ResolveImages(ctx, remoteRepository{puller, reference.Context(), root}, v1.Descriptor{Digest: digest.Digest(root.Digest.String()), Size: root.Size})
-}
-
-// credentialFilter refuses to send credentials in the clear beyond this machine. The registry client falls back to plain
-// HTTP for private addresses, and uses POST only to exchange a password for a token.
-type credentialFilter struct{ http.RoundTripper }
-
-func (f credentialFilter) RoundTrip(request *http.Request) (*http.Response, error) {
-	host := request.URL.Hostname()
-	isExposed := request.URL.Scheme != "https" && host != "localhost" && !net.ParseIP(host).IsLoopback()
-	if isExposed && (request.Header.Get("Authorization") != "" || request.Method == http.MethodPost) {
-		return nil, fmt.Errorf("refusing to send credentials to %s over plain HTTP: serve the registry with TLS, or copy the image to an archive first", request.URL.Host)
-	}
-	return f.RoundTripper.RoundTrip(request)
 }
 
 func (remoteRepository) IsRemote() bool { return true }

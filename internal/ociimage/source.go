@@ -26,7 +26,20 @@ func (s *Source) Close() error {
 	return s.closer.Close()
 }
 
-// Open reads the manifests and configs of location, which is one of
+// SourceOptions configures OpenWithOptions.
+type SourceOptions struct {
+	// Platform, unless empty, selects images. For rootfs it states the platform, which is otherwise this machine's.
+	Platform string
+	// AllowsPlainHTTP lets a docker:// source be read without TLS from hosts other than loopback.
+	AllowsPlainHTTP bool
+}
+
+// Open is OpenWithOptions with only SourceOptions.Platform.
+func Open(ctx context.Context, location, platform string) (*Source, error) {
+	return OpenWithOptions(ctx, location, SourceOptions{Platform: platform})
+}
+
+// OpenWithOptions reads the manifests and configs of location, which is one of
 //
 //	oci:DIRECTORY[:TAG]
 //	oci-archive:FILE[:TAG]
@@ -34,12 +47,10 @@ func (s *Source) Close() error {
 //	docker://REFERENCE
 //	docker-daemon:REFERENCE, containerd:REFERENCE or containers-storage:REFERENCE
 //	rootfs:DIRECTORY
-//
-// A non-empty platform selects images; for rootfs it states the platform, which is otherwise this machine's.
-func Open(ctx context.Context, location, platform string) (*Source, error) {
-	source, err := openTransport(ctx, location, platform)
+func OpenWithOptions(ctx context.Context, location string, options SourceOptions) (*Source, error) {
+	source, err := openTransport(ctx, location, options)
 	if err == nil {
-		if err = source.selectPlatform(platform); err == nil {
+		if err = source.selectPlatform(options.Platform); err == nil {
 			err = checkLocalLayers(ctx, source.Images)
 		}
 		if err == nil {
@@ -60,7 +71,8 @@ func newLayoutResolver(platform string) resolver {
 	}
 }
 
-func openTransport(ctx context.Context, location, platform string) (*Source, error) {
+func openTransport(ctx context.Context, location string, options SourceOptions) (*Source, error) {
+	platform := options.Platform
 	resolveSelected := newLayoutResolver(platform)
 	switch transport, name, _ := strings.Cut(location, ":"); {
 	case name == "":
@@ -73,7 +85,7 @@ func openTransport(ctx context.Context, location, platform string) (*Source, err
 	case transport == "docker-archive":
 		return openArchiveSource(ctx, name, resolveDockerArchive)
 	case transport == "docker" && strings.HasPrefix(name, "//"):
-		images, err := resolveRemote(ctx, name[len("//"):])
+		images, err := resolveRemote(ctx, name[len("//"):], options.AllowsPlainHTTP)
 		return &Source{Images: images}, err
 	case transport == "docker-daemon":
 		return exportDockerImage(ctx, name)
