@@ -1,20 +1,15 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
-
-const rolloutPollInterval = time.Second
 
 func init() {
 	registerGroup("rollout", "Release a tag to some sites first; pause, roll back and pin",
@@ -117,85 +112,4 @@ func printRolloutStatus(command *cobra.Command, status protocol.RolloutStatus) e
 
 func formatBehindRobot(robot protocol.BehindRobot) string {
 	return fmt.Sprintf("%s at %s: %s", robot.Name, robot.Site, robot.Reason)
-}
-
-// rolloutGoal is what "wisp rollout wait" waits for.
-type rolloutGoal struct {
-	percent  float64
-	isActive bool
-}
-
-func newRolloutWaitCommand() *cobra.Command {
-	var goal rolloutGoal
-	var timeout time.Duration
-	command := addJSONFlag(newReferenceCommand("wait", "Wait until a share of the enrolled robots that should get a tag's newest version have it ready",
-		func(command *cobra.Command, tag protocol.Reference) error {
-			if !(goal.percent > 0 && goal.percent <= 100) {
-				return fmt.Errorf("invalid --percent %v: expected more than 0 and at most 100", goal.percent)
-			}
-			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("timeout of %s reached", timeout))
-			defer cancel()
-			command.SetContext(ctx)
-			return waitForRollout(command, tag, goal)
-		}))
-	command.Flags().Float64Var(&goal.percent, "percent", 100, "share of robots that must be ready")
-	command.Flags().BoolVar(&goal.isActive, "active", false, "count a robot only once the version is also its active one")
-	command.Flags().DurationVar(&timeout, "timeout", time.Hour, "how long to wait before failing")
-	return command
-}
-
-// countRobots returns the robots that have reached g, and the name of that state.
-func (g rolloutGoal) countRobots(status protocol.RolloutStatus) (count int, state string) {
-	if g.isActive {
-		return status.ActiveCount, "active"
-	}
-	return status.ReadyCount, "ready"
-}
-
-func (g rolloutGoal) isMetBy(count int, status protocol.RolloutStatus) bool {
-	return 100*float64(count) >= g.percent*float64(status.RobotCount)
-}
-
-// describeShortfall names the robots that have not reached g.
-func (g rolloutGoal) describeShortfall(status protocol.RolloutStatus) string {
-	count, state := g.countRobots(status)
-	text := fmt.Sprintf("%d of %d robots %s", count, status.RobotCount, state)
-	if status.Tag.Rollout.IsPaused {
-		text += "; the rollout is paused"
-	}
-	for _, robot := range status.Behind {
-		if g.isActive || !robot.IsReady {
-			text += "\n  " + formatBehindRobot(robot)
-		}
-	}
-	return text
-}
-
-func waitForRollout(command *cobra.Command, tag protocol.Reference, goal rolloutGoal) error {
-	var previous protocol.RolloutStatus
-	for {
-		status, err := callRegistry(command, protocol.GetRolloutStatus, tag)
-		count, state := goal.countRobots(status)
-		switch expected := previous.Tag.GetNewestVersion(); {
-		case err != nil && command.Context().Err() != nil && !expected.IsZero():
-			return fmt.Errorf("%w with %s", context.Cause(command.Context()), goal.describeShortfall(previous))
-		case err != nil:
-			return err
-		case !expected.IsZero() && expected != status.Tag.GetNewestVersion():
-			return fmt.Errorf("version %s of %s was replaced by %s", expected, tag, status.Tag.GetNewestVersion())
-		case status.Tag.Rollout.PauseReason != "":
-			return fmt.Errorf("the rollout of %s was %s", tag, status.Tag.Rollout.PauseReason)
-		case status.RobotCount > 0 && !status.Tag.Rollout.IsPaused && goal.isMetBy(count, status):
-			return printRolloutStatus(command, status)
-		case !goal.isMetBy(status.RobotCount-status.FailedCount+status.Tag.Rollout.CountWithheldFailures(status.Tag.Rollout.Sites...), status):
-			return fmt.Errorf("the health check of %s failed on %d of %d robots, with %s", tag, status.FailedCount, status.RobotCount, goal.describeShortfall(status))
-		case expected.IsZero() || status.RolloutCounts != previous.RolloutCounts:
-			fmt.Fprintf(command.ErrOrStderr(), "%d of %d robots are %s\n", count, status.RobotCount, state)
-		}
-
-		if err := notify.Sleep(command.Context(), rolloutPollInterval); err != nil {
-			return fmt.Errorf("%w with %s", err, goal.describeShortfall(status))
-		}
-		previous = status
-	}
 }
