@@ -18,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
@@ -50,18 +51,18 @@ func startLargeFleet(b *testing.B, tagCount int) *largeFleet {
 	for index := range tagCount {
 		tag := protocol.Reference{Repository: fmt.Sprint("app", index), Tag: "stable"}
 		f.runCommand("push", "rootfs:"+b.TempDir(), tag.String())
-		event, err := store.GetTag(b.Context(), tag)
+		event, err := store.Tags.GetTag(b.Context(), tag)
 		require.NoError(b, err)
 		f.images = append(f.images, protocol.ImageStatus{Reference: tag, Digest: event.Version, Sequence: event.Sequence})
 	}
 
-	var writes []metadata.Operation
+	var writes []kv.Operation
 	for index := range benchmarkSiteCount * robotsPerSite {
 		robot := buildRobot(index)
-		writes = append(writes, metadata.NewTable[metadata.Robot](store, "robots").Put(robot.Site+"/"+robot.Name, robot))
+		writes = append(writes, kv.NewTable[metadata.Robot](store.KV, "robots").Put(robot.Site+"/"+robot.Name, robot))
 	}
-	for batch := range slices.Chunk(writes, metadata.MaxTransactionSize) {
-		_, err := store.Commit(b.Context(), metadata.Transaction{Then: batch})
+	for batch := range slices.Chunk(writes, kv.MaxTransactionSize) {
+		_, err := store.KV.Commit(b.Context(), kv.Transaction{Then: batch})
 		require.NoError(b, err)
 	}
 	return f
@@ -79,7 +80,7 @@ func (f *largeFleet) reportRelease() (writeCount int64) {
 	service, err := fleet.NewService(f.Context(), fleet.Config{Metadata: store, NodeName: f.cluster.Configs[0].Name, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(f, err)
 	defer service.Start()()
-	startRevision, err := store.ReadRevision(f.Context())
+	startRevision, err := store.KV.ReadRevision(f.Context())
 	require.NoError(f, err)
 
 	agent := protocol.AgentInfo{Version: "2.0.0", Platform: "linux/arm64", Codecs: protocol.ListCodecIDs(bundle.SupportedCodecs())}
@@ -96,7 +97,7 @@ func (f *largeFleet) reportRelease() (writeCount int64) {
 		continue // A robot follows the tag from its first report on.
 	}
 
-	endRevision, err := store.ReadRevision(f.Context())
+	endRevision, err := store.KV.ReadRevision(f.Context())
 	require.NoError(f, err)
 	return endRevision - startRevision
 }

@@ -65,7 +65,7 @@ func TestPushCommandMovesTagOnlyOnSuccess(t *testing.T) {
 		UploadedBytes int64  `json:"uploaded_bytes"`
 	}
 	require.NoError(t, json.Unmarshal(pushed, &actual))
-	resolution, err := cluster.Nodes[0].Metadata.Resolve(t.Context(), target)
+	resolution, err := cluster.Nodes[0].Metadata.Tags.Resolve(t.Context(), target)
 	require.NoError(t, err)
 	expected, err := resolution.Record.DecodeUnverified()
 	require.NoError(t, err)

@@ -73,7 +73,7 @@ func requireRetrievable(t *testing.T, cluster *servertest.Cluster, result Result
 		if node == nil {
 			continue
 		}
-		resolution, err := node.Metadata.Resolve(t.Context(), testTarget)
+		resolution, err := node.Metadata.Tags.Resolve(t.Context(), testTarget)
 		require.NoError(t, err)
 		require.Equal(t, result.Digest, object.ComputeDigest(resolution.Version))
 		walker := manifest.Walker{Source: node.Packs, VisitObjects: func(ctx context.Context, files []object.Info) error {
@@ -89,7 +89,7 @@ func requireRetrievable(t *testing.T, cluster *servertest.Cluster, result Result
 }
 
 func requireNoTag(t *testing.T, cluster *servertest.Cluster) {
-	_, err := cluster.Nodes[0].Metadata.Resolve(t.Context(), testTarget)
+	_, err := cluster.Nodes[0].Metadata.Tags.Resolve(t.Context(), testTarget)
 	require.True(t, protocol.HasCode(err, protocol.CodeNotFound), "actual error: %v", err)
 }
 

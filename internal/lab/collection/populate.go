@@ -118,6 +118,6 @@ func storeBuild(ctx context.Context, node *server.Node, next, previous *build) e
 	if next.history.buildCount%releaseTagPeriod == 0 {
 		commit.Tag = fmt.Sprint("release-", next.history.buildCount)
 	}
-	_, err = node.Metadata.CommitVersion(ctx, commit)
+	_, err = node.Metadata.Versions.CommitVersion(ctx, commit)
 	return err
 }

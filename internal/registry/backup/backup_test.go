@@ -13,7 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
@@ -25,8 +25,8 @@ type blobService struct {
 	afterListing atomic.Pointer[func() error]
 }
 
-func (s *blobService) getTable() *metadata.Table[object.Digest] {
-	return metadata.NewTable[object.Digest](s.node.Metadata, "test-blobs")
+func (s *blobService) getTable() *kv.Table[object.Digest] {
+	return kv.NewTable[object.Digest](s.node.Metadata.KV, "test-blobs")
 }
 
 func (s *blobService) setBlob(ctx context.Context, content string) error {

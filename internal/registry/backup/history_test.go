@@ -12,7 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -142,10 +142,10 @@ func (f *fixture) deleteIndex() {
 
 // announceKeyChange makes the registry announce a key change that the node's own files lack.
 func (f *fixture) announceKeyChange() {
-	table := metadata.NewTable[protocol.TrustChain](f.Nodes[0].Metadata, "trust")
+	table := kv.NewTable[protocol.TrustChain](f.Nodes[0].Metadata.KV, "trust")
 	_, err := table.Update(f.t.Context(), "chain", func(protocol.TrustChain) protocol.TrustChain { return make(protocol.TrustChain, 1) })
 	require.NoError(f.t, err)
-	testenv.WaitUntil(f.t, func() bool { return len(f.Nodes[0].Metadata.GetTrustUpdate("").Chain) == 1 })
+	testenv.WaitUntil(f.t, func() bool { return len(f.Nodes[0].Metadata.Trust.GetTrustUpdate("").Chain) == 1 })
 }
 
 func TestRebuiltIndexTrustsNoObjectWithoutAnyMetadataCopy(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
@@ -31,8 +31,8 @@ type pin struct {
 	RenewalUptime time.Duration `cbor:"3,keyasint"`
 }
 
-func (s Service) getPinTable() *metadata.Table[pin] {
-	return metadata.NewTable[pin](s.Metadata, "backup-pins")
+func (s Service) getPinTable() *kv.Table[pin] {
+	return kv.NewTable[pin](s.Metadata.KV, "backup-pins")
 }
 
 // readPinnedSnapshot repeats readSnapshot while one of its versions is deleted before the pin is committed.
@@ -53,7 +53,7 @@ func (s Service) readPinnedSnapshot(ctx context.Context, pinID object.Digest) (c
 }
 
 func (s Service) hasAllVersions(ctx context.Context, digests []object.Digest) (bool, error) {
-	versions, _, err := s.Metadata.Versions().List(ctx, "")
+	versions, _, err := s.Metadata.Versions.Table().List(ctx, "")
 	isStored := map[object.Digest]bool{}
 	for _, version := range versions {
 		isStored[version.Value.Reference().Digest] = true
@@ -70,7 +70,7 @@ func (s Service) createPin(ctx context.Context, pinID object.Digest, content pro
 	writer := s.Packs.NewWriter()
 	defer writer.Close()
 	info, putErr := writer.PutObject(ctx, &encoded)
-	uptime, uptimeErr := s.Metadata.GetUptime(ctx)
+	uptime, uptimeErr := s.Metadata.Clock.GetUptime(ctx)
 	if err := errors.Join(putErr, uptimeErr, writer.Commit(ctx)); err != nil {
 		return err
 	}
@@ -81,13 +81,13 @@ func (s Service) createPin(ctx context.Context, pinID object.Digest, content pro
 }
 
 func (s Service) updatePin(ctx context.Context, request protocol.BackupPinRequest) (protocol.Empty, error) {
-	return metadata.RetryOnConflict(func() (protocol.Empty, error) {
+	return kv.RetryOnConflict(func() (protocol.Empty, error) {
 		record, recordErr := s.getPinTable().Get(ctx, request.PinID.Hex())
-		uptime, err := s.Metadata.GetUptime(ctx)
+		uptime, err := s.Metadata.Clock.GetUptime(ctx)
 		switch err = errors.Join(recordErr, err); {
 		case err != nil || !record.Exists():
 		case request.IsReleased:
-			_, err = gc.DeleteUnchanged(ctx, s.Metadata, s.getPinTable(), []metadata.Record[pin]{record})
+			_, err = gc.DeleteUnchanged(ctx, s.Metadata, s.getPinTable(), []kv.Record[pin]{record})
 		default:
 			record.Value.RenewalUptime = uptime
 			_, err = s.getPinTable().CompareAndPut(ctx, record.Key, record.Revision, record.Value)
@@ -98,12 +98,12 @@ func (s Service) updatePin(ctx context.Context, request protocol.BackupPinReques
 
 // ExpireRoots implements gc.RootProvider.
 func (s Service) ExpireRoots(ctx context.Context) error {
-	uptime, uptimeErr := s.Metadata.GetUptime(ctx)
+	uptime, uptimeErr := s.Metadata.Clock.GetUptime(ctx)
 	records, _, listErr := s.getPinTable().List(ctx, "")
 	if err := errors.Join(uptimeErr, listErr); err != nil {
 		return err
 	}
-	expired := slices.DeleteFunc(records, func(record metadata.Record[pin]) bool { return uptime-record.Value.RenewalUptime < pinDuration })
+	expired := slices.DeleteFunc(records, func(record kv.Record[pin]) bool { return uptime-record.Value.RenewalUptime < pinDuration })
 	_, err := gc.DeleteUnchanged(ctx, s.Metadata, s.getPinTable(), expired)
 	return err
 }

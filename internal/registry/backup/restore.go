@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -177,7 +178,7 @@ func (r *restorer) restoreObjects(ctx context.Context, content protocol.Metadata
 }
 
 func (r *restorer) deleteVersions(ctx context.Context, versions []protocol.DamagedVersion) error {
-	for batch := range slices.Chunk(versions, metadata.MaxTransactionSize) {
+	for batch := range slices.Chunk(versions, kv.MaxTransactionSize) {
 		var step protocol.RestoreStep
 		for _, version := range batch {
 			step.DamagedVersions = append(step.DamagedVersions, version.Reference)

@@ -18,11 +18,11 @@ import (
 // interruptRestore replaces the cluster, and restores its metadata up to the point at which only the tokens are missing.
 // It returns the context of a job that began before the restore.
 func (f *fixture) interruptRestore() (pausedJob context.Context) {
-	exported, err := f.Nodes[0].Metadata.ExportRecords(f.t.Context())
+	exported, err := f.Nodes[0].Metadata.Backups.ExportRecords(f.t.Context())
 	require.NoError(f.t, err)
 	records, _ := metadata.SplitTokenRecords(exported, f.AdminToken)
 	f.replaceCluster()
-	pausedJob, err = f.Nodes[0].Metadata.ExcludeRestore(f.t.Context())
+	pausedJob, err = f.Nodes[0].Metadata.Backups.ExcludeRestore(f.t.Context())
 	require.NoError(f.t, err)
 	for index, step := range []protocol.RestoreStep{{CallerKey: metadata.GetTokenRecordKey(f.AdminToken)}, {Records: records}, {CounterFloor: metadata.ComputeCounterFloor(0)}} {
 		step.RestoreID, step.Index = "interrupted", index
@@ -41,12 +41,12 @@ func TestUnfinishedRestoreExcludesCollectionAndOtherWrites(t *testing.T) {
 	require.ErrorIs(t, err, metadata.ErrRestoring)
 	require.True(t, servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.GetClusterStatus, protocol.Empty{}).IsRestoring)
 	deletion := protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: f.images[0].Reference("app")}
-	require.ErrorIs(t, store.DeleteVersion(ctx, deletion), metadata.ErrRestoring)
+	require.ErrorIs(t, store.Versions.DeleteVersion(ctx, deletion), metadata.ErrRestoring)
 
 	f.restoreSnapshot(0)
-	require.ErrorIs(t, store.DeleteVersion(pausedJob, deletion), metadata.ErrRestoring)
+	require.ErrorIs(t, store.Versions.DeleteVersion(pausedJob, deletion), metadata.ErrRestoring)
 	require.Equal(t, 2, f.checkStorage().VersionCount)
-	require.NoError(t, store.DeleteVersion(ctx, deletion))
+	require.NoError(t, store.Versions.DeleteVersion(ctx, deletion))
 	_, err = f.Nodes[0].Collector.CollectGarbage(ctx, protocol.CollectionRequest{})
 	require.NoError(t, err)
 }
@@ -64,7 +64,7 @@ func TestRestoreReplacesInterruptedRestoreOfAnotherSnapshot(t *testing.T) {
 	f.StartStoppedNodes()
 	f.restoreSnapshot(1)
 
-	tags, err := f.Nodes[0].Metadata.ListTags(ctx, "")
+	tags, err := f.Nodes[0].Metadata.Tags.ListTags(ctx, "")
 	require.NoError(t, err)
 	require.Len(t, tags, 1)
 	require.Equal(t, f.images[0].Version, tags[0].Version)

@@ -14,6 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
@@ -40,21 +41,21 @@ func (s Service) RegisterRoutes(router *access.Router) {
 
 // readSnapshot returns the metadata at the current revision.
 func (s Service) readSnapshot(ctx context.Context) (content protocol.MetadataSnapshot, err error) {
-	revision, err := s.Metadata.ReadRevision(ctx)
+	revision, err := s.Metadata.KV.ReadRevision(ctx)
 	if err != nil {
 		return content, err
 	}
-	ctx, err = s.Metadata.ExcludeRestore(metadata.AtRevision(ctx, revision))
+	ctx, err = s.Metadata.Backups.ExcludeRestore(kv.AtRevision(ctx, revision))
 	if err != nil {
 		return content, err
 	}
 
-	records, recordsErr := s.Metadata.ExportRecords(ctx)
+	records, recordsErr := s.Metadata.Backups.ExportRecords(ctx)
 	roots, rootsErr := s.Collector.ListProviderRoots(ctx)
-	floor, floorErr := s.Metadata.GetCounterFloor(ctx)
+	floor, floorErr := s.Metadata.Counters.GetCounterFloor(ctx)
 	content = protocol.MetadataSnapshot{ClusterID: s.ClusterID, CounterFloor: floor, Records: records, Objects: roots.Objects, UnreadableRecipes: roots.UnreadableRecipes}
-	content.TrustNumber = len(s.Metadata.GetTrustUpdate("").Chain)
-	for _, version := range metadata.DecodeRecords[metadata.Version](records, "versions") {
+	content.TrustNumber = len(s.Metadata.Trust.GetTrustUpdate("").Chain)
+	for _, version := range kv.DecodeRecords[metadata.Version](records, "versions") {
 		content.Versions = append(content.Versions, version.Value.Reference().Digest)
 	}
 	return content, errors.Join(recordsErr, rootsErr, floorErr)
@@ -87,7 +88,7 @@ func (s Service) exportMetadata(ctx context.Context, request protocol.ExportRequ
 // splitRecords returns batches that each fit one etcd transaction, with capacity for one more operation.
 func splitRecords(records []protocol.MetadataRecord) [][]protocol.MetadataRecord {
 	const maxBatchBytes = 512 << 10
-	return splitBySize(records, metadata.MaxTransactionSize-1, maxBatchBytes, func(record protocol.MetadataRecord) int64 {
+	return splitBySize(records, kv.MaxTransactionSize-1, maxBatchBytes, func(record protocol.MetadataRecord) int64 {
 		return int64(len(record.Key) + len(record.Value))
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -131,7 +132,7 @@ func TestRevocationOfTheOnlyUsableAdminTokenFollowsAConfirmation(t *testing.T) {
 
 	id, err := hex.DecodeString(getTokenID(f.AdminToken))
 	require.NoError(t, err)
-	_, err = f.Nodes[0].Metadata.RecoverRevocations(t.Context(), []protocol.RevocationList{{TokenIDs: [][8]byte{[8]byte(id)}}})
+	_, err = f.Nodes[0].Metadata.Robots.RecoverRevocations(t.Context(), []protocol.RevocationList{{TokenIDs: [][8]byte{[8]byte(id)}}})
 	require.NoError(t, err)
 	require.NoError(t, f.confirmToken(f.AdminToken, second))
 	require.ErrorContains(t, f.setTag(f.AdminToken), "is revoked")
@@ -142,13 +143,13 @@ func TestRestoreOfOlderSnapshotKeepsRevokedNames(t *testing.T) {
 	f := newFixture(t, t.TempDir())
 	f.replaceCluster()
 	f.restoreSnapshot(0)
-	_, err := f.Nodes[0].Metadata.RevokeRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "picker"})
+	_, err := f.Nodes[0].Metadata.Robots.RevokeRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "picker"})
 	require.ErrorContains(t, err, "not found")
 	f.createSnapshot()
 
 	f.replaceCluster()
 	f.restoreSnapshot(1)
-	record, err := metadata.NewTable[any](f.Nodes[0].Metadata, "revoked-robot-names").Get(t.Context(), "depot/picker")
+	record, err := kv.NewTable[any](f.Nodes[0].Metadata.KV, "revoked-robot-names").Get(t.Context(), "depot/picker")
 	require.NoError(t, err)
 	require.True(t, record.Exists())
 }
@@ -159,7 +160,7 @@ func TestNodeRefusesRestoreStepThatRevokesItsCaller(t *testing.T) {
 	f := newFixture(t, t.TempDir())
 	f.CreateToken(protocol.ScopeAdmin, "")
 	f.revokeToken(f.AdminToken)
-	records, err := f.Nodes[0].Metadata.ExportRecords(t.Context())
+	records, err := f.Nodes[0].Metadata.Backups.ExportRecords(t.Context())
 	require.NoError(t, err)
 	f.replaceCluster()
 

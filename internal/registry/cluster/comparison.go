@@ -11,6 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
@@ -63,7 +64,7 @@ func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (stat
 	if request.Index != 0 {
 		revision, err := instance.readRevisionAfter(ctx, request.Index)
 		if err != nil {
-			return status, metadata.ErrUnavailable
+			return status, kv.ErrUnavailable
 		}
 		request.Revision = max(request.Revision, revision)
 	}

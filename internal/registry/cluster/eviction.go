@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 const evictionTimeout = 15 * time.Second
@@ -14,7 +14,7 @@ const evictionTimeout = 15 * time.Second
 // WaitForEviction returns once the Raft leader has removed the member of a node whose record is deleted. Until
 // then, a restart of all nodes would wait for that node.
 func (m *Member) WaitForEviction(ctx context.Context, nodeName string) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, evictionTimeout, metadata.ErrUnavailable)
+	ctx, cancel := context.WithTimeoutCause(ctx, evictionTimeout, kv.ErrUnavailable)
 	defer cancel()
 	for {
 		instance := m.instance.Load()

@@ -23,6 +23,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -59,7 +60,7 @@ func startTestCluster(t *testing.T, memberCount int, options ...func(*Config)) *
 			if router := c.routers[index].Load(); router != nil {
 				router.ServeHTTP(writer, request)
 			} else {
-				protocol.WriteError(writer, metadata.ErrUnavailable)
+				protocol.WriteError(writer, kv.ErrUnavailable)
 			}
 		}))
 		t.Cleanup(server.Close)

@@ -20,6 +20,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
@@ -120,7 +121,7 @@ func (m *Member) admitLearner(ctx context.Context, request admissionRequest, out
 
 	instance := m.instance.Load()
 	if instance == nil || instance.generation != request.Generation {
-		return metadata.ErrUnavailable
+		return kv.ErrUnavailable
 	}
 	if err := cmp.Or(m.checkOverrideAdmission(instance, request.Name), m.checkPairEnd(ctx, instance, request.Name)); err != nil {
 		return err
@@ -179,7 +180,7 @@ func (m *Member) replaceMember(ctx context.Context, instance *etcdInstance, prev
 		// The read waits for the syncs of the previous change.
 		memberIDs, err := instance.readMemberIDsWithin(ctx, instance.disk.extendTimeout(quorumProbeTimeout))
 		if err != nil {
-			return fmt.Errorf("%w: %s", metadata.ErrUnavailable, err.Error())
+			return fmt.Errorf("%w: %s", kv.ErrUnavailable, err.Error())
 		}
 		switch actualID := memberIDs[learner.Name]; actualID {
 		case uint64(learner.ID):

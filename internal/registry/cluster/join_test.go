@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -96,7 +97,7 @@ func TestNodeAtAnotherAddressDoesNotEvictARunningNodeOfItsName(t *testing.T) {
 	require.Eventually(t, func() bool {
 		c.members[0].recordCaller(callerInfo{Node: duplicate})
 		err = c.members[0].replaceMember(t.Context(), c.members[0].instance.Load(), previousID, newRaftMember(duplicate, generateMemberID(), true))
-		return !errors.Is(err, metadata.ErrUnavailable)
+		return !errors.Is(err, kv.ErrUnavailable)
 	}, testTimeout, stepInterval)
 	require.ErrorContains(t, err, "another node with the name c")
 }

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // absentSubject describes the subject of a referrer while it is not live.
@@ -61,7 +61,7 @@ func (g recordGraph) findAbsentSubjects(isLive map[string]bool) map[object.Diges
 }
 
 // groupSources returns, for each key, the Versions and Sources of those exports among records from which it is reachable.
-func (g recordGraph) groupSources(records []metadata.Record[record]) map[string][]object.Digest {
+func (g recordGraph) groupSources(records []kv.Record[record]) map[string][]object.Digest {
 	sourcesByKey := map[string][]object.Digest{}
 	for _, export := range records {
 		if !strings.HasPrefix(export.Key, exportPrefix) {
@@ -98,7 +98,7 @@ func (s *Service) loadUnexportedSources(ctx context.Context, g recordGraph, repo
 }
 
 // recordDeletedSubjects updates HasDeletedSubject and Sources in the links of referrers, before the deletion of deleted.
-func (s *Service) recordDeletedSubjects(ctx context.Context, deleted []metadata.Record[record]) error {
+func (s *Service) recordDeletedSubjects(ctx context.Context, deleted []kv.Record[record]) error {
 	records, _, err := s.records.List(ctx, "")
 	isDeleted, sourcesByKey := map[string]bool{}, newRecordGraph(nil, records).groupSources(deleted)
 	for _, stored := range deleted {

@@ -9,6 +9,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -25,7 +26,7 @@ func newAccessKey(patterns protocol.RepositoryPatterns, key string) accessKey {
 // authorizeRecord hides the blobs and manifests of other repositories from a token that is limited to some. Digests are
 // not secret: build logs and SBOMs have them. It returns a repository of such a token that has the record, and "" for
 // other tokens.
-func (s *Service) authorizeRecord(ctx context.Context, stored metadata.Record[record]) (repository string, err error) {
+func (s *Service) authorizeRecord(ctx context.Context, stored kv.Record[record]) (repository string, err error) {
 	caller := access.GetPrincipal(ctx)
 	if !caller.IsLimited() {
 		return "", nil
@@ -100,7 +101,7 @@ func (s *Service) listReadableKeys(ctx context.Context, version metadata.Version
 }
 
 // getVisibleRecord is getRecord for a key that a client has named.
-func (s *Service) getVisibleRecord(ctx context.Context, key string) (metadata.Record[record], error) {
+func (s *Service) getVisibleRecord(ctx context.Context, key string) (kv.Record[record], error) {
 	stored, err := s.getRecord(ctx, key)
 	if err == nil {
 		_, err = s.authorizeRecord(ctx, stored)

@@ -8,12 +8,12 @@ import (
 	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // findBlob returns the blob that e names. A repository has every visible blob except those deleted from it. A deletion
 // has no effect while one of its versions needs the blob, so that no race or tag copy can break an image.
-func (s *Service) findBlob(ctx context.Context, e exchange) (stored metadata.Record[record], err error) {
+func (s *Service) findBlob(ctx context.Context, e exchange) (stored kv.Record[record], err error) {
 	blob, err := ocihttp.ParseDigest(e.Reference)
 	if err != nil {
 		return stored, err
@@ -43,7 +43,7 @@ func (s *Service) pinBlob(ctx context.Context, repository, grant, key string) er
 }
 
 // renewBlob is pinBlob for a read request, which must give no further repository access to the blob.
-func (s *Service) renewBlob(ctx context.Context, repository string, stored metadata.Record[record]) error {
+func (s *Service) renewBlob(ctx context.Context, repository string, stored kv.Record[record]) error {
 	grant, err := s.authorizeRecord(ctx, stored)
 	if err != nil {
 		return err
@@ -68,7 +68,7 @@ func (s *Service) serveBlob(ctx context.Context, e exchange) error {
 	return s.serveContent(ctx, e, stored, ocihttp.BlobMediaType)
 }
 
-func (s *Service) serveContent(ctx context.Context, e exchange, stored metadata.Record[record], mediaType string) error {
+func (s *Service) serveContent(ctx context.Context, e exchange, stored kv.Record[record], mediaType string) error {
 	content := s.openContent(ctx, stored.Key, stored.Value)
 	defer content.Close()
 	return ocihttp.ServeContent(e.writer, e.request, v1.Descriptor{MediaType: mediaType, Digest: getKeyDigest(stored.Key)}, content)

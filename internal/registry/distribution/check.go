@@ -10,6 +10,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -53,7 +54,7 @@ func (s *Service) repairExports(ctx context.Context) error {
 }
 
 func (s *Service) listIncompleteVersions(ctx context.Context) (incomplete []incompleteVersion, err error) {
-	uptime, err := s.Metadata.GetUptime(ctx)
+	uptime, err := s.Metadata.Clock.GetUptime(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +84,7 @@ func (s *Service) listIncompleteVersions(ctx context.Context) (incomplete []inco
 }
 
 // checkVersion fails with an error that satisfies isUnknown if a record of version is absent, and version still exists.
-func (s *Service) checkVersion(ctx context.Context, graph recordGraph, version metadata.Record[metadata.Version]) error {
+func (s *Service) checkVersion(ctx context.Context, graph recordGraph, version kv.Record[metadata.Version]) error {
 	digest := version.Value.Reference().Digest
 	failure := newUnlistedError(digest)
 	if rootKey, found := graph.findManifestKey(version.Value); found {
@@ -93,7 +94,7 @@ func (s *Service) checkVersion(ctx context.Context, graph recordGraph, version m
 		// The absent record may be only an external layer.
 		failure = s.checkRecords(ctx, rootKey, digest)
 	}
-	current, err := s.Metadata.Versions().Get(ctx, version.Key)
+	current, err := s.Metadata.Versions.Table().Get(ctx, version.Key)
 	if err != nil || current.Revision != version.Revision {
 		return err
 	}
@@ -128,7 +129,7 @@ func (s *Service) loadVersionTree(ctx context.Context, rootKey string, version o
 }
 
 // getVersionRecord is getRecord for a manifest that must list version.
-func (s *Service) getVersionRecord(ctx context.Context, key string, version object.Digest) (metadata.Record[record], error) {
+func (s *Service) getVersionRecord(ctx context.Context, key string, version object.Digest) (kv.Record[record], error) {
 	stored, err := s.getRecord(ctx, key)
 	if err == nil && !slices.Contains(stored.Value.Versions, version) {
 		err = newUnlistedError(version)

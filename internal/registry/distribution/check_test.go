@@ -16,7 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // pushGeneratedIndex pushes app:latest natively, and returns its OCI image.
@@ -34,12 +34,12 @@ func (f fixture) pushTwoPlatforms() {
 }
 
 // getRecordTable returns the OCI records as maps of their fields.
-func (f fixture) getRecordTable() *metadata.Table[map[int]cbor.RawMessage] {
-	return metadata.NewTable[map[int]cbor.RawMessage](f.Nodes[0].Metadata, "oci")
+func (f fixture) getRecordTable() *kv.Table[map[int]cbor.RawMessage] {
+	return kv.NewTable[map[int]cbor.RawMessage](f.Nodes[0].Metadata.KV, "oci")
 }
 
 func (f fixture) deleteRecord(key string) {
-	_, err := f.Nodes[0].Metadata.Commit(f.t.Context(), metadata.Transaction{Then: []metadata.Operation{f.getRecordTable().Delete(key)}})
+	_, err := f.Nodes[0].Metadata.KV.Commit(f.t.Context(), kv.Transaction{Then: []kv.Operation{f.getRecordTable().Delete(key)}})
 	require.NoError(f.t, err)
 }
 

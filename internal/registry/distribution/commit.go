@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
@@ -92,7 +93,7 @@ func (s *Service) recordDocument(ctx context.Context, pinHolder string, added *d
 		return err
 	}
 	content := object.ComputeInfo(added.content)
-	return s.storeRecord(ctx, getManifestKey(added.digest), []object.Digest{content.Digest}, func(stored *metadata.Record[record], _ *metadata.Transaction) error {
+	return s.storeRecord(ctx, getManifestKey(added.digest), []object.Digest{content.Digest}, func(stored *kv.Record[record], _ *kv.Transaction) error {
 		value := &stored.Value
 		value.Content, value.Parts, value.MediaType = content, []object.Info{content}, added.MediaType
 		value.References = slices.Compact(slices.Sorted(slices.Values(slices.Concat(value.References, childKeys, added.listLinkKeys()))))
@@ -112,7 +113,7 @@ func (s *Service) renewRecords(ctx context.Context, tree *documentTree) error {
 		if !isLink(key) {
 			return s.rewriteRecord(ctx, key, func(*record) {})
 		}
-		_, err := s.Metadata.Commit(ctx, metadata.Transaction{Then: []metadata.Operation{s.records.Put(key, record{})}})
+		_, err := s.Metadata.KV.Commit(ctx, kv.Transaction{Then: []kv.Operation{s.records.Put(key, record{})}})
 		return record{}, err
 	})
 	return err
@@ -194,7 +195,7 @@ func (i *importSession) attemptCommit(ctx context.Context, commit metadata.Versi
 			return err
 		}
 		commit.Generation = generation
-		_, err := i.Metadata.CommitVersion(ctx, commit)
+		_, err := i.Metadata.Versions.CommitVersion(ctx, commit)
 		return err
 	})
 }

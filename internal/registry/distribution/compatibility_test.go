@@ -29,7 +29,7 @@ func TestArtifactCannotReplaceImage(t *testing.T) {
 		_, err := client.Call(t.Context(), f.admin, protocol.SetTag, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: source, Target: tag})
 		require.ErrorContains(t, err, "robots cannot run")
 		change := protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutStart, Tag: tag, Source: source}
-		_, err = f.Nodes[0].Metadata.ChangeRollout(t.Context(), change, nil)
+		_, err = f.Nodes[0].Metadata.Tags.ChangeRollout(t.Context(), change, nil)
 		require.ErrorContains(t, err, "robots cannot run")
 		f.requireTagged("app", "stable", image)
 	}

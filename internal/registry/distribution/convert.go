@@ -11,7 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/layerrecipe"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
@@ -84,7 +84,7 @@ func (s *Service) recordRecipe(ctx context.Context, key string, content object.I
 	if err != nil {
 		return err
 	}
-	return s.storeRecord(ctx, key, digests, func(stored *metadata.Record[record], _ *metadata.Transaction) error {
+	return s.storeRecord(ctx, key, digests, func(stored *kv.Record[record], _ *kv.Transaction) error {
 		stored.Value.Content, stored.Value.Recipe, stored.Value.Parts = content, root, nil
 		modify(&stored.Value)
 		return nil

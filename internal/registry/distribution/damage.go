@@ -10,13 +10,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/layerrecipe"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // FindDamagedVersions returns the versions among the records of a snapshot whose pushed OCI images need an object of
 // failures. source holds the snapshot's objects.
 func FindDamagedVersions(ctx context.Context, records []protocol.MetadataRecord, source object.Source, failures map[object.Digest]error) map[object.Digest]error {
-	graph := newRecordGraph(metadata.DecodeRecords[metadata.Version](records, "versions"), metadata.DecodeRecords[record](records, recordTableName))
+	graph := newRecordGraph(kv.DecodeRecords[metadata.Version](records, "versions"), kv.DecodeRecords[record](records, recordTableName))
 	causes := map[object.Digest]error{}
 	for _, version := range graph.findLostContent(ctx, source, failures) {
 		if !version.isGenerated {
@@ -92,7 +93,7 @@ func (s *Service) regenerateLostContent(ctx context.Context) error {
 
 func (s *Service) regenerateImage(ctx context.Context, version metadata.Version) error {
 	deletion := s.records.Delete(exportPrefix + version.Reference().Digest.String())
-	if _, err := s.Metadata.Commit(ctx, metadata.Transaction{Then: []metadata.Operation{deletion}}); err != nil {
+	if _, err := s.Metadata.KV.Commit(ctx, kv.Transaction{Then: []kv.Operation{deletion}}); err != nil {
 		return err
 	}
 	_, err := s.findVersionManifest(ctx, version)

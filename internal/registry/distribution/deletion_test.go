@@ -10,13 +10,13 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
 func TestRefusedManifestDeletionChangesNothing(t *testing.T) {
 	f := newFixture(t, 1)
-	for _, tagCount := range []int{2, metadata.MaxTransactionSize} {
+	for _, tagCount := range []int{2, kv.MaxTransactionSize} {
 		repository, image := fmt.Sprint("app", tagCount), f.buildSimpleImage(1)
 		f.pushImage(repository, "build", image)
 		builder := f.NewClient(f.token)

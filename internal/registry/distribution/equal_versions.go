@@ -8,6 +8,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
@@ -19,12 +20,12 @@ func (s *Service) exportEqualVersions(ctx context.Context, repository, reference
 	if err != nil {
 		return err
 	}
-	versions, _, err := s.Metadata.Versions().List(ctx, repository+"@")
-	versions = slices.DeleteFunc(versions, func(version metadata.Record[metadata.Version]) bool {
+	versions, _, err := s.Metadata.Versions.Table().List(ctx, repository+"@")
+	versions = slices.DeleteFunc(versions, func(version kv.Record[metadata.Version]) bool {
 		decoded, err := manifest.DecodeVersion(version.Value.Content)
 		return err != nil || len(decoded.Attachments) > 0
 	})
-	isListed := func(version metadata.Record[metadata.Version]) bool {
+	isListed := func(version kv.Record[metadata.Version]) bool {
 		return slices.Contains(stored.Value.Versions, version.Value.Reference().Digest)
 	}
 	index := slices.IndexFunc(versions, isListed)

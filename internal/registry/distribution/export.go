@@ -15,7 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage/flatimage"
 	"github.com/wisp-registry/wisp/internal/ociimage/layerrecipe"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
@@ -26,8 +26,8 @@ const maxExportAttempts = 4
 //
 // The commit of such a version renews no record, so a collection that saw the version deleted may have removed, or may
 // still remove, any of its records. An export therefore counts only if it is newer than the version's record.
-func (s *Service) findGeneratedManifest(ctx context.Context, reference protocol.Reference, version *manifest.Version) (stored metadata.Record[record], err error) {
-	committed, err := s.Metadata.Versions().Get(ctx, reference.String())
+func (s *Service) findGeneratedManifest(ctx context.Context, reference protocol.Reference, version *manifest.Version) (stored kv.Record[record], err error) {
+	committed, err := s.Metadata.Versions.Table().Get(ctx, reference.String())
 	for attemptCount := 0; err == nil; attemptCount++ {
 		if stored, err = s.getExport(ctx, reference.Digest, committed.Revision); !isUnknown(err) {
 			return stored, err
@@ -43,7 +43,7 @@ func (s *Service) findGeneratedManifest(ctx context.Context, reference protocol.
 }
 
 // getExport returns the manifest of a complete export that was recorded after minRevision.
-func (s *Service) getExport(ctx context.Context, version object.Digest, minRevision int64) (stored metadata.Record[record], err error) {
+func (s *Service) getExport(ctx context.Context, version object.Digest, minRevision int64) (stored kv.Record[record], err error) {
 	export, err := s.records.Get(ctx, exportPrefix+version.String())
 	if err != nil || export.Revision <= minRevision || !export.Value.isExactExport() {
 		return stored, cmp.Or(err, newUnlistedError(version))
@@ -144,15 +144,15 @@ func (s *Service) recordExport(ctx context.Context, versionDigest object.Digest,
 	}
 	rootKey := getManifestKey(tree.document.digest)
 	write := s.records.Put(exportPrefix+versionDigest.String(), record{Versions: []object.Digest{versionDigest}, References: []string{rootKey}, ExactKey: rootKey, Sources: sources})
-	_, err := metadata.RetryOnConflict(func() (int64, error) {
-		generation, err := s.Metadata.GetGeneration(ctx)
+	_, err := kv.RetryOnConflict(func() (int64, error) {
+		generation, err := s.Metadata.Versions.GetGeneration(ctx)
 		if err == nil {
 			err = s.renewRecords(ctx, tree)
 		}
 		if err != nil {
 			return 0, err
 		}
-		return s.Metadata.Commit(ctx, metadata.Transaction{If: []metadata.Condition{s.Metadata.IfGeneration(generation)}, Then: []metadata.Operation{write}})
+		return s.Metadata.KV.Commit(ctx, kv.Transaction{If: []kv.Condition{s.Metadata.Versions.IfGeneration(generation)}, Then: []kv.Operation{write}})
 	})
 	return err
 }
@@ -238,7 +238,7 @@ func (x *exportSession) storeConfig(ctx context.Context, config flatimage.Docume
 		return err
 	}
 	x.pinnedKeys = append(x.pinnedKeys, getBlobKey(config.Digest))
-	return x.storeRecord(ctx, getBlobKey(config.Digest), []object.Digest{info.Digest}, func(stored *metadata.Record[record], _ *metadata.Transaction) error {
+	return x.storeRecord(ctx, getBlobKey(config.Digest), []object.Digest{info.Digest}, func(stored *kv.Record[record], _ *kv.Transaction) error {
 		stored.Value.Content, stored.Value.Parts = info, []object.Info{info}
 		pin(&stored.Value)
 		return nil

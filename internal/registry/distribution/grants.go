@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/registry/access"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // A grant is an element of record.PushedTo. It lets the tokens of that repository use the record without a version.
@@ -42,7 +42,7 @@ func (s *Service) addGrants(ctx context.Context, repository string, keys []strin
 
 // expireGrants removes the grants that are older than pinDuration, unless a version of their repository reaches the record.
 func (s *Service) expireGrants(ctx context.Context) error {
-	uptime, uptimeErr := s.Metadata.GetUptime(ctx)
+	uptime, uptimeErr := s.Metadata.Clock.GetUptime(ctx)
 	graph, graphErr := s.loadGraph(ctx, "")
 	if err := errors.Join(uptimeErr, graphErr); err != nil {
 		return err
@@ -60,7 +60,7 @@ func (s *Service) expireGrants(ctx context.Context) error {
 		if !stored.Value.ageGrants(uptime, func(repository string) bool { return isUsed[repository][stored.Key] }) {
 			continue
 		}
-		if _, err := s.records.CompareAndPut(ctx, stored.Key, stored.Revision, stored.Value); err != nil && !errors.Is(err, metadata.ErrConflict) {
+		if _, err := s.records.CompareAndPut(ctx, stored.Key, stored.Revision, stored.Value); err != nil && !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 	}

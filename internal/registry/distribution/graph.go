@@ -5,13 +5,14 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // recordGraph is a snapshot of all records, and an earlier one of some versions.
 type recordGraph struct {
-	versions []metadata.Record[metadata.Version]
-	records  []metadata.Record[record]
+	versions []kv.Record[metadata.Version]
+	records  []kv.Record[record]
 	values   closure
 	// rootKeys has the keys of the records that list each version digest.
 	rootKeys map[object.Digest][]string
@@ -20,7 +21,7 @@ type recordGraph struct {
 // loadGraph reads the versions whose keys start with versionPrefix.
 func (s *Service) loadGraph(ctx context.Context, versionPrefix string) (recordGraph, error) {
 	// Versions are read first, because the records of a version are written before it.
-	versions, _, err := s.Metadata.Versions().List(ctx, versionPrefix)
+	versions, _, err := s.Metadata.Versions.Table().List(ctx, versionPrefix)
 	if err != nil {
 		return recordGraph{}, err
 	}
@@ -28,7 +29,7 @@ func (s *Service) loadGraph(ctx context.Context, versionPrefix string) (recordGr
 	return newRecordGraph(versions, records), err
 }
 
-func newRecordGraph(versions []metadata.Record[metadata.Version], records []metadata.Record[record]) recordGraph {
+func newRecordGraph(versions []kv.Record[metadata.Version], records []kv.Record[record]) recordGraph {
 	g := recordGraph{versions: versions, records: records, values: closure{}, rootKeys: map[object.Digest][]string{}}
 	for _, stored := range g.records {
 		g.values[stored.Key] = stored.Value

@@ -21,7 +21,7 @@ func (s *Service) serveBase(_ context.Context, e exchange) error {
 }
 
 func (s *Service) serveCatalog(ctx context.Context, e exchange) error {
-	versions, _, err := s.Metadata.Versions().List(ctx, "")
+	versions, _, err := s.Metadata.Versions.Table().List(ctx, "")
 	if err != nil {
 		return err
 	}
@@ -34,12 +34,12 @@ func (s *Service) serveCatalog(ctx context.Context, e exchange) error {
 }
 
 func (s *Service) serveTags(ctx context.Context, e exchange) error {
-	tags, err := s.Metadata.ListTags(ctx, e.Repository)
+	tags, err := s.Metadata.Tags.ListTags(ctx, e.Repository)
 	if err != nil {
 		return err
 	}
 	if len(tags) == 0 {
-		if versions, _, err := s.Metadata.Versions().List(ctx, e.Repository+"@"); err != nil {
+		if versions, _, err := s.Metadata.Versions.Table().List(ctx, e.Repository+"@"); err != nil {
 			return err
 		} else if len(versions) == 0 {
 			return ocihttp.Errorf(ocihttp.NameUnknown, "repository %s is unknown", e.Repository)

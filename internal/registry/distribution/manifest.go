@@ -14,6 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -82,7 +83,7 @@ func readManifestRequest(e exchange) (pushed *document, tag string, err error) {
 
 func (s *Service) serveManifest(ctx context.Context, e exchange) error {
 	tag, isTag := e.getTag()
-	var stored metadata.Record[record]
+	var stored kv.Record[record]
 	var err error
 	if isTag {
 		stored, err = s.findTaggedManifest(ctx, tag)
@@ -110,9 +111,9 @@ func (s *Service) pinManifest(ctx context.Context, repository, key string) error
 }
 
 // findTaggedManifest reads tag again if it moved, and its version was collected, during the call.
-func (s *Service) findTaggedManifest(ctx context.Context, tag protocol.Reference) (stored metadata.Record[record], failure error) {
+func (s *Service) findTaggedManifest(ctx context.Context, tag protocol.Reference) (stored kv.Record[record], failure error) {
 	for previous := (object.Digest{}); ; {
-		resolution, err := s.Metadata.Resolve(ctx, tag)
+		resolution, err := s.Metadata.Tags.Resolve(ctx, tag)
 		if err != nil {
 			return stored, err
 		}
@@ -128,7 +129,7 @@ func (s *Service) findTaggedManifest(ctx context.Context, tag protocol.Reference
 }
 
 // findVersionManifest returns the manifest that was pushed as a version, or else the one generated from it.
-func (s *Service) findVersionManifest(ctx context.Context, committed metadata.Version) (stored metadata.Record[record], err error) {
+func (s *Service) findVersionManifest(ctx context.Context, committed metadata.Version) (stored kv.Record[record], err error) {
 	version, err := manifest.DecodeVersion(committed.Content)
 	if err != nil {
 		return stored, err
@@ -155,7 +156,7 @@ func findAttachment(version *manifest.Version) (_ object.Digest, _ digest.Algori
 }
 
 // findManifest returns a manifest by digest, and a version of repository that has it as its own manifest or below that.
-func (s *Service) findManifest(ctx context.Context, repository, reference string) (stored metadata.Record[record], version metadata.Version, err error) {
+func (s *Service) findManifest(ctx context.Context, repository, reference string) (stored kv.Record[record], version metadata.Version, err error) {
 	target, err := ocihttp.ParseDigest(reference)
 	if err != nil {
 		return stored, version, err
@@ -169,7 +170,7 @@ func (s *Service) findManifest(ctx context.Context, repository, reference string
 }
 
 // findRenewedManifest is findManifest for a client that will rely on the manifest. See findGeneratedManifest.
-func (s *Service) findRenewedManifest(ctx context.Context, repository, reference string) (metadata.Record[record], error) {
+func (s *Service) findRenewedManifest(ctx context.Context, repository, reference string) (kv.Record[record], error) {
 	stored, version, err := s.findManifest(ctx, repository, reference)
 	if err == nil && hasGeneratedImage(version) {
 		_, err = s.findVersionManifest(ctx, version)
@@ -203,7 +204,7 @@ func (s *Service) listVersions(ctx context.Context, repository string, target di
 	stored, err := s.records.Get(ctx, getManifestKey(target))
 	for _, versionDigest := range stored.Value.Versions {
 		reference := protocol.Reference{Repository: repository, Digest: versionDigest}
-		if version, err := s.Metadata.Versions().Get(ctx, reference.String()); err != nil {
+		if version, err := s.Metadata.Versions.Table().Get(ctx, reference.String()); err != nil {
 			return nil, err
 		} else if version.Exists() {
 			versions = append(versions, version.Value)
@@ -223,7 +224,7 @@ func (s *Service) listLinks(ctx context.Context, prefix string, target digest.Di
 
 func (s *Service) deleteManifest(ctx context.Context, e exchange) (err error) {
 	if tag, isTag := e.getTag(); isTag {
-		err = s.Metadata.DeleteTag(ctx, protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: tag})
+		err = s.Metadata.Tags.DeleteTag(ctx, protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: tag})
 	} else {
 		err = s.deleteVersions(ctx, e.Repository, e.Reference)
 	}
@@ -238,7 +239,7 @@ func (s *Service) deleteVersions(ctx context.Context, repository, reference stri
 	if err := s.exportEqualVersions(ctx, repository, reference); err != nil {
 		return err
 	}
-	err := s.Metadata.DeleteVersionsAndTags(ctx, func(transaction *metadata.Transaction) ([]metadata.Version, error) {
+	err := s.Metadata.Versions.DeleteVersionsAndTags(ctx, func(transaction *kv.Transaction) ([]metadata.Version, error) {
 		stored, _, err := s.findManifest(ctx, repository, reference)
 		if err == nil {
 			err = s.checkWithoutIndex(ctx, repository, digest.Digest(reference))

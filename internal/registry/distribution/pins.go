@@ -19,7 +19,7 @@ func (r *record) hasRelease1Pin() bool {
 
 // preparePin returns the modification that pins a record now. holder is as in record.HeldPins.
 func (s *Service) preparePin(ctx context.Context, holder string) (pin func(*record), err error) {
-	uptime, err := s.Metadata.GetUptime(ctx)
+	uptime, err := s.Metadata.Clock.GetUptime(ctx)
 	return func(r *record) {
 		if !r.isPinned(uptime) {
 			r.PinCount, r.HeldPins = 0, nil

@@ -32,10 +32,10 @@ func TestPushCreatesFileLevelVersion(t *testing.T) {
 	f.requireTagged("app", "latest", index)
 	require.Equal(t, map[string]string{"kept": "1", "added": "3"}, f.readFiles("app:latest", "amd64"))
 	require.Equal(t, map[string]string{"kept": "1", "removed": "2", "large": largeText}, f.readFiles("app:latest", "arm64"))
-	tag, err := f.Nodes[0].Metadata.GetTag(t.Context(), f.parseReference("app:latest"))
+	tag, err := f.Nodes[0].Metadata.Tags.GetTag(t.Context(), f.parseReference("app:latest"))
 	require.NoError(t, err)
 	require.EqualValues(t, 1, tag.Sequence)
-	version, err := f.Nodes[0].Metadata.Versions().Get(t.Context(), "app@"+tag.Version.String())
+	version, err := f.Nodes[0].Metadata.Versions.Table().Get(t.Context(), "app@"+tag.Version.String())
 	require.NoError(t, err)
 	require.Equal(t, object.Info{Digest: object.ComputeDigest(top.Archive), Size: int64(len(top.Blob))}, version.Value.Layers[1])
 }

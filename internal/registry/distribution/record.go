@@ -14,7 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 const recordTableName = "oci"
@@ -123,7 +123,7 @@ func isUnknown(err error) bool {
 }
 
 // getRecord reads a record that must exist.
-func (s *Service) getRecord(ctx context.Context, key string) (metadata.Record[record], error) {
+func (s *Service) getRecord(ctx context.Context, key string) (kv.Record[record], error) {
 	stored, err := s.records.Get(ctx, key)
 	if err == nil && !stored.Exists() {
 		err = newUnknownError(key)
@@ -133,7 +133,7 @@ func (s *Service) getRecord(ctx context.Context, key string) (metadata.Record[re
 
 // rewriteRecord atomically modifies a record that must exist, and changes its revision even if its value is the same.
 func (s *Service) rewriteRecord(ctx context.Context, key string, modify func(*record)) (record, error) {
-	return metadata.RetryOnConflict(func() (record, error) {
+	return kv.RetryOnConflict(func() (record, error) {
 		stored, err := s.getRecord(ctx, key)
 		if err == nil {
 			modify(&stored.Value)
@@ -145,10 +145,10 @@ func (s *Service) rewriteRecord(ctx context.Context, key string, modify func(*re
 
 // storeRecord atomically creates or modifies a record, which may reference addedObjects afterwards. prepare may be
 // called several times, and may add to the transaction.
-func (s *Service) storeRecord(ctx context.Context, key string, addedObjects []object.Digest, prepare func(*metadata.Record[record], *metadata.Transaction) error) error {
+func (s *Service) storeRecord(ctx context.Context, key string, addedObjects []object.Digest, prepare func(*kv.Record[record], *kv.Transaction) error) error {
 	writer := s.Packs.NewWriter()
 	defer writer.Close()
-	_, err := metadata.RetryOnConflict(func() (int64, error) {
+	_, err := kv.RetryOnConflict(func() (int64, error) {
 		confirmation, err := s.confirmObjects(ctx, addedObjects, writer)
 		if err != nil {
 			return 0, err
@@ -160,12 +160,12 @@ func (s *Service) storeRecord(ctx context.Context, key string, addedObjects []ob
 		if err != nil {
 			return 0, err
 		}
-		transaction := metadata.Transaction{If: []metadata.Condition{s.records.IfUnchanged(stored), s.Metadata.IfGeneration(confirmation.Generation)}}
+		transaction := kv.Transaction{If: []kv.Condition{s.records.IfUnchanged(stored), s.Metadata.Versions.IfGeneration(confirmation.Generation)}}
 		if err := prepare(&stored, &transaction); err != nil {
 			return 0, err
 		}
 		transaction.Then = append(transaction.Then, s.records.Put(key, stored.Value))
-		return s.Metadata.Commit(ctx, transaction)
+		return s.Metadata.KV.Commit(ctx, transaction)
 	})
 	return err
 }

@@ -7,13 +7,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/layerrecipe"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
 // ListRoots implements gc.RootProvider.
 func (s *Service) ListRoots(ctx context.Context) (gc.Roots, error) {
-	uptime, uptimeErr := s.Metadata.GetUptime(ctx)
+	uptime, uptimeErr := s.Metadata.Clock.GetUptime(ctx)
 	graph, graphErr := s.loadGraph(ctx, "")
 	if err := errors.Join(uptimeErr, graphErr); err != nil {
 		return gc.Roots{}, err
@@ -26,8 +27,8 @@ func (s *Service) ListRoots(ctx context.Context) (gc.Roots, error) {
 }
 
 // EstimateRoots implements gc.RootEstimator. It assumes that every conversion succeeds, and needs no further file.
-func (s *Service) EstimateRoots(ctx context.Context, versions []metadata.Record[metadata.Version]) (gc.Roots, error) {
-	uptime, uptimeErr := s.Metadata.GetUptime(ctx)
+func (s *Service) EstimateRoots(ctx context.Context, versions []kv.Record[metadata.Version]) (gc.Roots, error) {
+	uptime, uptimeErr := s.Metadata.Clock.GetUptime(ctx)
 	records, _, recordsErr := s.records.List(ctx, "")
 	if err := errors.Join(uptimeErr, recordsErr); err != nil {
 		return gc.Roots{}, err
@@ -79,17 +80,17 @@ func (s *Service) ExpireRoots(ctx context.Context) error {
 
 // convertRelease1Pins lets the pins that a node of release 1 has written expire pinDuration from now.
 func (s *Service) convertRelease1Pins(ctx context.Context) error {
-	uptime, err := s.Metadata.GetUptime(ctx)
+	uptime, err := s.Metadata.Clock.GetUptime(ctx)
 	if err != nil {
 		return err
 	}
 	return s.rewriteRecords(ctx,
-		func(stored metadata.Record[record]) bool { return stored.Value.hasRelease1Pin() },
+		func(stored kv.Record[record]) bool { return stored.Value.hasRelease1Pin() },
 		func(value *record) { value.PinUptime = max(uptime, 1) })
 }
 
 // rewriteRecords applies modify to each record that satisfies isSelected.
-func (s *Service) rewriteRecords(ctx context.Context, isSelected func(metadata.Record[record]) bool, modify func(*record)) error {
+func (s *Service) rewriteRecords(ctx context.Context, isSelected func(kv.Record[record]) bool, modify func(*record)) error {
 	records, _, err := s.records.List(ctx, "")
 	for _, stored := range records {
 		if !isSelected(stored) {
@@ -111,14 +112,14 @@ func (s *Service) deleteDeadRecords(ctx context.Context) error {
 	if err != nil || len(candidates) == 0 {
 		return err
 	}
-	if _, err := metadata.RetryOnConflict(func() (int64, error) { return s.incrementGeneration(ctx) }); err != nil {
+	if _, err := kv.RetryOnConflict(func() (int64, error) { return s.incrementGeneration(ctx) }); err != nil {
 		return err
 	}
 	confirmed, err := s.listDeadRecords(ctx)
 	if err != nil {
 		return err
 	}
-	var dead []metadata.Record[record]
+	var dead []kv.Record[record]
 	for key, candidate := range candidates {
 		if confirmed[key].Revision == candidate.Revision {
 			dead = append(dead, candidate)
@@ -132,24 +133,24 @@ func (s *Service) deleteDeadRecords(ctx context.Context) error {
 }
 
 func (s *Service) incrementGeneration(ctx context.Context) (int64, error) {
-	generation, err := s.Metadata.GetGeneration(ctx)
+	generation, err := s.Metadata.Versions.GetGeneration(ctx)
 	if err != nil {
 		return 0, err
 	}
-	return s.Metadata.Commit(ctx, metadata.Transaction{
-		If: []metadata.Condition{s.Metadata.IfGeneration(generation)}, Then: []metadata.Operation{s.Metadata.IncrementGeneration(generation)},
+	return s.Metadata.KV.Commit(ctx, kv.Transaction{
+		If: []kv.Condition{s.Metadata.Versions.IfGeneration(generation)}, Then: []kv.Operation{s.Metadata.Versions.IncrementGeneration(generation)},
 	})
 }
 
 // listDeadRecords returns the records that are not live, by key.
-func (s *Service) listDeadRecords(ctx context.Context) (map[string]metadata.Record[record], error) {
-	uptime, err := s.Metadata.GetUptime(ctx)
+func (s *Service) listDeadRecords(ctx context.Context) (map[string]kv.Record[record], error) {
+	uptime, err := s.Metadata.Clock.GetUptime(ctx)
 	if err != nil {
 		return nil, err
 	}
 
 	records, isLive, err := s.markRecords(ctx, "", func(value *record) bool { return value.isPinned(uptime) })
-	dead := map[string]metadata.Record[record]{}
+	dead := map[string]kv.Record[record]{}
 	for _, stored := range records {
 		if !isLive[stored.Key] {
 			dead[stored.Key] = stored
@@ -160,7 +161,7 @@ func (s *Service) listDeadRecords(ctx context.Context) (map[string]metadata.Reco
 
 // markRecords returns all records, and the keys that are reachable from the records that satisfy isRoot or have
 // a version whose key starts with versionPrefix.
-func (s *Service) markRecords(ctx context.Context, versionPrefix string, isRoot func(*record) bool) ([]metadata.Record[record], map[string]bool, error) {
+func (s *Service) markRecords(ctx context.Context, versionPrefix string, isRoot func(*record) bool) ([]kv.Record[record], map[string]bool, error) {
 	graph, err := s.loadGraph(ctx, versionPrefix)
 	return graph.records, graph.markLiveKeys(isRoot), err
 }

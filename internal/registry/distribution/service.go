@@ -21,6 +21,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
@@ -52,7 +53,7 @@ type Config struct {
 // Service is safe for concurrent use. It implements gc.RootProvider.
 type Service struct {
 	Config
-	records                 *metadata.Table[record]
+	records                 *kv.Table[record]
 	uploads, downloads      *semaphore.Weighted
 	scans, imports, exports *semaphore.Weighted
 	recentScans             *lru.Cache[object.Digest, *scanOutcome]
@@ -70,7 +71,7 @@ type Service struct {
 // NewService returns the Service of one node.
 func NewService(config Config) *Service {
 	s := &Service{
-		Config: config, records: metadata.NewTable[record](config.Metadata, recordTableName),
+		Config: config, records: kv.NewTable[record](config.Metadata.KV, recordTableName),
 		uploads: semaphore.NewWeighted(maxConcurrentUploads), scans: semaphore.NewWeighted(maxConcurrentScans),
 		imports: semaphore.NewWeighted(maxConcurrentImports), exports: semaphore.NewWeighted(maxConcurrentExports),
 		downloads: semaphore.NewWeighted(maxConcurrentDownloads), blobChecks: semaphore.NewWeighted(1),

@@ -11,11 +11,11 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // upload is the state of an upload. It is not stored if a single POST carries the whole blob.
-type upload = metadata.Record[record]
+type upload = kv.Record[record]
 
 func getUploadKey(e exchange) string { return uploadPrefix + e.Repository + "@" + e.Reference }
 
@@ -89,7 +89,7 @@ func (s *Service) serveUploadStatus(ctx context.Context, e exchange) error {
 func (s *Service) cancelUpload(ctx context.Context, e exchange) error {
 	stored, err := s.getUpload(ctx, e)
 	if err == nil {
-		_, err = s.Metadata.Commit(ctx, metadata.Transaction{Then: []metadata.Operation{s.records.Delete(stored.Key)}})
+		_, err = s.Metadata.KV.Commit(ctx, kv.Transaction{Then: []kv.Operation{s.records.Delete(stored.Key)}})
 	}
 	if err == nil {
 		e.writer.WriteHeader(http.StatusNoContent)
@@ -126,7 +126,7 @@ func (s *Service) receiveChunk(ctx context.Context, e exchange, previous upload)
 		return err
 	}
 	pin(&state)
-	err = s.storeRecord(ctx, previous.Key, object.ListDigests(state.Parts), func(stored *upload, _ *metadata.Transaction) error {
+	err = s.storeRecord(ctx, previous.Key, object.ListDigests(state.Parts), func(stored *upload, _ *kv.Transaction) error {
 		stored.Value = state
 		return checkUploadUnchanged(previous, *stored)
 	})
@@ -151,7 +151,7 @@ func (s *Service) finishUpload(ctx context.Context, e exchange, previous upload,
 	if err != nil {
 		return err
 	}
-	err = s.storeRecord(ctx, getBlobKey(expected), object.ListDigests(state.Parts), func(stored *metadata.Record[record], transaction *metadata.Transaction) error {
+	err = s.storeRecord(ctx, getBlobKey(expected), object.ListDigests(state.Parts), func(stored *kv.Record[record], transaction *kv.Transaction) error {
 		// The new parts replace a recipe too, which repairs a damaged blob.
 		blob := &stored.Value
 		blob.Content, blob.Parts, blob.Recipe = state.Content, state.Parts, object.Digest{}

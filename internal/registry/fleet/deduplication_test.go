@@ -8,6 +8,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -33,7 +34,7 @@ func TestStoredSiteHasEachDistinctStateOnce(t *testing.T) {
 func TestSiteIsStoredInFullWhileANodeRunsRelease1(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t)
-	_, err := f.store.Nodes().CompareAndPut(t.Context(), "old", 0, metadata.Node{Name: "old"})
+	_, err := f.store.Nodes.Table().CompareAndPut(t.Context(), "old", 0, metadata.Node{Name: "old"})
 	require.NoError(t, err)
 	leader, follower := f.addRobot("leader"), f.addRobot("second")
 	f.openSession(leader, 1).HandleMessage(buildReport(buildState(1), leader, follower))
@@ -41,7 +42,7 @@ func TestSiteIsStoredInFullWhileANodeRunsRelease1(t *testing.T) {
 
 	// This type has no Expand method, as in release 1.
 	type storedSite siteRecord
-	stored, err := metadata.NewView[storedSite](f.sites.table).Get(t.Context(), "depot")
+	stored, err := kv.NewView[storedSite](f.sites.table).Get(t.Context(), "depot")
 	require.NoError(t, err)
 	require.Equal(t, buildState(1).Images, stored.Value.Robots["second"].State.Images)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
@@ -134,7 +135,7 @@ func (s *Service) Now() time.Time {
 
 // applyCheckpoint takes from a saved record what is newer than this node's knowledge, as at a start or after a restore.
 // The key is the node's name, followed by a shard since release 2, or by an increment.
-func (t *activityTable) applyCheckpoint(record metadata.Record[map[string]siteActivity]) {
+func (t *activityTable) applyCheckpoint(record kv.Record[map[string]siteActivity]) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 
@@ -202,7 +203,7 @@ func (s *Service) saveActivity(ctx context.Context) {
 
 	t.remainingIncrementCount--
 	// Release 1 would add up the increments.
-	if sites := t.listBusySites(); len(sites) > 0 && s.store.RequireUpgradedNodes(ctx, metadata.Release2FormatVersion) == nil {
+	if sites := t.listBusySites(); len(sites) > 0 && s.store.Format.RequireUpgradedNodes(ctx, metadata.Release2FormatVersion) == nil {
 		s.saveSites(ctx, fmt.Sprint("increment-", t.remainingIncrementCount), sites)
 	}
 }
@@ -220,7 +221,7 @@ func (s *Service) saveCheckpoint(ctx context.Context) {
 
 func (s *Service) saveSites(ctx context.Context, keySuffix string, sites map[string]siteActivity) (isSaved bool) {
 	write := s.checkpoints.table.Put(s.config.NodeName+"/"+keySuffix, sites)
-	if _, err := s.store.Commit(ctx, metadata.Transaction{Then: []metadata.Operation{write}}); err != nil {
+	if _, err := s.store.KV.Commit(ctx, kv.Transaction{Then: []kv.Operation{write}}); err != nil {
 		s.config.Logger.Warn("uplink usage was not saved", "error", err)
 		return false
 	}

@@ -71,7 +71,7 @@ func TestKnownIssueCrashOfTheOnlyNodeLosesSmallUplinkCounts(t *testing.T) {
 func TestNoIncrementIsSavedWhileANodeRunsRelease1(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t)
-	_, err := f.store.Nodes().CompareAndPut(t.Context(), "old", 0, metadata.Node{Name: "old"})
+	_, err := f.store.Nodes.Table().CompareAndPut(t.Context(), "old", 0, metadata.Node{Name: "old"})
 	require.NoError(t, err)
 	f.saveActivity(t.Context())
 	f.activity.updateSite("depot", func(activity *siteActivity) { activity.addBytes(minIncrementBytes, formatMonth(time.Now())) })

@@ -52,9 +52,9 @@ func (f *testFleet) enrollRobot(robot testRobot) testRobot {
 	request := protocol.EnrollRequest{
 		Robot: robot.Robot, FollowedTags: []protocol.Reference{stableTag}, IsNewStore: true, StoreLocation: object.ComputeDigest([]byte(robot.Site + robot.Robot)),
 	}
-	record, _, err := f.store.EnrollRobot(f.Context(), protocol.TokenInfo{Site: robot.Site}, request.Sign(robot.key, ""))
+	record, _, err := f.store.Robots.EnrollRobot(f.Context(), protocol.TokenInfo{Site: robot.Site}, request.Sign(robot.key, ""))
 	require.NoError(f, err)
-	require.NoError(f, f.store.SyncRobots(f.Context()))
+	require.NoError(f, f.store.Robots.SyncRobots(f.Context()))
 	robot.TokenID = record.TokenID
 	return robot
 }

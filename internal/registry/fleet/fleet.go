@@ -17,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/telemetry"
 )
@@ -51,13 +52,13 @@ type Service struct {
 }
 
 type mirroredTable[Value any] struct {
-	table  *metadata.Table[Value]
-	mirror *metadata.Mirror[Value]
+	table  *kv.Table[Value]
+	mirror *kv.Mirror[Value]
 }
 
 func (t *mirroredTable[Value]) openTable(ctx context.Context, store *metadata.Store, name string) (err error) {
-	t.table = metadata.NewTable[Value](store, name)
-	t.mirror, err = metadata.NewMirror(ctx, t.table)
+	t.table = kv.NewTable[Value](store.KV, name)
+	t.mirror, err = kv.NewMirror(ctx, t.table)
 	return err
 }
 
@@ -72,7 +73,7 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 	s.sites.mirror.Observe(s.observeFailures)
 	s.sites.mirror.Observe(s.releases.observeSite)
 	s.checkpoints.mirror.Observe(s.activity.applyCheckpoint)
-	return s, store.FollowNodes(ctx, s.activity.setNodes)
+	return s, store.Nodes.FollowNodes(ctx, s.activity.setNodes)
 }
 
 // RegisterRoutes serves status, rollouts and uplink settings.
@@ -97,7 +98,7 @@ func (s *Service) Start() (stop func()) {
 			}
 		})
 	}
-	waitForUpdate := s.store.SubscribeToTags()
+	waitForUpdate := s.store.Tags.SubscribeToTags()
 	running.Go(func() { s.recordBaselines(ctx, waitForUpdate) })
 	repeat(reportInterval, func(ctx context.Context) { s.saveReports(ctx) })
 	repeat(pollInterval, s.pauseFailingRollouts)

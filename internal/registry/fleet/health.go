@@ -12,6 +12,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -20,7 +21,7 @@ var errRolloutChanged = errors.New("the rollout has changed")
 
 // observeFailures notes the tags for which a site's record has a failed health check. A starting node sees all records,
 // so a crash loses no failure.
-func (s *Service) observeFailures(record metadata.Record[siteRecord]) {
+func (s *Service) observeFailures(record kv.Record[siteRecord]) {
 	for _, robot := range record.Value.Robots {
 		for _, image := range robot.State.Images {
 			if image.HealthFailure != "" {
@@ -44,10 +45,10 @@ func (s *Service) pauseFailingRollouts(ctx context.Context) {
 }
 
 func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) error {
-	if err := s.store.SyncTags(ctx); err != nil {
+	if err := s.store.Tags.SyncTags(ctx); err != nil {
 		return err
 	}
-	checked, _ := s.store.GetCachedTag(tag)
+	checked, _ := s.store.Tags.GetCachedTag(tag)
 	if checked.Rollout.Candidate.IsZero() || checked.Rollout.IsPaused {
 		return nil
 	}
@@ -57,7 +58,7 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 		return err
 	}
 	change := rolloutChange{RolloutChange: protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutPause, Tag: tag}, listMembers: listMembers}
-	change.getLatestKeyID = s.store.GetLatestKeyID
+	change.getLatestKeyID = s.store.Robots.GetLatestKeyID
 	failures := change.collectFailures(checked)
 	if !failures.exceedsLimit(checked.Rollout.MaxFailureCount) {
 		return nil
@@ -66,7 +67,7 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 	first := failures.reported[0]
 	reason := fmt.Sprintf("paused because the health check failed on %s, first on %s at %s: %s",
 		english.Plural(failures.count, "robot", ""), first.Name, first.Site, first.Reason)
-	_, err = s.store.ChangeRollout(ctx, change.RolloutChange, func(event *protocol.TagEvent, source object.Digest) error {
+	_, err = s.store.Tags.ChangeRollout(ctx, change.RolloutChange, func(event *protocol.TagEvent, source object.Digest) error {
 		if event.Sequence != checked.Sequence {
 			return errRolloutChanged
 		}

@@ -15,7 +15,7 @@ func (s *Service) newLayerLookup(ctx context.Context) layerLookup {
 	known := map[protocol.Reference][]object.Info{}
 	return func(version protocol.Reference) []object.Info {
 		if _, found := known[version]; !found {
-			record, _ := s.store.Versions().Get(ctx, version.String()) // A failure only lowers an estimate.
+			record, _ := s.store.Versions.Table().Get(ctx, version.String()) // A failure only lowers an estimate.
 			known[version] = record.Value.Layers
 		}
 		return known[version]

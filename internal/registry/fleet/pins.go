@@ -59,7 +59,7 @@ func (c rolloutChange) checkSitesAreCurrent(event protocol.TagEvent) error {
 func (s *Service) waitForCurrentReports(ctx context.Context, change rolloutChange) {
 	ctx, cancel := context.WithTimeout(ctx, pinReportTimeout)
 	defer cancel()
-	event, err := s.store.GetTag(ctx, change.Tag)
+	event, err := s.store.Tags.GetTag(ctx, change.Tag)
 	if err == nil {
 		change.listMembers, err = s.syncMembers(ctx)
 	}

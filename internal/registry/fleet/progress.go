@@ -204,7 +204,7 @@ func countProgress(tag *protocol.TagStatus, progress protocol.TagProgress) {
 }
 
 func (s *Service) getRolloutStatus(ctx context.Context, reference protocol.Reference) (protocol.RolloutStatus, error) {
-	event, err := s.store.GetTag(ctx, reference)
+	event, err := s.store.Tags.GetTag(ctx, reference)
 	if err != nil {
 		return protocol.RolloutStatus{}, err
 	}

@@ -6,7 +6,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // maxMeteredTagCount limits the releases for which a node keeps a counter of every site.
@@ -31,7 +31,7 @@ func newReleaseMeter() (m releaseMeter) {
 	return m
 }
 
-func (m releaseMeter) observeSite(record metadata.Record[siteRecord]) {
+func (m releaseMeter) observeSite(record kv.Record[siteRecord]) {
 	for _, robot := range record.Value.Robots {
 		for _, tag := range robot.State.ListFollowedTags() {
 			m.followedTags.Add(tag, struct{}{})
@@ -47,7 +47,7 @@ func (s *Service) recordBaselines(ctx context.Context, waitForUpdate func(contex
 		}
 
 		baseline, now := releaseBaseline{event.ReleaseSequence, map[string]int64{}}, s.Now()
-		for _, site := range s.store.ListSites() {
+		for _, site := range s.store.Robots.ListSites() {
 			baseline.totalBytes[site] = s.activity.sumActivity(site, now).TotalBytes
 		}
 		s.releases.baselines.Add(event.Reference(), baseline)

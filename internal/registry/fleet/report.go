@@ -148,7 +148,7 @@ func (s *Service) applyReports(site string, stored siteRecord, reports siteRepor
 	record := siteRecord{Robots: map[string]robotRecord{}, Grants: map[string][]grantRecord{}, CounterFloor: stored.CounterFloor, FormerLayerPullBytes: stored.FormerLayerPullBytes}
 	maps.Copy(record.Robots, stored.Robots)
 	maps.Copy(record.Grants, stored.Grants)
-	enrolled, unenrolledCount := s.store.ListRobots(site), 0
+	enrolled, unenrolledCount := s.store.Robots.ListRobots(site), 0
 	for _, leaseKey := range slices.Sorted(maps.Keys(reports)) {
 		record.applyReport(site, leaseKey, s.excludeNamesakes(reports[leaseKey], stored, enrolled), findLayers)
 	}
@@ -159,7 +159,7 @@ func (s *Service) applyReports(site string, stored siteRecord, reports siteRepor
 		if enrollment, found := findRobot(enrolled, name); found && robot.matchesRobot(enrollment) {
 			continue
 		}
-		if s.store.IsKeyEnrolled(robot.KeyID) && stored.Robots[name].KeyID == robot.KeyID && len(findRecords(robot.KeyID)) == 1 {
+		if s.store.Robots.IsKeyEnrolled(robot.KeyID) && stored.Robots[name].KeyID == robot.KeyID && len(findRecords(robot.KeyID)) == 1 {
 			continue // The robot was renamed or moved, and its first report inherits from this record.
 		}
 		if !s.isUnenrolled(robot) || unenrolledCount == maxUnenrolledCount {
@@ -182,7 +182,7 @@ func (s *Service) excludeNamesakes(report leaseReport, stored siteRecord, enroll
 	report.robots = maps.Clone(report.robots)
 	for name, robot := range report.robots {
 		holder, _ := findRobot(enrolled, name)
-		if record := stored.Robots[name]; holder.KeyID != robot.keyID && record.matchesRobot(holder) && (!record.IsOutdated || s.store.IsKeyEnrolled(robot.keyID)) {
+		if record := stored.Robots[name]; holder.KeyID != robot.keyID && record.matchesRobot(holder) && (!record.IsOutdated || s.store.Robots.IsKeyEnrolled(robot.keyID)) {
 			report.robots[name] = robotReport{state: protocol.RobotState{IsOffline: true}, contactTime: robot.contactTime}
 		}
 	}
@@ -200,7 +200,7 @@ func (r siteRecord) sumLayerPullBytes() int64 {
 
 // isUnenrolled reports whether robot is present with a key that the registry does not know, as after a restore.
 func (s *Service) isUnenrolled(robot robotRecord) bool {
-	return !robot.State.IsOffline && robot.KeyID != 0 && !s.store.IsKeyEnrolled(robot.KeyID)
+	return !robot.State.IsOffline && robot.KeyID != 0 && !s.store.Robots.IsKeyEnrolled(robot.KeyID)
 }
 
 func (r siteRecord) applyReport(site, leaseKey string, report leaseReport, findLayers layerLookup) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -94,7 +95,7 @@ func (s *Service) saveReports(ctx context.Context) (hasMore bool) {
 	}
 	defer s.reports.returnReports(unwritten)
 
-	if err := s.saveBatch(ctx, unwritten, s.newLayerLookup(ctx)); err != nil && !errors.Is(err, metadata.ErrConflict) {
+	if err := s.saveBatch(ctx, unwritten, s.newLayerLookup(ctx)); err != nil && !errors.Is(err, kv.ErrConflict) {
 		s.config.Logger.Debug("status reports were not saved", "site_count", len(unwritten), "error", err)
 		return false
 	}
@@ -103,13 +104,13 @@ func (s *Service) saveReports(ctx context.Context) (hasMore bool) {
 
 // saveBatch writes some sites of unwritten in one transaction, and deletes them from it.
 func (s *Service) saveBatch(ctx context.Context, unwritten map[string]siteReports, findLayers layerLookup) error {
-	counterFloor, err := s.store.GetCounterFloor(ctx)
-	formatVersion, formatErr := s.store.GetCommonFormatVersion(ctx)
-	if err := errors.Join(err, formatErr, s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx)); err != nil {
+	counterFloor, err := s.store.Counters.GetCounterFloor(ctx)
+	formatVersion, formatErr := s.store.Format.GetCommonFormatVersion(ctx)
+	if err := errors.Join(err, formatErr, s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx)); err != nil {
 		return err
 	}
 
-	var transaction metadata.Transaction
+	var transaction kv.Transaction
 	sizes, batchSize, findRecords := map[string]int{}, 0, s.newRecordLookup()
 	for site, reports := range unwritten {
 		if err := s.readmitRobots(ctx, site, reports); err != nil {
@@ -127,13 +128,13 @@ func (s *Service) saveBatch(ctx context.Context, unwritten map[string]siteReport
 			transaction.If, transaction.Then = append(transaction.If, s.sites.table.IfUnchanged(stored)), append(transaction.Then, s.sites.table.Put(site, record))
 			sizes[site], batchSize = len(encoded), batchSize+len(encoded)
 		}
-		if len(transaction.Then) == metadata.MaxTransactionSize || batchSize >= maxBatchSize {
+		if len(transaction.Then) == kv.MaxTransactionSize || batchSize >= maxBatchSize {
 			break
 		}
 	}
 
 	if len(transaction.Then) > 0 {
-		if _, err := s.store.Commit(ctx, transaction); err != nil {
+		if _, err := s.store.KV.Commit(ctx, transaction); err != nil {
 			return err
 		}
 	}
@@ -151,7 +152,7 @@ func (s *Service) readmitRobots(ctx context.Context, site string, reports siteRe
 			if !robot.hasReturned {
 				continue
 			}
-			if err := s.store.ReadmitRobot(metadata.WithAudit(ctx), protocol.RobotRequest{Site: site, Robot: name}); err != nil && !protocol.HasCode(err, protocol.CodeNotFound) {
+			if err := s.store.Robots.ReadmitRobot(metadata.WithAudit(ctx), protocol.RobotRequest{Site: site, Robot: name}); err != nil && !protocol.HasCode(err, protocol.CodeNotFound) {
 				return err
 			}
 		}

@@ -131,7 +131,7 @@ func (r *Reporter) HandleMessage(message protocol.LeaderMessage) {
 func (r *Reporter) FollowUnlistedKeys(ctx context.Context, send func(context.Context, protocol.RegistryMessage) error) error {
 	var sent []protocol.KeyID
 	for {
-		keysChanged, robotsChanged := r.keysChanged.Wait(), r.service.store.RobotsChanged(r.site)
+		keysChanged, robotsChanged := r.keysChanged.Wait(), r.service.store.Robots.RobotsChanged(r.site)
 		if keys := r.listUnlistedKeys(); !slices.Equal(keys, sent) {
 			if err := send(ctx, protocol.RegistryMessage{UnlistedKeys: &keys}); err != nil {
 				return err
@@ -151,7 +151,7 @@ func (r *Reporter) FollowUnlistedKeys(ctx context.Context, send func(context.Con
 func (r *Reporter) listUnlistedKeys() []protocol.KeyID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	keys, enrolled := []protocol.KeyID{}, r.service.store.ListRobots(r.site)
+	keys, enrolled := []protocol.KeyID{}, r.service.store.Robots.ListRobots(r.site)
 	for name, report := range r.agents {
 		if robot, _ := findRobot(enrolled, name); report.keyID != 0 && (robot.KeyID != report.keyID || robot.IsRemoved && robot.IsDisplaced) {
 			keys = append(keys, report.keyID)
@@ -201,7 +201,7 @@ type agentCache map[string]robotReport
 
 // expandGroups returns the reports of groups by robot name, within the limits of a record.
 func (s *Service) expandGroups(site string, groups []protocol.StatusGroup, agents agentCache) map[string]robotReport {
-	reports, enrolled, now := map[string]robotReport{}, s.store.ListRobots(site), s.Now().Unix()
+	reports, enrolled, now := map[string]robotReport{}, s.store.Robots.ListRobots(site), s.Now().Unix()
 	for _, group := range groups[:min(len(groups), maxReportedRobotCount)] {
 		state, agent := group.State.Truncate(), group.Agent
 		agent.Version, agent.Platform = protocol.TruncateText(agent.Version, maxAgentTextLength), protocol.TruncateText(agent.Platform, maxAgentTextLength)

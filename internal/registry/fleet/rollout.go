@@ -23,12 +23,12 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 			return s.listPlatformsAtSites(ctx, tag, func() []string { return request.Sites })
 		}
 	}
-	change := rolloutChange{RolloutChange: request, getLatestKeyID: s.store.GetLatestKeyID}
-	change.getHistory = func() ([]protocol.TagEvent, error) { return s.store.ListTagVersions(ctx, request.Tag) }
+	change := rolloutChange{RolloutChange: request, getLatestKeyID: s.store.Robots.GetLatestKeyID}
+	change.getHistory = func() ([]protocol.TagEvent, error) { return s.store.Tags.ListTagVersions(ctx, request.Tag) }
 	if request.Action == protocol.RolloutPin && request.Source == (protocol.Reference{}) {
 		s.waitForCurrentReports(ctx, change)
 	}
-	return s.store.ChangeRollout(ctx, request, func(event *protocol.TagEvent, source object.Digest) (err error) {
+	return s.store.Tags.ChangeRollout(ctx, request, func(event *protocol.TagEvent, source object.Digest) (err error) {
 		if request.Action != protocol.RolloutUnpin { // A site that no longer exists can be unpinned.
 			if change.allSites, err = s.listSites(ctx, request.Sites...); err != nil {
 				return err
@@ -149,10 +149,10 @@ func (c rolloutChange) listReachedSites(event protocol.TagEvent) []string {
 
 // listSites returns the sorted names of all sites, and fails unless they include required.
 func (s *Service) listSites(ctx context.Context, required ...string) ([]string, error) {
-	if err := s.store.SyncRobots(ctx); err != nil {
+	if err := s.store.Robots.SyncRobots(ctx); err != nil {
 		return nil, err
 	}
-	sites := s.store.ListSites()
+	sites := s.store.Robots.ListSites()
 	for _, site := range required {
 		if _, found := slices.BinarySearch(sites, site); !found {
 			return nil, protocol.Errorf(protocol.CodeNotFound, "site %q not found: 'wisp token create --site' creates a site", site)

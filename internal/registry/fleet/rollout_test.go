@@ -41,7 +41,7 @@ func (f rolloutFleet) pushVersion(name, tag string) protocol.Reference {
 	require.NoError(f, err)
 	content, err := object.ReadAll(f.Context(), &objects, digest, manifest.MaxVersionSize)
 	require.NoError(f, err)
-	_, err = f.store.CommitVersion(f.Context(), metadata.VersionCommit{RequestID: protocol.GenerateRequestID(), Repository: stableTag.Repository, Tag: tag, Content: content})
+	_, err = f.store.Versions.CommitVersion(f.Context(), metadata.VersionCommit{RequestID: protocol.GenerateRequestID(), Repository: stableTag.Repository, Tag: tag, Content: content})
 	require.NoError(f, err)
 	return protocol.Reference{Repository: stableTag.Repository, Digest: digest}
 }
@@ -55,7 +55,7 @@ func (f rolloutFleet) tryCommand(command string) error {
 		f.pushVersion(words[1], stableTag.Tag)
 		return nil
 	case "delete":
-		return f.store.DeleteTag(f.Context(), protocol.DeleteRequest{RequestID: change.RequestID, Reference: stableTag})
+		return f.store.Tags.DeleteTag(f.Context(), protocol.DeleteRequest{RequestID: change.RequestID, Reference: stableTag})
 	}
 	for _, word := range words[1:] {
 		if site, isSite := strings.CutPrefix(word, "@"); isSite {
@@ -80,7 +80,7 @@ func (f rolloutFleet) runCommands(commands ...string) {
 
 // resolveTag returns the record that the robots of site receive.
 func (f rolloutFleet) resolveTag(site string) protocol.TagRecord {
-	resolution, err := f.store.ResolveForSite(f.Context(), stableTag, site)
+	resolution, err := f.store.Tags.ResolveForSite(f.Context(), stableTag, site)
 	require.NoError(f, err)
 	record, err := resolution.Record.Verify(metadatatest.Trust)
 	require.NoError(f, err)
@@ -234,7 +234,7 @@ func TestEveryRolloutChangeExceedsTheCounterFloor(t *testing.T) {
 	f := newRolloutFleet(t, "push v1")
 	for _, command := range []string{"start v2 @lab", "pause", "resume", "expand 100%", "pin @lab", "unpin @lab", "rollback"} {
 		lostSequence := f.resolveTag("lab").Sequence + 10
-		require.NoError(t, f.store.RaiseCounterFloor(t.Context(), lostSequence))
+		require.NoError(t, f.store.Counters.RaiseCounterFloor(t.Context(), lostSequence))
 		f.runCommands(command)
 		require.Greater(t, f.resolveTag("depot").Sequence, lostSequence, command)
 	}
@@ -256,7 +256,7 @@ func TestRollbackRefusesAnArtifact(t *testing.T) {
 
 func TestPercentCountsOnlyFollowingSitesThatGetTheCandidate(t *testing.T) {
 	f := newRolloutFleet(t, "push v1", "pin @lab")
-	_, err := f.store.CreateToken(t.Context(), protocol.CreateTokenRequest{Hash: protocol.HashToken("token"), Scope: protocol.ScopeSite, Site: "empty"})
+	_, err := f.store.Tokens.CreateToken(t.Context(), protocol.CreateTokenRequest{Hash: protocol.HashToken("token"), Scope: protocol.ScopeSite, Site: "empty"})
 	require.NoError(t, err)
 	for _, command := range []string{"start v2 @empty 50%", "start v2 @lab 50%"} {
 		f.runCommands(command)
@@ -306,7 +306,7 @@ func TestRolloutOfRelease2InheritsNoFailures(t *testing.T) {
 	require.True(t, f.checkRollout().Tag.Rollout.IsPaused)
 
 	start := protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutStart, Tag: stableTag, Source: f.pushVersion("v3", "")}
-	_, err := f.store.ChangeRollout(t.Context(), start, func(event *protocol.TagEvent, source object.Digest) error {
+	_, err := f.store.Tags.ChangeRollout(t.Context(), start, func(event *protocol.TagEvent, source object.Digest) error {
 		rollout := &event.Rollout // A node of release 2 keeps the fields that it lacks.
 		rollout.Candidate, rollout.MaxFailureCount, rollout.IsPaused, rollout.PauseReason = source, 1, false, ""
 		return nil

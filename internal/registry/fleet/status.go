@@ -31,7 +31,7 @@ type member struct {
 // listMembers returns, sorted by name, the active robots of site and those that it reports without an enrollment.
 // Reports from below counterFloor are marked as outdated.
 func (s *Service) listMembers(site string, counterFloor uint64) (members []member) {
-	enrolled, records := s.store.ListRobots(site), s.sites.mirror.Get(site).Value.adjustToFloor(counterFloor).Robots
+	enrolled, records := s.store.Robots.ListRobots(site), s.sites.mirror.Get(site).Value.adjustToFloor(counterFloor).Robots
 	members = make([]member, 0, len(enrolled))
 	describedCount := 0
 	for _, enrollment := range enrolled {
@@ -60,20 +60,20 @@ func (s *Service) listMembers(site string, counterFloor uint64) (members []membe
 
 // syncMembers returns listMembers for the state of the reports at the call, or a later one.
 func (s *Service) syncMembers(ctx context.Context) (func(site string) []member, error) {
-	counterFloor, err := s.store.GetCounterFloor(ctx)
-	return func(site string) []member { return s.listMembers(site, counterFloor) }, errors.Join(err, s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
+	counterFloor, err := s.store.Counters.GetCounterFloor(ctx)
+	return func(site string) []member { return s.listMembers(site, counterFloor) }, errors.Join(err, s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
 }
 
 // FindAwaitedRobot returns protocol.ClusterStatus.AwaitedRobot.
 func (s *Service) FindAwaitedRobot(ctx context.Context, nodes []protocol.NodeStatus) (string, error) {
-	counterFloor, err := s.store.GetCounterFloor(ctx)
+	counterFloor, err := s.store.Counters.GetCounterFloor(ctx)
 	if err != nil || counterFloor == 0 {
 		return "", err
 	}
-	if err := errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx)); err != nil {
+	if err := errors.Join(s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx)); err != nil {
 		return "", err
 	}
-	for _, site := range s.store.ListSites() {
+	for _, site := range s.store.Robots.ListSites() {
 		for _, robot := range s.listMembers(site, counterFloor) {
 			name, isEarlierRobot := site+"/"+robot.enrollment.Name, robot.enrollment.PatternsVersion < counterFloor
 			hasUnprovenKeys := slices.ContainsFunc(nodes, func(node protocol.NodeStatus) bool { return slices.Contains(node.RobotsWithUnprovenKeys, name) })
@@ -108,12 +108,12 @@ func (s *Service) computeStatus(ctx context.Context, query protocol.FleetQuery, 
 	if len(query.Sites) > 0 {
 		sites = slices.Compact(slices.Sorted(slices.Values(query.Sites)))
 	}
-	counterFloor, err := s.store.GetCounterFloor(ctx)
-	if err = errors.Join(err, s.sites.mirror.Sync(ctx), s.store.SyncTags(ctx)); err != nil {
+	counterFloor, err := s.store.Counters.GetCounterFloor(ctx)
+	if err = errors.Join(err, s.sites.mirror.Sync(ctx), s.store.Tags.SyncTags(ctx)); err != nil {
 		return protocol.FleetStatus{}, err
 	}
 
-	now, getTag := s.Now(), memoizeTags(s.store.GetCachedTag)
+	now, getTag := s.Now(), memoizeTags(s.store.Tags.GetCachedTag)
 	chunks, err := batch.MapChunks(sites, sitesPerChunk, func(names []string) (protocol.FleetStatus, error) {
 		chunk := s.describeSites(names, newTagTally(getTag, counterFloor), now)
 		chunk.Robots = selectRobots(chunk.Robots)

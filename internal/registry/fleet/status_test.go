@@ -102,7 +102,7 @@ func TestRemovedRobotIsListedAgainWhenItReturns(t *testing.T) {
 	leader, removed := f.addRobot("leader"), f.addRobot("removed")
 	session := f.openSession(leader, 1)
 	session.HandleMessage(buildReport(buildState(1), leader, removed))
-	require.NoError(t, f.store.RemoveRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "removed"}))
+	require.NoError(t, f.store.Robots.RemoveRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "removed"}))
 	require.Len(t, f.getRobots(), 1)
 	session.HandleMessage(buildReport(protocol.RobotState{IsOffline: true}, removed))
 	require.Len(t, f.getRobots(), 1)
@@ -273,7 +273,7 @@ func TestRetentionKeepsActiveAndPendingVersionsOfUnrevokedRobots(t *testing.T) {
 	session.HandleMessage(buildReport(buildState(9), revoked))
 	require.ElementsMatch(t, []object.Digest{{1}, {2}, {3}, {9}}, f.listProtectedVersions())
 
-	_, err := f.store.RevokeRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "revoked"})
+	_, err := f.store.Robots.RevokeRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "revoked"})
 	require.NoError(t, err)
 	robot.Site = "harbor"
 	f.enrollRobot(robot)
@@ -302,7 +302,7 @@ func TestReportsFromBeforeARestoreAreUnknownButProtectVersions(t *testing.T) {
 	leader, poweredOff := f.addRobot("leader"), f.addRobot("off")
 	f.openSession(leader, 1).HandleMessage(buildReport(buildState(1), leader, poweredOff))
 	f.flushReports()
-	require.NoError(t, f.store.AdvanceCounters(t.Context(), 1000))
+	require.NoError(t, f.store.Counters.AdvanceCounters(t.Context(), 1000))
 	require.Empty(t, f.getRobots()["leader"].Images)
 
 	f.openSession(leader, 1).HandleMessage(buildReport(buildState(2), leader))

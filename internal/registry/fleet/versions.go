@@ -13,13 +13,13 @@ import (
 // ListSiteVersions returns, for each site, references by digest to the distinct images that its robots report. Every
 // node calls it for every tag that moves, so it does not copy the robots' records.
 func (s *Service) ListSiteVersions(ctx context.Context) (sites [][]protocol.Reference, err error) {
-	err = errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
+	err = errors.Join(s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
 	for _, site := range s.sites.mirror.List() {
 		var versions []protocol.Reference
 		for name, robot := range site.Value.Robots {
 			for _, image := range robot.State.Images {
 				version := protocol.Reference{Repository: image.Reference.Repository, Digest: image.Digest}
-				if !slices.Contains(versions, version) && s.store.IsRobotActive(site.Key, name) {
+				if !slices.Contains(versions, version) && s.store.Robots.IsRobotActive(site.Key, name) {
 					versions = append(versions, version)
 				}
 			}
@@ -32,9 +32,9 @@ func (s *Service) ListSiteVersions(ctx context.Context) (sites [][]protocol.Refe
 // ListReportedVersions returns every version that a robot of the fleet holds, runs or installs, and the previous ones,
 // which a rollback needs. It includes offline robots, and excludes revoked and removed ones.
 func (s *Service) ListReportedVersions(ctx context.Context) ([]object.Digest, error) {
-	err := errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
+	err := errors.Join(s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
 	digests, unreportedKeys := map[object.Digest]bool{}, map[protocol.KeyID]bool{}
-	for _, site := range s.store.ListSites() {
+	for _, site := range s.store.Robots.ListSites() {
 		for _, member := range s.listMembers(site, 0) {
 			if member.record.addVersions(digests); !member.record.IsReported {
 				unreportedKeys[member.enrollment.KeyID] = true
@@ -56,11 +56,11 @@ func (s *Service) ListReportedVersions(ctx context.Context) ([]object.Digest, er
 
 // ListFollowerPlatforms returns the sorted platforms that the robots which follow tag have reported.
 func (s *Service) ListFollowerPlatforms(ctx context.Context, tag protocol.Reference) ([]string, error) {
-	return s.listPlatformsAtSites(ctx, tag, s.store.ListSites)
+	return s.listPlatformsAtSites(ctx, tag, s.store.Robots.ListSites)
 }
 
 func (s *Service) listPlatformsAtSites(ctx context.Context, tag protocol.Reference, listSites func() []string) ([]string, error) {
-	err := errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
+	err := errors.Join(s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
 	platforms := map[string]bool{}
 	for _, site := range listSites() {
 		for _, member := range s.listMembers(site, 0) {

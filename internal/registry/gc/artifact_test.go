@@ -11,8 +11,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -35,7 +35,7 @@ func (f fixture) createPlan(image gctest.Image, bases ...object.Digest) []object
 func (f fixture) pinPlan(planID object.Digest) { f.recordTransfer(protocol.Transfer{Plan: planID}) }
 
 func (f fixture) recordTransfer(transfer protocol.Transfer) {
-	_, err := metadata.NewTable[lease.Record](f.Nodes[0].Metadata, "leases").Update(f.t.Context(), "site1", func(record lease.Record) lease.Record {
+	_, err := kv.NewTable[lease.Record](f.Nodes[0].Metadata.KV, "leases").Update(f.t.Context(), "site1", func(record lease.Record) lease.Record {
 		record.Transfers = []protocol.Transfer{transfer}
 		return record
 	})

@@ -38,7 +38,7 @@ func (s *Service) CheckStorage(ctx context.Context, _ protocol.Empty) (report pr
 	if err := c.checkVersions(ctx); err != nil {
 		return report, err
 	}
-	dangling, err := s.metadata.ListDanglingVersions(ctx)
+	dangling, err := s.metadata.Tags.ListDanglingVersions(ctx)
 	if err != nil {
 		return report, err
 	}
@@ -52,7 +52,7 @@ func (s *Service) CheckStorage(ctx context.Context, _ protocol.Empty) (report pr
 }
 
 func (c *storageCheck) checkVersions(ctx context.Context) error {
-	records, _, err := c.metadata.Versions().List(ctx, "")
+	records, _, err := c.metadata.Versions.Table().List(ctx, "")
 	c.report.VersionCount = len(records)
 	for _, record := range records {
 		if err := c.checkVersion(ctx, record); packstore.IsDataLoss(err) {
@@ -71,7 +71,7 @@ func (c *storageCheck) checkVersion(ctx context.Context, record versionRecord) e
 		if !packstore.IsDataLoss(failure) {
 			return failure
 		}
-		current, err := c.metadata.Versions().Get(ctx, record.Key)
+		current, err := c.metadata.Versions.Table().Get(ctx, record.Key)
 		if err != nil {
 			return err
 		}

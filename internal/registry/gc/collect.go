@@ -11,7 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 )
 
@@ -29,7 +29,7 @@ func (s *Service) CollectGarbage(ctx context.Context, request protocol.Collectio
 	if request.MinGarbagePercent < 0 || request.MinGarbagePercent > 100 {
 		return protocol.CollectionReport{}, protocol.Errorf(protocol.CodeInvalid, "invalid minimum garbage percentage %d: expected 0 to 100", request.MinGarbagePercent)
 	}
-	ctx, restoreErr := s.metadata.ExcludeRestore(ctx)
+	ctx, restoreErr := s.metadata.Backups.ExcludeRestore(ctx)
 	if restoreErr != nil {
 		return protocol.CollectionReport{}, restoreErr
 	}
@@ -70,7 +70,7 @@ func (c *collection) expireRoots(ctx context.Context) error {
 
 // deleteLayerListings deletes a cache that release 1 kept for push clients.
 func (c *collection) deleteLayerListings(ctx context.Context) error {
-	table := metadata.NewTable[cbor.RawMessage](c.metadata, "listings")
+	table := kv.NewTable[cbor.RawMessage](c.metadata.KV, "listings")
 	records, _, err := table.List(ctx, "")
 	if err == nil {
 		_, err = DeleteUnchanged(ctx, c.metadata, table, records)

@@ -17,7 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -191,7 +191,7 @@ func TestRetentionKeepsReportedVersionAndOneTaggedDuringTheRun(t *testing.T) {
 	callRoute(f, protocol.SetRetentionPolicy, protocol.RetentionPolicy{Pattern: "*"})
 	collector := gc.NewService(node.Metadata, node.Packs, nil)
 	collector.AddRootProvider(gc.ImageLister(func(ctx context.Context) ([]object.Digest, error) {
-		_, err := node.Metadata.SetTag(ctx, protocol.SetTagRequest{
+		_, err := node.Metadata.Tags.SetTag(ctx, protocol.SetTagRequest{
 			RequestID: protocol.GenerateRequestID(), Source: tagged.Reference(testRepository), Target: protocol.Reference{Repository: testRepository, Tag: "stable"},
 		})
 		return []object.Digest{reported.Version}, err
@@ -204,7 +204,7 @@ func TestRetentionKeepsReportedVersionAndOneTaggedDuringTheRun(t *testing.T) {
 
 func TestCollectionDeletesTheLayerListingsOfRelease1(t *testing.T) {
 	f := newFixture(t, 1)
-	table := metadata.NewTable[map[int]object.Digest](f.Nodes[0].Metadata, "listings")
+	table := kv.NewTable[map[int]object.Digest](f.Nodes[0].Metadata.KV, "listings")
 	_, err := table.CompareAndPut(t.Context(), "name", 0, map[int]object.Digest{1: {1}})
 	require.NoError(t, err)
 

@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // expireDeletedVersions deletes the records of the deleted versions that have been collected.
 func (s *Service) expireDeletedVersions(ctx context.Context) error {
-	records, _, err := s.metadata.DeletedVersions().List(ctx, "")
+	records, _, err := s.metadata.Versions.DeletedVersions().List(ctx, "")
 	if err != nil || len(records) == 0 {
 		return err
 	}
@@ -24,9 +25,9 @@ func (s *Service) expireDeletedVersions(ctx context.Context) error {
 		return err
 	}
 
-	records = slices.DeleteFunc(records, func(record metadata.Record[metadata.Version]) bool {
+	records = slices.DeleteFunc(records, func(record kv.Record[metadata.Version]) bool {
 		return slices.ContainsFunc(record.Value.ListManifests(), func(root object.Digest) bool { return stored[root].Size > 0 })
 	})
-	_, err = DeleteUnchanged(ctx, s.metadata, s.metadata.DeletedVersions(), records)
+	_, err = DeleteUnchanged(ctx, s.metadata, s.metadata.Versions.DeletedVersions(), records)
 	return err
 }

@@ -12,7 +12,7 @@ func TestRecordOfADeletedVersionEndsWithItsManifest(t *testing.T) {
 
 	for _, expectedCount := range []int{1, 0} {
 		f.collectGarbage()
-		records, _, err := f.Nodes[0].Metadata.DeletedVersions().List(t.Context(), "")
+		records, _, err := f.Nodes[0].Metadata.Versions.DeletedVersions().List(t.Context(), "")
 		require.NoError(t, err)
 		require.Len(t, records, expectedCount)
 	}

@@ -66,7 +66,7 @@ func (m *marker) markRoots(ctx context.Context) (err error) {
 }
 
 func (m *marker) markVersions(ctx context.Context) error {
-	records, _, err := m.service.metadata.Versions().List(ctx, "")
+	records, _, err := m.service.metadata.Versions.Table().List(ctx, "")
 	if err != nil {
 		return err
 	}

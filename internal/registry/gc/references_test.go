@@ -11,14 +11,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 func TestTagWithoutVersionRecordIsReportedAndMovable(t *testing.T) {
 	f := newFixture(t, 1)
 	store, tag, lost := f.Nodes[0].Metadata, protocol.Reference{Repository: testRepository, Tag: "stable"}, f.newImage(1)
 	require.NoError(t, f.tryPush(lost, tag))
-	_, err := store.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{store.Versions().Delete(lost.Reference(testRepository).String())}})
+	_, err := store.KV.Commit(t.Context(), kv.Transaction{Then: []kv.Operation{store.Versions.Table().Delete(lost.Reference(testRepository).String())}})
 	require.NoError(t, err)
 	f.collectGarbage()
 

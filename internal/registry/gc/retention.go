@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -20,21 +21,21 @@ const (
 	policyChangeKey = "latest"
 )
 
-type versionRecord = metadata.Record[metadata.Version]
+type versionRecord = kv.Record[metadata.Version]
 
 // SetPolicy implements protocol.SetRetentionPolicy.
 func (s *Service) SetPolicy(ctx context.Context, policy protocol.RetentionPolicy) (protocol.Empty, error) {
 	if err := protocol.ValidateRepository(strings.TrimSuffix(policy.Pattern, "/*")); err != nil && policy.Pattern != "*" {
 		return protocol.Empty{}, protocol.Errorf(protocol.CodeInvalid, "invalid pattern: expected REPOSITORY, PREFIX/* or *: %w", err)
 	}
-	return metadata.ApplyRequest(ctx, s.metadata, func(transaction *metadata.Transaction) (protocol.Empty, error) {
+	return kv.ApplyRequest(ctx, s.metadata.KV, func(transaction *kv.Transaction) (protocol.Empty, error) {
 		s.appendPolicyWrite(transaction, s.policies.Put(policy.Pattern, policy))
 		return protocol.Empty{}, nil
 	})
 }
 
 func (s *Service) deletePolicy(ctx context.Context, pattern string) (protocol.Empty, error) {
-	return metadata.ApplyRequest(ctx, s.metadata, func(transaction *metadata.Transaction) (protocol.Empty, error) {
+	return kv.ApplyRequest(ctx, s.metadata.KV, func(transaction *kv.Transaction) (protocol.Empty, error) {
 		record, err := s.policies.Get(ctx, pattern)
 		if err == nil && !record.Exists() {
 			err = protocol.Errorf(protocol.CodeNotFound, "no retention policy has the pattern %q", pattern)
@@ -46,11 +47,11 @@ func (s *Service) deletePolicy(ctx context.Context, pattern string) (protocol.Em
 }
 
 // getPolicyChangeTable holds one record, under policyChangeKey, which every write of a policy rewrites.
-func (s *Service) getPolicyChangeTable() *metadata.Table[protocol.Empty] {
-	return metadata.NewTable[protocol.Empty](s.metadata, "retention-change")
+func (s *Service) getPolicyChangeTable() *kv.Table[protocol.Empty] {
+	return kv.NewTable[protocol.Empty](s.metadata.KV, "retention-change")
 }
 
-func (s *Service) appendPolicyWrite(transaction *metadata.Transaction, write metadata.Operation) {
+func (s *Service) appendPolicyWrite(transaction *kv.Transaction, write kv.Operation) {
 	transaction.Then = append(transaction.Then, write, s.getPolicyChangeTable().Put(policyChangeKey, protocol.Empty{}))
 }
 
@@ -131,15 +132,15 @@ func (s *Service) readRetentionInput(ctx context.Context) (retentionInput, error
 	for _, policy := range policies {
 		input.policies[policy.Pattern] = policy
 	}
-	if input.uptime, err = s.metadata.GetUptime(ctx); err != nil {
+	if input.uptime, err = s.metadata.Clock.GetUptime(ctx); err != nil {
 		return input, err
 	}
 
 	// Versions are read first: a tag that the later read misses has changed its version's revision.
-	if input.versions, err = s.metadata.ListVersionsByCreation(ctx, ""); err != nil {
+	if input.versions, err = s.metadata.Versions.ListVersionsByCreation(ctx, ""); err != nil {
 		return input, err
 	}
-	tags, err := s.metadata.ListTags(ctx, "")
+	tags, err := s.metadata.Tags.ListTags(ctx, "")
 	if err != nil {
 		return input, err
 	}
@@ -159,7 +160,7 @@ func (s *Service) readRetentionInput(ctx context.Context) (retentionInput, error
 
 // applyRetention starts again if a policy, or a version that it is about to delete, has changed.
 func (c *collection) applyRetention(ctx context.Context) error {
-	_, err := metadata.RetryOnConflict(func() (protocol.Empty, error) {
+	_, err := kv.RetryOnConflict(func() (protocol.Empty, error) {
 		change, err := c.getPolicyChangeTable().Get(ctx, policyChangeKey)
 		if err == nil {
 			err = c.deleteExpiredVersions(ctx, c.getPolicyChangeTable().IfUnchanged(change))
@@ -169,14 +170,14 @@ func (c *collection) applyRetention(ctx context.Context) error {
 	return err
 }
 
-func (c *collection) deleteExpiredVersions(ctx context.Context, hasSamePolicies metadata.Condition) error {
+func (c *collection) deleteExpiredVersions(ctx context.Context, hasSamePolicies kv.Condition) error {
 	input, err := c.readRetentionInput(ctx)
 	if err != nil {
 		return err
 	}
 	expired, err := input.selectExpired()
 	if err == nil && !c.request.IsDryRun {
-		expired, err = DeleteUnchanged(ctx, c.metadata, c.metadata.Versions(), expired, hasSamePolicies)
+		expired, err = DeleteUnchanged(ctx, c.metadata, c.metadata.Versions.Table(), expired, hasSamePolicies)
 	}
 
 	for _, record := range expired {

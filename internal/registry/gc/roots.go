@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -39,7 +40,7 @@ type RootProvider interface {
 // RootEstimator is a RootProvider whose ExpireRoots releases objects, which a dry run must count.
 type RootEstimator interface {
 	// EstimateRoots returns the roots that ExpireRoots would leave if only versions existed.
-	EstimateRoots(ctx context.Context, versions []metadata.Record[metadata.Version]) (Roots, error)
+	EstimateRoots(ctx context.Context, versions []kv.Record[metadata.Version]) (Roots, error)
 }
 
 // ImageLister is a RootProvider that has only Roots.Images, which do not expire.
@@ -92,21 +93,21 @@ func (s *Service) mergeRoots(listRoots func(RootProvider) (Roots, error)) (all R
 
 // DeleteUnchanged deletes those of records that have not been written since they were read, and returns them. A
 // service keeps a root from expiring by rewriting its record. With conditions, any conflict is metadata.ErrConflict.
-func DeleteUnchanged[V any](ctx context.Context, store *metadata.Store, table *metadata.Table[V], records []metadata.Record[V],
-	conditions ...metadata.Condition,
-) (deleted []metadata.Record[V], err error) {
-	pending := slices.Collect(slices.Chunk(records, metadata.MaxTransactionSize-len(conditions)))
+func DeleteUnchanged[V any](ctx context.Context, store *metadata.Store, table *kv.Table[V], records []kv.Record[V],
+	conditions ...kv.Condition,
+) (deleted []kv.Record[V], err error) {
+	pending := slices.Collect(slices.Chunk(records, kv.MaxTransactionSize-len(conditions)))
 	for ; len(pending) > 0; pending = pending[1:] {
-		batch, transaction := pending[0], metadata.Transaction{If: slices.Clone(conditions)}
+		batch, transaction := pending[0], kv.Transaction{If: slices.Clone(conditions)}
 		for _, record := range batch {
 			transaction.If = append(transaction.If, table.IfUnchanged(record))
 			transaction.Then = append(transaction.Then, table.Delete(record.Key))
 		}
 
-		switch _, err := store.Commit(ctx, transaction); {
+		switch _, err := store.KV.Commit(ctx, transaction); {
 		case err == nil:
 			deleted = append(deleted, batch...)
-		case !errors.Is(err, metadata.ErrConflict) || len(conditions) > 0:
+		case !errors.Is(err, kv.ErrConflict) || len(conditions) > 0:
 			return deleted, err
 		case len(batch) > 1:
 			pending = slices.Insert(pending, 1, batch[:len(batch)/2], batch[len(batch)/2:])

@@ -10,6 +10,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
@@ -21,7 +22,7 @@ func TestVersionAgesByUptimeWhateverTheWallClockSaid(t *testing.T) {
 	store := f.Nodes[0].Metadata
 	metadatatest.AdvanceUptime(t, store, 1000*24*time.Hour)
 	reference := f.pushImage(f.newImage(1)).Reference(testRepository)
-	_, err := store.Versions().Update(t.Context(), reference.String(), func(version metadata.Version) metadata.Version {
+	_, err := store.Versions.Table().Update(t.Context(), reference.String(), func(version metadata.Version) metadata.Version {
 		version.UnixTime = 1
 		return version
 	})
@@ -65,12 +66,12 @@ func TestUnpinnedPlanKeepsTheBasesOfBundlesThatAreNotEncodedYet(t *testing.T) {
 	content := testenv.GenerateContent(1, fileSize)
 	base, target := f.pushImage(gctest.NewImage(t, nil, content)), f.pushImage(gctest.NewImage(t, nil, content[1:]))
 	planID := f.createPlan(target, base.Manifest)[0]
-	artifacts := metadata.NewTable[map[int]any](f.Nodes[0].Metadata, "artifacts")
+	artifacts := kv.NewTable[map[int]any](f.Nodes[0].Metadata.KV, "artifacts")
 	records, _, err := artifacts.List(t.Context(), "")
 	require.NoError(t, err)
 	for _, record := range records {
 		if _, isPlan := record.Value[3]; !isPlan {
-			_, err = f.Nodes[0].Metadata.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{artifacts.Delete(record.Key)}})
+			_, err = f.Nodes[0].Metadata.KV.Commit(t.Context(), kv.Transaction{Then: []kv.Operation{artifacts.Delete(record.Key)}})
 			require.NoError(t, err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -63,7 +64,7 @@ func (s *Service) StartScheduler() (stop func()) {
 // collectIfDue runs a collection if one is due and this node is the one that advances the schedule.
 func (s *Service) collectIfDue(ctx context.Context) error {
 	record, recordErr := s.schedules.Get(ctx, scheduleKey)
-	uptime, uptimeErr := s.metadata.GetUptime(ctx)
+	uptime, uptimeErr := s.metadata.Clock.GetUptime(ctx)
 	interval := record.Value.getInterval()
 	if err := errors.Join(recordErr, uptimeErr); err != nil || interval == 0 || uptime-record.Value.StartUptime < interval {
 		return err
@@ -73,7 +74,7 @@ func (s *Service) collectIfDue(ctx context.Context) error {
 	}
 
 	record.Value.StartUptime = uptime
-	if _, err := s.schedules.CompareAndPut(ctx, scheduleKey, record.Revision, record.Value); errors.Is(err, metadata.ErrConflict) {
+	if _, err := s.schedules.CompareAndPut(ctx, scheduleKey, record.Revision, record.Value); errors.Is(err, kv.ErrConflict) {
 		return nil
 	} else if err != nil {
 		return err
@@ -95,7 +96,7 @@ func (s *Service) updateSchedule(ctx context.Context, interval *time.Duration) (
 	if interval != nil && *interval != 0 && *interval < schedulePollInterval {
 		return protocol.CollectionSchedule{}, protocol.Errorf(protocol.CodeInvalid, "invalid interval %s: expected at least %s", *interval, schedulePollInterval)
 	}
-	uptime, err := s.metadata.GetUptime(ctx)
+	uptime, err := s.metadata.Clock.GetUptime(ctx)
 	if err != nil {
 		return protocol.CollectionSchedule{}, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
@@ -22,8 +23,8 @@ type Service struct {
 	metadata  *metadata.Store
 	packs     *packstore.Store
 	logger    *slog.Logger
-	policies  *metadata.Table[protocol.RetentionPolicy]
-	schedules *metadata.Table[schedule]
+	policies  *kv.Table[protocol.RetentionPolicy]
+	schedules *kv.Table[schedule]
 	providers []RootProvider
 	// collectionSlot limits this node's memory to that of one collection.
 	collectionSlot *semaphore.Weighted
@@ -37,8 +38,8 @@ func NewService(metadataStore *metadata.Store, packs *packstore.Store, logger *s
 		metadata:       metadataStore,
 		packs:          packs,
 		logger:         cmp.Or(logger, slog.Default()),
-		policies:       metadata.NewTable[protocol.RetentionPolicy](metadataStore, "retention"),
-		schedules:      metadata.NewTable[schedule](metadataStore, "collection-schedule"),
+		policies:       kv.NewTable[protocol.RetentionPolicy](metadataStore.KV, "retention"),
+		schedules:      kv.NewTable[schedule](metadataStore.KV, "collection-schedule"),
 		collectionSlot: semaphore.NewWeighted(1),
 	}
 }

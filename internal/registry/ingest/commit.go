@@ -9,6 +9,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
@@ -20,7 +21,7 @@ func (s *Service) CommitVersion(ctx context.Context, request protocol.CommitRequ
 	record, err := s.validateAndCommit(ctx, request)
 	if missing, found := errors.AsType[missingObjectsError](err); found {
 		// The objects of a repeated request may have been collected since its commit.
-		if record, found, err = s.metadata.FindCommitOutcome(ctx, request.RequestID); err == nil && !found {
+		if record, found, err = kv.FindRequestResult[protocol.TagRecord](ctx, s.metadata.KV, request.RequestID); err == nil && !found {
 			return protocol.CommitResponse{Missing: missing[:min(len(missing), protocol.MaxDigestCount)]}, nil
 		}
 	}
@@ -64,7 +65,7 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 		}
 		err = s.packs.CommitConfirmed(ctx, confirmation, func(generation metadata.Generation) (err error) {
 			commit.Generation = generation
-			record, err = s.metadata.CommitVersion(ctx, commit)
+			record, err = s.metadata.Versions.CommitVersion(ctx, commit)
 			return err
 		})
 		if !errors.Is(err, metadata.ErrGenerationChanged) {

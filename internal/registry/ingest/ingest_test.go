@@ -14,7 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
@@ -73,7 +73,7 @@ func (f fixture) requireCode(expected protocol.Code, err error) {
 }
 
 func (f fixture) requireNoVersion() {
-	images, err := f.node.Metadata.ListImages(f.t.Context(), "")
+	images, err := f.node.Metadata.Versions.ListImages(f.t.Context(), "")
 	require.NoError(f.t, err)
 	require.Empty(f.t, images)
 }
@@ -127,9 +127,9 @@ func TestCommitSucceedsWhileGenerationChanges(t *testing.T) {
 			_, err := f.commitVersion(testTarget, version)
 			return err
 		})
-		generation, err := f.node.Metadata.GetGeneration(t.Context())
+		generation, err := f.node.Metadata.Versions.GetGeneration(t.Context())
 		require.NoError(t, err)
-		_, err = f.node.Metadata.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{f.node.Metadata.IncrementGeneration(generation)}})
+		_, err = f.node.Metadata.KV.Commit(t.Context(), kv.Transaction{Then: []kv.Operation{f.node.Metadata.Versions.IncrementGeneration(generation)}})
 		require.NoError(t, err)
 	}
 	require.NoError(t, group.Wait())

@@ -27,7 +27,7 @@ func (g *PlatformGuard) CheckTagMove(ctx context.Context, tag protocol.Reference
 	if g == nil || !tag.IsTag() {
 		return nil
 	}
-	resolution, err := g.Metadata.Resolve(ctx, tag)
+	resolution, err := g.Metadata.Tags.Resolve(ctx, tag)
 	if err != nil {
 		return ignoreNotFound(err)
 	}
@@ -50,7 +50,7 @@ func (g *PlatformGuard) CheckTagMove(ctx context.Context, tag protocol.Reference
 
 // SetTag implements protocol.SetTag.
 func (g *PlatformGuard) SetTag(ctx context.Context, request protocol.SetTagRequest) (protocol.TagRecord, error) {
-	return g.Metadata.SetTag(ctx, request, g.SelectGuards(request.IsForced)...)
+	return g.Metadata.Tags.SetTag(ctx, request, g.SelectGuards(request.IsForced)...)
 }
 
 // SelectGuards returns the guards of a write: CheckTagMove, unless isForced.

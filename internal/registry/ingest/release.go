@@ -47,7 +47,7 @@ func (s *Service) resolveMembers(ctx context.Context, request protocol.ReleaseRe
 
 	members := map[string]*manifest.Version{}
 	for name, source := range request.Members {
-		resolution, err := s.metadata.Resolve(ctx, source)
+		resolution, err := s.metadata.Tags.Resolve(ctx, source)
 		if err == nil {
 			members[name], err = manifest.DecodeVersion(resolution.Version)
 		}

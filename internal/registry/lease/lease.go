@@ -13,6 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
@@ -40,10 +41,10 @@ type Config struct {
 // Service is one node's lease service. It is safe for concurrent use.
 type Service struct {
 	config Config
-	table  *metadata.Table[Record]
-	mirror *metadata.Mirror[Record]
+	table  *kv.Table[Record]
+	mirror *kv.Mirror[Record]
 	// updater writes the leases of many sites in one transaction, as a release changes them all at once.
-	updater *metadata.BatchUpdater[Record]
+	updater *kv.BatchUpdater[Record]
 	// sessions maps a robotID to its newest *session on this node.
 	sessions sync.Map
 	// downloads maps a robotID to the *downloadActivity of its recent requests to this node.
@@ -60,13 +61,13 @@ type Service struct {
 
 // NewService returns a Service. ctx bounds only the call.
 func NewService(ctx context.Context, config Config) (*Service, error) {
-	table := metadata.NewTable[Record](config.Metadata, "leases")
-	mirror, err := metadata.NewMirror(ctx, table)
+	table := kv.NewTable[Record](config.Metadata.KV, "leases")
+	mirror, err := kv.NewMirror(ctx, table)
 	if err != nil {
 		return nil, err
 	}
 	return &Service{
-		config: config, table: table, mirror: mirror, updater: metadata.NewBatchUpdater(mirror),
+		config: config, table: table, mirror: mirror, updater: kv.NewBatchUpdater(mirror),
 		processID: ProcessID(rand.Uint64()), sentLogs: map[leaseEpoch]*SentLog{},
 	}, nil
 }
@@ -88,10 +89,10 @@ func (s *Service) checkService(ctx context.Context, request protocol.LeaseCheckR
 	if caller.Robot == "" {
 		return update, errNotEnrolled
 	}
-	current := s.config.Metadata.GetTrustUpdate(caller.Site)
+	current := s.config.Metadata.Trust.GetTrustUpdate(caller.Site)
 	if len(request.Chain) > len(current.Chain) && len(current.Chain) >= s.config.InitialTrust.Number {
 		copy(request.Chain, current.Chain)
-		if err := s.config.Metadata.RecordRobotTrustChain(ctx, request.Chain[:s.config.InitialTrust.ApplyChain(request.Chain).Number]); err != nil {
+		if err := s.config.Metadata.Trust.RecordRobotTrustChain(ctx, request.Chain[:s.config.InitialTrust.ApplyChain(request.Chain).Number]); err != nil {
 			return update, err
 		}
 	}
@@ -133,7 +134,7 @@ func getLeaseKey(caller access.Principal, isIsolated bool) string {
 
 // callAllNodes yields the results of the nodes that answer within timeout, in order of arrival.
 func callAllNodes[Request, Response any](ctx context.Context, s *Service, route protocol.Route[Request, Response], request Request, timeout time.Duration) (iter.Seq[Response], error) {
-	nodes, err := s.config.Metadata.ListNodes(ctx)
+	nodes, err := s.config.Metadata.Nodes.ListNodes(ctx)
 	return func(yield func(Response) bool) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()

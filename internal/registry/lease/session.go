@@ -83,8 +83,8 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	if err := s.config.Fleet.SyncUplinkSettings(ctx); err != nil {
 		return err
 	}
-	trust := s.config.Metadata.GetTrustUpdate(caller.Site)
-	if number := first.Lease.TrustVersion.ChainLength; number > max(len(trust.Chain), len(s.config.Metadata.GetRobotTrustSignatures())) {
+	trust := s.config.Metadata.Trust.GetTrustUpdate(caller.Site)
+	if number := first.Lease.TrustVersion.ChainLength; number > max(len(trust.Chain), len(s.config.Metadata.Trust.GetRobotTrustSignatures())) {
 		decision.MissingTrustNumber = len(trust.Chain) + 1
 		s.trustClaims.Store(robotID{caller.Site, caller.Robot}, number)
 		s.config.Logger.Warn("a robot reports key changes that this node lacks", "site", caller.Site, "robot", caller.Robot, "trust_number", number)

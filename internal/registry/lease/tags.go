@@ -8,13 +8,13 @@ import (
 
 // watchTag sends each record of a tag that is later than watch.Known, until ctx ends.
 func (s *session) watchTag(ctx context.Context, watch protocol.TagWatch) error {
-	if err := s.service.config.Metadata.WaitForAccess(ctx, s.caller.TokenID, watch.Reference.Repository); err != nil {
+	if err := s.service.config.Metadata.Robots.WaitForAccess(ctx, s.caller.TokenID, watch.Reference.Repository); err != nil {
 		return err
 	}
 
 	known, _ := watch.Known.DecodeUnverified() // Without a valid record, the site receives the current one.
 
-	return s.service.config.Metadata.WatchTag(ctx, watch.Reference, s.caller.Site, func(resolution protocol.Resolution) error {
+	return s.service.config.Metadata.Tags.WatchTag(ctx, watch.Reference, s.caller.Site, func(resolution protocol.Resolution) error {
 		current, err := resolution.Record.DecodeUnverified()
 		if err != nil {
 			return err
@@ -33,11 +33,11 @@ func (s *session) watchTag(ctx context.Context, watch protocol.TagWatch) error {
 // record again: that may be an old version, and only an operator can tell.
 func (s *session) handleLostWrites(ctx context.Context, proof protocol.Signed[protocol.TagRecord], conflict protocol.TagConflict) error {
 	config := s.service.config
-	trust := config.InitialTrust.ApplyChain(config.Metadata.GetTrustUpdate("").Chain)
+	trust := config.InitialTrust.ApplyChain(config.Metadata.Trust.GetTrustUpdate("").Chain)
 
 	if known, err := proof.Verify(trust); err == nil && known.Reference() == conflict.Reference {
 		config.Logger.Error("a robot has a later tag record than the registry", "site", s.caller.Site, "reason", conflict.Reason)
-		if err := config.Metadata.RaiseCounterFloor(ctx, known.Sequence); err != nil {
+		if err := config.Metadata.Counters.RaiseCounterFloor(ctx, known.Sequence); err != nil {
 			return err
 		}
 	}

@@ -9,7 +9,7 @@ import (
 // ListRobotsWithUnprovenKeys returns protocol.NodeStatus.RobotsWithUnprovenKeys.
 func (s *Service) ListRobotsWithUnprovenKeys() (names []string) {
 	store := s.config.Metadata
-	knownLength := max(len(store.GetTrustUpdate("").Chain), len(store.GetRobotTrustSignatures()))
+	knownLength := max(len(store.Trust.GetTrustUpdate("").Chain), len(store.Trust.GetRobotTrustSignatures()))
 	for key, value := range s.trustClaims.Range {
 		robot, _ := key.(robotID)
 		if chainLength, _ := value.(int); chainLength > knownLength {
@@ -22,7 +22,7 @@ func (s *Service) ListRobotsWithUnprovenKeys() (names []string) {
 // endOnTrustChange ends the session once the site's trust differs from known. The leader keeps its lease, and
 // receives the update when it opens the next session.
 func (s *session) endOnTrustChange(ctx context.Context, known protocol.TrustVersion) error {
-	if err := s.service.config.Metadata.WaitForTrustChange(ctx, s.caller.Site, known); err != nil {
+	if err := s.service.config.Metadata.Trust.WaitForTrustChange(ctx, s.caller.Site, known); err != nil {
 		return err
 	}
 	return errSessionEnded
@@ -30,7 +30,7 @@ func (s *session) endOnTrustChange(ctx context.Context, known protocol.TrustVers
 
 // raiseEpochToFloor makes a lease's next epoch higher than any that was granted before a restore.
 func (s *Service) raiseEpochToFloor(ctx context.Context, key string) error {
-	floor, err := s.config.Metadata.GetCounterFloor(ctx)
+	floor, err := s.config.Metadata.Counters.GetCounterFloor(ctx)
 	if err != nil || s.mirror.Get(key).Value.Epoch >= floor {
 		return err
 	}

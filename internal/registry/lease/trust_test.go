@@ -27,7 +27,7 @@ func TestUnprovenTrustNumberBlocksNoRotation(t *testing.T) {
 // startClusterWithUnprovenReport returns a cluster that has lost writes, and a function that rotates its keys.
 func startClusterWithUnprovenReport(t *testing.T) (_ *servertest.Cluster, rotateKeys func() error) {
 	cluster := servertest.Start(t, 1)
-	require.NoError(t, cluster.Nodes[0].Metadata.AdvanceCounters(t.Context(), 1000))
+	require.NoError(t, cluster.Nodes[0].Metadata.Counters.AdvanceCounters(t.Context(), 1000))
 	_, err := enrollRobot(cluster, "picker").OpenSession(t.Context(), protocol.LeaseRequest{TrustVersion: protocol.TrustVersion{ChainLength: 1}})
 	require.NoError(t, err)
 	return cluster, func() error {
@@ -40,7 +40,7 @@ func TestUnprovenTrustNumberBlocksARotationAfterARestore(t *testing.T) {
 	cluster, rotateKeys := startClusterWithUnprovenReport(t)
 	require.ErrorContains(t, rotateKeys(), "/picker ")
 
-	removal := protocol.RobotRequest{Site: cluster.Nodes[0].Metadata.ListSites()[0], Robot: "picker"}
+	removal := protocol.RobotRequest{Site: cluster.Nodes[0].Metadata.Robots.ListSites()[0], Robot: "picker"}
 	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RemoveRobot, removal)
 	require.NoError(t, rotateKeys())
 }

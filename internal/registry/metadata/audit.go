@@ -9,10 +9,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 const (
@@ -42,20 +45,28 @@ func WithAudit(ctx context.Context) context.Context {
 	return context.WithValue(ctx, auditedKey{}, true)
 }
 
-func (s *Store) getAuditTable() *Table[protocol.AuditEntry] {
-	return NewTable[protocol.AuditEntry](s, "audit")
+// AuditLog records who made each change.
+type AuditLog struct {
+	subject
+	// auditCount counts the entries that this process has tried to write.
+	auditCount      atomic.Uint64
+	auditPruningDue notify.Signal
 }
 
-func (s *Store) getActor(ctx context.Context) protocol.Actor {
+func (s *AuditLog) getAuditTable() *kv.Table[protocol.AuditEntry] {
+	return kv.NewTable[protocol.AuditEntry](s.db, "audit")
+}
+
+func (s *AuditLog) getActor(ctx context.Context) protocol.Actor {
 	caller := access.GetPrincipal(ctx)
 	if caller.TokenID == "" {
 		return protocol.Actor{}
 	}
-	return protocol.Actor{TokenID: caller.TokenID, Scope: caller.Scope, Description: s.tokenMirror.Get(caller.TokenID).Value.Info.Description}
+	return protocol.Actor{TokenID: caller.TokenID, Scope: caller.Scope, Description: s.store.Tokens.tokenMirror.Get(caller.TokenID).Value.Info.Description}
 }
 
 // buildAuditWrites returns the write that records who commits transaction, or none if it changes nothing audited.
-func (s *Store) buildAuditWrites(ctx context.Context, transaction Transaction) []Operation {
+func (s *AuditLog) buildAuditWrites(ctx context.Context, transaction kv.Transaction) []kv.Operation {
 	if access.GetPrincipal(ctx).TokenID == "" && ctx.Value(auditedKey{}) == nil {
 		return nil
 	}
@@ -63,7 +74,7 @@ func (s *Store) buildAuditWrites(ctx context.Context, transaction Transaction) [
 	var changes []protocol.AuditChange
 	for _, operation := range transaction.Then {
 		if change := s.describeOperation(operation); change.Detail != "" {
-			change.Detail = transaction.auditPrefix + protocol.TruncateText(change.Detail, maxAuditDetailLength)
+			change.Detail = transaction.AuditPrefix + protocol.TruncateText(change.Detail, maxAuditDetailLength)
 			changes = append(changes, change)
 		}
 	}
@@ -74,23 +85,23 @@ func (s *Store) buildAuditWrites(ctx context.Context, transaction Transaction) [
 	if s.auditCount.Add(1)%auditPruningInterval == 0 {
 		s.auditPruningDue.Broadcast()
 	}
-	now, actor := s.getTime(), s.getActor(ctx)
+	now, actor := s.store.Clock.getTime(), s.getActor(ctx)
 	entry := protocol.AuditEntry{UnixTime: now.Unix(), Actor: actor, Changes: changes}
-	return []Operation{s.getAuditTable().Put(fmt.Sprintf("%s/%020d-%.8s", actor.Scope, now.UnixNano(), rand.Text()), entry)}
+	return []kv.Operation{s.getAuditTable().Put(fmt.Sprintf("%s/%020d-%.8s", actor.Scope, now.UnixNano(), rand.Text()), entry)}
 }
 
-func (s *Store) describeOperation(operation Operation) protocol.AuditChange {
-	table, name, _ := strings.Cut(strings.TrimPrefix(string(operation.request.KeyBytes()), s.getAllTables().keyPrefix), "/")
+func (s *AuditLog) describeOperation(operation kv.Operation) protocol.AuditChange {
+	table, name, _ := strings.Cut(operation.RecordKey(), "/")
 	change := protocol.AuditChange{Kind: auditedKinds[table], Name: name}
-	describer, isDescriber := operation.value.(auditDescriber)
+	describer, isDescriber := operation.Value().(auditDescriber)
 	switch {
-	case change.Kind == "" || operation.isRaw:
-	case operation.value == nil:
+	case change.Kind == "" || operation.IsRaw():
+	case operation.Value() == nil:
 		change.Detail = "deleted"
 	case isDescriber:
 		change.Detail = describer.describeWrite()
 	default:
-		encoded, _ := json.Marshal(operation.value) // Records hold only types that JSON can represent.
+		encoded, _ := json.Marshal(operation.Value()) // Records hold only types that JSON can represent.
 		change.Detail = "set to " + string(encoded)
 	}
 	return change
@@ -156,9 +167,9 @@ func (r restoreState) describeWrite() string {
 }
 
 // ListAuditEntries implements protocol.ListAuditEntries.
-func (s *Store) ListAuditEntries(ctx context.Context, _ protocol.Empty) ([]protocol.AuditEntry, error) {
+func (s *AuditLog) ListAuditEntries(ctx context.Context, _ protocol.Empty) ([]protocol.AuditEntry, error) {
 	records, _, err := s.getAuditTable().List(ctx, "")
-	slices.SortFunc(records, func(left, right Record[protocol.AuditEntry]) int {
+	slices.SortFunc(records, func(left, right kv.Record[protocol.AuditEntry]) int {
 		_, leftTime, _ := strings.Cut(left.Key, "/")
 		_, rightTime, _ := strings.Cut(right.Key, "/")
 		return cmp.Compare(leftTime, rightTime)
@@ -172,10 +183,10 @@ func (s *Store) ListAuditEntries(ctx context.Context, _ protocol.Empty) ([]proto
 }
 
 // StartAuditPruning keeps the audit log near AuditEntryLimit until the store closes.
-func (s *Store) StartAuditPruning() {
-	s.background.Go(func() {
-		_ = s.auditPruningDue.WaitUntil(s.lifetime, func() bool { // The only error is that of the lifetime.
-			if err := s.PruneAuditEntries(s.lifetime, AuditEntryLimit); err != nil && s.lifetime.Err() == nil {
+func (s *AuditLog) StartAuditPruning() {
+	s.db.StartTask(func(ctx context.Context) {
+		_ = s.auditPruningDue.WaitUntil(ctx, func() bool { // The only error is that of the lifetime.
+			if err := s.PruneAuditEntries(ctx, AuditEntryLimit); err != nil && ctx.Err() == nil {
 				s.logger.Warn("prune the audit log", "error", err)
 			}
 			return false
@@ -184,12 +195,14 @@ func (s *Store) StartAuditPruning() {
 }
 
 // PruneAuditEntries deletes all but the keptCount latest writes of each scope, so that a wrong clock selects none.
-func (s *Store) PruneAuditEntries(ctx context.Context, keptCount int) error {
+func (s *AuditLog) PruneAuditEntries(ctx context.Context, keptCount int) error {
 	table := s.getAuditTable()
 	records, _, err := table.List(ctx, "")
-	slices.SortStableFunc(records, func(left, right Record[protocol.AuditEntry]) int { return cmp.Compare(left.Revision, right.Revision) })
+	slices.SortStableFunc(records, func(left, right kv.Record[protocol.AuditEntry]) int {
+		return cmp.Compare(left.Revision, right.Revision)
+	})
 
-	var deletions []Operation
+	var deletions []kv.Operation
 	counts := map[protocol.Scope]int{}
 	for _, record := range slices.Backward(records) {
 		counts[record.Value.Actor.Scope] += 1 + (len(record.Value.Changes)-1)/auditChangesPerEntry
@@ -197,8 +210,8 @@ func (s *Store) PruneAuditEntries(ctx context.Context, keptCount int) error {
 			deletions = append(deletions, table.Delete(record.Key))
 		}
 	}
-	for batch := range slices.Chunk(deletions, MaxTransactionSize) {
-		if _, err := s.Commit(ctx, Transaction{Then: batch}); err != nil {
+	for batch := range slices.Chunk(deletions, kv.MaxTransactionSize) {
+		if _, err := s.db.Commit(ctx, kv.Transaction{Then: batch}); err != nil {
 			return err
 		}
 	}

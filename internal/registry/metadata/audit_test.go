@@ -8,24 +8,24 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
 
 func TestAuditHasCommittedChangesWithinALimitForEachScope(t *testing.T) {
 	t.Parallel()
 	store := metadatatest.NewStore(t)
-	table := metadata.NewTable[int](store, "retention")
+	table := kv.NewTable[int](store.KV, "retention")
 	for index, scope := range []protocol.Scope{protocol.ScopeAdmin, protocol.ScopePush, protocol.ScopePush, protocol.ScopePush} {
 		ctx := createCaller(t, store, protocol.GenerateToken(), protocol.CreateTokenRequest{Scope: scope})
 		_, err := table.CompareAndPut(ctx, fmt.Sprint(index), 0, index)
 		require.NoError(t, err)
 		_, err = table.CompareAndPut(ctx, fmt.Sprint(index), 0, -1)
-		require.ErrorIs(t, err, metadata.ErrConflict)
+		require.ErrorIs(t, err, kv.ErrConflict)
 	}
 
-	require.NoError(t, store.PruneAuditEntries(t.Context(), 2))
-	entries, err := store.ListAuditEntries(t.Context(), protocol.Empty{})
+	require.NoError(t, store.Audit.PruneAuditEntries(t.Context(), 2))
+	entries, err := store.Audit.ListAuditEntries(t.Context(), protocol.Empty{})
 	require.NoError(t, err)
 	var actual []string
 	for _, entry := range entries {
@@ -39,21 +39,21 @@ func TestAuditNamesEveryChangeOfLargeTransactions(t *testing.T) {
 	store := metadatatest.NewStore(t)
 	commitVersion(t, store, "one", "stable")
 	ctx := createCaller(t, store, "token", protocol.CreateTokenRequest{Scope: protocol.ScopeAdmin})
-	var deletions metadata.Transaction
+	var deletions kv.Transaction
 	pin := protocol.RolloutChange{RequestID: "pin", Action: protocol.RolloutPin, Tag: stableTag}
-	for index := range metadata.MaxTransactionSize {
-		deletions.Then, pin.Sites = append(deletions.Then, store.Versions().Delete(fmt.Sprint(index))), append(pin.Sites, fmt.Sprint("warehouse-", index))
+	for index := range kv.MaxTransactionSize {
+		deletions.Then, pin.Sites = append(deletions.Then, store.Versions.Table().Delete(fmt.Sprint(index))), append(pin.Sites, fmt.Sprint("warehouse-", index))
 	}
-	_, err := store.Commit(ctx, deletions)
+	_, err := store.KV.Commit(ctx, deletions)
 	require.NoError(t, err)
-	record, err := store.ChangeRollout(ctx, pin, func(event *protocol.TagEvent, _ object.Digest) error {
+	record, err := store.Tags.ChangeRollout(ctx, pin, func(event *protocol.TagEvent, _ object.Digest) error {
 		event.Rollout.Pins = map[string]object.Digest{pin.Sites[0]: event.Version}
 		return nil
 	})
 	require.NoError(t, err)
 
-	entries, err := store.ListAuditEntries(t.Context(), protocol.Empty{})
+	entries, err := store.Audit.ListAuditEntries(t.Context(), protocol.Empty{})
 	require.NoError(t, err)
-	require.Len(t, entries[0].Changes, metadata.MaxTransactionSize)
+	require.Len(t, entries[0].Changes, kv.MaxTransactionSize)
 	require.Contains(t, entries[1].Changes[0].Detail, fmt.Sprintf("sequence 2 names %s; %.12s is pinned", record.Version, record.Version.Hex()))
 }

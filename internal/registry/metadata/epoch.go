@@ -3,6 +3,8 @@ package metadata
 import (
 	"context"
 	"errors"
+
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 const epochKey = "epoch"
@@ -16,7 +18,7 @@ type epochState struct {
 
 // BeginEpoch advances the counters once for each epoch, past those that the forced recovery of that epoch may have lost.
 // Every node calls it before it serves, and finishes an interrupted call. Epoch 0 had no forced recovery.
-func (s *Store) BeginEpoch(ctx context.Context, epoch uint64) error {
+func (s *CounterStore) BeginEpoch(ctx context.Context, epoch uint64) error {
 	if epoch == 0 {
 		return nil
 	}
@@ -25,7 +27,7 @@ func (s *Store) BeginEpoch(ctx context.Context, epoch uint64) error {
 		return err
 	}
 
-	table := NewTable[epochState](s, "pack-history") // Release 2 also omits this table from backups.
+	table := kv.NewTable[epochState](s.db, "pack-history") // Release 2 also omits this table from backups.
 	state, err := table.Update(ctx, epochKey, func(state epochState) epochState {
 		if state.Epoch == epoch {
 			return state

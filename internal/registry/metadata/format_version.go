@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
@@ -15,24 +16,34 @@ import (
 const (
 	Release2FormatVersion = 2
 	Release3FormatVersion = 3
+	Release4FormatVersion = 4
 	// FormatVersion is that of this release.
-	FormatVersion = Release3FormatVersion
+	FormatVersion = Release4FormatVersion
 )
 
 const formatVersionKey = "version"
 
+// FormatStore holds the format version of the records, and converts them to it.
+type FormatStore struct {
+	subject
+	// conversions is the result of listConversions.
+	conversions []conversion
+	// finishedConversions is keyed by the names of conversions.
+	finishedConversions *kv.Table[bool]
+}
+
 // getFormatTable holds the version that every node has reached. Release 1 wrote none.
-func (s *Store) getFormatTable() *Table[int] { return NewTable[int](s, "format") }
+func (s *FormatStore) getFormatTable() *kv.Table[int] { return kv.NewTable[int](s.db, "format") }
 
 // GetMinFormatVersion returns the format version below which a node refuses to start, or 0.
-func (s *Store) GetMinFormatVersion(ctx context.Context) (int, error) {
+func (s *FormatStore) GetMinFormatVersion(ctx context.Context) (int, error) {
 	record, err := s.getFormatTable().Get(ctx, formatVersionKey)
 	return record.Value, err
 }
 
 // CheckFormatVersion refuses metadata that a later release has converted. Otherwise a node with an empty data
 // directory would take converted metadata for an empty registry.
-func (s *Store) CheckFormatVersion(ctx context.Context) error {
+func (s *FormatStore) CheckFormatVersion(ctx context.Context) error {
 	version, err := s.GetMinFormatVersion(ctx)
 	if err != nil {
 		return err
@@ -45,8 +56,8 @@ func (s *Store) CheckFormatVersion(ctx context.Context) error {
 
 // RequireUpgradedNodes fails with protocol.CodeConflict while a node runs a release below formatVersion. Call it before
 // a write that such a node would misread, such as a restriction that it would ignore.
-func (s *Store) RequireUpgradedNodes(ctx context.Context, formatVersion int) error {
-	nodes, err := s.ListNodes(ctx)
+func (s *FormatStore) RequireUpgradedNodes(ctx context.Context, formatVersion int) error {
+	nodes, err := s.store.Nodes.ListNodes(ctx)
 	if nodes = slices.DeleteFunc(nodes, func(node Node) bool { return node.FormatVersion >= formatVersion }); len(nodes) > 0 {
 		return protocol.Errorf(protocol.CodeConflict, "this needs the current release on all nodes: upgrade or remove %s first", strings.Join(ListNodeNames(nodes), ", "))
 	}
@@ -54,8 +65,8 @@ func (s *Store) RequireUpgradedNodes(ctx context.Context, formatVersion int) err
 }
 
 // GetCommonFormatVersion returns the highest format version that every node has reached.
-func (s *Store) GetCommonFormatVersion(ctx context.Context) (int, error) {
-	nodes, err := s.ListNodes(ctx)
+func (s *FormatStore) GetCommonFormatVersion(ctx context.Context) (int, error) {
+	nodes, err := s.store.Nodes.ListNodes(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -67,14 +78,18 @@ func (s *Store) GetCommonFormatVersion(ctx context.Context) (int, error) {
 }
 
 // CompleteUpgrade records the format version that all nodes have reached. Earlier releases then refuse to start.
-func (s *Store) CompleteUpgrade(ctx context.Context) error {
+// If that is FormatVersion, it also converts the records.
+func (s *FormatStore) CompleteUpgrade(ctx context.Context) error {
 	version, err := s.GetCommonFormatVersion(ctx)
 	if err != nil || version < Release2FormatVersion {
 		return err
 	}
 	_, err = s.getFormatTable().Update(ctx, formatVersionKey, func(previous int) int { return max(previous, version) })
+	if err == nil {
+		err = s.convertRecords(ctx)
+	}
 	if errors.Is(err, ErrRestoring) {
-		return nil // The next start of a node repeats it.
+		return nil // The restore repeats it.
 	}
 	return err
 }

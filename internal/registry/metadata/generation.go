@@ -1,6 +1,10 @@
 package metadata
 
-import "context"
+import (
+	"context"
+
+	"github.com/wisp-registry/wisp/internal/registry/kv"
+)
 
 const generationKey = "generation"
 
@@ -14,17 +18,17 @@ type Generation struct {
 }
 
 // GetGeneration reads the current collection generation.
-func (s *Store) GetGeneration(ctx context.Context) (Generation, error) {
+func (s *VersionStore) GetGeneration(ctx context.Context) (Generation, error) {
 	record, err := s.generation.Get(ctx, generationKey)
 	return Generation{Number: record.Value, Revision: record.Revision}, err
 }
 
 // IfGeneration holds if generation is still current.
-func (s *Store) IfGeneration(generation Generation) Condition {
+func (s *VersionStore) IfGeneration(generation Generation) kv.Condition {
 	return s.generation.IfRevision(generationKey, generation.Revision)
 }
 
 // IncrementGeneration returns the operation that ends generation. Commit it with IfGeneration.
-func (s *Store) IncrementGeneration(generation Generation) Operation {
+func (s *VersionStore) IncrementGeneration(generation Generation) kv.Operation {
 	return s.generation.Put(generationKey, generation.Number+1)
 }

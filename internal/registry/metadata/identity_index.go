@@ -13,6 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 const (
@@ -48,7 +49,7 @@ type identityIndex struct {
 
 	mutex sync.RWMutex
 	// robots is keyed like the table, and the multimaps hold its keys.
-	robots           map[string]Record[Robot]
+	robots           map[string]kv.Record[Robot]
 	robotsBySite     multimap[string, string]
 	robotsByKeyID    multimap[protocol.KeyID, string]
 	robotsByLocation multimap[object.Digest, string]
@@ -61,43 +62,37 @@ type identityIndex struct {
 	revokedKeys       map[object.Digest]int64
 	revokedKeysBySite multimap[string, object.Digest]
 	// revokedNames has the protocol.RevocationList.Names of each site.
-	revokedNames map[string]map[string]Record[nameRevocation]
+	revokedNames map[string]map[string]kv.Record[nameRevocation]
 	counterFloor uint64
 }
 
-func (s *Store) openIdentityIndex(ctx context.Context) (err error) {
+func (s *RobotStore) openIdentityIndex(ctx context.Context) (err error) {
 	s.identities = &identityIndex{
-		robots: map[string]Record[Robot]{}, robotsBySite: multimap[string, string]{}, robotsByKeyID: multimap[protocol.KeyID, string]{},
+		robots: map[string]kv.Record[Robot]{}, robotsBySite: multimap[string, string]{}, robotsByKeyID: multimap[protocol.KeyID, string]{},
 		robotsByLocation: multimap[object.Digest, string]{}, siteTokens: map[string]string{}, revokedTokens: map[string]int64{},
 		revokedKeys: map[object.Digest]int64{}, revokedKeysBySite: multimap[string, object.Digest]{},
-		revokedNames: map[string]map[string]Record[nameRevocation]{}, revocationPushes: make(chan struct{}, revocationPushCount),
+		revokedNames: map[string]map[string]kv.Record[nameRevocation]{}, revocationPushes: make(chan struct{}, revocationPushCount),
 	}
-	if s.tokenMirror, err = NewMirror(ctx, s.tokens); err != nil {
+	if s.robotMirror, err = kv.NewMirror(ctx, s.robots); err != nil {
 		return err
 	}
-	if s.robotMirror, err = NewMirror(ctx, s.robots); err != nil {
-		return err
-	}
-	if s.restoreMirror, err = NewMirror(ctx, s.restores); err != nil {
-		return err
-	}
-	counterMirror, err := NewMirror(ctx, s.counters)
+	counterMirror, err := kv.NewMirror(ctx, s.store.Counters.counters)
 	if err != nil {
 		return err
 	}
-	nameMirror, err := NewMirror(ctx, s.getNameRevocationTable())
+	nameMirror, err := kv.NewMirror(ctx, s.getNameRevocationTable())
 	if err != nil {
 		return err
 	}
 
 	nameMirror.Observe(s.identities.observeNameRevocation)
-	s.tokenMirror.Observe(s.identities.observeToken)
+	s.store.Tokens.tokenMirror.Observe(s.identities.observeToken)
 	s.robotMirror.Observe(s.identities.observeRobot)
 	counterMirror.Observe(s.identities.observeCounter)
 	return nil
 }
 
-func (x *identityIndex) observeRobot(record Record[Robot]) {
+func (x *identityIndex) observeRobot(record kv.Record[Robot]) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 
@@ -114,7 +109,7 @@ func (x *identityIndex) observeRobot(record Record[Robot]) {
 	}
 }
 
-func (x *identityIndex) indexRobotLocked(record Record[Robot], isMember bool) {
+func (x *identityIndex) indexRobotLocked(record kv.Record[Robot], isMember bool) {
 	robot := record.Value
 	x.robotsBySite.setMember(robot.Site, record.Key, isMember)
 	x.robotsByKeyID.setMember(robot.KeyID, record.Key, isMember)
@@ -123,7 +118,7 @@ func (x *identityIndex) indexRobotLocked(record Record[Robot], isMember bool) {
 	}
 }
 
-func (x *identityIndex) observeToken(record Record[tokenState]) {
+func (x *identityIndex) observeToken(record kv.Record[tokenState]) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 
@@ -137,7 +132,7 @@ func (x *identityIndex) observeToken(record Record[tokenState]) {
 	}
 }
 
-func (x *identityIndex) addRevocationLocked(record Record[tokenState]) {
+func (x *identityIndex) addRevocationLocked(record kv.Record[tokenState]) {
 	if token := record.Value; !token.RobotKey.IsZero() {
 		x.revokedKeys[token.RobotKey] = max(x.revokedKeys[token.RobotKey], cmp.Or(token.Info.UnixTime, math.MaxInt64))
 		x.revokedKeysBySite.setMember(token.Info.Site, token.RobotKey, true)
@@ -157,13 +152,13 @@ func (x *identityIndex) addRevocationLocked(record Record[tokenState]) {
 	}
 }
 
-func (x *identityIndex) observeNameRevocation(record Record[nameRevocation]) {
+func (x *identityIndex) observeNameRevocation(record kv.Record[nameRevocation]) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 
 	site, name, _ := strings.Cut(record.Key, "/")
 	if x.revokedNames[site] == nil {
-		x.revokedNames[site] = map[string]Record[nameRevocation]{}
+		x.revokedNames[site] = map[string]kv.Record[nameRevocation]{}
 	}
 	if x.revokedNames[site][name] = record; !record.Exists() || record.Value.PeerFloor == 0 {
 		delete(x.revokedNames[site], name)
@@ -171,7 +166,7 @@ func (x *identityIndex) observeNameRevocation(record Record[nameRevocation]) {
 	x.siteChanged.Get(site).Broadcast()
 }
 
-func (x *identityIndex) observeCounter(record Record[uint64]) {
+func (x *identityIndex) observeCounter(record kv.Record[uint64]) {
 	if record.Key == counterFloorKey {
 		x.mutex.Lock()
 		defer x.mutex.Unlock()
@@ -199,9 +194,9 @@ func (x *identityIndex) buildRevocationList(site string) protocol.RevocationList
 
 // isKeyRevoked reports whether the site of robot must refuse its key. Release 1 revoked a key for one site, so the
 // revocation of a former enrollment does not affect other sites while the key's later enrollment is valid.
-func (s *Store) isKeyRevoked(robot Robot) bool {
+func (s *RobotStore) isKeyRevoked(robot Robot) bool {
 	x, key := s.identities, object.ComputeDigest(robot.PublicKey)
-	token := s.tokenMirror.Get(findLatestEnrollment(x.listPredecessors(robot, false), robot).Value.TokenID)
+	token := s.store.Tokens.tokenMirror.Get(findLatestEnrollment(x.listPredecessors(robot, false), robot).Value.TokenID)
 
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
@@ -211,7 +206,7 @@ func (s *Store) isKeyRevoked(robot Robot) bool {
 }
 
 // listByKeyLocked returns the enrollments of the key of robot. Release 1 left one for each of a key's names.
-func (x *identityIndex) listByKeyLocked(robot Robot) (records []Record[Robot]) {
+func (x *identityIndex) listByKeyLocked(robot Robot) (records []kv.Record[Robot]) {
 	for _, key := range x.robotsByKeyID[robot.KeyID] {
 		if record := x.robots[key]; record.Value.hasKeyOf(robot) {
 			records = append(records, record)
@@ -222,7 +217,7 @@ func (x *identityIndex) listByKeyLocked(robot Robot) (records []Record[Robot]) {
 
 // listPredecessors returns the enrollments with the key of robot and, if isNewStore, the unremoved ones with its store location.
 // A removed disk that returns with another site or store location counts as a new store.
-func (x *identityIndex) listPredecessors(robot Robot, isNewStore bool) []Record[Robot] {
+func (x *identityIndex) listPredecessors(robot Robot, isNewStore bool) []kv.Record[Robot] {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 
@@ -248,7 +243,7 @@ func (x *identityIndex) listRobots(site string) []Robot {
 	robots := make([]Robot, 0, len(x.robotsBySite[site]))
 	for _, key := range x.robotsBySite[site] {
 		record := x.robots[key]
-		isNewer := func(other Record[Robot]) bool { return other.Revision > record.Revision }
+		isNewer := func(other kv.Record[Robot]) bool { return other.Revision > record.Revision }
 		if len(x.robotsByKeyID[record.Value.KeyID]) == 1 || !slices.ContainsFunc(x.listByKeyLocked(record.Value), isNewer) {
 			_, record.Value.IsRevoked = x.revokedTokens[record.Value.TokenID]
 			robots = append(robots, record.Value)
@@ -259,30 +254,30 @@ func (x *identityIndex) listRobots(site string) []Robot {
 }
 
 // SyncRobots makes ListSites, ListRobots and IsKeyEnrolled reflect every change that completed before the call.
-func (s *Store) SyncRobots(ctx context.Context) error {
+func (s *RobotStore) SyncRobots(ctx context.Context) error {
 	if err := s.robotMirror.Sync(ctx); err != nil {
 		return err
 	}
-	return s.tokenMirror.Sync(ctx)
+	return s.store.Tokens.tokenMirror.Sync(ctx)
 }
 
 // ListRobots returns the latest enrollments at site, sorted by name, including removed and revoked ones.
-func (s *Store) ListRobots(site string) []Robot { return s.identities.listRobots(site) }
+func (s *RobotStore) ListRobots(site string) []Robot { return s.identities.listRobots(site) }
 
 // RobotsChanged returns a channel that is closed when the result of ListRobots may have changed.
-func (s *Store) RobotsChanged(site string) <-chan struct{} {
+func (s *RobotStore) RobotsChanged(site string) <-chan struct{} {
 	return s.identities.siteChanged.Get(site).Wait()
 }
 
 // IsKeyEnrolled reports whether any site has an enrollment, in any state, of a key with the given ID.
-func (s *Store) IsKeyEnrolled(id protocol.KeyID) bool {
+func (s *RobotStore) IsKeyEnrolled(id protocol.KeyID) bool {
 	s.identities.mutex.RLock()
 	defer s.identities.mutex.RUnlock()
 	return len(s.identities.robotsByKeyID[id]) > 0
 }
 
 // ListSites returns the sorted names of the sites that have an active robot or an unrevoked site token.
-func (s *Store) ListSites() []string {
+func (s *RobotStore) ListSites() []string {
 	x := s.identities
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
@@ -298,7 +293,7 @@ func (s *Store) ListSites() []string {
 }
 
 // IsRobotActive reports whether site has a robot with the given name that is neither removed nor revoked.
-func (s *Store) IsRobotActive(site, name string) bool {
+func (s *RobotStore) IsRobotActive(site, name string) bool {
 	s.identities.mutex.RLock()
 	defer s.identities.mutex.RUnlock()
 	key := formatRobotKey(site, name)

@@ -6,13 +6,14 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // This file handles robots whose latest enrollment the cluster has lost, through a restore or a forced quorum.
 
 // derivePatternsVersion sets the PatternsVersion of robot, an enrollment that replaces predecessors.
-func (s *Store) derivePatternsVersion(ctx context.Context, robot *Robot, predecessors []Record[Robot]) error {
-	floor, err := s.GetCounterFloor(ctx)
+func (s *RobotStore) derivePatternsVersion(ctx context.Context, robot *Robot, predecessors []kv.Record[Robot]) error {
+	floor, err := s.store.Counters.GetCounterFloor(ctx)
 	robot.PatternsVersion = floor
 	for _, predecessor := range predecessors {
 		if !robot.hasKeyOf(predecessor.Value) {
@@ -55,14 +56,14 @@ func (nameRevocation) describeWrite() string {
 	return "revoked, if it registers with an earlier certificate"
 }
 
-func (s *Store) getNameRevocationTable() *Table[nameRevocation] {
-	return NewTable[nameRevocation](s, nameRevocationTableName)
+func (s *RobotStore) getNameRevocationTable() *kv.Table[nameRevocation] {
+	return kv.NewTable[nameRevocation](s.db, nameRevocationTableName)
 }
 
 // prepareNameRevocation adds a nameRevocation to transaction if the cluster has lost writes. isNew reports that it is
 // the first for the name since the latest loss.
-func (s *Store) prepareNameRevocation(ctx context.Context, transaction *Transaction, request protocol.RobotRequest) (isAdded, isNew bool, err error) {
-	floor, err := s.GetCounterFloor(ctx)
+func (s *RobotStore) prepareNameRevocation(ctx context.Context, transaction *kv.Transaction, request protocol.RobotRequest) (isAdded, isNew bool, err error) {
+	floor, err := s.store.Counters.GetCounterFloor(ctx)
 	if err != nil || floor == 0 {
 		return false, false, err
 	}
@@ -70,8 +71,8 @@ func (s *Store) prepareNameRevocation(ctx context.Context, transaction *Transact
 		return false, false, err
 	}
 	table, key := s.getNameRevocationTable(), formatRobotKey(request.Site, request.Robot)
-	stored, storedErr := getForUpdate(ctx, transaction, table, key)
-	version, versionErr := s.GetCommonFormatVersion(ctx)
+	stored, storedErr := kv.GetForUpdate(ctx, transaction, table, key)
+	version, versionErr := s.store.Format.GetCommonFormatVersion(ctx)
 	revocation := nameRevocation{CounterFloor: floor}
 	if version >= Release3FormatVersion {
 		revocation.PeerFloor = floor
@@ -81,7 +82,7 @@ func (s *Store) prepareNameRevocation(ctx context.Context, transaction *Transact
 }
 
 // recoverNameRevocations repeats those of list that the cluster has lost.
-func (s *Store) recoverNameRevocations(ctx context.Context, list protocol.RevocationList) error {
+func (s *RobotStore) recoverNameRevocations(ctx context.Context, list protocol.RevocationList) error {
 	known := s.identities.buildRevocationList(list.Site).Names
 	for name, floor := range list.Names {
 		if floor <= known[name] {
@@ -96,9 +97,9 @@ func (s *Store) recoverNameRevocations(ctx context.Context, list protocol.Revoca
 
 // mergeNameRevocations is the part of MergeRevocations for names.
 func mergeNameRevocations(restored, other []protocol.MetadataRecord) []protocol.MetadataRecord {
-	for _, revocation := range DecodeRecords[nameRevocation](other, nameRevocationTableName) {
+	for _, revocation := range kv.DecodeRecords[nameRevocation](other, nameRevocationTableName) {
 		key := nameRevocationTableName + "/" + revocation.Key
-		merged := protocol.MetadataRecord{Key: key, Value: protocol.Marshal(revocation.Value.mergeWith(findValue[nameRevocation](restored, key)))}
+		merged := protocol.MetadataRecord{Key: key, Value: protocol.Marshal(revocation.Value.mergeWith(kv.FindValue[nameRevocation](restored, key)))}
 		restored = append(slices.DeleteFunc(restored, func(record protocol.MetadataRecord) bool { return record.Key == key }), merged)
 	}
 	return restored
@@ -106,12 +107,12 @@ func mergeNameRevocations(restored, other []protocol.MetadataRecord) []protocol.
 
 // checkNameRevocation fails if the name of robot, whose key is not registered under it, is revoked. It then revokes token
 // and thereby the key, so that peers refuse it too. Otherwise it makes that a condition of transaction.
-func (s *Store) checkNameRevocation(ctx context.Context, transaction *Transaction, robot Robot, token Record[tokenState]) error {
-	revocation, err := getForUpdate(ctx, transaction, s.getNameRevocationTable(), formatRobotKey(robot.Site, robot.Name))
+func (s *RobotStore) checkNameRevocation(ctx context.Context, transaction *kv.Transaction, robot Robot, token kv.Record[tokenState]) error {
+	revocation, err := kv.GetForUpdate(ctx, transaction, s.getNameRevocationTable(), formatRobotKey(robot.Site, robot.Name))
 	if err != nil || robot.PatternsVersion >= revocation.Value.CounterFloor {
 		return err
 	}
 	token.Value.Info.IsRevoked = true
-	_, err = s.tokens.CompareAndPut(ctx, token.Key, token.Revision, token.Value)
-	return cmp.Or(err, s.tokenMirror.Sync(ctx), newRevokedError(robot))
+	_, err = s.store.Tokens.tokens.CompareAndPut(ctx, token.Key, token.Revision, token.Value)
+	return cmp.Or(err, s.store.Tokens.tokenMirror.Sync(ctx), newRevokedError(robot))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
@@ -20,15 +21,15 @@ func TestOnlyNewVersionsAreRefusedAtTheQuota(t *testing.T) {
 	store := metadatatest.OpenStore(t, backend, "node")
 	commit := func(index int) (protocol.TagRecord, error) {
 		content := append(make([]byte, metadata.MaxVersionSize/2), byte(index))
-		return store.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: protocol.GenerateRequestID(), Repository: "app", Content: content})
+		return store.Versions.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: protocol.GenerateRequestID(), Repository: "app", Content: content})
 	}
 	first, err := commit(0)
 	require.NoError(t, err)
 
 	// History alone does not count.
-	table := metadata.NewTable[[]byte](store, "values")
-	write := func(operation metadata.Operation) {
-		_, err := store.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{operation}})
+	table := kv.NewTable[[]byte](store.KV, "values")
+	write := func(operation kv.Operation) {
+		_, err := store.KV.Commit(t.Context(), kv.Transaction{Then: []kv.Operation{operation}})
 		require.NoError(t, err)
 	}
 	for range 12 {
@@ -43,10 +44,10 @@ func TestOnlyNewVersionsAreRefusedAtTheQuota(t *testing.T) {
 	_, err = commit(1)
 	require.True(t, protocol.HasCode(err, protocol.CodeNoSpace), err)
 
-	_, err = metadatatest.OpenStore(t, backend, "restarted").CreateToken(t.Context(), protocol.CreateTokenRequest{Hash: protocol.HashToken("admin"), Scope: protocol.ScopeAdmin})
+	_, err = metadatatest.OpenStore(t, backend, "restarted").Tokens.CreateToken(t.Context(), protocol.CreateTokenRequest{Hash: protocol.HashToken("admin"), Scope: protocol.ScopeAdmin})
 	require.NoError(t, err)
 	deletion := protocol.DeleteRequest{RequestID: "deletion", Reference: protocol.Reference{Repository: "app", Digest: first.Version}}
-	require.NoError(t, store.DeleteVersion(t.Context(), deletion))
+	require.NoError(t, store.Versions.DeleteVersion(t.Context(), deletion))
 	for index := range 10 {
 		write(table.Delete(strconv.Itoa(index)))
 	}
@@ -57,17 +58,17 @@ func TestOneClockThatIsAheadPrunesNoCurrentRequest(t *testing.T) {
 	t.Parallel()
 	store := metadatatest.NewStore(t)
 	commit := func(requestID string) {
-		_, err := store.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: requestID, Repository: "app", Tag: "stable"})
+		_, err := store.Versions.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: requestID, Repository: "app", Tag: "stable"})
 		require.NoError(t, err)
 	}
 	requestID, future := protocol.GenerateRequestID(), time.Now().AddDate(1, 0, 0)
 
 	commit(requestID)
-	require.NoError(t, store.PruneRequests(t.Context(), future, 0))
+	require.NoError(t, store.KV.PruneRequests(t.Context(), future, 0))
 	commit(requestID)
 
 	commit(fmt.Sprintf("t%d-id", future.Unix()))
-	require.NoError(t, store.PruneRequests(t.Context(), time.Now(), 0))
+	require.NoError(t, store.KV.PruneRequests(t.Context(), time.Now(), 0))
 	commit(requestID)
 }
 
@@ -75,7 +76,7 @@ func TestPrunedRequestIsNotAppliedAgain(t *testing.T) {
 	t.Parallel()
 	store := metadatatest.NewStore(t)
 	commit := func(unixTime int) (uint64, error) {
-		record, err := store.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: fmt.Sprintf("t%d-id", unixTime), Repository: "app", Tag: "stable"})
+		record, err := store.Versions.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: fmt.Sprintf("t%d-id", unixTime), Repository: "app", Tag: "stable"})
 		return record.Sequence, err
 	}
 	requireSequence := func(expected uint64, unixTime int) {
@@ -87,10 +88,10 @@ func TestPrunedRequestIsNotAppliedAgain(t *testing.T) {
 	requireSequence(1, unsetClock)
 	requireSequence(2, oldTime)
 	requireSequence(3, newTime)
-	require.NoError(t, store.PruneRequests(t.Context(), time.Unix(oldTime, 0), 0))
+	require.NoError(t, store.KV.PruneRequests(t.Context(), time.Unix(oldTime, 0), 0))
 	requireSequence(2, oldTime)
 
-	require.NoError(t, store.PruneRequests(t.Context(), time.Now().AddDate(100, 0, 0), 1))
+	require.NoError(t, store.KV.PruneRequests(t.Context(), time.Now().AddDate(100, 0, 0), 1))
 	_, err := commit(oldTime)
 	require.ErrorContains(t, err, "too long ago")
 	requireSequence(1, unsetClock)

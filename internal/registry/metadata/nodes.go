@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // MaxNodeCount limits the size of a cluster.
@@ -51,27 +52,33 @@ func ListNodeNames(nodes []Node) (names []string) {
 	return names
 }
 
-// Nodes returns the table of nodes, keyed by name.
-func (s *Store) Nodes() *Table[Node] { return s.nodes }
+// NodeStore holds the list of nodes.
+type NodeStore struct {
+	subject
+	nodes *kv.Table[Node]
+}
+
+// Table returns the table of nodes, keyed by name.
+func (s *NodeStore) Table() *kv.Table[Node] { return s.nodes }
 
 // ListNodes returns all nodes in name order.
-func (s *Store) ListNodes(ctx context.Context) ([]Node, error) {
-	return listValues(ctx, s.nodes, "")
+func (s *NodeStore) ListNodes(ctx context.Context) ([]Node, error) {
+	return kv.ListValues(ctx, s.nodes, "")
 }
 
 // UpdateNodes atomically replaces the list of nodes with the result of modify, which may be called several times.
 // It calls ApplyRequest.
-func (s *Store) UpdateNodes(ctx context.Context, modify func([]Node) ([]Node, error)) error {
-	_, err := ApplyRequest(ctx, s, func(transaction *Transaction) (protocol.Empty, error) {
-		transaction.ignoresRestore = true // An unfinished restore must not keep a node from starting.
+func (s *NodeStore) UpdateNodes(ctx context.Context, modify func([]Node) ([]Node, error)) error {
+	_, err := kv.ApplyRequest(ctx, s.db, func(transaction *kv.Transaction) (protocol.Empty, error) {
+		transaction.IgnoresRestore = true // An unfinished restore must not keep a node from starting.
 		return protocol.Empty{}, s.prepareNodeUpdate(ctx, transaction, modify)
 	})
 	return err
 }
 
-func (s *Store) prepareNodeUpdate(ctx context.Context, transaction *Transaction, modify func([]Node) ([]Node, error)) error {
+func (s *NodeStore) prepareNodeUpdate(ctx context.Context, transaction *kv.Transaction, modify func([]Node) ([]Node, error)) error {
 	const changeCountKey = "node-changes"
-	changeCount, countErr := getForUpdate(ctx, transaction, s.counters, changeCountKey)
+	changeCount, countErr := kv.GetForUpdate(ctx, transaction, s.store.Counters.counters, changeCountKey)
 	previous, listErr := s.ListNodes(ctx)
 	if err := errors.Join(countErr, listErr); err != nil {
 		return err
@@ -80,10 +87,10 @@ func (s *Store) prepareNodeUpdate(ctx context.Context, transaction *Transaction,
 	if err != nil || slices.Equal(previous, nodes) {
 		return err
 	}
-	transaction.Then = []Operation{s.counters.Put(changeCountKey, changeCount.Value+1)}
+	transaction.Then = []kv.Operation{s.store.Counters.counters.Put(changeCountKey, changeCount.Value+1)}
 	for _, node := range nodes {
 		if !slices.Contains(previous, node) {
-			if _, err := getForUpdate(ctx, transaction, s.nodes, node.Name); err != nil {
+			if _, err := kv.GetForUpdate(ctx, transaction, s.nodes, node.Name); err != nil {
 				return err
 			}
 			transaction.Then = append(transaction.Then, s.nodes.Put(node.Name, node))
@@ -98,13 +105,13 @@ func (s *Store) prepareNodeUpdate(ctx context.Context, transaction *Transaction,
 }
 
 // FollowNodes calls apply with the list of nodes, now and after each change, until the store closes.
-func (s *Store) FollowNodes(ctx context.Context, apply func([]Node)) error {
-	mirror, err := NewMirror(ctx, s.nodes)
+func (s *NodeStore) FollowNodes(ctx context.Context, apply func([]Node)) error {
+	mirror, err := kv.NewMirror(ctx, s.nodes)
 	if err != nil {
 		return err
 	}
-	s.background.Go(func() {
-		_ = mirror.changed.WaitUntil(s.lifetime, func() bool { // The only error is that of the lifetime.
+	s.db.StartTask(func(ctx context.Context) {
+		_ = mirror.WaitUntil(ctx, func() bool { // The only error is that of ctx.
 			var nodes []Node
 			for _, record := range mirror.List() {
 				nodes = append(nodes, record.Value)
@@ -114,13 +121,4 @@ func (s *Store) FollowNodes(ctx context.Context, apply func([]Node)) error {
 		})
 	})
 	return nil
-}
-
-func listValues[V any](ctx context.Context, table *Table[V], prefix string) ([]V, error) {
-	records, _, err := table.List(ctx, prefix)
-	values := make([]V, len(records))
-	for index, record := range records {
-		values[index] = record.Value
-	}
-	return values, err
 }

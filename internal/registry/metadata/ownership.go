@@ -23,7 +23,7 @@ func checkOwner(ctx context.Context, reference protocol.Reference, owner string)
 	return nil
 }
 
-func (s *Store) checkVersionOwner(ctx context.Context, reference protocol.Reference) error {
+func (s *VersionStore) checkVersionOwner(ctx context.Context, reference protocol.Reference) error {
 	version, err := s.versions.Get(ctx, reference.String())
 	if !version.Exists() {
 		return err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 const (
@@ -31,7 +32,7 @@ func (r restoreState) isActive() bool { return r != restoreState{} && !r.IsFinis
 
 // getRestoreState returns the zero value for an unfinished restore of release 1. That has no activeRestoreKey and
 // excluded no other write, so the cluster's records are not its to replace.
-func (s *Store) getRestoreState(ctx context.Context) (state Record[restoreState], err error) {
+func (s *BackupStore) getRestoreState(ctx context.Context) (state kv.Record[restoreState], err error) {
 	records, _, err := s.restores.List(ctx, "")
 	hasActiveKey := false
 	for _, record := range records {
@@ -49,15 +50,20 @@ func (s *Store) getRestoreState(ctx context.Context) (state Record[restoreState]
 }
 
 // ApplyRestoreStep implements protocol.ApplyRestoreStep.
-func (s *Store) ApplyRestoreStep(ctx context.Context, step protocol.RestoreStep) (protocol.RestoreStepResponse, error) {
+func (s *BackupStore) ApplyRestoreStep(ctx context.Context, step protocol.RestoreStep) (protocol.RestoreStepResponse, error) {
 	if err := s.applyRestoreStepOnce(ctx, step); err != nil {
 		return protocol.RestoreStepResponse{}, err
 	}
-	floor, err := s.GetCounterFloor(ctx)
-	return protocol.RestoreStepResponse{MinCounterFloor: max(ComputeCounterFloor(floor), convertToCounterFloor(s.getTime()))}, err
+	if step.IsLast {
+		if err := s.store.Format.convertRecords(access.WithPrincipal(ctx, access.Principal{})); err != nil {
+			return protocol.RestoreStepResponse{}, err
+		}
+	}
+	floor, err := s.store.Counters.GetCounterFloor(ctx)
+	return protocol.RestoreStepResponse{MinCounterFloor: max(ComputeCounterFloor(floor), convertToCounterFloor(s.store.Clock.getTime()))}, err
 }
 
-func (s *Store) applyRestoreStepOnce(ctx context.Context, step protocol.RestoreStep) error {
+func (s *BackupStore) applyRestoreStepOnce(ctx context.Context, step protocol.RestoreStep) error {
 	writes, err := s.buildRestoreWrites(ctx, step.Records)
 	if err != nil {
 		return err
@@ -80,7 +86,7 @@ func (s *Store) applyRestoreStepOnce(ctx context.Context, step protocol.RestoreS
 		default:
 			return protocol.Errorf(protocol.CodeConflict, "another restore of this cluster has started")
 		}
-		if err != nil && !errors.Is(err, ErrRestoring) && !errors.Is(err, ErrConflict) {
+		if err != nil && !errors.Is(err, ErrRestoring) && !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 	}
@@ -88,30 +94,30 @@ func (s *Store) applyRestoreStepOnce(ctx context.Context, step protocol.RestoreS
 
 // buildRestoreWrites omits the format version, which describes the nodes, and cluster-local records, which a node
 // exports if a later release has added their table.
-func (s *Store) buildRestoreWrites(ctx context.Context, records []protocol.MetadataRecord) (writes []Operation, err error) {
-	if err := errors.Join(CheckRestorable(records), CheckRestoringToken(records, access.GetPrincipal(ctx).TokenID), s.tokenMirror.Sync(ctx)); err != nil {
+func (s *BackupStore) buildRestoreWrites(ctx context.Context, records []protocol.MetadataRecord) (writes []kv.Operation, err error) {
+	if err := errors.Join(CheckRestorable(records), CheckRestoringToken(records, access.GetPrincipal(ctx).TokenID), s.store.Tokens.tokenMirror.Sync(ctx)); err != nil {
 		return nil, err
 	}
 	// Earlier releases ignore the suspension of a token.
-	if err := s.RequireUpgradedNodes(ctx, max(Release3FormatVersion, findValue[int](records, formatVersionRecordKey))); err != nil {
+	if err := s.store.Format.RequireUpgradedNodes(ctx, max(Release3FormatVersion, kv.FindValue[int](records, formatVersionRecordKey))); err != nil {
 		return nil, err
 	}
 	for _, record := range records {
 		if isTokenRecord(record.Key) {
-			record = editRecord(record, s.adjustRestoredToken)
+			record = kv.EditRecord(record, s.adjustRestoredToken)
 		}
 		if !isClusterLocal(record.Key) && record.Key != formatVersionRecordKey {
-			writes = append(writes, s.getAllTables().Put(record.Key, record.Value))
+			writes = append(writes, s.db.AllTables().Put(record.Key, record.Value))
 		}
 	}
 	return writes, nil
 }
 
-func (s *Store) beginRestore(ctx context.Context, previous Record[restoreState], restoreID string) error {
+func (s *BackupStore) beginRestore(ctx context.Context, previous kv.Record[restoreState], restoreID string) error {
 	state := restoreState{ID: restoreID, StartRevision: previous.Value.StartRevision}
-	var conditions []Condition
+	var conditions []kv.Condition
 	if !previous.Value.isActive() {
-		versions, revision, err := s.versions.List(ctx, "")
+		versions, revision, err := s.store.Versions.versions.List(ctx, "")
 		if err != nil {
 			return err
 		}
@@ -119,22 +125,22 @@ func (s *Store) beginRestore(ctx context.Context, previous Record[restoreState],
 			return protocol.Errorf(protocol.CodeConflict, "this cluster holds %d versions: a restore needs nodes with empty data directories", len(versions))
 		}
 		// The first step would delete a version that a push commits after the listing.
-		state.StartRevision, conditions = revision, []Condition{{key: s.versions.keyPrefix, isPrefix: true}}
+		state.StartRevision, conditions = revision, []kv.Condition{s.store.Versions.versions.IfEmpty()}
 	}
 
-	transaction := Transaction{If: conditions, Then: []Operation{s.restores.Put(restoreStateKey, state), s.restores.Put(activeRestoreKey, state)}}
-	_, err := s.Commit(ctx, transaction)
+	transaction := kv.Transaction{If: conditions, Then: []kv.Operation{s.restores.Put(restoreStateKey, state), s.restores.Put(activeRestoreKey, state)}}
+	_, err := s.db.Commit(ctx, transaction)
 	return err
 }
 
-func (s *Store) executeRestoreStep(ctx context.Context, state restoreState, step protocol.RestoreStep, writes []Operation) error {
+func (s *BackupStore) executeRestoreStep(ctx context.Context, state restoreState, step protocol.RestoreStep, writes []kv.Operation) error {
 	if step.Index == 0 {
 		if err := s.deleteRestoredRecords(ctx, state.StartRevision, step.CallerKey); err != nil {
 			return err
 		}
 	}
 	if step.CounterFloor != 0 {
-		if err := s.AdvanceCounters(access.WithPrincipal(ctx, access.Principal{}), step.CounterFloor); err != nil { // An entry for each tag would fill the audit log.
+		if err := s.store.Counters.AdvanceCounters(access.WithPrincipal(ctx, access.Principal{}), step.CounterFloor); err != nil { // An entry for each tag would fill the audit log.
 			return err
 		}
 	}
@@ -145,39 +151,40 @@ func (s *Store) executeRestoreStep(ctx context.Context, state restoreState, step
 	state.NextStep, state.IsFinished = step.Index+1, step.IsLast
 	writes = slices.Clip(writes)
 	if step.IsLast {
-		uptime, err := s.GetUptime(ctx)
+		uptime, err := s.store.Clock.GetUptime(ctx)
 		if err != nil {
 			return err
 		}
-		state.Uptime = max(uptime, findValue[time.Duration](step.Records, "uptime/"+uptimeKey))
+		state.Uptime = max(uptime, kv.FindValue[time.Duration](step.Records, "uptime/"+uptimeKey))
 		writes = append(writes, s.restores.Delete(activeRestoreKey))
+		writes = append(writes, s.store.Format.resetConversions()) // The snapshot may have any earlier format.
 	}
-	_, err := s.Commit(ctx, Transaction{Then: append(writes, s.restores.Put(restoreStateKey, state))})
+	_, err := s.db.Commit(ctx, kv.Transaction{Then: append(writes, s.restores.Put(restoreStateKey, state))})
 	return err
 }
 
 // deleteRestoredRecords undoes an unfinished restore, which may have been of another snapshot.
-func (s *Store) deleteRestoredRecords(ctx context.Context, startRevision int64, keptKey string) error {
-	table := s.getAllTables()
+func (s *BackupStore) deleteRestoredRecords(ctx context.Context, startRevision int64, keptKey string) error {
+	table := s.db.AllTables()
 	records, _, err := table.List(ctx, "")
-	var deletions []Operation
+	var deletions []kv.Operation
 	for _, record := range records {
 		if record.Revision > startRevision && record.Key != keptKey && !isClusterLocal(record.Key) && !outlastsRestore(protocol.MetadataRecord{Key: record.Key, Value: record.Value}) {
 			deletions = append(deletions, table.Delete(record.Key))
 		}
 	}
 
-	for batch := range slices.Chunk(deletions, MaxTransactionSize) {
-		if _, err := s.Commit(ctx, Transaction{Then: batch}); err != nil {
+	for batch := range slices.Chunk(deletions, kv.MaxTransactionSize) {
+		if _, err := s.db.Commit(ctx, kv.Transaction{Then: batch}); err != nil {
 			return err
 		}
 	}
 	return err
 }
 
-func (s *Store) deleteUnusedVersions(ctx context.Context, references []protocol.Reference) error {
+func (s *BackupStore) deleteUnusedVersions(ctx context.Context, references []protocol.Reference) error {
 	for _, reference := range references {
-		err := s.DeleteVersion(ctx, protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: reference})
+		err := s.store.Versions.DeleteVersion(ctx, protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: reference})
 		if err != nil && !protocol.HasCode(err, protocol.CodeConflict) && !protocol.HasCode(err, protocol.CodeNotFound) {
 			return err
 		}
@@ -186,8 +193,8 @@ func (s *Store) deleteUnusedVersions(ctx context.Context, references []protocol.
 }
 
 // hasLostWrites reports whether the cluster results from a finished restore or from a forced quorum.
-func (s *Store) hasLostWrites(ctx context.Context) (bool, error) {
-	floor, err := s.GetCounterFloor(ctx)
+func (s *BackupStore) hasLostWrites(ctx context.Context) (bool, error) {
+	floor, err := s.store.Counters.GetCounterFloor(ctx)
 	if err != nil {
 		return false, err
 	}

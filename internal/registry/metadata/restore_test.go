@@ -9,17 +9,18 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
 
 func applyRestoreStep(t *testing.T, store *metadata.Store, step protocol.RestoreStep) error {
-	_, err := store.ApplyRestoreStep(t.Context(), step)
+	_, err := store.Backups.ApplyRestoreStep(t.Context(), step)
 	return err
 }
 
 func exportRecords(t *testing.T, store *metadata.Store) []protocol.MetadataRecord {
-	records, err := store.ExportRecords(t.Context())
+	records, err := store.Backups.ExportRecords(t.Context())
 	require.NoError(t, err)
 	return records
 }
@@ -32,21 +33,21 @@ func restoreRecords(t *testing.T, records []protocol.MetadataRecord) *metadata.S
 }
 
 func commitBuild(t *testing.T, store *metadata.Store, content string) {
-	_, err := store.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: protocol.GenerateRequestID(), Repository: "app", Content: []byte(content)})
+	_, err := store.Versions.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: protocol.GenerateRequestID(), Repository: "app", Content: []byte(content)})
 	require.NoError(t, err)
 }
 
 func putRecord[V any](t *testing.T, store *metadata.Store, table, key string, value V) {
-	_, err := store.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{metadata.NewTable[V](store, table).Put(key, value)}})
+	_, err := store.KV.Commit(t.Context(), kv.Transaction{Then: []kv.Operation{kv.NewTable[V](store.KV, table).Put(key, value)}})
 	require.NoError(t, err)
 }
 
 func TestDelayedRestoreStepHasNoEffect(t *testing.T) {
 	t.Parallel()
 	source, target := metadatatest.NewStore(t), metadatatest.NewStore(t)
-	record, err := source.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: "push", Repository: "app", Tag: "stable"})
+	record, err := source.Versions.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: "push", Repository: "app", Tag: "stable"})
 	require.NoError(t, err)
-	records, err := source.ExportRecords(t.Context())
+	records, err := source.Backups.ExportRecords(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, applyRestoreStep(t, target, protocol.RestoreStep{RestoreID: "interrupted", Records: records}))
 
@@ -55,7 +56,7 @@ func TestDelayedRestoreStepHasNoEffect(t *testing.T) {
 	require.ErrorContains(t, applyRestoreStep(t, target, protocol.RestoreStep{RestoreID: "interrupted", Index: 1}), "another restore")
 	require.NoError(t, applyRestoreStep(t, target, steps[1]))
 	require.NoError(t, applyRestoreStep(t, target, steps[0]))
-	actual, err := target.GetTag(t.Context(), record.Reference())
+	actual, err := target.Tags.GetTag(t.Context(), record.Reference())
 	require.NoError(t, err)
 	require.EqualValues(t, 1001, actual.Sequence)
 }
@@ -68,7 +69,7 @@ func TestRestoreSkipsClusterLocalRecords(t *testing.T) {
 	}
 	store := restoreRecords(t, records)
 	require.Equal(t, records[:1], exportRecords(t, store))
-	history, err := metadata.NewTable[int](store, "pack-history").Get(t.Context(), "id")
+	history, err := kv.NewTable[int](store.KV, "pack-history").Get(t.Context(), "id")
 	require.NoError(t, err)
 	require.False(t, history.Exists())
 }
@@ -76,7 +77,7 @@ func TestRestoreSkipsClusterLocalRecords(t *testing.T) {
 func TestRestoreRefusesSnapshotThatANodeWouldMisread(t *testing.T) {
 	t.Parallel()
 	source, target := metadatatest.NewStore(t), metadatatest.NewStore(t)
-	require.NoError(t, source.CompleteUpgrade(t.Context()))
+	require.NoError(t, source.Format.CompleteUpgrade(t.Context()))
 	putRecord(t, target, "nodes", "old", metadata.Node{Name: "old", FormatVersion: metadata.FormatVersion - 1})
 	require.ErrorContains(t, applyRestoreStep(t, target, protocol.RestoreStep{RestoreID: "id", Records: exportRecords(t, source)}), "upgrade or remove old")
 
@@ -99,7 +100,7 @@ func TestUnfinishedRestoreRefusesRobotRevocation(t *testing.T) {
 	// The robot's token follows in a later step.
 	robot := protocol.MetadataRecord{Key: "robots/depot/picker", Value: protocol.Marshal(metadata.Robot{Site: "depot", Name: "picker", PublicKey: []byte{1}, TokenID: "id"})}
 	require.NoError(t, applyRestoreStep(t, store, protocol.RestoreStep{RestoreID: "id", Records: []protocol.MetadataRecord{robot}}))
-	_, err := store.RevokeRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "picker"})
+	_, err := store.Robots.RevokeRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "picker"})
 	require.ErrorIs(t, err, metadata.ErrRestoring)
 }
 
@@ -110,7 +111,7 @@ func TestAbandonedRestoreOfRelease1IsIgnored(t *testing.T) {
 	commitBuild(t, store, "live")
 
 	require.ErrorContains(t, applyRestoreStep(t, store, protocol.RestoreStep{RestoreID: "id"}), "holds 1 versions")
-	_, err := store.ExcludeRestore(t.Context())
+	_, err := store.Backups.ExcludeRestore(t.Context())
 	require.NoError(t, err)
 	requireBuildOrder(t, store, "live")
 }
@@ -119,18 +120,18 @@ func TestRestoredTokenIsRefusedUntilTheLastStep(t *testing.T) {
 	t.Parallel()
 	source, target := metadatatest.NewStore(t), metadatatest.NewStore(t)
 	for token, store := range map[string]*metadata.Store{"restored": source, "own": target} {
-		_, err := store.CreateToken(t.Context(), protocol.CreateTokenRequest{Hash: protocol.HashToken(token), Scope: protocol.ScopePull})
+		_, err := store.Tokens.CreateToken(t.Context(), protocol.CreateTokenRequest{Hash: protocol.HashToken(token), Scope: protocol.ScopePull})
 		require.NoError(t, err)
 	}
 
 	require.NoError(t, applyRestoreStep(t, target, protocol.RestoreStep{RestoreID: "id", Records: exportRecords(t, source)}))
-	_, err := target.AuthenticateToken(t.Context(), "restored")
+	_, err := target.Tokens.AuthenticateToken(t.Context(), "restored")
 	require.True(t, protocol.HasCode(err, protocol.CodeUnauthenticated), err)
-	_, err = target.AuthenticateToken(t.Context(), "own")
+	_, err = target.Tokens.AuthenticateToken(t.Context(), "own")
 	require.NoError(t, err)
 
 	require.NoError(t, applyRestoreStep(t, target, protocol.RestoreStep{RestoreID: "id", Index: 1, IsLast: true}))
-	_, err = target.AuthenticateToken(t.Context(), "restored")
+	_, err = target.Tokens.AuthenticateToken(t.Context(), "restored")
 	require.NoError(t, err)
 }
 
@@ -139,12 +140,12 @@ func TestRevocationListHasEveryRevokedToken(t *testing.T) {
 	const tokenCount = 100
 	store := metadatatest.NewStore(t)
 	for index := range tokenCount {
-		info, err := store.CreateToken(t.Context(), protocol.CreateTokenRequest{Hash: protocol.HashToken(fmt.Sprint("token", index)), Scope: protocol.ScopePush})
+		info, err := store.Tokens.CreateToken(t.Context(), protocol.CreateTokenRequest{Hash: protocol.HashToken(fmt.Sprint("token", index)), Scope: protocol.ScopePush})
 		require.NoError(t, err)
-		require.NoError(t, store.RevokeToken(t.Context(), protocol.RevokeTokenRequest{ID: info.ID}))
+		require.NoError(t, store.Tokens.RevokeToken(t.Context(), protocol.RevokeTokenRequest{ID: info.ID}))
 	}
-	require.NoError(t, store.SyncRobots(t.Context()))
-	list, err := store.GetTrustUpdate("depot").Revocations.Verify(metadatatest.Trust)
+	require.NoError(t, store.Robots.SyncRobots(t.Context()))
+	list, err := store.Trust.GetTrustUpdate("depot").Revocations.Verify(metadatatest.Trust)
 	require.NoError(t, err)
 	require.Len(t, list.TokenIDs, tokenCount)
 }
@@ -160,8 +161,8 @@ func TestRepeatedCounterFloorsStayNearTheClock(t *testing.T) {
 
 	// The backup knows none of these floors, so only the nodes' clock covers them.
 	store := metadatatest.NewStore(t)
-	store.SetClock(func() time.Time { return time.Now().Add(10 * time.Second) })
-	response, err := store.ApplyRestoreStep(t.Context(), protocol.RestoreStep{RestoreID: "id"})
+	store.Clock.SetClock(func() time.Time { return time.Now().Add(10 * time.Second) })
+	response, err := store.Backups.ApplyRestoreStep(t.Context(), protocol.RestoreStep{RestoreID: "id"})
 	require.NoError(t, err)
 	require.Greater(t, response.MinCounterFloor, floor)
 }
@@ -173,17 +174,17 @@ func TestRobotThatRelease1RenamedIsListedOnceAfterARestore(t *testing.T) {
 		putRecord(t, store, "robots", "depot/"+name, metadata.Robot{Site: "depot", Name: name, PublicKey: []byte("key")})
 	}
 	store = restoreRecords(t, exportRecords(t, store))
-	require.NoError(t, store.SyncRobots(t.Context()))
-	robots := store.ListRobots("depot")
+	require.NoError(t, store.Robots.SyncRobots(t.Context()))
+	robots := store.Robots.ListRobots("depot")
 	require.Len(t, robots, 1)
 	require.Equal(t, "current", robots[0].Name)
 }
 
 func TestRestoreDeletesNoConcurrentPush(t *testing.T) {
 	t.Parallel()
-	backend := startFaultyBackend(t)
+	backend := metadatatest.StartFaultyBackend(t)
 	store, other := metadatatest.OpenStore(t, backend, "node1"), metadatatest.OpenStore(t, backend.Backend, "node2")
-	backend.interceptors <- func(clientv3.Op) { commitBuild(t, other, "concurrent") }
+	backend.Interceptors <- func(clientv3.Op) { commitBuild(t, other, "concurrent") }
 	require.ErrorContains(t, applyRestoreStep(t, store, protocol.RestoreStep{RestoreID: "id"}), "holds 1 versions")
 	requireBuildOrder(t, store, "concurrent")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // MergeRevocations returns restored with the revocations of other, the records of another snapshot. It modifies restored.
@@ -20,7 +21,7 @@ func MergeRevocations(restored, other []protocol.MetadataRecord) []protocol.Meta
 			continue
 		}
 		if index, exists := indexes[record.Key]; exists {
-			restored[index] = editRecord(restored[index], func(token *tokenState) { token.Info.IsRevoked = true })
+			restored[index] = kv.EditRecord(restored[index], func(token *tokenState) { token.Info.IsRevoked = true })
 		} else {
 			restored = append(restored, record)
 		}
@@ -30,7 +31,7 @@ func MergeRevocations(restored, other []protocol.MetadataRecord) []protocol.Meta
 
 // CheckRestoringToken fails if records revoke the token that restores them.
 func CheckRestoringToken(records []protocol.MetadataRecord, tokenID string) error {
-	if findValue[tokenState](records, "tokens/"+tokenID).Info.IsRevoked {
+	if kv.FindValue[tokenState](records, "tokens/"+tokenID).Info.IsRevoked {
 		return protocol.Errorf(protocol.CodeConflict, `the backup has this admin token as revoked, so it could not confirm the restored tokens: restore with one from "wisp token create --scope admin"`)
 	}
 	return nil
@@ -43,8 +44,8 @@ func outlastsRestore(record protocol.MetadataRecord) bool {
 }
 
 // adjustRestoredToken suspends a token that can write, unless the cluster has registered it too.
-func (s *Store) adjustRestoredToken(token *tokenState) {
-	own := s.tokenMirror.Get(token.Info.ID).Value
+func (s *BackupStore) adjustRestoredToken(token *tokenState) {
+	own := s.store.Tokens.tokenMirror.Get(token.Info.ID).Value
 	canWrite := token.Info.Scope != protocol.ScopePull && token.Info.Robot == ""
 	token.Info.IsRevoked = token.Info.IsRevoked || own.Info.IsRevoked
 	token.IsCreatedDuringRestore = own.IsCreatedDuringRestore
@@ -52,8 +53,8 @@ func (s *Store) adjustRestoredToken(token *tokenState) {
 }
 
 // checkRestoreFinished refuses a token whose record an unfinished restore has written.
-func (s *Store) checkRestoreFinished(ctx context.Context, tokenID string) error {
-	token := s.tokenMirror.Get(tokenID)
+func (s *BackupStore) checkRestoreFinished(ctx context.Context, tokenID string) error {
+	token := s.store.Tokens.tokenMirror.Get(tokenID)
 	isPartOfRestore := func() bool {
 		active := s.restoreMirror.Get(activeRestoreKey)
 		return active.Exists() && token.Revision > active.Value.StartRevision && !token.Value.IsCreatedDuringRestore
@@ -68,18 +69,18 @@ func (s *Store) checkRestoreFinished(ctx context.Context, tokenID string) error 
 }
 
 // ConfirmTokens implements protocol.ConfirmTokens.
-func (s *Store) ConfirmTokens(ctx context.Context, request protocol.ConfirmTokensRequest) ([]protocol.TokenInfo, error) {
-	if err := s.tokenMirror.Sync(ctx); err != nil {
+func (s *BackupStore) ConfirmTokens(ctx context.Context, request protocol.ConfirmTokensRequest) ([]protocol.TokenInfo, error) {
+	if err := s.store.Tokens.tokenMirror.Sync(ctx); err != nil {
 		return nil, err
 	}
 	for _, id := range request.IDs {
-		if !s.tokenMirror.Get(id).Exists() {
+		if !s.store.Tokens.tokenMirror.Get(id).Exists() {
 			return nil, newUnknownTokenError(id)
 		}
 	}
 	confirmed := []protocol.TokenInfo{}
 	for _, id := range request.IDs {
-		info, err := RetryOnConflict(func() (protocol.TokenInfo, error) { return s.confirmToken(ctx, id) })
+		info, err := kv.RetryOnConflict(func() (protocol.TokenInfo, error) { return s.confirmToken(ctx, id) })
 		if err != nil {
 			return nil, err
 		}
@@ -88,23 +89,23 @@ func (s *Store) ConfirmTokens(ctx context.Context, request protocol.ConfirmToken
 	return confirmed, s.repeatDeferredRevocations(ctx)
 }
 
-func (s *Store) confirmToken(ctx context.Context, id string) (protocol.TokenInfo, error) {
-	transaction := Transaction{auditPrefix: "confirmed; "}
-	token, err := getForUpdate(ctx, &transaction, s.tokens, id)
+func (s *BackupStore) confirmToken(ctx context.Context, id string) (protocol.TokenInfo, error) {
+	transaction := kv.Transaction{AuditPrefix: "confirmed; "}
+	token, err := kv.GetForUpdate(ctx, &transaction, s.store.Tokens.tokens, id)
 	if err == nil && token.Value.Info.IsSuspended {
 		token.Value.Info.IsSuspended = false
-		transaction.Then = []Operation{s.tokens.Put(id, token.Value)}
-		_, err = s.Commit(ctx, transaction)
+		transaction.Then = []kv.Operation{s.store.Tokens.tokens.Put(id, token.Value)}
+		_, err = s.db.Commit(ctx, transaction)
 	}
 	return token.Value.Info, err
 }
 
-func (s *Store) repeatDeferredRevocations(ctx context.Context) error {
-	for _, token := range s.tokenMirror.List() {
+func (s *BackupStore) repeatDeferredRevocations(ctx context.Context) error {
+	for _, token := range s.store.Tokens.tokenMirror.List() {
 		if !token.Value.HasDeferredRevocation {
 			continue
 		}
-		if err := s.repeatRevocation(ctx, token.Value); err != nil {
+		if err := s.store.Robots.repeatRevocation(ctx, token.Value); err != nil {
 			return err
 		}
 	}

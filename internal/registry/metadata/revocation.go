@@ -7,21 +7,22 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // revocationBatchSize leaves room for the conditions on the request, the robot and its name.
-const revocationBatchSize = MaxTransactionSize - 3
+const revocationBatchSize = kv.MaxTransactionSize - 3
 
 // RevokeRobot implements protocol.RevokeRobot. It revokes the site's tokens once for each robot, so that those which
 // were created afterwards stay valid if it is repeated. After a loss of writes, the name may stand for another robot.
-func (s *Store) RevokeRobot(ctx context.Context, request protocol.RobotRequest) ([]protocol.TokenInfo, error) {
-	ctx, err := s.ExcludeRestore(ctx) // A restore writes the tokens after the robots.
+func (s *RobotStore) RevokeRobot(ctx context.Context, request protocol.RobotRequest) ([]protocol.TokenInfo, error) {
+	ctx, err := s.store.Backups.ExcludeRestore(ctx) // A restore writes the tokens after the robots.
 	if err != nil {
 		return nil, err
 	}
 	committed := []protocol.TokenInfo{}
 	// The result is nil if only the name was revoked.
-	result, err := ApplyRequest(ctx, s, func(transaction *Transaction) ([]protocol.TokenInfo, error) {
+	result, err := kv.ApplyRequest(ctx, s.db, func(transaction *kv.Transaction) ([]protocol.TokenInfo, error) {
 		isNameRevoked, isNameNew, err := s.prepareNameRevocation(ctx, transaction, request)
 		if err != nil {
 			return nil, err
@@ -33,11 +34,11 @@ func (s *Store) RevokeRobot(ctx context.Context, request protocol.RobotRequest) 
 			return nil, err
 		}
 
-		tokens := append(s.listDisplacedTokens(robot.Value), selectTokensToRevoke(s.tokenMirror.List(), robot.Value, isNameNew)...)
+		tokens := append(s.listDisplacedTokens(robot.Value), selectTokensToRevoke(s.store.Tokens.tokenMirror.List(), robot.Value, isNameNew)...)
 		for ; len(tokens) > revocationBatchSize; tokens = tokens[revocationBatchSize:] {
-			batch := Transaction{If: slices.Clone(transaction.If)}
+			batch := kv.Transaction{If: slices.Clone(transaction.If)}
 			revoked := s.appendRobotRevocations(&batch, tokens[:revocationBatchSize], object.Digest{})
-			if _, err := s.Commit(ctx, batch); err != nil {
+			if _, err := s.db.Commit(ctx, batch); err != nil {
 				return nil, err
 			}
 			committed = append(committed, revoked...)
@@ -52,27 +53,27 @@ func (s *Store) RevokeRobot(ctx context.Context, request protocol.RobotRequest) 
 }
 
 // listDisplacedTokens returns the unrevoked tokens of the earlier disks of robot, and of the unlisted robots that had its name.
-func (s *Store) listDisplacedTokens(robot Robot) []Record[tokenState] {
+func (s *RobotStore) listDisplacedTokens(robot Robot) []kv.Record[tokenState] {
 	isDisplaced := map[object.Digest]bool{}
 	for _, disk := range s.identities.listEarlierDisks(robot) {
 		isDisplaced[object.ComputeDigest(disk.PublicKey)] = true
 	}
 	for _, other := range s.ListRobots(robot.Site) {
-		if other.IsRemoved && other.Name != robot.Name && s.tokenMirror.Get(other.TokenID).Value.Info.Robot == robot.Name {
+		if other.IsRemoved && other.Name != robot.Name && s.store.Tokens.tokenMirror.Get(other.TokenID).Value.Info.Robot == robot.Name {
 			isDisplaced[object.ComputeDigest(other.PublicKey)] = true
 		}
 	}
-	return slices.DeleteFunc(s.tokenMirror.List(), func(token Record[tokenState]) bool {
+	return slices.DeleteFunc(s.store.Tokens.tokenMirror.List(), func(token kv.Record[tokenState]) bool {
 		return !isDisplaced[token.Value.RobotKey] || token.Value.Info.IsRevoked
 	})
 }
 
 // appendRobotRevocations adds the revocation of a batch of selectTokensToRevoke to transaction. finishedKey is the robot's
 // key in the last batch, and otherwise zero.
-func (s *Store) appendRobotRevocations(transaction *Transaction, tokens []Record[tokenState], finishedKey object.Digest) (revoked []protocol.TokenInfo) {
+func (s *RobotStore) appendRobotRevocations(transaction *kv.Transaction, tokens []kv.Record[tokenState], finishedKey object.Digest) (revoked []protocol.TokenInfo) {
 	for _, token := range tokens {
 		token.Value.Info.IsRevoked, token.Value.AreSiteTokensRevoked = true, !finishedKey.IsZero() && token.Value.RobotKey == finishedKey
-		transaction.If, transaction.Then = append(transaction.If, s.tokens.IfUnchanged(token)), append(transaction.Then, s.tokens.Put(token.Key, token.Value))
+		transaction.If, transaction.Then = append(transaction.If, s.store.Tokens.tokens.IfUnchanged(token)), append(transaction.Then, s.store.Tokens.tokens.Put(token.Key, token.Value))
 		revoked = append(revoked, token.Value.Info)
 	}
 	return revoked
@@ -81,8 +82,8 @@ func (s *Store) appendRobotRevocations(transaction *Transaction, tokens []Record
 // selectTokensToRevoke puts the robot's own tokens last, so that an interrupted revocation is completed by a retry.
 // They include retired ones, so that the robot's former sites refuse its certificates too, and those that RevokeToken
 // has revoked without the site's tokens.
-func selectTokensToRevoke(tokens []Record[tokenState], robot Robot, includesSiteTokens bool) []Record[tokenState] {
-	var siteTokens, robotTokens []Record[tokenState]
+func selectTokensToRevoke(tokens []kv.Record[tokenState], robot Robot, includesSiteTokens bool) []kv.Record[tokenState] {
+	var siteTokens, robotTokens []kv.Record[tokenState]
 	key := object.ComputeDigest(robot.PublicKey)
 	for _, record := range tokens {
 		switch token := record.Value; {
@@ -93,20 +94,20 @@ func selectTokensToRevoke(tokens []Record[tokenState], robot Robot, includesSite
 		}
 	}
 
-	if !includesSiteTokens && slices.ContainsFunc(robotTokens, func(token Record[tokenState]) bool { return token.Value.AreSiteTokensRevoked }) {
-		return slices.DeleteFunc(robotTokens, func(token Record[tokenState]) bool { return token.Value.Info.IsRevoked })
+	if !includesSiteTokens && slices.ContainsFunc(robotTokens, func(token kv.Record[tokenState]) bool { return token.Value.AreSiteTokensRevoked }) {
+		return slices.DeleteFunc(robotTokens, func(token kv.Record[tokenState]) bool { return token.Value.Info.IsRevoked })
 	}
 	return append(siteTokens, robotTokens...)
 }
 
 // RecoverRevocations repeats the revocations of those verified lists that precede the cluster's latest loss of writes.
 // It returns the counter floor of that loss, or 0 if there is none or its restore is unfinished.
-func (s *Store) RecoverRevocations(ctx context.Context, lists []protocol.RevocationList) (counterFloor uint64, err error) {
-	if hasLostWrites, err := s.hasLostWrites(ctx); err != nil || !hasLostWrites {
+func (s *RobotStore) RecoverRevocations(ctx context.Context, lists []protocol.RevocationList) (counterFloor uint64, err error) {
+	if hasLostWrites, err := s.store.Backups.hasLostWrites(ctx); err != nil || !hasLostWrites {
 		return 0, err
 	}
-	if counterFloor, err = s.GetCounterFloor(ctx); err == nil {
-		err = s.tokenMirror.Sync(ctx)
+	if counterFloor, err = s.store.Counters.GetCounterFloor(ctx); err == nil {
+		err = s.store.Tokens.tokenMirror.Sync(ctx)
 	}
 
 	for _, list := range lists {
@@ -117,7 +118,7 @@ func (s *Store) RecoverRevocations(ctx context.Context, lists []protocol.Revocat
 	return counterFloor, err
 }
 
-func (s *Store) recoverRevocationList(ctx context.Context, list protocol.RevocationList) error {
+func (s *RobotStore) recoverRevocationList(ctx context.Context, list protocol.RevocationList) error {
 	var revocations []tokenState
 	for _, id := range list.TokenIDs {
 		revocations = append(revocations, tokenState{Info: protocol.TokenInfo{ID: hex.EncodeToString(id[:])}})
@@ -126,7 +127,7 @@ func (s *Store) recoverRevocationList(ctx context.Context, list protocol.Revocat
 	known := s.identities.buildRevocationList(list.Site).Keys
 	for _, key := range slices.DeleteFunc(list.Keys, func(key object.Digest) bool { return slices.Contains(known, key) }) {
 		id := getTokenID(object.ComputeDigest([]byte(list.Site + "/" + key.Hex())))
-		for _, token := range s.tokenMirror.List() {
+		for _, token := range s.store.Tokens.tokenMirror.List() {
 			if token.Value.RobotKey == key {
 				revocations = append(revocations, token.Value)
 			}
@@ -144,24 +145,24 @@ func (s *Store) recoverRevocationList(ctx context.Context, list protocol.Revocat
 
 // repeatRevocation revokes a token, or records its revocation if the restored backup lacks it. The last admin token
 // stays valid, because its successor was lost.
-func (s *Store) repeatRevocation(ctx context.Context, token tokenState) error {
-	if s.isRevoked(token.Info.ID) {
+func (s *RobotStore) repeatRevocation(ctx context.Context, token tokenState) error {
+	if s.store.Tokens.isRevoked(token.Info.ID) {
 		return nil
 	}
 
 	token.Info.IsRevoked = true
-	_, err := RetryOnConflict(func() (int64, error) {
-		var transaction Transaction
-		if err := s.prepareRevocation(ctx, &transaction, token.Info.ID); protocol.HasCode(err, protocol.CodeNotFound) {
-			transaction.Then = append(transaction.Then, s.tokens.Put(token.Info.ID, token))
+	_, err := kv.RetryOnConflict(func() (int64, error) {
+		var transaction kv.Transaction
+		if err := s.store.Tokens.prepareRevocation(ctx, &transaction, token.Info.ID); protocol.HasCode(err, protocol.CodeNotFound) {
+			transaction.Then = append(transaction.Then, s.store.Tokens.tokens.Put(token.Info.ID, token))
 		} else if err != nil {
 			return 0, err
 		}
-		return s.Commit(ctx, transaction)
+		return s.db.Commit(ctx, transaction)
 	})
 	if protocol.HasCode(err, protocol.CodeConflict) {
 		s.logger.Warn("a revoked admin token is valid again because there is no other: confirm one, or create one and revoke this one", "token_id", token.Info.ID)
-		_, err = s.tokens.Update(ctx, token.Info.ID, func(stored tokenState) tokenState {
+		_, err = s.store.Tokens.tokens.Update(ctx, token.Info.ID, func(stored tokenState) tokenState {
 			stored.HasDeferredRevocation = true
 			return stored
 		})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 func (r Robot) hasLocationOf(other Robot) bool {
@@ -13,7 +14,7 @@ func (r Robot) hasLocationOf(other Robot) bool {
 
 // linkRemovedDisks makes successor the SuccessorKey of the removed enrollments with location. That is its current or
 // previous StoreLocation, which a rename or a renewal changes.
-func (s *Store) linkRemovedDisks(transaction *Transaction, successor Robot, location object.Digest) {
+func (s *RobotStore) linkRemovedDisks(transaction *kv.Transaction, successor Robot, location object.Digest) {
 	disks := s.identities.listUnlinkedDisks(successor, location)
 	for _, disk := range disks[:min(len(disks), maxLinkedDiskCount)] {
 		transaction.If = append(transaction.If, s.robots.IfUnchanged(disk))
@@ -24,7 +25,7 @@ func (s *Store) linkRemovedDisks(transaction *Transaction, successor Robot, loca
 
 // listUnlinkedDisks returns the removed enrollments with location and no SuccessorKey. It omits the holder of the name
 // of successor, which displaceRobot links, and a key's former enrollments, which a write would make its latest.
-func (x *identityIndex) listUnlinkedDisks(successor Robot, location object.Digest) (disks []Record[Robot]) {
+func (x *identityIndex) listUnlinkedDisks(successor Robot, location object.Digest) (disks []kv.Record[Robot]) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 
@@ -87,7 +88,7 @@ func (x *identityIndex) listEarlierDisks(robot Robot) (disks []Robot) {
 }
 
 // GetLatestKeyID returns the key of the latest disk of the robot that has or had the given key.
-func (s *Store) GetLatestKeyID(id protocol.KeyID) protocol.KeyID {
+func (s *RobotStore) GetLatestKeyID(id protocol.KeyID) protocol.KeyID {
 	x := s.identities
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // ErrEnrolledElsewhere refuses the renewal of an enrollment that a later one of the same key has replaced.
@@ -14,13 +15,13 @@ var ErrEnrolledElsewhere = protocol.Errorf(protocol.CodeUnauthenticated, "its ke
 // renewal is what ConfirmRobot has read.
 type renewal struct {
 	protocol.RenewalRequest
-	transaction Transaction
+	transaction kv.Transaction
 	// robot has the site, name and patterns of the certificate.
 	robot Robot
-	token Record[tokenState]
+	token kv.Record[tokenState]
 	// holder has the name of robot. latest is the last written of predecessors, which have its key.
-	holder, latest Record[Robot]
-	predecessors   []Record[Robot]
+	holder, latest kv.Record[Robot]
+	predecessors   []kv.Record[Robot]
 	// lossFloor is the counter floor if the cluster has lost writes and the certificate is trusted, and otherwise 0.
 	lossFloor uint64
 }
@@ -35,8 +36,8 @@ func (r *renewal) findEnrollment() (_ Robot, isRegistered bool) {
 
 // ConfirmRobot makes robot and the token of request the only enrollment of its key, and returns that. The token must be
 // enrolled already, unless the cluster has lost writes and isCertified, meaning that a trusted robot CA has certified robot.
-func (s *Store) ConfirmRobot(ctx context.Context, robot Robot, request protocol.RenewalRequest, isCertified bool) (Robot, error) {
-	return RetryOnConflict(func() (Robot, error) {
+func (s *RobotStore) ConfirmRobot(ctx context.Context, robot Robot, request protocol.RenewalRequest, isCertified bool) (Robot, error) {
+	return kv.RetryOnConflict(func() (Robot, error) {
 		r := &renewal{RenewalRequest: request, robot: robot}
 		if err := s.loadRenewal(ctx, r, isCertified); err != nil {
 			return Robot{}, err
@@ -48,11 +49,11 @@ func (s *Store) ConfirmRobot(ctx context.Context, robot Robot, request protocol.
 	})
 }
 
-func (s *Store) loadRenewal(ctx context.Context, r *renewal, isCertified bool) error {
+func (s *RobotStore) loadRenewal(ctx context.Context, r *renewal, isCertified bool) error {
 	// This read comes first, so that the following ones see all restored revocations.
-	hasLostWrites, err := s.hasLostWrites(ctx)
+	hasLostWrites, err := s.store.Backups.hasLostWrites(ctx)
 	if err == nil && hasLostWrites && isCertified {
-		r.lossFloor, err = s.GetCounterFloor(ctx)
+		r.lossFloor, err = s.store.Counters.GetCounterFloor(ctx)
 	}
 	if err != nil {
 		return err
@@ -64,11 +65,11 @@ func (s *Store) loadRenewal(ctx context.Context, r *renewal, isCertified bool) e
 		return err
 	}
 	r.latest = findLatestEnrollment(r.predecessors, r.robot)
-	r.holder, err = getForUpdate(ctx, &r.transaction, s.robots, formatRobotKey(r.robot.Site, r.robot.Name))
+	r.holder, err = kv.GetForUpdate(ctx, &r.transaction, s.robots, formatRobotKey(r.robot.Site, r.robot.Name))
 	return err
 }
 
-func (s *Store) authorizeRenewal(ctx context.Context, r *renewal) error {
+func (s *RobotStore) authorizeRenewal(ctx context.Context, r *renewal) error {
 	refusal := fmt.Sprintf("robot %s of site %s is not enrolled in this registry", r.robot.Name, r.robot.Site)
 	switch _, isRegistered := r.findEnrollment(); {
 	case isRegistered:
@@ -81,7 +82,7 @@ func (s *Store) authorizeRenewal(ctx context.Context, r *renewal) error {
 	return s.checkNameRevocation(ctx, &r.transaction, r.robot, r.token)
 }
 
-func (s *Store) commitRenewal(ctx context.Context, r *renewal) (confirmed Robot, err error) {
+func (s *RobotStore) commitRenewal(ctx context.Context, r *renewal) (confirmed Robot, err error) {
 	confirmed = r.robot
 	stored, isRegistered := r.findEnrollment()
 	hasLaterPatterns := r.lossFloor != 0 && r.robot.hasLaterPatterns(stored)
@@ -99,7 +100,7 @@ func (s *Store) commitRenewal(ctx context.Context, r *renewal) (confirmed Robot,
 	}
 
 	if isRegistered && !hasLaterPatterns && !r.token.Value.IsRetired && !stored.IsRemoved && len(r.predecessors) == 1 && confirmed.StoreLocation == stored.StoreLocation {
-		r.transaction.ignoresRestore = true
+		r.transaction.IgnoresRestore = true
 		_, err = s.commitRobotRequest(ctx, r.transaction, stored)
 		return stored, err
 	}
@@ -107,7 +108,7 @@ func (s *Store) commitRenewal(ctx context.Context, r *renewal) (confirmed Robot,
 	return confirmed, err
 }
 
-func (s *Store) chooseRenewedName(ctx context.Context, r *renewal) (string, error) {
+func (s *RobotStore) chooseRenewedName(ctx context.Context, r *renewal) (string, error) {
 	stored, isRegistered := r.findEnrollment()
 	isSameMachine := r.holder.Value.StoreLocation == r.robot.StoreLocation && !r.robot.StoreLocation.IsZero()
 	switch {

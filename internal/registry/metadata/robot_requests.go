@@ -6,6 +6,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // maxRobotRequestCount is the number of request IDs that are recorded for one robot key.
@@ -15,10 +16,10 @@ type requestIDHash [8]byte
 
 // commitRobotRequest commits transaction, unless access.GetRequestID is recorded for the key of robot. Unlike
 // ApplyRequest it records no result, needs no clock of the caller, and takes bounded space for each key.
-func (s *Store) commitRobotRequest(ctx context.Context, transaction Transaction, robot Robot) (isDuplicate bool, err error) {
+func (s *RobotStore) commitRobotRequest(ctx context.Context, transaction kv.Transaction, robot Robot) (isDuplicate bool, err error) {
 	if requestID := access.GetRequestID(ctx); requestID != "" {
-		table, digest := NewTable[[]requestIDHash](s, "robot-requests"), object.ComputeDigest([]byte(requestID))
-		recorded, err := getForUpdate(ctx, &transaction, table, object.ComputeDigest(robot.PublicKey).Hex())
+		table, digest := kv.NewTable[[]requestIDHash](s.db, "robot-requests"), object.ComputeDigest([]byte(requestID))
+		recorded, err := kv.GetForUpdate(ctx, &transaction, table, object.ComputeDigest(robot.PublicKey).Hex())
 		if err != nil || slices.Contains(recorded.Value, requestIDHash(digest[:])) {
 			return err == nil, err
 		}
@@ -26,7 +27,7 @@ func (s *Store) commitRobotRequest(ctx context.Context, transaction Transaction,
 		transaction.Then = append(transaction.Then, table.Put(recorded.Key, hashes[max(0, len(hashes)-maxRobotRequestCount):]))
 	}
 	if len(transaction.Then) > 0 {
-		_, err = s.Commit(ctx, transaction)
+		_, err = s.db.Commit(ctx, transaction)
 	}
 	return false, err
 }

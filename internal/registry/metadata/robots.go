@@ -11,6 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 const (
@@ -75,12 +76,20 @@ func (r Robot) formatSuffixedName() string {
 
 func formatRobotKey(site, name string) string { return site + "/" + name }
 
+// RobotStore holds the enrollments of robots and their revocations.
+type RobotStore struct {
+	subject
+	robots      *kv.Table[Robot]
+	robotMirror *kv.Mirror[Robot]
+	identities  *identityIndex
+}
+
 // EnrollRobot records a robot and returns it with its token. The same request yields the same result. The record
 // replaces those with the same key and, for a new store, displaces those with the same store location. If another active
 // robot holds the name, the name gets a suffix.
-func (s *Store) EnrollRobot(ctx context.Context, siteToken protocol.TokenInfo, request protocol.EnrollRequest) (robot Robot, token string, err error) {
-	token, err = RetryOnConflict(func() (string, error) {
-		var transaction Transaction
+func (s *RobotStore) EnrollRobot(ctx context.Context, siteToken protocol.TokenInfo, request protocol.EnrollRequest) (robot Robot, token string, err error) {
+	token, err = kv.RetryOnConflict(func() (string, error) {
+		var transaction kv.Transaction
 		robot = NewRobot(siteToken.Site, request)
 		robot.Repositories = siteToken.Repositories
 		predecessors, err := s.listPredecessors(ctx, robot, request.IsNewStore)
@@ -113,7 +122,7 @@ func (s *Store) EnrollRobot(ctx context.Context, siteToken protocol.TokenInfo, r
 }
 
 // listPredecessors returns the records that an enrollment of robot replaces. It fails if the key of robot is revoked.
-func (s *Store) listPredecessors(ctx context.Context, robot Robot, isNewStore bool) ([]Record[Robot], error) {
+func (s *RobotStore) listPredecessors(ctx context.Context, robot Robot, isNewStore bool) ([]kv.Record[Robot], error) {
 	if err := s.SyncRobots(ctx); err != nil {
 		return nil, err
 	}
@@ -129,15 +138,15 @@ func newRevokedError(robot Robot) error {
 }
 
 // chooseRobotName returns the name that the key of robot already holds, or else the first available one.
-func (s *Store) chooseRobotName(ctx context.Context, transaction *Transaction, robot Robot, predecessors []Record[Robot]) (string, error) {
+func (s *RobotStore) chooseRobotName(ctx context.Context, transaction *kv.Transaction, robot Robot, predecessors []kv.Record[Robot]) (string, error) {
 	suffixedName := robot.formatSuffixedName()
 	var availableName string
 	for _, name := range []string{robot.Name, suffixedName} {
-		holder, err := getForUpdate(ctx, transaction, s.robots, formatRobotKey(robot.Site, name))
+		holder, err := kv.GetForUpdate(ctx, transaction, s.robots, formatRobotKey(robot.Site, name))
 		if err != nil || holder.Value.hasKeyOf(robot) && !holder.Value.IsRemoved {
 			return name, err
 		}
-		if s.isNameAvailable(holder) || slices.ContainsFunc(predecessors, func(record Record[Robot]) bool { return record.Key == holder.Key }) {
+		if s.isNameAvailable(holder) || slices.ContainsFunc(predecessors, func(record kv.Record[Robot]) bool { return record.Key == holder.Key }) {
 			availableName = cmp.Or(availableName, name)
 		}
 	}
@@ -148,21 +157,21 @@ func (s *Store) chooseRobotName(ctx context.Context, transaction *Transaction, r
 	return availableName, nil
 }
 
-func (s *Store) isNameAvailable(holder Record[Robot]) bool {
-	return !holder.Exists() || holder.Value.IsRemoved || s.isRevoked(holder.Value.TokenID)
+func (s *RobotStore) isNameAvailable(holder kv.Record[Robot]) bool {
+	return !holder.Exists() || holder.Value.IsRemoved || s.store.Tokens.isRevoked(holder.Value.TokenID)
 }
 
 // deriveRobotToken is deterministic, so that a repeated enrollment returns a token that is not stored.
-func (s *Store) deriveRobotToken(robot Robot, seed object.Digest) string {
+func (s *RobotStore) deriveRobotToken(robot Robot, seed object.Digest) string {
 	mac := hmac.New(sha256.New, s.signer.Key.Seed())
 	mac.Write(protocol.Marshal([]any{"wisp.robot-token.v1", robot.Site, robot.Name, robot.PublicKey, seed}))
 	return protocol.TokenPrefix + hex.EncodeToString(mac.Sum(nil)[:16])
 }
 
 // getRobotToken reads the record of a token of robot for transaction. If the record is absent, its value is a new one.
-func (s *Store) getRobotToken(ctx context.Context, transaction *Transaction, robot Robot, hash object.Digest) (Record[tokenState], error) {
+func (s *RobotStore) getRobotToken(ctx context.Context, transaction *kv.Transaction, robot Robot, hash object.Digest) (kv.Record[tokenState], error) {
 	key := object.ComputeDigest(robot.PublicKey)
-	record, err := getForUpdate(ctx, transaction, s.tokens, getTokenID(hash))
+	record, err := kv.GetForUpdate(ctx, transaction, s.store.Tokens.tokens, getTokenID(hash))
 	switch info := record.Value.Info; {
 	case err != nil:
 		return record, err
@@ -179,12 +188,12 @@ func (s *Store) getRobotToken(ctx context.Context, transaction *Transaction, rob
 
 // commitEnrollment commits transaction with the writes that make robot and token replace predecessors and the holder of
 // the name, unless the request of ctx is a duplicate.
-func (s *Store) commitEnrollment(ctx context.Context, transaction Transaction, robot *Robot, token tokenState, predecessors []Record[Robot]) (isDuplicate bool, err error) {
-	holder, err := getForUpdate(ctx, &transaction, s.robots, formatRobotKey(robot.Site, robot.Name))
+func (s *RobotStore) commitEnrollment(ctx context.Context, transaction kv.Transaction, robot *Robot, token tokenState, predecessors []kv.Record[Robot]) (isDuplicate bool, err error) {
+	holder, err := kv.GetForUpdate(ctx, &transaction, s.robots, formatRobotKey(robot.Site, robot.Name))
 	if err != nil {
 		return false, err
 	}
-	if holder.Exists() && !slices.ContainsFunc(predecessors, func(record Record[Robot]) bool { return record.Key == holder.Key }) {
+	if holder.Exists() && !slices.ContainsFunc(predecessors, func(record kv.Record[Robot]) bool { return record.Key == holder.Key }) {
 		predecessors = append(predecessors, holder)
 	}
 	robot.TokenID, token.IsRetired, token.Info.Robot, token.Info.Repositories = token.Info.ID, false, robot.Name, robot.Repositories
@@ -214,11 +223,11 @@ func (s *Store) commitEnrollment(ctx context.Context, transaction Transaction, r
 		}
 	}
 
-	transaction.Then = append(transaction.Then, s.tokens.Put(robot.TokenID, token), s.robots.Put(holder.Key, *robot))
+	transaction.Then = append(transaction.Then, s.store.Tokens.tokens.Put(robot.TokenID, token), s.robots.Put(holder.Key, *robot))
 	return s.commitRobotRequest(ctx, transaction, *robot)
 }
 
-func listFormerNames(robot Robot, predecessors []Record[Robot]) (names []string) {
+func listFormerNames(robot Robot, predecessors []kv.Record[Robot]) (names []string) {
 	for _, predecessor := range predecessors {
 		switch previous := predecessor.Value; {
 		case previous.Site != robot.Site:
@@ -232,7 +241,7 @@ func listFormerNames(robot Robot, predecessors []Record[Robot]) (names []string)
 }
 
 // findLatestEnrollment returns the last written of the records with the key of robot, or zero.
-func findLatestEnrollment(records []Record[Robot], robot Robot) (latest Record[Robot]) {
+func findLatestEnrollment(records []kv.Record[Robot], robot Robot) (latest kv.Record[Robot]) {
 	for _, record := range records {
 		if record.Value.hasKeyOf(robot) && record.Revision > latest.Revision {
 			latest = record
@@ -242,14 +251,14 @@ func findLatestEnrollment(records []Record[Robot], robot Robot) (latest Record[R
 }
 
 // displaceRobot keeps robot as a removed one, because it may still exist, and must be able to return without a site token.
-func (s *Store) displaceRobot(ctx context.Context, transaction *Transaction, robot, successor Robot) error {
+func (s *RobotStore) displaceRobot(ctx context.Context, transaction *kv.Transaction, robot, successor Robot) error {
 	robot.IsRemoved, robot.IsDisplaced = true, true
 	if robot.hasLocationOf(successor) {
 		robot.SuccessorKey = successor.PublicKey
 	}
 	if robot.Site == successor.Site && robot.Name == successor.Name {
 		robot.Name, robot.NameSuccessorKey = robot.formatSuffixedName(), successor.PublicKey
-		if holder, err := getForUpdate(ctx, transaction, s.robots, formatRobotKey(robot.Site, robot.Name)); err != nil || holder.Exists() {
+		if holder, err := kv.GetForUpdate(ctx, transaction, s.robots, formatRobotKey(robot.Site, robot.Name)); err != nil || holder.Exists() {
 			return err
 		}
 	}
@@ -257,27 +266,27 @@ func (s *Store) displaceRobot(ctx context.Context, transaction *Transaction, rob
 	return nil
 }
 
-func (s *Store) retireToken(ctx context.Context, transaction *Transaction, id string) (isRevoked bool, err error) {
-	token, err := getForUpdate(ctx, transaction, s.tokens, id)
+func (s *RobotStore) retireToken(ctx context.Context, transaction *kv.Transaction, id string) (isRevoked bool, err error) {
+	token, err := kv.GetForUpdate(ctx, transaction, s.store.Tokens.tokens, id)
 	if token.Exists() && !token.Value.isDisabled() {
 		token.Value.IsRetired = true
-		transaction.Then = append(transaction.Then, s.tokens.Put(id, token.Value))
+		transaction.Then = append(transaction.Then, s.store.Tokens.tokens.Put(id, token.Value))
 	}
 	return token.Value.Info.IsRevoked, err
 }
 
 // RemoveRobot implements protocol.RemoveRobot.
-func (s *Store) RemoveRobot(ctx context.Context, request protocol.RobotRequest) error {
+func (s *RobotStore) RemoveRobot(ctx context.Context, request protocol.RobotRequest) error {
 	return s.setRobotRemoved(ctx, request, true)
 }
 
 // ReadmitRobot lists a removed robot again, because its site has reported it. The robot renews its token itself.
-func (s *Store) ReadmitRobot(ctx context.Context, request protocol.RobotRequest) error {
+func (s *RobotStore) ReadmitRobot(ctx context.Context, request protocol.RobotRequest) error {
 	return s.setRobotRemoved(ctx, request, false)
 }
 
-func (s *Store) setRobotRemoved(ctx context.Context, request protocol.RobotRequest, isRemoved bool) error {
-	_, err := ApplyRequest(ctx, s, func(transaction *Transaction) (protocol.Empty, error) {
+func (s *RobotStore) setRobotRemoved(ctx context.Context, request protocol.RobotRequest, isRemoved bool) error {
+	_, err := kv.ApplyRequest(ctx, s.db, func(transaction *kv.Transaction) (protocol.Empty, error) {
 		robot, err := s.getRobotForUpdate(ctx, transaction, request)
 		if err != nil || robot.Value.IsRemoved == isRemoved {
 			return protocol.Empty{}, err
@@ -294,8 +303,8 @@ func (s *Store) setRobotRemoved(ctx context.Context, request protocol.RobotReque
 }
 
 // getRobotForUpdate fails with protocol.CodeNotFound unless request names the latest enrollment of a key.
-func (s *Store) getRobotForUpdate(ctx context.Context, transaction *Transaction, request protocol.RobotRequest) (Record[Robot], error) {
-	robot, err := getForUpdate(ctx, transaction, s.robots, formatRobotKey(request.Site, request.Robot))
+func (s *RobotStore) getRobotForUpdate(ctx context.Context, transaction *kv.Transaction, request protocol.RobotRequest) (kv.Record[Robot], error) {
+	robot, err := kv.GetForUpdate(ctx, transaction, s.robots, formatRobotKey(request.Site, request.Robot))
 	if err == nil {
 		err = s.SyncRobots(ctx)
 	}
@@ -307,7 +316,7 @@ func (s *Store) getRobotForUpdate(ctx context.Context, transaction *Transaction,
 
 // ListAllowedRepositories returns the patterns of token. A robot has those of all robots of its site, by this node's
 // possibly stale state, because it downloads for them when it leads.
-func (s *Store) ListAllowedRepositories(token protocol.TokenInfo) protocol.RepositoryPatterns {
+func (s *RobotStore) ListAllowedRepositories(token protocol.TokenInfo) protocol.RepositoryPatterns {
 	patterns := slices.Clone(token.Repositories)
 	if token.Robot == "" || len(patterns) == 0 {
 		return patterns
@@ -326,9 +335,9 @@ func (s *Store) ListAllowedRepositories(token protocol.TokenInfo) protocol.Repos
 
 // WaitForAccess returns once the robot with the given token has access to repository, or when ctx ends. It gains that
 // when a robot with other patterns joins its site.
-func (s *Store) WaitForAccess(ctx context.Context, tokenID, repository string) error {
-	return s.identities.siteChanged.Get(s.tokenMirror.Get(tokenID).Value.Info.Site).WaitUntil(ctx, func() bool {
-		token := s.tokenMirror.Get(tokenID)
+func (s *RobotStore) WaitForAccess(ctx context.Context, tokenID, repository string) error {
+	return s.identities.siteChanged.Get(s.store.Tokens.tokenMirror.Get(tokenID).Value.Info.Site).WaitUntil(ctx, func() bool {
+		token := s.store.Tokens.tokenMirror.Get(tokenID)
 		return token.Exists() && s.ListAllowedRepositories(token.Value.Info).Allows(repository)
 	})
 }

@@ -7,15 +7,16 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // ResolveForSite is Resolve with the tag's rollout and pins applied to site, which may be empty.
-func (s *Store) ResolveForSite(ctx context.Context, reference protocol.Reference, site string) (protocol.Resolution, error) {
+func (s *TagStore) ResolveForSite(ctx context.Context, reference protocol.Reference, site string) (protocol.Resolution, error) {
 	state, err := s.resolutions.Read(ctx, reference)
 	return s.selectResolution(state, site), err
 }
 
-func (s *Store) selectResolution(state tagState, site string) protocol.Resolution {
+func (s *TagStore) selectResolution(state tagState, site string) protocol.Resolution {
 	if !state.isLive() {
 		return state.Resolution
 	}
@@ -29,7 +30,7 @@ func (s *Store) selectResolution(state tagState, site string) protocol.Resolutio
 }
 
 // GetTag makes a linearizable read of a tag's latest event, which the caller must not modify.
-func (s *Store) GetTag(ctx context.Context, reference protocol.Reference) (protocol.TagEvent, error) {
+func (s *TagStore) GetTag(ctx context.Context, reference protocol.Reference) (protocol.TagEvent, error) {
 	if err := requireTag(reference); err != nil {
 		return protocol.TagEvent{}, err
 	}
@@ -43,11 +44,11 @@ type RolloutModifier func(event *protocol.TagEvent, source object.Digest) error
 
 // ChangeRollout atomically replaces the version and rollout of change.Tag with those that modify sets, at a new
 // sequence. guards must allow the version that the change gives to further sites.
-func (s *Store) ChangeRollout(ctx context.Context, change protocol.RolloutChange, modify RolloutModifier, guards ...TagGuard) (protocol.TagRecord, error) {
+func (s *TagStore) ChangeRollout(ctx context.Context, change protocol.RolloutChange, modify RolloutModifier, guards ...TagGuard) (protocol.TagRecord, error) {
 	if err := requireTag(change.Tag); err != nil {
 		return protocol.TagRecord{}, err
 	}
-	return applyOnce(ctx, s, change.RequestID, func(transaction *Transaction) (record protocol.TagRecord, err error) {
+	return kv.ApplyOnce(ctx, s.db, change.RequestID, func(transaction *kv.Transaction) (record protocol.TagRecord, err error) {
 		current, err := s.getLiveTagForUpdate(ctx, transaction, change.Tag)
 		if err == nil && change.Action != protocol.RolloutPause {
 			err = checkRolloutProtection(ctx, current.Event)
@@ -59,14 +60,14 @@ func (s *Store) ChangeRollout(ctx context.Context, change protocol.RolloutChange
 		if err != nil {
 			return record, err
 		}
-		transaction.auditPrefix = formatAuditPrefix(change)
+		transaction.AuditPrefix = formatAuditPrefix(change)
 		return s.prepareTagChange(ctx, transaction, current, next)
 	})
 }
 
 // buildRolloutChange applies modify to current. It adds the record of the source, or of the earlier version that modify
 // selects, to transaction.
-func (s *Store) buildRolloutChange(ctx context.Context, transaction *Transaction, current tagState, change protocol.RolloutChange, modify RolloutModifier, guards []TagGuard) (_ tagChange, err error) {
+func (s *TagStore) buildRolloutChange(ctx context.Context, transaction *kv.Transaction, current tagState, change protocol.RolloutChange, modify RolloutModifier, guards []TagGuard) (_ tagChange, err error) {
 	var added copiedVersion
 	addVersion := func(reference protocol.Reference) (err error) {
 		if added, err = s.prepareVersionCopy(ctx, transaction, reference, VersionCommit{Repository: change.Tag.Repository}); err != nil {
@@ -104,10 +105,10 @@ func (s *Store) buildRolloutChange(ctx context.Context, transaction *Transaction
 }
 
 // SyncTags makes GetCachedTag reflect every change that completed before the call.
-func (s *Store) SyncTags(ctx context.Context) error { return s.tagMirror.Sync(ctx) }
+func (s *TagStore) SyncTags(ctx context.Context) error { return s.tagMirror.Sync(ctx) }
 
 // GetCachedTag is GetTag on this node's possibly stale state.
-func (s *Store) GetCachedTag(reference protocol.Reference) (event protocol.TagEvent, found bool) {
+func (s *TagStore) GetCachedTag(reference protocol.Reference) (event protocol.TagEvent, found bool) {
 	state := s.tagMirror.Get(reference.String()).Value
 	return state.Event, state.isLive()
 }

@@ -1,57 +1,14 @@
-// Package metadata keeps the registry's replicated state in etcd: generic typed tables with
-// transactions, and the records for nodes, versions, tags, tokens and robots.
-//
-// Every read is linearizable unless it comes from a Mirror. Every operation retries across leader
-// elections, and fails with ErrUnavailable if there is no quorum.
+// Package metadata keeps the registry's replicated records in the tables of package kv, with one type for each subject.
 package metadata
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
-	"sync"
-	"sync/atomic"
-	"time"
-
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc/codes"
 
 	"github.com/wisp-registry/wisp/internal/batch"
-	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
-
-const (
-	operationTimeout = 15 * time.Second
-	retryInterval    = 25 * time.Millisecond
-)
-
-var (
-	// ErrUnavailable reports that etcd has no quorum or did not answer. A write that fails with it
-	// may or may not take effect.
-	ErrUnavailable = protocol.Errorf(protocol.CodeUnavailable, "metadata is unavailable")
-	// ErrConflict reports that a transaction had no effect because a condition was false.
-	ErrConflict = errors.New("metadata changed concurrently")
-)
-
-// Backend is a connection to an etcd cluster: cluster.Member implements it.
-type Backend interface {
-	// Client returns an etcd client that supports at least Do, Watch and RequestProgress.
-	Client() *clientv3.Client
-	// BeginAttempt returns a context that ends once an unanswered request should be sent again. The timeout
-	// doubles with each of the timeoutCount earlier attempts that timed out, so that a slow request can finish.
-	// It returns an error if the cluster is known to have no quorum.
-	BeginAttempt(ctx context.Context, timeoutCount int) (context.Context, context.CancelFunc, error)
-	// IsLeader reports whether this process is the Raft leader.
-	IsLeader() bool
-	// IsFull reports whether the records exceed the database's quota.
-	IsFull() bool
-	// Close releases the connection.
-	Close()
-}
 
 // Options configures a Store.
 type Options struct {
@@ -62,134 +19,72 @@ type Options struct {
 	Logger   *slog.Logger
 }
 
-// Store is one node's handle on the metadata. It is safe for concurrent use.
+// Store is one node's handle on the metadata. It and its fields are safe for concurrent use.
 type Store struct {
-	backend       Backend
-	client        *clientv3.Client
-	logger        *slog.Logger
-	signer        protocol.Signer
-	keyPrefix     string
-	outcomeSlots  chan *outcomeSlot
-	unknownFields unknownFields
-	// conflictRetries lets one request at a time repeat its transaction after a conflict.
-	conflictRetries *semaphore.Weighted
+	// KV holds the tables of all subjects, and those of other packages. Its commits pass through interceptCommit.
+	KV *kv.Store
 
-	// lifetime ends the goroutines counted by background.
-	lifetime   context.Context
-	stop       context.CancelFunc
-	background sync.WaitGroup
+	Audit    *AuditLog
+	Backups  *BackupStore
+	Clock    *Clock
+	Counters *CounterStore
+	Format   *FormatStore
+	Nodes    *NodeStore
+	Robots   *RobotStore
+	Tags     *TagStore
+	Tokens   *TokenStore
+	Trust    *TrustStore
+	Versions *VersionStore
+}
 
-	nodes      *Table[Node]
-	generation *Table[uint64]
-	versions   *Table[Version]
-	tags       *Table[tagState]
-	history    *Table[protocol.TagEvent]
-	requests   *Table[requestOutcome]
-	tokens     *Table[tokenState]
-	robots     *Table[Robot]
-	counters   *Table[uint64]
-	restores   *Table[restoreState]
-
-	// auditCount counts the audit entries that this process has tried to write.
-	auditCount      atomic.Uint64
-	auditPruningDue notify.Signal
-
-	startQuorumChecks sync.Once
-	quorumLost        notify.Signal
-
-	// clock is nil until SetClock.
-	clock         atomic.Pointer[func() time.Time]
-	identities    *identityIndex
-	trustMirror   *Mirror[protocol.TrustChain]
-	robotMirror   *Mirror[Robot]
-	tagMirror     *Mirror[tagState]
-	tokenMirror   *Mirror[tokenState]
-	restoreMirror *Mirror[restoreState]
-	resolutions   *batch.Reader[protocol.Reference, tagState]
+// subject has what the types of all subjects share. One transaction can write the records of several subjects.
+type subject struct {
+	store  *Store
+	db     *kv.Store
+	signer protocol.Signer
+	logger *slog.Logger
 }
 
 // Open returns a Store on backend, which the caller closes after the Store.
-func Open(ctx context.Context, backend Backend, options Options) (*Store, error) {
-	s := &Store{
-		backend:   backend,
-		client:    backend.Client(),
-		logger:    options.Logger,
-		signer:    options.Signer,
-		keyPrefix: "/wisp/v1/" + options.Signer.ClusterID + "/",
+func Open(ctx context.Context, backend kv.Backend, options Options) (*Store, error) {
+	s := &Store{}
+	db := kv.New(ctx, backend, kv.Options{ClusterID: options.Signer.ClusterID, NodeName: options.NodeName, InterceptCommit: s.interceptCommit, Logger: options.Logger})
+	shared := subject{store: s, db: db, signer: options.Signer, logger: options.Logger}
 
-		conflictRetries: semaphore.NewWeighted(1),
-	}
-	s.lifetime, s.stop = context.WithCancel(context.WithoutCancel(ctx))
-	s.outcomeSlots = newOutcomeSlots(s.keyPrefix + "receipts/" + options.NodeName + "/")
-	s.nodes = NewTable[Node](s, "nodes")
-	s.generation = NewTable[uint64](s, "collection")
-	s.versions = NewTable[Version](s, "versions")
-	s.tags = NewTable[tagState](s, "tags")
-	s.history = NewTable[protocol.TagEvent](s, "tag-history")
-	s.requests = NewTable[requestOutcome](s, "requests")
-	s.tokens = NewTable[tokenState](s, "tokens")
-	s.robots = NewTable[Robot](s, "robots")
-	s.counters = NewTable[uint64](s, "counters")
-	s.restores = NewTable[restoreState](s, "restore")
-	s.resolutions = batch.NewReader(s.readResolution)
-	var err error
-	if s.tagMirror, err = NewMirror(ctx, s.tags); err == nil {
-		err = s.openIdentityIndex(ctx)
-	}
-	if err != nil {
+	s.KV = db
+	s.Audit = &AuditLog{subject: shared}
+	s.Backups = &BackupStore{subject: shared, restores: kv.NewTable[restoreState](db, "restore")}
+	s.Clock = &Clock{subject: shared}
+	s.Counters = &CounterStore{subject: shared, counters: kv.NewTable[uint64](db, "counters")}
+	s.Format = &FormatStore{subject: shared, finishedConversions: kv.NewTable[bool](db, "conversions")}
+	s.Nodes = &NodeStore{subject: shared, nodes: kv.NewTable[Node](db, "nodes")}
+	s.Robots = &RobotStore{subject: shared, robots: kv.NewTable[Robot](db, "robots")}
+	s.Tags = &TagStore{subject: shared, tags: kv.NewTable[tagState](db, "tags"), history: kv.NewTable[protocol.TagEvent](db, "tag-history")}
+	s.Tags.resolutions = batch.NewReader(s.Tags.readResolution)
+	s.Tokens = &TokenStore{subject: shared, tokens: kv.NewTable[tokenState](db, "tokens")}
+	s.Trust = &TrustStore{subject: shared, chains: kv.NewTable[protocol.TrustChain](db, "trust")}
+	s.Versions = &VersionStore{subject: shared, versions: kv.NewTable[Version](db, "versions"), generation: kv.NewTable[uint64](db, "collection")}
+	s.Format.conversions = listConversions(s)
+
+	if err := s.openMirrors(ctx); err != nil {
 		s.Close()
 		return nil, err
 	}
 	return s, nil
 }
 
-// Close stops all mirrors of the store.
-func (s *Store) Close() {
-	s.stop()
-	s.background.Wait()
+func (s *Store) openMirrors(ctx context.Context) (err error) {
+	if s.Tags.tagMirror, err = kv.NewMirror(ctx, s.Tags.tags); err != nil {
+		return err
+	}
+	if s.Tokens.tokenMirror, err = kv.NewMirror(ctx, s.Tokens.tokens); err != nil {
+		return err
+	}
+	if s.Backups.restoreMirror, err = kv.NewMirror(ctx, s.Backups.restores); err != nil {
+		return err
+	}
+	return s.Robots.openIdentityIndex(ctx)
 }
 
-// ReadRevision returns a revision that includes every write completed before the call.
-func (s *Store) ReadRevision(ctx context.Context) (int64, error) {
-	response, err := s.executeOperation(ctx, clientv3.OpGet(s.keyPrefix, clientv3.WithCountOnly()))
-	if err != nil {
-		return 0, err
-	}
-	return response.Get().Header.Revision, nil
-}
-
-// executeOperation sends an idempotent operation until etcd answers it.
-func (s *Store) executeOperation(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
-	deadline := time.Now().Add(operationTimeout)
-	for timeoutCount := 0; ; {
-		attemptContext, cancel, err := s.backend.BeginAttempt(ctx, timeoutCount)
-		if err != nil {
-			return clientv3.OpResponse{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
-		}
-		response, err := s.client.Do(attemptContext, operation)
-		if errors.Is(attemptContext.Err(), context.DeadlineExceeded) {
-			timeoutCount++
-		}
-		cancel()
-		if err == nil || isPermanent(err) {
-			return response, err
-		}
-		if time.Now().After(deadline) || s.lifetime.Err() != nil {
-			// The attempt's context error is not wrapped: it is not the caller's.
-			return response, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
-		}
-		if err := notify.Sleep(ctx, retryInterval); err != nil {
-			return response, err
-		}
-	}
-}
-
-// isPermanent reports whether etcd would refuse the same request again.
-func isPermanent(err error) bool {
-	etcdError, isEtcdError := errors.AsType[rpctypes.EtcdError](err)
-	if !isEtcdError {
-		return false
-	}
-	code := etcdError.Code()
-	return code == codes.InvalidArgument || code == codes.OutOfRange || code == codes.PermissionDenied
-}
+// Close stops all mirrors and tasks of the store.
+func (s *Store) Close() { s.KV.Close() }

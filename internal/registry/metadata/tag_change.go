@@ -7,6 +7,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // actionSetTag is the action of a push or a SetTag.
@@ -25,8 +26,8 @@ type tagChange struct {
 }
 
 // prepareTagChange adds the writes that replace current to transaction, and returns the new record.
-func (s *Store) prepareTagChange(ctx context.Context, transaction *Transaction, current tagState, change tagChange) (protocol.TagRecord, error) {
-	floor, err := getForUpdate(ctx, transaction, s.counters, counterFloorKey)
+func (s *TagStore) prepareTagChange(ctx context.Context, transaction *kv.Transaction, current tagState, change tagChange) (protocol.TagRecord, error) {
+	floor, err := kv.GetForUpdate(ctx, transaction, s.store.Counters.counters, counterFloorKey)
 	if err != nil {
 		return protocol.TagRecord{}, err
 	}
@@ -79,12 +80,12 @@ func (t tagState) findContent(version object.Digest) []byte {
 }
 
 // ListDanglingVersions returns the versions that a tag names although they have no record.
-func (s *Store) ListDanglingVersions(ctx context.Context) (dangling []protocol.DamagedVersion, err error) {
+func (s *TagStore) ListDanglingVersions(ctx context.Context) (dangling []protocol.DamagedVersion, err error) {
 	tags, revision, err := s.tags.List(ctx, "")
 	if err != nil {
 		return nil, err
 	}
-	versions, _, err := s.versions.List(AtRevision(ctx, revision), "")
+	versions, _, err := s.store.Versions.versions.List(kv.AtRevision(ctx, revision), "")
 	if err != nil {
 		return nil, err
 	}

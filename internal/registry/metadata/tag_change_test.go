@@ -8,6 +8,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
@@ -17,12 +18,12 @@ func nameVersion(t *testing.T, store *metadata.Store, action protocol.RolloutAct
 	change := protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: action, Tag: stableTag, Source: getVersionReference(content)}
 	switch action {
 	case "":
-		_, err = store.SetTag(t.Context(), newSetTagRequest(content, nil))
+		_, err = store.Tags.SetTag(t.Context(), newSetTagRequest(content, nil))
 		return err
 	case protocol.RolloutRollBack:
 		change.Source = protocol.Reference{}
 	}
-	_, err = store.ChangeRollout(t.Context(), change, func(event *protocol.TagEvent, source object.Digest) error {
+	_, err = store.Tags.ChangeRollout(t.Context(), change, func(event *protocol.TagEvent, source object.Digest) error {
 		switch action {
 		case protocol.RolloutStart:
 			event.Rollout.Candidate = source
@@ -39,7 +40,7 @@ func nameVersion(t *testing.T, store *metadata.Store, action protocol.RolloutAct
 func TestEveryWayOfNamingAVersionExcludesItsDeletion(t *testing.T) {
 	t.Parallel()
 	for _, action := range []protocol.RolloutAction{"", protocol.RolloutStart, protocol.RolloutPin, protocol.RolloutRollBack} {
-		backend := startFaultyBackend(t)
+		backend := metadatatest.StartFaultyBackend(t)
 		store := metadatatest.OpenStore(t, backend, "node1")
 		commitVersion(t, store, "first", "stable")
 		for _, delayed := range []string{"nothing", "tag change", "deletion"} {
@@ -50,15 +51,17 @@ func TestEveryWayOfNamingAVersionExcludesItsDeletion(t *testing.T) {
 				require.NoError(t, nameVersion(t, store, protocol.RolloutStart, content))
 				commitVersion(t, store, content, "stable")
 				commitVersion(t, store, "successor of "+content, "stable")
-				deleteVersion := func() error { return store.DeleteVersion(t.Context(), newDeleteRequest(getVersionReference(content))) }
+				deleteVersion := func() error {
+					return store.Versions.DeleteVersion(t.Context(), newDeleteRequest(getVersionReference(content)))
+				}
 
 				switch delayed {
 				case "deletion":
-					backend.interceptors <- func(clientv3.Op) { require.NoError(t, nameVersion(t, store, action, content)) }
+					backend.Interceptors <- func(clientv3.Op) { require.NoError(t, nameVersion(t, store, action, content)) }
 					requireCode(t, protocol.CodeConflict, deleteVersion())
 					return
 				case "tag change":
-					backend.interceptors <- func(clientv3.Op) { require.NoError(t, deleteVersion()) }
+					backend.Interceptors <- func(clientv3.Op) { require.NoError(t, deleteVersion()) }
 				default:
 					require.NoError(t, deleteVersion())
 				}
@@ -76,12 +79,12 @@ func TestSiteSequencesOfAnEarlierEventAreIgnored(t *testing.T) {
 	type release2State struct {
 		Event protocol.TagEvent `cbor:"1,keyasint"`
 	}
-	_, err := metadata.NewTable[release2State](store, "tags").Update(t.Context(), stableTag.String(), func(state release2State) release2State {
+	_, err := kv.NewTable[release2State](store.KV, "tags").Update(t.Context(), stableTag.String(), func(state release2State) release2State {
 		state.Event.Sequence, state.Event.RetrySequence = 2, 2
 		return state
 	})
 	require.NoError(t, err)
-	event, err := store.GetTag(t.Context(), stableTag)
+	event, err := store.Tags.GetTag(t.Context(), stableTag)
 	require.NoError(t, err)
 	require.EqualValues(t, 2, event.GetSiteRecord("depot").RetrySequence)
 }

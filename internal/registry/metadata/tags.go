@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/batch"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // watchCheckInterval is how often a node with tag watches confirms that it still has quorum.
@@ -30,30 +33,42 @@ type tagState struct {
 
 func (t tagState) isLive() bool { return !t.Resolution.Record.IsZero() }
 
+// TagStore holds tags, their histories and their rollouts.
+type TagStore struct {
+	subject
+	tags        *kv.Table[tagState]
+	history     *kv.Table[protocol.TagEvent]
+	tagMirror   *kv.Mirror[tagState]
+	resolutions *batch.Reader[protocol.Reference, tagState]
+
+	startQuorumChecks sync.Once
+	quorumLost        notify.Signal
+}
+
 // Resolve makes a linearizable read of a tag or version, or fails with protocol.CodeNotFound.
 // Concurrent callers share reads and must not modify the result.
-func (s *Store) Resolve(ctx context.Context, reference protocol.Reference) (protocol.Resolution, error) {
+func (s *TagStore) Resolve(ctx context.Context, reference protocol.Reference) (protocol.Resolution, error) {
 	return s.ResolveForSite(ctx, reference, "")
 }
 
-func (s *Store) readResolution(ctx context.Context, reference protocol.Reference) (tagState, error) {
-	return s.resolveForUpdate(ctx, &Transaction{}, reference)
+func (s *TagStore) readResolution(ctx context.Context, reference protocol.Reference) (tagState, error) {
+	return s.resolveForUpdate(ctx, &kv.Transaction{}, reference)
 }
 
 // resolveForUpdate returns a state without an event for a reference by digest.
-func (s *Store) resolveForUpdate(ctx context.Context, transaction *Transaction, reference protocol.Reference) (tagState, error) {
+func (s *TagStore) resolveForUpdate(ctx context.Context, transaction *kv.Transaction, reference protocol.Reference) (tagState, error) {
 	if reference.IsTag() {
 		return s.getLiveTagForUpdate(ctx, transaction, reference)
 	}
-	version, err := getForUpdate(ctx, transaction, s.versions, reference.String())
+	version, err := kv.GetForUpdate(ctx, transaction, s.store.Versions.versions, reference.String())
 	if err == nil && !version.Exists() {
 		err = protocol.Errorf(protocol.CodeNotFound, "version %s not found", reference)
 	}
 	return tagState{Resolution: protocol.Resolution{Version: version.Value.Content}}, err
 }
 
-func (s *Store) getLiveTagForUpdate(ctx context.Context, transaction *Transaction, reference protocol.Reference) (tagState, error) {
-	state, err := getForUpdate(ctx, transaction, s.tags, reference.String())
+func (s *TagStore) getLiveTagForUpdate(ctx context.Context, transaction *kv.Transaction, reference protocol.Reference) (tagState, error) {
+	state, err := kv.GetForUpdate(ctx, transaction, s.tags, reference.String())
 	if err == nil && !state.Value.isLive() {
 		err = protocol.Errorf(protocol.CodeNotFound, "tag %s not found", reference)
 	}
@@ -63,9 +78,9 @@ func (s *Store) getLiveTagForUpdate(ctx context.Context, transaction *Transactio
 // WatchTag calls report with the tag's resolution for site, once the tag exists, and then whenever its
 // sequence increases; it may skip intermediate sequences. It opens no etcd watch of its own. It returns
 // when ctx ends, report fails, or the node loses quorum and would therefore miss updates.
-func (s *Store) WatchTag(ctx context.Context, reference protocol.Reference, site string, report func(protocol.Resolution) error) error {
+func (s *TagStore) WatchTag(ctx context.Context, reference protocol.Reference, site string, report func(protocol.Resolution) error) error {
 	var reportedSequence uint64
-	s.startQuorumChecks.Do(func() { s.background.Go(s.checkQuorum) })
+	s.startQuorumChecks.Do(func() { s.db.StartTask(s.checkQuorum) })
 	quorumLost := s.quorumLost.Wait()
 	err := s.tagMirror.Sync(ctx)
 	for err == nil {
@@ -78,7 +93,7 @@ func (s *Store) WatchTag(ctx context.Context, reference protocol.Reference, site
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		case <-quorumLost:
-			err = fmt.Errorf("watch tag %s: %w", reference, ErrUnavailable)
+			err = fmt.Errorf("watch tag %s: %w", reference, kv.ErrUnavailable)
 		case <-changed:
 		}
 	}
@@ -86,10 +101,10 @@ func (s *Store) WatchTag(ctx context.Context, reference protocol.Reference, site
 }
 
 // checkQuorum ends all tag watches whenever this node cannot confirm that it receives every change.
-func (s *Store) checkQuorum() {
+func (s *TagStore) checkQuorum(ctx context.Context) {
 	defer s.quorumLost.Broadcast()
-	for notify.Sleep(s.lifetime, watchCheckInterval) == nil {
-		if s.tagMirror.Sync(s.lifetime) != nil {
+	for notify.Sleep(ctx, watchCheckInterval) == nil {
+		if s.tagMirror.Sync(ctx) != nil {
 			s.quorumLost.Broadcast()
 		}
 	}
@@ -97,11 +112,11 @@ func (s *Store) checkQuorum() {
 
 // SetTag atomically points a tag at the version that another reference names. It needs no generation
 // check: the source version exists at the commit, so its objects are live.
-func (s *Store) SetTag(ctx context.Context, request protocol.SetTagRequest, guards ...TagGuard) (protocol.TagRecord, error) {
+func (s *TagStore) SetTag(ctx context.Context, request protocol.SetTagRequest, guards ...TagGuard) (protocol.TagRecord, error) {
 	if err := requireTag(request.Target); err != nil {
 		return protocol.TagRecord{}, err
 	}
-	return applyOnce(ctx, s, request.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
+	return kv.ApplyOnce(ctx, s.db, request.RequestID, func(transaction *kv.Transaction) (protocol.TagRecord, error) {
 		copied, err := s.prepareVersionCopy(ctx, transaction, request.Source, VersionCommit{
 			Repository: request.Target.Repository, Tag: request.Target.Tag, IfSequence: request.IfSequence, Guards: guards,
 		})
@@ -115,14 +130,14 @@ type copiedVersion struct {
 }
 
 // prepareVersionCopy completes commit with the version that source names, and adds its writes to transaction.
-func (s *Store) prepareVersionCopy(ctx context.Context, transaction *Transaction, source protocol.Reference, commit VersionCommit) (copiedVersion, error) {
+func (s *TagStore) prepareVersionCopy(ctx context.Context, transaction *kv.Transaction, source protocol.Reference, commit VersionCommit) (copiedVersion, error) {
 	conditionCount := len(transaction.If)
 	state, err := s.resolveForUpdate(ctx, transaction, source)
 	if err != nil {
 		return copiedVersion{}, err
 	}
 	commit.Content = state.Resolution.Version
-	original, hasSameValue, err := s.versions.getWithValueCondition(ctx, Version{Repository: source.Repository, Content: commit.Content}.Reference().String())
+	original, hasSameValue, err := s.store.Versions.versions.GetWithValueCondition(ctx, Version{Repository: source.Repository, Content: commit.Content}.Reference().String())
 	if err != nil {
 		return copiedVersion{}, err
 	}
@@ -134,17 +149,17 @@ func (s *Store) prepareVersionCopy(ctx context.Context, transaction *Transaction
 		transaction.If = append(transaction.If[:conditionCount], hasSameValue)
 	}
 	commit.Layers = original.Value.Layers
-	record, err := s.prepareVersionCommit(ctx, transaction, commit)
+	record, err := s.store.Versions.prepareVersionCommit(ctx, transaction, commit)
 	return copiedVersion{record, commit.Content}, err
 }
 
 // prepareTagUpdate adds the writes that publish record to transaction, and returns record with its sequence.
 // They end a staged rollout and keep the pins.
-func (s *Store) prepareTagUpdate(ctx context.Context, transaction *Transaction, record protocol.TagRecord, commit VersionCommit) (protocol.TagRecord, error) {
+func (s *TagStore) prepareTagUpdate(ctx context.Context, transaction *kv.Transaction, record protocol.TagRecord, commit VersionCommit) (protocol.TagRecord, error) {
 	if err := protocol.ValidateTag(record.Tag); err != nil {
 		return record, err
 	}
-	current, err := getForUpdate(ctx, transaction, s.tags, record.Reference().String())
+	current, err := kv.GetForUpdate(ctx, transaction, s.tags, record.Reference().String())
 	if err != nil {
 		return record, err
 	}
@@ -167,11 +182,11 @@ func (s *Store) prepareTagUpdate(ctx context.Context, transaction *Transaction, 
 }
 
 // DeleteTag deletes a tag. Its version, its history and its sequence remain.
-func (s *Store) DeleteTag(ctx context.Context, request protocol.DeleteRequest) error {
+func (s *TagStore) DeleteTag(ctx context.Context, request protocol.DeleteRequest) error {
 	if err := requireTag(request.Reference); err != nil {
 		return err
 	}
-	_, err := applyOnce(ctx, s, request.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
+	_, err := kv.ApplyOnce(ctx, s.db, request.RequestID, func(transaction *kv.Transaction) (protocol.TagRecord, error) {
 		current, err := s.getLiveTagForUpdate(ctx, transaction, request.Reference)
 		if !current.Event.Rollout.IsZero() {
 			err = protocol.Errorf(protocol.CodeConflict, "tag %s has a staged rollout or pinned sites: roll back and unpin first", request.Reference)
@@ -190,8 +205,8 @@ func (t tagState) buildDeletion() tagState {
 	return tagState{Event: event, EarlierVersions: t.EarlierVersions}
 }
 
-func (s *Store) appendTagWrites(ctx context.Context, transaction *Transaction, state tagState) {
-	state.Event.UnixTime, state.Event.Actor = s.getTime().Unix(), s.getActor(ctx)
+func (s *TagStore) appendTagWrites(ctx context.Context, transaction *kv.Transaction, state tagState) {
+	state.Event.UnixTime, state.Event.Actor = s.store.Clock.getTime().Unix(), s.store.Audit.getActor(ctx)
 	if state.Event.ReleaseSequence == state.Event.Sequence {
 		state.Event.ReleaseTime = state.Event.UnixTime
 	}
@@ -205,7 +220,7 @@ func (s *Store) appendTagWrites(ctx context.Context, transaction *Transaction, s
 }
 
 // ListTags returns the tags of repository, or of all repositories if it is empty, in name order.
-func (s *Store) ListTags(ctx context.Context, repository string) ([]protocol.TagEvent, error) {
+func (s *TagStore) ListTags(ctx context.Context, repository string) ([]protocol.TagEvent, error) {
 	states, err := listRepository(ctx, s.tags, repository, ":")
 	events := []protocol.TagEvent{}
 	for _, state := range states {

@@ -22,7 +22,7 @@ func getVersionReference(content string) protocol.Reference {
 
 func commitVersion(t *testing.T, store *metadata.Store, content, tag string) protocol.TagRecord {
 	t.Helper()
-	record, err := store.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: content + tag, Repository: "app", Content: []byte(content), Tag: tag})
+	record, err := store.Versions.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: content + tag, Repository: "app", Content: []byte(content), Tag: tag})
 	require.NoError(t, err)
 	return record
 }
@@ -47,7 +47,7 @@ func TestRepeatedCommitDoesNotMoveTagBack(t *testing.T) {
 	expected := commitVersion(t, store, "two", "stable")
 	require.Equal(t, first, commitVersion(t, store, "one", "stable"))
 
-	resolution, err := store.Resolve(t.Context(), stableTag)
+	resolution, err := store.Tags.Resolve(t.Context(), stableTag)
 	require.NoError(t, err)
 	actual, err := resolution.Record.Verify(metadatatest.Trust)
 	require.NoError(t, err)
@@ -60,18 +60,18 @@ func TestCommitRequiresUnchangedGeneration(t *testing.T) {
 	t.Parallel()
 	store := metadatatest.NewStore(t)
 	earlier := commitVersion(t, store, "earlier", "old")
-	commitOperations(t, store, store.IncrementGeneration(metadata.Generation{}))
+	metadatatest.CommitOperations(t, store, store.Versions.IncrementGeneration(metadata.Generation{}))
 	require.Equal(t, earlier, commitVersion(t, store, "earlier", "old"))
 
 	commit := metadata.VersionCommit{RequestID: "push", Repository: "app", Content: []byte("one"), Tag: "stable"}
-	_, err := store.CommitVersion(t.Context(), commit)
+	_, err := store.Versions.CommitVersion(t.Context(), commit)
 	require.ErrorIs(t, err, metadata.ErrGenerationChanged)
-	_, err = store.Resolve(t.Context(), getVersionReference("one"))
+	_, err = store.Tags.Resolve(t.Context(), getVersionReference("one"))
 	requireCode(t, protocol.CodeNotFound, err)
 
-	commit.Generation, err = store.GetGeneration(t.Context())
+	commit.Generation, err = store.Versions.GetGeneration(t.Context())
 	require.NoError(t, err)
-	_, err = store.CommitVersion(t.Context(), commit)
+	_, err = store.Versions.CommitVersion(t.Context(), commit)
 	require.NoError(t, err)
 }
 
@@ -80,17 +80,17 @@ func TestSequenceSurvivesDeletion(t *testing.T) {
 	store := metadatatest.NewStore(t)
 	commitVersion(t, store, "one", "stable")
 	deletion := newDeleteRequest(stableTag)
-	require.NoError(t, store.DeleteTag(t.Context(), deletion))
-	_, err := store.Resolve(t.Context(), stableTag)
+	require.NoError(t, store.Tags.DeleteTag(t.Context(), deletion))
+	_, err := store.Tags.Resolve(t.Context(), stableTag)
 	requireCode(t, protocol.CodeNotFound, err)
-	_, err = store.SetTag(t.Context(), newSetTagRequest("one", new(uint64(1))))
+	_, err = store.Tags.SetTag(t.Context(), newSetTagRequest("one", new(uint64(1))))
 	requireCode(t, protocol.CodeConflict, err)
 
-	record, err := store.SetTag(t.Context(), newSetTagRequest("one", new(uint64(0))))
+	record, err := store.Tags.SetTag(t.Context(), newSetTagRequest("one", new(uint64(0))))
 	require.NoError(t, err)
 	require.EqualValues(t, 2, record.Sequence)
-	require.NoError(t, store.DeleteTag(t.Context(), deletion))
-	history, err := store.GetTagHistory(t.Context(), stableTag)
+	require.NoError(t, store.Tags.DeleteTag(t.Context(), deletion))
+	history, err := store.Tags.GetTagHistory(t.Context(), stableTag)
 	require.NoError(t, err)
 	require.Len(t, history, 3)
 	require.True(t, history[1].IsDeletion)
@@ -101,9 +101,9 @@ func TestRefusedRequestStaysRefused(t *testing.T) {
 	t.Parallel()
 	store := metadatatest.NewStore(t)
 	request := newSetTagRequest("one", nil)
-	_, expected := store.SetTag(t.Context(), request)
+	_, expected := store.Tags.SetTag(t.Context(), request)
 	commitVersion(t, store, "one", "")
-	_, actual := store.SetTag(t.Context(), request)
+	_, actual := store.Tags.SetTag(t.Context(), request)
 	requireCode(t, protocol.CodeNotFound, actual)
 	require.EqualError(t, actual, expected.Error())
 }
@@ -115,7 +115,7 @@ func TestExactlyOneConcurrentCompareAndSetSucceeds(t *testing.T) {
 	results := make(chan error, 16)
 	for range cap(results) {
 		go func() {
-			_, err := store.SetTag(t.Context(), newSetTagRequest("one", new(uint64(1))))
+			_, err := store.Tags.SetTag(t.Context(), newSetTagRequest("one", new(uint64(1))))
 			results <- err
 		}()
 	}
@@ -137,8 +137,10 @@ func TestVersionDeletionExcludesTagging(t *testing.T) {
 		content := protocol.GenerateRequestID()
 		commitVersion(t, store, content, "")
 		var deletion errgroup.Group
-		deletion.Go(func() error { return store.DeleteVersion(t.Context(), newDeleteRequest(getVersionReference(content))) })
-		_, taggingErr := store.SetTag(t.Context(), newSetTagRequest(content, nil))
+		deletion.Go(func() error {
+			return store.Versions.DeleteVersion(t.Context(), newDeleteRequest(getVersionReference(content)))
+		})
+		_, taggingErr := store.Tags.SetTag(t.Context(), newSetTagRequest(content, nil))
 		if deletionErr := deletion.Wait(); deletionErr == nil {
 			requireCode(t, protocol.CodeNotFound, taggingErr)
 		} else {
@@ -154,15 +156,15 @@ func TestPromotionCopiesVersionToOtherRepository(t *testing.T) {
 	commitVersion(t, store, "one", "")
 	request := newSetTagRequest("one", nil)
 	request.Target.Repository = "app/release"
-	_, err := store.SetTag(t.Context(), request)
+	_, err := store.Tags.SetTag(t.Context(), request)
 	require.NoError(t, err)
-	require.NoError(t, store.DeleteVersion(t.Context(), newDeleteRequest(request.Source)))
-	requireCode(t, protocol.CodeConflict, store.DeleteVersion(t.Context(), newDeleteRequest(request.Target)))
+	require.NoError(t, store.Versions.DeleteVersion(t.Context(), newDeleteRequest(request.Source)))
+	requireCode(t, protocol.CodeConflict, store.Versions.DeleteVersion(t.Context(), newDeleteRequest(request.Target)))
 
-	images, err := store.ListImages(t.Context(), "app")
+	images, err := store.Versions.ListImages(t.Context(), "app")
 	require.NoError(t, err)
 	require.Empty(t, images)
-	images, err = store.ListImages(t.Context(), "")
+	images, err = store.Versions.ListImages(t.Context(), "")
 	require.NoError(t, err)
 	require.Len(t, images, 1)
 	require.Equal(t, request.Source.Digest, images[0].Digest)
@@ -180,14 +182,14 @@ func TestWatchTagReportsWritesOfOtherNodes(t *testing.T) {
 	var watch errgroup.Group
 	watch.Go(func() error {
 		defer close(versions)
-		return watcher.WatchTag(ctx, stableTag, "", func(resolution protocol.Resolution) error {
+		return watcher.Tags.WatchTag(ctx, stableTag, "", func(resolution protocol.Resolution) error {
 			versions <- string(resolution.Version)
 			return nil
 		})
 	})
 	require.Equal(t, "one", <-versions)
 	commitVersion(t, writer, "unrelated", "other")
-	require.NoError(t, writer.DeleteTag(ctx, newDeleteRequest(stableTag)))
+	require.NoError(t, writer.Tags.DeleteTag(ctx, newDeleteRequest(stableTag)))
 	commitVersion(t, writer, "two", "stable")
 	require.Equal(t, "two", <-versions)
 	cancel()
@@ -201,7 +203,7 @@ func TestReplacingACandidateCancelsUpdatesToIt(t *testing.T) {
 	startRollout := func(content string) protocol.TagRecord {
 		commitVersion(t, store, content, "")
 		change := protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Tag: stableTag, Source: getVersionReference(content)}
-		record, err := store.ChangeRollout(t.Context(), change, func(event *protocol.TagEvent, source object.Digest) error {
+		record, err := store.Tags.ChangeRollout(t.Context(), change, func(event *protocol.TagEvent, source object.Digest) error {
 			event.Rollout.Candidate = source
 			return nil
 		})
@@ -212,9 +214,9 @@ func TestReplacingACandidateCancelsUpdatesToIt(t *testing.T) {
 	replaced := startRollout("three")
 	require.Equal(t, replaced.Sequence, replaced.RollbackSequence)
 
-	ended, err := store.SetTag(t.Context(), newSetTagRequest("one", nil))
+	ended, err := store.Tags.SetTag(t.Context(), newSetTagRequest("one", nil))
 	require.NoError(t, err)
-	actual, err := store.GetTag(t.Context(), stableTag)
+	actual, err := store.Tags.GetTag(t.Context(), stableTag)
 	require.NoError(t, err)
 	require.Equal(t, []uint64{ended.Sequence, ended.Sequence}, []uint64{actual.RollbackSequence, actual.ReleaseSequence})
 }
@@ -224,20 +226,20 @@ func TestPromotionsOfOneVersionToDifferentTagsDoNotConflict(t *testing.T) {
 	const tagCount = 16
 	store := metadatatest.NewStore(t)
 	commitVersion(t, store, "one", "")
-	initialRevision, err := store.ReadRevision(t.Context())
+	initialRevision, err := store.KV.ReadRevision(t.Context())
 	require.NoError(t, err)
 	var group errgroup.Group
 	for index := range tagCount {
 		request := newSetTagRequest("one", nil)
 		request.Target.Tag = fmt.Sprint("channel-", index)
 		group.Go(func() error {
-			_, err := store.SetTag(t.Context(), request)
+			_, err := store.Tags.SetTag(t.Context(), request)
 			return err
 		})
 	}
 	require.NoError(t, group.Wait())
 
-	revision, err := store.ReadRevision(t.Context())
+	revision, err := store.KV.ReadRevision(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, tagCount, revision-initialRevision, "a rejected transaction takes a revision too")
 }

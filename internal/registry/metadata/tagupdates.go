@@ -6,6 +6,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // maxPendingTagCount limits the tags whose updates a subscription retains.
@@ -13,9 +14,9 @@ const maxPendingTagCount = 32
 
 // SubscribeToTags returns a function that waits for the next tag that is set after this call. A slow caller
 // receives only the latest event of each of the most recently set tags.
-func (s *Store) SubscribeToTags() (waitForUpdate func(context.Context) (protocol.TagEvent, error)) {
+func (s *TagStore) SubscribeToTags() (waitForUpdate func(context.Context) (protocol.TagEvent, error)) {
 	pending, _ := lru.New[string, protocol.TagEvent](maxPendingTagCount) // Only a count below 1 is an error.
-	s.tagMirror.Observe(func(record Record[tagState]) {
+	s.tagMirror.Observe(func(record kv.Record[tagState]) {
 		if record.Value.isLive() {
 			pending.Add(record.Key, record.Value.Event)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 const (
@@ -15,40 +16,30 @@ const (
 	tokenPruningInterval  = time.Hour
 )
 
-// SetClock replaces this node's clock for the expiry of tokens.
-func (s *Store) SetClock(getTime func() time.Time) { s.clock.Store(&getTime) }
-
-func (s *Store) getTime() time.Time {
-	if getTime := s.clock.Load(); getTime != nil {
-		return (*getTime)()
-	}
-	return time.Now()
-}
-
-func (s *Store) isExpired(token tokenState) bool {
-	return token.Info.ExpiryTime != 0 && s.getTime().Unix() >= token.Info.ExpiryTime
+func (s *TokenStore) isExpired(token tokenState) bool {
+	return token.Info.ExpiryTime != 0 && s.store.Clock.getTime().Unix() >= token.Info.ExpiryTime
 }
 
 // recordExpiry sets IsExpiryObserved if the token with hash has expired.
-func (s *Store) recordExpiry(ctx context.Context, hash object.Digest) error {
+func (s *TokenStore) recordExpiry(ctx context.Context, hash object.Digest) error {
 	token := s.tokenMirror.Get(getTokenID(hash))
 	if token.Value.Hash != hash || token.Value.IsExpiryObserved || !s.isExpired(token.Value) {
 		return nil
 	}
 	token.Value.IsExpiryObserved = true
-	if _, err := s.tokens.CompareAndPut(ctx, token.Key, token.Revision, token.Value); !errors.Is(err, ErrConflict) {
+	if _, err := s.tokens.CompareAndPut(ctx, token.Key, token.Revision, token.Value); !errors.Is(err, kv.ErrConflict) {
 		return err
 	}
 	return nil // Another write has changed the revision.
 }
 
 // StartTokenPruning deletes expired tokens until the store closes.
-func (s *Store) StartTokenPruning() {
-	s.background.Go(func() {
-		for notify.Sleep(s.lifetime, tokenPruningInterval) == nil {
-			uptime, err := s.GetUptime(s.lifetime)
+func (s *TokenStore) StartTokenPruning() {
+	s.db.StartTask(func(ctx context.Context) {
+		for notify.Sleep(ctx, tokenPruningInterval) == nil {
+			uptime, err := s.store.Clock.GetUptime(ctx)
 			if err == nil {
-				err = s.PruneTokens(s.lifetime, uptime)
+				err = s.PruneTokens(ctx, uptime)
 			}
 			if err != nil {
 				s.logger.Warn("prune expired tokens", "error", err)
@@ -59,11 +50,11 @@ func (s *Store) StartTokenPruning() {
 
 // PruneTokens deletes the tokens that have expired both by the clock and, expiredTokenRetention ago, by the cluster's
 // uptime, so that no wrong clock deletes one. Revoked tokens stay, because robots hold their revocations.
-func (s *Store) PruneTokens(ctx context.Context, uptime time.Duration) error {
+func (s *TokenStore) PruneTokens(ctx context.Context, uptime time.Duration) error {
 	for _, record := range s.tokenMirror.List() {
 		if token := record.Value; s.isExpired(token) && !token.Info.IsRevoked && uptime-token.ExpiryUptime > expiredTokenRetention {
-			transaction := Transaction{If: []Condition{s.tokens.IfUnchanged(record)}, Then: []Operation{s.tokens.Delete(record.Key)}}
-			if _, err := s.Commit(ctx, transaction); err != nil && !errors.Is(err, ErrConflict) {
+			transaction := kv.Transaction{If: []kv.Condition{s.tokens.IfUnchanged(record)}, Then: []kv.Operation{s.tokens.Delete(record.Key)}}
+			if _, err := s.db.Commit(ctx, transaction); err != nil && !errors.Is(err, kv.ErrConflict) {
 				return err
 			}
 		}

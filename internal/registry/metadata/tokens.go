@@ -8,6 +8,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 const (
@@ -48,37 +49,44 @@ func newTokenState(hash object.Digest, info protocol.TokenInfo) tokenState {
 	return tokenState{Info: info, Hash: hash}
 }
 
+// TokenStore holds the tokens, and authenticates with them.
+type TokenStore struct {
+	subject
+	tokens      *kv.Table[tokenState]
+	tokenMirror *kv.Mirror[tokenState]
+}
+
 // CreateToken registers a token. If the token is known, revoked or not, it is returned unchanged.
-func (s *Store) CreateToken(ctx context.Context, request protocol.CreateTokenRequest) (protocol.TokenInfo, error) {
+func (s *TokenStore) CreateToken(ctx context.Context, request protocol.CreateTokenRequest) (protocol.TokenInfo, error) {
 	if err := validateTokenRequest(request); err != nil {
 		return protocol.TokenInfo{}, err
 	}
-	return ApplyRequest(ctx, s, func(transaction *Transaction) (protocol.TokenInfo, error) {
-		transaction.ignoresRestore = true
+	return kv.ApplyRequest(ctx, s.db, func(transaction *kv.Transaction) (protocol.TokenInfo, error) {
+		transaction.IgnoresRestore = true
 		return s.prepareTokenCreation(ctx, transaction, request)
 	})
 }
 
-func (s *Store) prepareTokenCreation(ctx context.Context, transaction *Transaction, request protocol.CreateTokenRequest) (protocol.TokenInfo, error) {
-	if existing, err := getForUpdate(ctx, transaction, s.tokens, getTokenID(request.Hash)); err != nil || existing.Exists() {
+func (s *TokenStore) prepareTokenCreation(ctx context.Context, transaction *kv.Transaction, request protocol.CreateTokenRequest) (protocol.TokenInfo, error) {
+	if existing, err := kv.GetForUpdate(ctx, transaction, s.tokens, getTokenID(request.Hash)); err != nil || existing.Exists() {
 		return existing.Value.Info, err
 	}
 	if len(request.Repositories) > 0 || request.Lifetime != 0 {
-		if err := s.RequireUpgradedNodes(ctx, Release2FormatVersion); err != nil {
+		if err := s.store.Format.RequireUpgradedNodes(ctx, Release2FormatVersion); err != nil {
 			return protocol.TokenInfo{}, err
 		}
 	}
 
 	state := newTokenState(request.Hash, protocol.TokenInfo{Scope: request.Scope, Site: request.Site, Description: request.Description, Repositories: request.Repositories})
 	if request.Lifetime != 0 {
-		uptime, err := s.GetUptime(ctx)
+		uptime, err := s.store.Clock.GetUptime(ctx)
 		if err != nil {
 			return protocol.TokenInfo{}, err
 		}
-		state.Info.ExpiryTime, state.ExpiryUptime = s.getTime().Add(request.Lifetime+time.Second-1).Unix(), uptime+request.Lifetime
+		state.Info.ExpiryTime, state.ExpiryUptime = s.store.Clock.getTime().Add(request.Lifetime+time.Second-1).Unix(), uptime+request.Lifetime
 	}
 
-	restore, err := getForUpdate(ctx, transaction, s.restores, activeRestoreKey)
+	restore, err := kv.GetForUpdate(ctx, transaction, s.store.Backups.restores, activeRestoreKey)
 	state.IsCreatedDuringRestore = restore.Exists()
 	transaction.Then = append(transaction.Then, s.tokens.Put(state.Info.ID, state))
 	return state.Info, err
@@ -110,7 +118,7 @@ func validateTokenRequest(request protocol.CreateTokenRequest) error {
 
 // AuthenticateToken describes token, or fails with protocol.CodeUnauthenticated. It sees every creation
 // and revocation that completed before the call.
-func (s *Store) AuthenticateToken(ctx context.Context, token string) (protocol.TokenInfo, error) {
+func (s *TokenStore) AuthenticateToken(ctx context.Context, token string) (protocol.TokenInfo, error) {
 	if err := s.tokenMirror.Sync(ctx); err != nil {
 		return protocol.TokenInfo{}, err
 	}
@@ -118,14 +126,14 @@ func (s *Store) AuthenticateToken(ctx context.Context, token string) (protocol.T
 	if refusal != nil {
 		return info, cmp.Or(s.recordExpiry(ctx, protocol.HashToken(token)), refusal)
 	}
-	if err := s.checkRestoreFinished(ctx, info.ID); err != nil {
+	if err := s.store.Backups.checkRestoreFinished(ctx, info.ID); err != nil {
 		return protocol.TokenInfo{}, err
 	}
 	return info, nil
 }
 
 // AuthenticateCachedToken is AuthenticateToken on this node's possibly stale state. It needs no quorum.
-func (s *Store) AuthenticateCachedToken(token string) (protocol.TokenInfo, error) {
+func (s *TokenStore) AuthenticateCachedToken(token string) (protocol.TokenInfo, error) {
 	hash := protocol.HashToken(token)
 	state := s.tokenMirror.Get(getTokenID(hash)).Value
 	if state.Hash != hash {
@@ -138,7 +146,7 @@ func (s *Store) AuthenticateCachedToken(token string) (protocol.TokenInfo, error
 }
 
 // checkToken fails with protocol.CodeUnauthenticated unless state is that of a valid token.
-func (s *Store) checkToken(state tokenState) error {
+func (s *TokenStore) checkToken(state tokenState) error {
 	switch {
 	case state.Hash.IsZero():
 		return errUnknownToken
@@ -155,18 +163,18 @@ func (s *Store) checkToken(state tokenState) error {
 }
 
 // WaitForRevocation returns once token is disabled or ctx ends.
-func (s *Store) WaitForRevocation(ctx context.Context, token string) {
+func (s *TokenStore) WaitForRevocation(ctx context.Context, token string) {
 	id := getTokenID(protocol.HashToken(token))
-	_ = s.tokenMirror.recordChanged.Get(id).WaitUntil(ctx, func() bool { return s.tokenMirror.Get(id).Value.isDisabled() }) // The only error is that of ctx.
+	_ = s.tokenMirror.WaitForRecord(ctx, id, func(token kv.Record[tokenState]) bool { return token.Value.isDisabled() }) // The only error is that of ctx.
 }
 
-func (s *Store) isRevoked(tokenID string) bool {
+func (s *TokenStore) isRevoked(tokenID string) bool {
 	return s.tokenMirror.Get(tokenID).Value.Info.IsRevoked
 }
 
 // ListTokens returns all tokens, including revoked ones, in ID order.
-func (s *Store) ListTokens(ctx context.Context) ([]protocol.TokenInfo, error) {
-	states, err := listValues(ctx, s.tokens, "")
+func (s *TokenStore) ListTokens(ctx context.Context) ([]protocol.TokenInfo, error) {
+	states, err := kv.ListValues(ctx, s.tokens, "")
 	infos := []protocol.TokenInfo{}
 	for _, state := range states {
 		if !state.Hash.IsZero() && !state.IsRetired {
@@ -177,16 +185,16 @@ func (s *Store) ListTokens(ctx context.Context) ([]protocol.TokenInfo, error) {
 }
 
 // RevokeToken permanently disables a token. It refuses to revoke the last admin token.
-func (s *Store) RevokeToken(ctx context.Context, request protocol.RevokeTokenRequest) error {
-	_, err := ApplyRequest(ctx, s, func(transaction *Transaction) (protocol.Empty, error) {
-		transaction.ignoresRestore = true
+func (s *TokenStore) RevokeToken(ctx context.Context, request protocol.RevokeTokenRequest) error {
+	_, err := kv.ApplyRequest(ctx, s.db, func(transaction *kv.Transaction) (protocol.Empty, error) {
+		transaction.IgnoresRestore = true
 		return protocol.Empty{}, s.prepareRevocation(ctx, transaction, request.ID)
 	})
 	return err
 }
 
-func (s *Store) prepareRevocation(ctx context.Context, transaction *Transaction, id string) error {
-	token, err := getForUpdate(ctx, transaction, s.tokens, id)
+func (s *TokenStore) prepareRevocation(ctx context.Context, transaction *kv.Transaction, id string) error {
+	token, err := kv.GetForUpdate(ctx, transaction, s.tokens, id)
 	if err != nil {
 		return err
 	}
@@ -208,7 +216,7 @@ func newUnknownTokenError(id string) error {
 	return protocol.Errorf(protocol.CodeNotFound, "token with ID %.*q not found", protocol.TokenIDLength, id)
 }
 
-func (s *Store) requireOtherAdminToken(ctx context.Context, transaction *Transaction, id string) error {
+func (s *TokenStore) requireOtherAdminToken(ctx context.Context, transaction *kv.Transaction, id string) error {
 	tokens, _, err := s.tokens.List(ctx, "")
 	if err != nil {
 		return err

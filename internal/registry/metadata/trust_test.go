@@ -23,15 +23,15 @@ func TestRobotTrustChainCountsWhileItExtendsThePublishedChain(t *testing.T) {
 	for published, expectedCount := range map[string]int{"a": 4, "ab": 4, "abcd": 0, "ax": 0} {
 		t.Run(published, func(t *testing.T) {
 			t.Parallel()
-			backend := startFaultyBackend(t)
+			backend := metadatatest.StartFaultyBackend(t)
 			first, second := metadatatest.OpenStore(t, backend, "node1"), metadatatest.OpenStore(t, backend, "node2")
-			require.NoError(t, first.PublishTrustChain(t.Context(), buildTrustChain("a")))
-			require.NoError(t, first.RecordRobotTrustChain(t.Context(), buildTrustChain("abcd")))
-			require.NoError(t, second.PublishTrustChain(t.Context(), buildTrustChain(published)))
-			require.Len(t, second.GetRobotTrustSignatures(), expectedCount)
+			require.NoError(t, first.Trust.PublishTrustChain(t.Context(), buildTrustChain("a")))
+			require.NoError(t, first.Trust.RecordRobotTrustChain(t.Context(), buildTrustChain("abcd")))
+			require.NoError(t, second.Trust.PublishTrustChain(t.Context(), buildTrustChain(published)))
+			require.Len(t, second.Trust.GetRobotTrustSignatures(), expectedCount)
 
-			require.NoError(t, second.RecordRobotTrustChain(t.Context(), buildTrustChain(published+"y")))
-			require.Len(t, second.GetRobotTrustSignatures(), max(expectedCount, len(published)+1))
+			require.NoError(t, second.Trust.RecordRobotTrustChain(t.Context(), buildTrustChain(published+"y")))
+			require.Len(t, second.Trust.GetRobotTrustSignatures(), max(expectedCount, len(published)+1))
 		})
 	}
 }

@@ -1,4 +1,4 @@
 package metadata
 
 // CountUptime lets tests choose the elapsed time.
-var CountUptime = (*Store).countUptime
+var CountUptime = (*Clock).countUptime

@@ -16,11 +16,11 @@ func TestIntervalThatTwoNodesMeasureCountsOnce(t *testing.T) {
 	backend := metadatatest.StartBackend(t)
 	first, second := metadatatest.OpenStore(t, backend, "node1"), metadatatest.OpenStore(t, backend, "node2")
 
-	require.NoError(t, metadata.CountUptime(first, t.Context(), func(ctx context.Context) (time.Duration, error) {
-		return time.Hour, metadata.CountUptime(second, ctx, func(context.Context) (time.Duration, error) { return time.Second, nil })
+	require.NoError(t, metadata.CountUptime(first.Clock, t.Context(), func(ctx context.Context) (time.Duration, error) {
+		return time.Hour, metadata.CountUptime(second.Clock, ctx, func(context.Context) (time.Duration, error) { return time.Second, nil })
 	}))
 
-	actual, err := first.GetUptime(t.Context())
+	actual, err := first.Clock.GetUptime(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, time.Second, actual)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // MaxVersionSize is the size limit of an encoded version object.
@@ -80,20 +81,29 @@ type VersionCommit struct {
 	Guards []TagGuard
 }
 
-// Versions returns the table of versions, keyed by "repository@digest". Every tag write rewrites the
+// VersionStore holds the committed versions, and the collection generation on which a commit depends.
+type VersionStore struct {
+	subject
+	versions   *kv.Table[Version]
+	generation *kv.Table[uint64]
+}
+
+// Table returns the table of versions, keyed by "repository@digest". Every tag write rewrites the
 // record of its version, so a deletion that compares the record's revision cannot race with tagging.
 // Tag writes compare its value, so those of different tags do not conflict.
-func (s *Store) Versions() *Table[Version] { return s.versions }
+func (s *VersionStore) Table() *kv.Table[Version] { return s.versions }
 
 // DeletedVersions returns the table of the versions that DeleteVersion has removed, and whose manifests may still be stored.
 // They remain delta bases for the tokens of their repositories.
-func (s *Store) DeletedVersions() *Table[Version] { return NewTable[Version](s, "deleted-versions") }
+func (s *VersionStore) DeletedVersions() *kv.Table[Version] {
+	return kv.NewTable[Version](s.db, "deleted-versions")
+}
 
 // CommitVersion atomically stores a version and moves its tag, or fails with ErrGenerationChanged.
 // Without a tag, the result has sequence 0.
-func (s *Store) CommitVersion(ctx context.Context, commit VersionCommit) (protocol.TagRecord, error) {
-	return applyOnce(ctx, s, commit.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
-		generation, err := getForUpdate(ctx, transaction, s.generation, generationKey)
+func (s *VersionStore) CommitVersion(ctx context.Context, commit VersionCommit) (protocol.TagRecord, error) {
+	return kv.ApplyOnce(ctx, s.db, commit.RequestID, func(transaction *kv.Transaction) (protocol.TagRecord, error) {
+		generation, err := kv.GetForUpdate(ctx, transaction, s.generation, generationKey)
 		if err != nil {
 			return protocol.TagRecord{}, err
 		}
@@ -104,7 +114,7 @@ func (s *Store) CommitVersion(ctx context.Context, commit VersionCommit) (protoc
 	})
 }
 
-func (s *Store) prepareVersionCommit(ctx context.Context, transaction *Transaction, commit VersionCommit) (protocol.TagRecord, error) {
+func (s *VersionStore) prepareVersionCommit(ctx context.Context, transaction *kv.Transaction, commit VersionCommit) (protocol.TagRecord, error) {
 	record := protocol.TagRecord{Repository: commit.Repository, Tag: commit.Tag, Version: object.ComputeDigest(commit.Content)}
 	if err := protocol.ValidateRepository(commit.Repository); err != nil {
 		return record, err
@@ -113,18 +123,18 @@ func (s *Store) prepareVersionCommit(ctx context.Context, transaction *Transacti
 		return record, protocol.Errorf(protocol.CodeInvalid, "version size %d exceeds the limit of %d bytes", len(commit.Content), MaxVersionSize)
 	}
 	version := Version{Repository: commit.Repository, Content: commit.Content, Layers: commit.Layers[:min(len(commit.Layers), maxLayerCount)]}
-	existing, hasSameValue, err := s.versions.getWithValueCondition(ctx, version.Reference().String())
+	existing, hasSameValue, err := s.versions.GetWithValueCondition(ctx, version.Reference().String())
 	if err != nil {
 		return record, err
 	}
 	transaction.If = append(transaction.If, hasSameValue)
 	version.UnixTime, version.Creation, version.Owner = existing.Value.UnixTime, existing.Value.Creation, existing.Value.Owner
 	if !existing.Exists() {
-		if s.backend.IsFull() {
+		if s.db.IsFull() {
 			return record, errQuotaExceeded
 		}
 		version.UnixTime, version.Owner = time.Now().Unix(), access.GetPrincipal(ctx).TokenID
-		if version.Creation, err = s.getInstant(ctx); err != nil {
+		if version.Creation, err = s.store.Clock.getInstant(ctx); err != nil {
 			return record, err
 		}
 	}
@@ -135,19 +145,19 @@ func (s *Store) prepareVersionCommit(ctx context.Context, transaction *Transacti
 	if commit.Tag == "" {
 		return record, nil
 	}
-	return s.prepareTagUpdate(ctx, transaction, record, commit)
+	return s.store.Tags.prepareTagUpdate(ctx, transaction, record, commit)
 }
 
 // DeleteVersion deletes the version that reference names, unless a tag names it.
-func (s *Store) DeleteVersion(ctx context.Context, request protocol.DeleteRequest) error {
-	_, err := applyOnce(ctx, s, request.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
+func (s *VersionStore) DeleteVersion(ctx context.Context, request protocol.DeleteRequest) error {
+	_, err := kv.ApplyOnce(ctx, s.db, request.RequestID, func(transaction *kv.Transaction) (protocol.TagRecord, error) {
 		return protocol.TagRecord{}, s.prepareVersionDeletion(ctx, transaction, request.Reference)
 	})
 	return err
 }
 
-func (s *Store) prepareVersionDeletion(ctx context.Context, transaction *Transaction, reference protocol.Reference) error {
-	state, err := s.resolveForUpdate(ctx, transaction, reference)
+func (s *VersionStore) prepareVersionDeletion(ctx context.Context, transaction *kv.Transaction, reference protocol.Reference) error {
+	state, err := s.store.Tags.resolveForUpdate(ctx, transaction, reference)
 	if err != nil {
 		return err
 	}
@@ -164,13 +174,13 @@ func (s *Store) prepareVersionDeletion(ctx context.Context, transaction *Transac
 	return s.checkVersionOwner(ctx, target)
 }
 
-func (s *Store) appendVersionDeletion(transaction *Transaction, version Version) {
+func (s *VersionStore) appendVersionDeletion(transaction *kv.Transaction, version Version) {
 	key, deleted := version.Reference().String(), Version{Repository: version.Repository, Content: version.Content}
 	transaction.Then = append(transaction.Then, s.versions.Delete(key), s.DeletedVersions().Put(key, deleted))
 }
 
 // ListImages returns the versions of repository, or of all repositories if it is empty, oldest first.
-func (s *Store) ListImages(ctx context.Context, repository string) ([]protocol.ImageInfo, error) {
+func (s *VersionStore) ListImages(ctx context.Context, repository string) ([]protocol.ImageInfo, error) {
 	prefix, err := getRepositoryPrefix(repository, "@")
 	if err != nil {
 		return nil, err
@@ -194,8 +204,8 @@ func (s *Store) ListImages(ctx context.Context, repository string) ([]protocol.I
 	return images, nil
 }
 
-func (s *Store) groupTagsByVersion(ctx context.Context, repository string) (map[protocol.Reference][]string, error) {
-	tags, err := s.ListTags(ctx, repository)
+func (s *VersionStore) groupTagsByVersion(ctx context.Context, repository string) (map[protocol.Reference][]string, error) {
+	tags, err := s.store.Tags.ListTags(ctx, repository)
 	tagsByVersion := map[protocol.Reference][]string{}
 	for _, tag := range tags {
 		for _, version := range tag.ListVersions() {
@@ -206,12 +216,12 @@ func (s *Store) groupTagsByVersion(ctx context.Context, repository string) (map[
 }
 
 // listRepository lists a table whose keys start with a repository and separator.
-func listRepository[V any](ctx context.Context, table *Table[V], repository, separator string) ([]V, error) {
+func listRepository[V any](ctx context.Context, table *kv.Table[V], repository, separator string) ([]V, error) {
 	prefix, err := getRepositoryPrefix(repository, separator)
 	if err != nil {
 		return nil, err
 	}
-	return listValues(ctx, table, prefix)
+	return kv.ListValues(ctx, table, prefix)
 }
 
 // getRepositoryPrefix returns the start of the keys of repository, or of all keys if it is empty.

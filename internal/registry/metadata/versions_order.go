@@ -6,28 +6,30 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 type createdVersion struct {
-	Record[Version]
+	kv.Record[Version]
 	createRevision int64
 }
 
 // ListVersionsByCreation returns the versions whose keys start with prefix, oldest first, each with a Creation that
 // gives this order. The stored one does not if a node of release 1 wrote the record, or across a restore.
-func (s *Store) ListVersionsByCreation(ctx context.Context, prefix string) ([]Record[Version], error) {
-	listing, listErr := s.versions.readAllPages(ctx, prefix)
-	versions := make([]createdVersion, len(listing.records))
-	for index, record := range listing.records {
-		versions[index] = createdVersion{record, listing.createRevisions[index]}
+func (s *VersionStore) ListVersionsByCreation(ctx context.Context, prefix string) ([]kv.Record[Version], error) {
+	listing, listErr := s.versions.ReadAllPages(ctx, prefix)
+	versions := make([]createdVersion, len(listing.Records))
+	for index, record := range listing.Records {
+		versions[index] = createdVersion{record, listing.CreateRevisions[index]}
 	}
 	var uptime time.Duration
 	var firstUptimeRevision int64
-	uptimes, uptimeErr := s.getUptimeTable().readAllPages(ctx, uptimeKey)
-	if len(uptimes.records) > 0 {
-		uptime, firstUptimeRevision = uptimes.records[0].Value, uptimes.createRevisions[0]
+	uptimes, uptimeErr := s.store.Clock.getUptimeTable().ReadAllPages(ctx, uptimeKey)
+	if len(uptimes.Records) > 0 {
+		uptime, firstUptimeRevision = uptimes.Records[0].Value, uptimes.CreateRevisions[0]
 	}
-	restore, restoreErr := s.restores.Get(ctx, restoreStateKey)
+	restore, restoreErr := s.store.Backups.restores.Get(ctx, restoreStateKey)
 	if err := errors.Join(listErr, uptimeErr, restoreErr); err != nil {
 		return nil, err
 	}
@@ -39,11 +41,11 @@ func (s *Store) ListVersionsByCreation(ctx context.Context, prefix string) ([]Re
 	minUptime := deriveRestoredCreations(versions[:restoredCount], restore.Value.Uptime)
 	derivePushedCreations(versions[restoredCount:], minUptime, uptime, firstUptimeRevision)
 
-	records := make([]Record[Version], len(versions))
+	records := make([]kv.Record[Version], len(versions))
 	for index, version := range versions {
 		records[index] = version.Record
 	}
-	slices.SortStableFunc(records, func(left, right Record[Version]) int { return left.Value.CompareCreation(right.Value) })
+	slices.SortStableFunc(records, func(left, right kv.Record[Version]) int { return left.Value.CompareCreation(right.Value) })
 	return records, nil
 }
 

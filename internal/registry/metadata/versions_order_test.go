@@ -14,7 +14,7 @@ import (
 
 func requireBuildOrder(t *testing.T, store *metadata.Store, expectedContents ...string) {
 	t.Helper()
-	images, err := store.ListImages(t.Context(), "app")
+	images, err := store.Versions.ListImages(t.Context(), "app")
 	require.NoError(t, err)
 	require.Len(t, images, len(expectedContents))
 	for index, content := range expectedContents {
@@ -40,7 +40,7 @@ func TestVersionsFromNodesOfRelease1KeepTheirOrderAndAge(t *testing.T) {
 
 	for _, store := range []*metadata.Store{store, restoreRecords(t, exportRecords(t, store))} {
 		requireBuildOrder(t, store, "1", "2", "3", "4", "5", "6")
-		versions, err := store.ListVersionsByCreation(t.Context(), "")
+		versions, err := store.Versions.ListVersionsByCreation(t.Context(), "")
 		require.NoError(t, err)
 		require.Zero(t, versions[0].Value.Creation.Uptime)
 		require.Equal(t, time.Hour, versions[5].Value.Creation.Uptime)
@@ -84,7 +84,7 @@ func TestRestoreNeverOverstatesAgeOfVersionFromRelease1Node(t *testing.T) {
 	commitBuild(t, store, "6")
 
 	requireBuildOrder(t, store, "1", "2", "3", "4", "5", "6")
-	versions, err := store.ListVersionsByCreation(t.Context(), "")
+	versions, err := store.Versions.ListVersionsByCreation(t.Context(), "")
 	require.NoError(t, err)
 	for index, expectedHours := range []time.Duration{25, 25, 73, 73, 100, 150} {
 		require.Equal(t, expectedHours*time.Hour, versions[index].Value.Creation.Uptime, "version at index %d", index)

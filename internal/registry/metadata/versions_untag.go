@@ -6,19 +6,20 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // deletionBatchSize is the number of tags and versions that one transaction deletes. Each takes two writes.
-const deletionBatchSize = MaxTransactionSize / 2
+const deletionBatchSize = kv.MaxTransactionSize / 2
 
 // DeleteVersionsAndTags deletes the versions that selectVersions returns, and their tags. selectVersions may be called
 // several times, and may add a few conditions. Nothing is deleted unless the caller of ctx may delete everything.
 //
 // Up to deletionBatchSize tags and versions are deleted atomically. More take several transactions, and if a concurrent
 // write makes a later one impossible, the error says that tags were deleted.
-func (s *Store) DeleteVersionsAndTags(ctx context.Context, selectVersions func(*Transaction) ([]Version, error)) error {
+func (s *VersionStore) DeleteVersionsAndTags(ctx context.Context, selectVersions func(*kv.Transaction) ([]Version, error)) error {
 	for deletedCount := 0; ; deletedCount += deletionBatchSize {
-		isComplete, err := RetryOnConflict(func() (bool, error) { return s.deleteBatch(ctx, selectVersions) })
+		isComplete, err := kv.RetryOnConflict(func() (bool, error) { return s.deleteBatch(ctx, selectVersions) })
 		if err != nil && deletedCount > 0 {
 			return protocol.Errorf(protocol.CodeUnavailable, "the deletion stopped after %d tags and versions: %v", deletedCount, err)
 		}
@@ -28,8 +29,8 @@ func (s *Store) DeleteVersionsAndTags(ctx context.Context, selectVersions func(*
 	}
 }
 
-func (s *Store) deleteBatch(ctx context.Context, selectVersions func(*Transaction) ([]Version, error)) (isComplete bool, err error) {
-	var transaction Transaction
+func (s *VersionStore) deleteBatch(ctx context.Context, selectVersions func(*kv.Transaction) ([]Version, error)) (isComplete bool, err error) {
+	var transaction kv.Transaction
 	selected, err := selectVersions(&transaction)
 	if err != nil || len(selected) == 0 {
 		return true, err
@@ -51,16 +52,16 @@ func (s *Store) deleteBatch(ctx context.Context, selectVersions func(*Transactio
 	for _, deletion := range deletions[:min(len(deletions), deletionBatchSize)] {
 		transaction.If, transaction.Then = append(transaction.If, deletion.If...), append(transaction.Then, deletion.Then...)
 	}
-	_, err = s.Commit(ctx, transaction)
+	_, err = s.db.Commit(ctx, transaction)
 	return len(deletions) <= deletionBatchSize, err
 }
 
-func (s *Store) prepareVersionDeletions(ctx context.Context, versions []protocol.Reference) ([]Transaction, error) {
-	deletions := make([]Transaction, len(versions))
+func (s *VersionStore) prepareVersionDeletions(ctx context.Context, versions []protocol.Reference) ([]kv.Transaction, error) {
+	deletions := make([]kv.Transaction, len(versions))
 	for index, reference := range versions {
-		stored, err := getForUpdate(ctx, &deletions[index], s.versions, reference.String())
+		stored, err := kv.GetForUpdate(ctx, &deletions[index], s.versions, reference.String())
 		if err == nil && !stored.Exists() {
-			err = ErrConflict
+			err = kv.ErrConflict
 		}
 		if err = cmp.Or(err, checkOwner(ctx, reference, stored.Value.Owner)); err != nil {
 			return nil, err
@@ -71,8 +72,8 @@ func (s *Store) prepareVersionDeletions(ctx context.Context, versions []protocol
 }
 
 // prepareTagDeletions returns the deletion of each tag that names one of versions, which are of one repository.
-func (s *Store) prepareTagDeletions(ctx context.Context, versions []protocol.Reference) (deletions []Transaction, err error) {
-	tags, _, err := s.tags.List(ctx, versions[0].Repository+":")
+func (s *VersionStore) prepareTagDeletions(ctx context.Context, versions []protocol.Reference) (deletions []kv.Transaction, err error) {
+	tags, _, err := s.store.Tags.tags.List(ctx, versions[0].Repository+":")
 	isDeleted := func(version protocol.Reference) bool { return slices.Contains(versions, version) }
 	for _, tag := range tags {
 		event := tag.Value.Event
@@ -85,8 +86,8 @@ func (s *Store) prepareTagDeletions(ctx context.Context, versions []protocol.Ref
 		if err := checkOwner(ctx, event.Reference(), tag.Value.Owner); err != nil {
 			return nil, err
 		}
-		deletion := Transaction{If: []Condition{s.tags.IfUnchanged(tag)}}
-		s.appendTagWrites(ctx, &deletion, tag.Value.buildDeletion())
+		deletion := kv.Transaction{If: []kv.Condition{s.store.Tags.tags.IfUnchanged(tag)}}
+		s.store.Tags.appendTagWrites(ctx, &deletion, tag.Value.buildDeletion())
 		deletions = append(deletions, deletion)
 	}
 	return deletions, err

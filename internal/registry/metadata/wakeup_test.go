@@ -11,22 +11,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
 
 func TestChangeOfARecordWakesFewOtherWaiters(t *testing.T) {
 	t.Parallel()
 	store := metadatatest.NewStore(t)
-	table := metadata.NewTable[int](store, "test")
-	mirror, err := metadata.NewMirror(t.Context(), table)
+	table := kv.NewTable[int](store.KV, "test")
+	mirror, err := kv.NewMirror(t.Context(), table)
 	require.NoError(t, err)
 	waiters := make([]<-chan struct{}, 1000)
 	for index := range waiters {
 		waiters[index] = mirror.RecordChanged(fmt.Sprint(index))
 	}
 
-	commitOperations(t, store, table.Put("0", 1))
+	metadatatest.CommitOperations(t, store, table.Put("0", 1))
 	<-waiters[0]
 	require.NoError(t, mirror.Sync(t.Context()))
 	wokenCount := 0
@@ -43,7 +43,7 @@ func TestChangeOfARecordWakesFewOtherWaiters(t *testing.T) {
 func TestRevocationReachesItsOwnSiteAndSomeOthers(t *testing.T) {
 	t.Parallel()
 	store := metadatatest.NewStore(t)
-	token, err := store.CreateToken(t.Context(), protocol.CreateTokenRequest{Hash: protocol.HashToken("token"), Scope: protocol.ScopeSite, Site: "site-0"})
+	token, err := store.Tokens.CreateToken(t.Context(), protocol.CreateTokenRequest{Hash: protocol.HashToken("token"), Scope: protocol.ScopeSite, Site: "site-0"})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	var sessions sync.WaitGroup
@@ -52,14 +52,14 @@ func TestRevocationReachesItsOwnSiteAndSomeOthers(t *testing.T) {
 	var endedCount atomic.Int64
 	for index := 1; index <= 100; index++ {
 		sessions.Go(func() {
-			if store.WaitForTrustChange(ctx, fmt.Sprint("site-", index), protocol.TrustVersion{}) == nil {
+			if store.Trust.WaitForTrustChange(ctx, fmt.Sprint("site-", index), protocol.TrustVersion{}) == nil {
 				endedCount.Add(1)
 			}
 		})
 	}
 
-	require.NoError(t, store.RevokeToken(ctx, protocol.RevokeTokenRequest{ID: token.ID}))
-	require.NoError(t, store.WaitForTrustChange(ctx, "site-0", protocol.TrustVersion{}))
+	require.NoError(t, store.Tokens.RevokeToken(ctx, protocol.RevokeTokenRequest{ID: token.ID}))
+	require.NoError(t, store.Trust.WaitForTrustChange(ctx, "site-0", protocol.TrustVersion{}))
 	require.Eventually(t, func() bool { return endedCount.Load() >= 15 }, time.Minute, time.Millisecond)
 }
 
@@ -68,8 +68,8 @@ func BenchmarkWriteWith2500Sessions(b *testing.B) {
 	for _, isKeyed := range []bool{false, true} {
 		b.Run(fmt.Sprint("keyed=", isKeyed), func(b *testing.B) {
 			store := metadatatest.NewStore(b)
-			table := metadata.NewTable[int](store, "test")
-			mirror, err := metadata.NewMirror(b.Context(), table)
+			table := kv.NewTable[int](store.KV, "test")
+			mirror, err := kv.NewMirror(b.Context(), table)
 			require.NoError(b, err)
 			var wakeupCount atomic.Int64
 			for index := range 2500 {
@@ -89,7 +89,7 @@ func BenchmarkWriteWith2500Sessions(b *testing.B) {
 			}
 
 			for b.Loop() {
-				_, err := store.Commit(b.Context(), metadata.Transaction{Then: []metadata.Operation{table.Put("0", 1)}})
+				_, err := store.KV.Commit(b.Context(), kv.Transaction{Then: []kv.Operation{table.Put("0", 1)}})
 				require.NoError(b, err)
 			}
 			b.ReportMetric(float64(wakeupCount.Load())/float64(b.N), "wakeups/op")

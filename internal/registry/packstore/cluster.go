@@ -14,6 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -29,7 +30,7 @@ type cluster struct {
 	lifetime  context.Context
 	localName string
 	local     *replica.Directory
-	members   *metadata.Mirror[metadata.Node]
+	members   *kv.Mirror[metadata.Node]
 	transport http.RoundTripper
 	// conditions is the result of the latest probeNodes.
 	conditions atomic.Pointer[nodeConditions]
@@ -44,7 +45,7 @@ type cluster struct {
 }
 
 func openCluster(ctx, lifetime context.Context, config Config) (*cluster, error) {
-	members, err := metadata.NewMirror(ctx, config.Metadata.Nodes())
+	members, err := kv.NewMirror(ctx, config.Metadata.Nodes.Table())
 	if err != nil {
 		return nil, err
 	}
@@ -99,9 +100,9 @@ func (c *cluster) limitToNodeCount(replicaCount int) int {
 }
 
 // rankMembers returns all members in the rendezvous order of a pack.
-func (c *cluster) rankMembers(packID uuid.UUID) []metadata.Record[metadata.Node] {
+func (c *cluster) rankMembers(packID uuid.UUID) []kv.Record[metadata.Node] {
 	members := c.members.List()
-	slices.SortFunc(members, func(left, right metadata.Record[metadata.Node]) int {
+	slices.SortFunc(members, func(left, right kv.Record[metadata.Node]) int {
 		return computeRank(packID, left.Key).Compare(computeRank(packID, right.Key))
 	})
 	return members
@@ -133,7 +134,7 @@ func (c *cluster) isDraining(name string) bool { return c.members.Get(name).Valu
 
 // getReplicationFactor returns the number of replicas that each pack should have on nodes that are not draining.
 func (c *cluster) getReplicationFactor() int {
-	active := slices.DeleteFunc(c.members.List(), func(member metadata.Record[metadata.Node]) bool { return member.Value.IsDraining })
+	active := slices.DeleteFunc(c.members.List(), func(member kv.Record[metadata.Node]) bool { return member.Value.IsDraining })
 	return min(replicationFactor, max(1, len(active)))
 }
 

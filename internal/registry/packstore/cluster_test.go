@@ -18,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
@@ -29,7 +30,7 @@ import (
 type testNode struct {
 	*Store
 	config  Config
-	backend metadata.Backend
+	backend kv.Backend
 	router  atomic.Pointer[access.Router]
 	// interceptor, if set, runs before each request is served.
 	interceptor atomic.Pointer[func(*http.Request)]
@@ -68,7 +69,7 @@ func startCluster(t testing.TB, nodeCount int) []*testNode {
 }
 
 // addNode adds a member whose store is not started.
-func addNode(t testing.TB, backend metadata.Backend, index int) *testNode {
+func addNode(t testing.TB, backend kv.Backend, index int) *testNode {
 	node, name := &testNode{backend: backend}, fmt.Sprintf("node%d", index)
 	node.config = Config{
 		Directory: t.TempDir(),
@@ -85,7 +86,7 @@ func addNode(t testing.TB, backend metadata.Backend, index int) *testNode {
 	})
 	node.config.Transport = pingTransport{transport.NewTransport(server.Client().Transport.(*http.Transport).TLSClientConfig)}
 	nodesByAddress.Store(server.Listener.Addr().String(), node)
-	_, err := node.config.Metadata.Nodes().CompareAndPut(t.Context(), name, 0, metadata.Node{Name: name, Endpoint: server.URL})
+	_, err := node.config.Metadata.Nodes.Table().CompareAndPut(t.Context(), name, 0, metadata.Node{Name: name, Endpoint: server.URL})
 	require.NoError(t, err)
 	return node
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -27,8 +27,8 @@ func TestCondemnedPackIsReadableButMissing(t *testing.T) {
 	nodes[0].requireMissing(t, digests, digests...)
 	nodes[0].requireObjects(t, testContent)
 	store := nodes[0].metadata
-	_, err = store.Commit(t.Context(), metadata.Transaction{If: []metadata.Condition{store.IfGeneration(confirmation.Generation)}})
-	require.ErrorIs(t, err, metadata.ErrConflict)
+	_, err = store.KV.Commit(t.Context(), kv.Transaction{If: []kv.Condition{store.Versions.IfGeneration(confirmation.Generation)}})
+	require.ErrorIs(t, err, kv.ErrConflict)
 
 	nodes[2].commitObjects(t, testContent)
 	nodes[0].requireMissing(t, digests)

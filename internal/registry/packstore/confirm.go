@@ -72,7 +72,7 @@ func (s *Store) CommitConfirmed(ctx context.Context, confirmation Confirmation, 
 
 // renewConfirmation returns the current generation if previous holds at it.
 func (s *Store) renewConfirmation(ctx context.Context, previous Confirmation) (current metadata.Generation, err error) {
-	if current, err = s.metadata.GetGeneration(ctx); err != nil {
+	if current, err = s.metadata.Versions.GetGeneration(ctx); err != nil {
 		return current, err
 	}
 	if err := s.catalog.Sync(ctx); err != nil {
@@ -88,7 +88,7 @@ func (s *Store) renewConfirmation(ctx context.Context, previous Confirmation) (c
 
 func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest, method confirmationMethod) (Confirmation, error) {
 	// The generation is read before the catalog. In the other order, a pack could be condemned in between.
-	generation, err := s.metadata.GetGeneration(ctx)
+	generation, err := s.metadata.Versions.GetGeneration(ctx)
 	if err != nil {
 		return Confirmation{}, err
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/wisp-registry/wisp/internal/durable"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 const (
@@ -38,7 +38,7 @@ func (s *Store) joinHistory(ctx context.Context) error {
 		s.logger.Warn("the history file is unreadable; writing it again", "error", err)
 	}
 
-	table := metadata.NewTable[uuid.UUID](s.metadata, "pack-history")
+	table := kv.NewTable[uuid.UUID](s.metadata.KV, "pack-history")
 	current, err := table.Get(ctx, historyKey)
 	if err != nil || current.Exists() && current.Value == saved.ID {
 		return err
@@ -64,7 +64,7 @@ func (s *Store) checkOwnership(ctx context.Context, saved history) error {
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(files) == 0 {
 		return nil
 	}
-	generation, generationErr := s.metadata.GetGeneration(ctx)
+	generation, generationErr := s.metadata.Versions.GetGeneration(ctx)
 	if err := errors.Join(err, generationErr, s.catalog.Sync(ctx)); err != nil {
 		return err
 	}

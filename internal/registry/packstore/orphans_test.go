@@ -8,7 +8,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
@@ -16,9 +16,9 @@ import (
 
 // dropRecords deletes the pack records as a rollback of the metadata does, without a retirement.
 func (n *testNode) dropRecords(t *testing.T) {
-	table := metadata.NewTable[catalog.Pack](n.metadata, "packs")
+	table := kv.NewTable[catalog.Pack](n.metadata.KV, "packs")
 	for _, record := range n.listPacks(t) {
-		_, err := n.metadata.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{table.Delete(record.Key)}})
+		_, err := n.metadata.KV.Commit(t.Context(), kv.Transaction{Then: []kv.Operation{table.Delete(record.Key)}})
 		require.NoError(t, err)
 	}
 }

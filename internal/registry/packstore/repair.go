@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/notify"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 )
 
@@ -126,7 +126,7 @@ func (s *Store) fetchReplica(ctx context.Context, record catalog.Record) error {
 // ignoreObsoleteRepair drops errors that a retry would not fix: the record changed, which schedules the pack
 // again, or the pack is lost, which SummarizeReplication reports.
 func ignoreObsoleteRepair(err error) error {
-	if errors.Is(err, catalog.ErrRetired) || errors.Is(err, metadata.ErrConflict) || IsDataLoss(err) {
+	if errors.Is(err, catalog.ErrRetired) || errors.Is(err, kv.ErrConflict) || IsDataLoss(err) {
 		return nil
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -90,7 +91,7 @@ func TestDrainingNodeBecomesUnneeded(t *testing.T) {
 	t.Parallel()
 	nodes, _ := startMaintainedCluster(t, 4)
 	require.Positive(t, nodes[0].getSummary(t).NeededPackCounts["node3"])
-	_, err := nodes[0].metadata.Nodes().Update(t.Context(), "node3", func(node metadata.Node) metadata.Node {
+	_, err := nodes[0].metadata.Nodes.Table().Update(t.Context(), "node3", func(node metadata.Node) metadata.Node {
 		node.IsDraining = true
 		return node
 	})
@@ -108,7 +109,7 @@ func TestReplicasOfRemovedNodeAreReplaced(t *testing.T) {
 	nodes, _ := startMaintainedCluster(t, 4)
 	nodes[3].stopStore(t)
 	store := nodes[0].metadata
-	_, err := store.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{store.Nodes().Delete("node3")}})
+	_, err := store.KV.Commit(t.Context(), kv.Transaction{Then: []kv.Operation{store.Nodes.Table().Delete("node3")}})
 	require.NoError(t, err)
 	nodes[0].waitForReplication(t)
 	require.Empty(t, nodes[0].getSummary(t).UnreachableNodes)

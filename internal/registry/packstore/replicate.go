@@ -12,7 +12,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
@@ -108,7 +108,7 @@ func (s *Store) replicatePack(ctx context.Context, record catalog.Record, conten
 		switch {
 		case err == nil:
 			holders = append(holders, node)
-		case errors.Is(err, catalog.ErrRetired), errors.Is(err, metadata.ErrUnavailable):
+		case errors.Is(err, catalog.ErrRetired), errors.Is(err, kv.ErrUnavailable):
 			return holders, err
 		case protocol.HasCode(err, protocol.CodeNoSpace):
 			if fullCount++; len(nodes)-fullCount < replicaCount {

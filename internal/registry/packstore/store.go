@@ -24,6 +24,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/index"
@@ -209,7 +210,7 @@ func (s *Store) startTask(task func()) {
 func retryWhileUnavailable[T any](ctx context.Context, attempt func() (T, error)) (T, error) {
 	result, err := attempt()
 	deadline := time.Now().Add(retryTimeout)
-	for protocol.HasCode(err, protocol.CodeUnavailable) && !errors.Is(err, metadata.ErrUnavailable) && time.Now().Before(deadline) {
+	for protocol.HasCode(err, protocol.CodeUnavailable) && !errors.Is(err, kv.ErrUnavailable) && time.Now().Before(deadline) {
 		if err := notify.Sleep(ctx, retryInterval); err != nil {
 			return result, err
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // errPageFound ends the search for a page.
@@ -153,7 +153,7 @@ func (s *Service) recordReader(ctx context.Context, planJob job, result artifact
 
 // saveReader adds reader to the record of key, if that has the plan planID.
 func (s *Service) saveReader(ctx context.Context, key string, planID object.Digest, reader protocol.RepositoryPatterns) error {
-	_, err := metadata.RetryOnConflict(func() (int64, error) {
+	_, err := kv.RetryOnConflict(func() (int64, error) {
 		record, err := s.artifactTable.Get(ctx, key)
 		if err != nil || record.Value.Plan != planID || slices.ContainsFunc(record.Value.Readers, reader.Covers) {
 			return 0, err

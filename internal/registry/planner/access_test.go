@@ -15,7 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
@@ -178,7 +178,7 @@ func TestDeletedVersionRemainsABaseForLimitedTokens(t *testing.T) {
 	previous, next := f.pushTwoRepositories()
 	next.Repository = previous.Repository
 	servertest.CallRoute(t, f.registry, protocol.SetTag, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: forbiddenTag, Target: allowedTag})
-	require.NoError(t, f.cluster.Nodes[0].Metadata.DeleteVersion(t.Context(), protocol.DeleteRequest{
+	require.NoError(t, f.cluster.Nodes[0].Metadata.Versions.DeleteVersion(t.Context(), protocol.DeleteRequest{
 		RequestID: protocol.GenerateRequestID(), Reference: protocol.Reference{Repository: previous.Repository, Digest: previous.Version},
 	}))
 	f.cluster.StopNode(0)
@@ -206,7 +206,7 @@ func TestLimitedTokenFinishesPlanWhoseBaseNoVersionHas(t *testing.T) {
 // expireVersionAndRestart deletes the version of request as retention does, and restarts the only node.
 func (f fixture) expireVersionAndRestart(request protocol.PlanRequest) {
 	store, version := f.cluster.Nodes[0].Metadata, protocol.Reference{Repository: request.Repository, Digest: request.Version}
-	_, err := store.Commit(f.Context(), metadata.Transaction{Then: []metadata.Operation{store.Versions().Delete(version.String())}})
+	_, err := store.KV.Commit(f.Context(), kv.Transaction{Then: []kv.Operation{store.Versions.Table().Delete(version.String())}})
 	require.NoError(f, err)
 	f.cluster.StopNode(0)
 	f.cluster.StartStoppedNodes()
@@ -220,12 +220,12 @@ func (f fixture) removeReaders() {
 
 // removeField deletes the field with fieldKey from all records of a table.
 func (f fixture) removeField(tableName string, fieldKey int) {
-	table := metadata.NewTable[map[int]any](f.cluster.Nodes[0].Metadata, tableName)
+	table := kv.NewTable[map[int]any](f.cluster.Nodes[0].Metadata.KV, tableName)
 	records, _, err := table.List(f.Context(), "")
 	require.NoError(f, err)
 	for _, record := range records {
 		delete(record.Value, fieldKey)
-		_, err := f.cluster.Nodes[0].Metadata.Commit(f.Context(), metadata.Transaction{Then: []metadata.Operation{table.Put(record.Key, record.Value)}})
+		_, err := f.cluster.Nodes[0].Metadata.KV.Commit(f.Context(), kv.Transaction{Then: []kv.Operation{table.Put(record.Key, record.Value)}})
 		require.NoError(f, err)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
@@ -128,7 +129,7 @@ func (s *Service) findOrAssign(ctx context.Context, job job) (artifact, error) {
 }
 
 func (s *Service) rankNodes(ctx context.Context, job job) ([]metadata.Node, error) {
-	nodes, err := s.config.Metadata.ListNodes(ctx)
+	nodes, err := s.config.Metadata.Nodes.ListNodes(ctx)
 	computeRank := func(node metadata.Node) object.Digest { return object.ComputeDigest(append(job.Key[:], node.Name...)) }
 	slices.SortFunc(nodes, func(left, right metadata.Node) int { return computeRank(left).Compare(computeRank(right)) })
 
@@ -263,10 +264,10 @@ func (s *Service) saveArtifact(ctx context.Context, job job, output jobOutput) (
 // saveRecord stores contents, and then result unless job has a record, which it returns instead. It fails with
 // errBaseLost if one of the other objects that result depends on is gone.
 func (s *Service) saveRecord(ctx context.Context, job job, result artifact, contents [][]byte, others []object.Digest) (_ artifact, err error) {
-	if result.Uptime, err = s.config.Metadata.GetUptime(ctx); err != nil {
+	if result.Uptime, err = s.config.Metadata.Clock.GetUptime(ctx); err != nil {
 		return artifact{}, err
 	}
-	return metadata.RetryOnConflict(func() (artifact, error) {
+	return kv.RetryOnConflict(func() (artifact, error) {
 		record, err := s.artifactTable.Get(ctx, job.Key.Hex())
 		if err != nil || record.Exists() {
 			return record.Value, err
@@ -275,8 +276,8 @@ func (s *Service) saveRecord(ctx context.Context, job job, result artifact, cont
 		if err != nil {
 			return artifact{}, err
 		}
-		_, err = s.config.Metadata.Commit(ctx, metadata.Transaction{
-			If:   []metadata.Condition{s.artifactTable.IfUnchanged(record), s.config.Metadata.IfGeneration(generation)},
+		_, err = s.config.Metadata.KV.Commit(ctx, kv.Transaction{
+			If:   []kv.Condition{s.artifactTable.IfUnchanged(record), s.config.Metadata.Versions.IfGeneration(generation)},
 			Then: s.newArtifactWrites(record.Key, result),
 		})
 		return result, err
@@ -302,7 +303,7 @@ func (s *Service) storeObjects(ctx context.Context, job job, contents [][]byte, 
 	confirmation, err := s.config.Packs.ConfirmCached(ctx, append(digests, bases...))
 	if err == nil && len(confirmation.Missing) > 0 {
 		missingBases := slices.DeleteFunc(confirmation.Missing, func(digest object.Digest) bool { return slices.Contains(digests, digest) })
-		err = cmp.Or(s.rescueBases(ctx, missingBases), metadata.ErrConflict)
+		err = cmp.Or(s.rescueBases(ctx, missingBases), kv.ErrConflict)
 	}
 	return confirmation.Generation, err
 }

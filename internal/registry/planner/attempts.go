@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
@@ -36,7 +37,7 @@ type attempt struct {
 // attemptLog lets the node that takes over a job learn that other nodes died while they ran it.
 type attemptLog struct {
 	store     *metadata.Store
-	table     *metadata.Table[attempt]
+	table     *kv.Table[attempt]
 	nodeName  string
 	processID string
 	// getProcessID asks another node.
@@ -44,7 +45,7 @@ type attemptLog struct {
 }
 
 func newAttemptLog(store *metadata.Store, nodeName string, getProcessID func(context.Context, string) (string, error)) *attemptLog {
-	return &attemptLog{store, metadata.NewTable[attempt](store, "job-attempts"), nodeName, rand.Text(), getProcessID}
+	return &attemptLog{store, kv.NewTable[attempt](store.KV, "job-attempts"), nodeName, rand.Text(), getProcessID}
 }
 
 // countLost returns the number of attempts at the job with key whose process has ended or does not answer.
@@ -71,7 +72,7 @@ func (l *attemptLog) startAttempt(ctx context.Context, key object.Digest) (finis
 			return
 		}
 		recordKey := key.Hex() + "/" + rand.Text()
-		if uptime, err := l.store.GetUptime(ctx); err == nil {
+		if uptime, err := l.store.Clock.GetUptime(ctx); err == nil {
 			_, _ = l.table.CompareAndPut(ctx, recordKey, 0, attempt{l.nodeName, l.processID, uptime})
 		}
 
@@ -79,7 +80,7 @@ func (l *attemptLog) startAttempt(ctx context.Context, key object.Digest) (finis
 		<-running.Done()
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptCallTimeout)
 		defer cancel()
-		_, _ = l.store.Commit(ctx, metadata.Transaction{Then: []metadata.Operation{l.table.Delete(recordKey)}})
+		_, _ = l.store.KV.Commit(ctx, kv.Transaction{Then: []kv.Operation{l.table.Delete(recordKey)}})
 	})
 	return func() {
 		stop()
@@ -89,19 +90,19 @@ func (l *attemptLog) startAttempt(ctx context.Context, key object.Digest) (finis
 
 // expireAttempts deletes the records that are older than planLifetime.
 func (l *attemptLog) expireAttempts(ctx context.Context) error {
-	uptime, uptimeErr := l.store.GetUptime(ctx)
+	uptime, uptimeErr := l.store.Clock.GetUptime(ctx)
 	records, _, listErr := l.table.List(ctx, "")
 	if err := errors.Join(uptimeErr, listErr); err != nil {
 		return err
 	}
 
-	records = slices.DeleteFunc(records, func(record metadata.Record[attempt]) bool { return uptime-record.Value.Uptime <= planLifetime })
+	records = slices.DeleteFunc(records, func(record kv.Record[attempt]) bool { return uptime-record.Value.Uptime <= planLifetime })
 	_, err := gc.DeleteUnchanged(ctx, l.store, l.table, records)
 	return err
 }
 
 func (s *Service) getProcessID(ctx context.Context, nodeName string) (processID string, err error) {
-	node, err := s.config.Metadata.Nodes().Get(ctx, nodeName)
+	node, err := s.config.Metadata.Nodes.Table().Get(ctx, nodeName)
 	if err != nil {
 		return "", err
 	}

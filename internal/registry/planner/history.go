@@ -17,7 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 const (
@@ -39,8 +39,8 @@ func (m tagMove) getKey() string {
 }
 
 // getMoveTable returns the descriptions of moves, which outlive their versions and plans.
-func (s *Service) getMoveTable() *metadata.Table[protocol.MoveDescription] {
-	return metadata.NewTable[protocol.MoveDescription](s.config.Metadata, "tag-moves")
+func (s *Service) getMoveTable() *kv.Table[protocol.MoveDescription] {
+	return kv.NewTable[protocol.MoveDescription](s.config.Metadata.KV, "tag-moves")
 }
 
 // listMoves returns, for each of events, the move that it makes, or the zero move. The base of a move is the tag's
@@ -75,7 +75,7 @@ func (s *Service) describeHistory(ctx context.Context, reference protocol.Refere
 	if err := encoder.StartIndefiniteArray(); err != nil {
 		return err
 	}
-	err = s.config.Metadata.ScanTagHistory(ctx, reference, func(event protocol.TagEvent) error {
+	err = s.config.Metadata.Tags.ScanTagHistory(ctx, reference, func(event protocol.TagEvent) error {
 		described := protocol.DescribedTagEvent{TagEvent: event}
 		if len(descriptions) > 0 { // The tag may have moved meanwhile.
 			described.MoveDescription, descriptions = descriptions[0], descriptions[1:]
@@ -90,7 +90,7 @@ func (s *Service) describeHistory(ctx context.Context, reference protocol.Refere
 
 // describeMoves returns the description of each event of a tag.
 func (s *Service) describeMoves(ctx context.Context, reference protocol.Reference) ([]protocol.MoveDescription, error) {
-	events, eventsErr := s.config.Metadata.ListTagVersions(ctx, reference)
+	events, eventsErr := s.config.Metadata.Tags.ListTagVersions(ctx, reference)
 	records, _, recordsErr := s.getMoveTable().List(ctx, reference.Repository+"@")
 	if err := errors.Join(eventsErr, recordsErr); err != nil {
 		return nil, err
@@ -148,7 +148,7 @@ func (s *Service) describeMove(ctx context.Context, move tagMove) (description p
 	}
 
 	_, err = s.getMoveTable().CompareAndPut(ctx, move.getKey(), 0, description)
-	if errors.Is(err, metadata.ErrConflict) {
+	if errors.Is(err, kv.ErrConflict) {
 		err = nil
 	}
 	return description, err
@@ -193,7 +193,7 @@ func (s *Service) measureUpdate(ctx context.Context, target object.Digest, bases
 
 // recordMove describes the move that event makes, in the background. A failure only leaves the description to a listing.
 func (s *Service) recordMove(ctx context.Context, event protocol.TagEvent) {
-	previous, err := s.config.Metadata.GetPreviousVersion(ctx, event.TagRecord)
+	previous, err := s.config.Metadata.Tags.GetPreviousVersion(ctx, event.TagRecord)
 	if !event.Rollout.Candidate.IsZero() {
 		previous = event.Version
 	}

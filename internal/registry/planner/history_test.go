@@ -9,7 +9,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
@@ -42,7 +42,7 @@ func TestHistoryMeasuresTheSuccessorOfACandidateAgainstTheTagVersion(t *testing.
 func TestHistoryMayExceedTheMessageLimit(t *testing.T) {
 	const eventCount = 250
 	f := startFixture(t, 1)
-	history := metadata.NewTable[protocol.TagEvent](f.cluster.Nodes[0].Metadata, "tag-history")
+	history := kv.NewTable[protocol.TagEvent](f.cluster.Nodes[0].Metadata.KV, "tag-history")
 	event := protocol.TagEvent{Rollout: protocol.Rollout{Candidate: object.Digest{1}, Sites: []string{strings.Repeat("s", protocol.MaxMessageSize/eventCount)}}}
 	for event.Sequence = range eventCount {
 		_, err := history.CompareAndPut(t.Context(), fmt.Sprintf("%s/%020d", historyTag, event.Sequence), 0, event)

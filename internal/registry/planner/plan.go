@@ -119,7 +119,7 @@ func (s *Service) validateRequest(ctx context.Context, request protocol.PlanRequ
 }
 
 func (s *Service) resolveVersion(ctx context.Context, reference protocol.Reference) (*manifest.Version, error) {
-	resolution, err := s.config.Metadata.Resolve(ctx, reference)
+	resolution, err := s.config.Metadata.Tags.Resolve(ctx, reference)
 	if err != nil {
 		return nil, err
 	}

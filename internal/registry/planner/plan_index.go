@@ -7,13 +7,13 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // planIndex knows which objects the registry has recorded as plans. A pushed file can have the same format, and name
 // any object as its recipe. It is safe for concurrent use.
 type planIndex struct {
-	artifacts *metadata.Mirror[artifact]
+	artifacts *kv.Mirror[artifact]
 
 	mutex sync.RWMutex
 	// readers has the artifact.Readers of each plan. It only grows, because a site may pin a plan just after its record expired.
@@ -22,16 +22,16 @@ type planIndex struct {
 	recordKeys map[object.Digest]string
 }
 
-func newPlanIndex(ctx context.Context, table *metadata.Table[artifact]) (_ *planIndex, err error) {
+func newPlanIndex(ctx context.Context, table *kv.Table[artifact]) (_ *planIndex, err error) {
 	x := &planIndex{readers: map[object.Digest][]protocol.RepositoryPatterns{}, recordKeys: map[object.Digest]string{}}
-	if x.artifacts, err = metadata.NewMirror(ctx, table); err != nil {
+	if x.artifacts, err = kv.NewMirror(ctx, table); err != nil {
 		return nil, err
 	}
 	x.artifacts.Observe(x.addArtifact)
 	return x, nil
 }
 
-func (x *planIndex) addArtifact(record metadata.Record[artifact]) {
+func (x *planIndex) addArtifact(record kv.Record[artifact]) {
 	if record.Value.Plan.IsZero() {
 		return
 	}

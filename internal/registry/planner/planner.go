@@ -16,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 	"github.com/wisp-registry/wisp/internal/registry/visibility"
@@ -63,7 +64,7 @@ type Service struct {
 	workers *scheduler
 	// planners is separate from workers, so that a plan does not queue behind bundles.
 	planners      *scheduler
-	artifactTable *metadata.Table[artifact]
+	artifactTable *kv.Table[artifact]
 	recordedPlans *planIndex
 	attempts      *attemptLog
 	// repairSlot admits one search for the records of a lost object.
@@ -87,7 +88,7 @@ type Service struct {
 
 // NewService returns a Service. The caller closes it before its dependencies. ctx bounds only the call.
 func NewService(ctx context.Context, config Config) (*Service, error) {
-	artifactTable := metadata.NewTable[artifact](config.Metadata, "artifacts")
+	artifactTable := kv.NewTable[artifact](config.Metadata.KV, "artifacts")
 	recordedPlans, err := newPlanIndex(ctx, artifactTable)
 	if err != nil {
 		return nil, err

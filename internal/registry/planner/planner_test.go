@@ -18,7 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
@@ -81,7 +81,7 @@ func (f fixture) requestPlan(request protocol.PlanRequest, bases ...object.Diges
 }
 
 func (f fixture) countArtifacts() int {
-	records, _, _ := metadata.NewTable[any](f.cluster.Nodes[0].Metadata, "artifacts").List(f.Context(), "")
+	records, _, _ := kv.NewTable[any](f.cluster.Nodes[0].Metadata.KV, "artifacts").List(f.Context(), "")
 	return len(records)
 }
 

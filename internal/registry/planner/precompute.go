@@ -26,7 +26,7 @@ const (
 // versions that sites hold. listSiteVersions returns the latter for each site. Every node does this, so that
 // no failure prevents it, and each job still runs on one node.
 func (s *Service) StartPrecomputation(listSiteVersions func(context.Context) ([][]protocol.Reference, error)) {
-	waitForTagUpdate := s.config.Metadata.SubscribeToTags()
+	waitForTagUpdate := s.config.Metadata.Tags.SubscribeToTags()
 	var firstPulls sync.Map
 	go s.tasks.runTask(func(ctx context.Context) (any, error) { //nolint:errcheck // It ends only with the service.
 		s.precomputeFirstPulls(ctx, &firstPulls)
@@ -54,7 +54,7 @@ func (s *Service) precomputeTag(ctx context.Context, event protocol.TagEvent, li
 	if err != nil {
 		return err
 	}
-	previous, err := s.config.Metadata.GetPreviousVersion(ctx, event.TagRecord)
+	previous, err := s.config.Metadata.Tags.GetPreviousVersion(ctx, event.TagRecord)
 	if err != nil {
 		return err
 	}

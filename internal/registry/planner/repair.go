@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // lostObjectError reports that no node has an intact copy of an object of an artifact.
@@ -55,7 +55,7 @@ func (s *Service) deleteLostRecords(ctx context.Context, lost object.Digest) (bu
 	defer s.repairSlot.Release(1)
 
 	records, _, err := s.artifactTable.List(ctx, "")
-	damaged := slices.DeleteFunc(slices.Clone(records), func(record metadata.Record[artifact]) bool {
+	damaged := slices.DeleteFunc(slices.Clone(records), func(record kv.Record[artifact]) bool {
 		return !slices.Contains(listArtifactObjects(record), lost)
 	})
 	// Another request may have repaired the object before the listing.

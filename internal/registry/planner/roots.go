@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
@@ -42,7 +43,7 @@ func (r ArtifactRoots) ListRoots(ctx context.Context) (gc.Roots, error) {
 }
 
 // EstimateRoots implements gc.RootEstimator.
-func (r ArtifactRoots) EstimateRoots(ctx context.Context, versions []metadata.Record[metadata.Version]) (gc.Roots, error) {
+func (r ArtifactRoots) EstimateRoots(ctx context.Context, versions []kv.Record[metadata.Version]) (gc.Roots, error) {
 	records, pinnedIDs, listErr := r.listArtifacts(ctx)
 	plans, plansErr := r.selectExpiredPlans(ctx, records, pinnedIDs, versions)
 	records = subtractRecords(records, plans)
@@ -53,18 +54,18 @@ func (r ArtifactRoots) EstimateRoots(ctx context.Context, versions []metadata.Re
 	return r.buildRoots(ctx, subtractRecords(records, bundles), pinnedIDs)
 }
 
-func subtractRecords(records, removed []metadata.Record[artifact]) []metadata.Record[artifact] {
+func subtractRecords(records, removed []kv.Record[artifact]) []kv.Record[artifact] {
 	isRemoved := indexKeys(removed)
-	return slices.DeleteFunc(records, func(record metadata.Record[artifact]) bool { return isRemoved[record.Key] })
+	return slices.DeleteFunc(records, func(record kv.Record[artifact]) bool { return isRemoved[record.Key] })
 }
 
-func (r ArtifactRoots) listArtifacts(ctx context.Context) (records []metadata.Record[artifact], pinnedIDs []object.Digest, err error) {
+func (r ArtifactRoots) listArtifacts(ctx context.Context) (records []kv.Record[artifact], pinnedIDs []object.Digest, err error) {
 	records, _, recordsErr := r.Planner.artifactTable.List(ctx, "")
 	pinnedIDs, pinsErr := r.ListPinnedPlans(ctx)
 	return records, pinnedIDs, errors.Join(recordsErr, pinsErr)
 }
 
-func (r ArtifactRoots) buildRoots(ctx context.Context, records []metadata.Record[artifact], pinnedIDs []object.Digest) (roots gc.Roots, err error) {
+func (r ArtifactRoots) buildRoots(ctx context.Context, records []kv.Record[artifact], pinnedIDs []object.Digest) (roots gc.Roots, err error) {
 	roots.CachedObjects = listArtifactObjects(records...)
 	isRecorded := indexKeys(records)
 	// A site may pin a plan just after its record expired.
@@ -89,7 +90,7 @@ func (r ArtifactRoots) ExpireRoots(ctx context.Context) error {
 		}
 	}
 	for range maxExpiryAttempts {
-		if err := r.expireBundles(ctx); !errors.Is(err, metadata.ErrConflict) {
+		if err := r.expireBundles(ctx); !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 	}
@@ -111,12 +112,12 @@ func (r ArtifactRoots) expireLostArtifacts(ctx context.Context) error {
 	for _, digest := range missing {
 		isLost[digest] = packstore.IsDataLoss(r.Planner.config.Packs.VerifyObject(ctx, digest))
 	}
-	return r.Planner.deleteRecords(ctx, slices.DeleteFunc(records, func(record metadata.Record[artifact]) bool {
+	return r.Planner.deleteRecords(ctx, slices.DeleteFunc(records, func(record kv.Record[artifact]) bool {
 		return !slices.ContainsFunc(listArtifactObjects(record), func(digest object.Digest) bool { return isLost[digest] })
 	}))
 }
 
-func indexKeys(records []metadata.Record[artifact]) map[string]bool {
+func indexKeys(records []kv.Record[artifact]) map[string]bool {
 	isRecorded := map[string]bool{}
 	for _, record := range records {
 		isRecorded[record.Key] = true
@@ -124,7 +125,7 @@ func indexKeys(records []metadata.Record[artifact]) map[string]bool {
 	return isRecorded
 }
 
-func listArtifactObjects(records ...metadata.Record[artifact]) (digests []object.Digest) {
+func listArtifactObjects(records ...kv.Record[artifact]) (digests []object.Digest) {
 	for _, record := range records {
 		digests = append(digests, record.Value.Part.Digest, record.Value.Descriptor, record.Value.Plan)
 	}
@@ -133,7 +134,7 @@ func listArtifactObjects(records ...metadata.Record[artifact]) (digests []object
 
 func (r ArtifactRoots) expirePlans(ctx context.Context) error {
 	records, _, recordsErr := r.Planner.artifactTable.List(ctx, "")
-	versions, _, versionsErr := r.Planner.config.Metadata.Versions().List(ctx, "")
+	versions, _, versionsErr := r.Planner.config.Metadata.Versions.Table().List(ctx, "")
 	pinnedIDs, pinsErr := r.ListPinnedPlans(ctx)
 	if err := errors.Join(recordsErr, versionsErr, pinsErr); err != nil {
 		return err
@@ -145,10 +146,10 @@ func (r ArtifactRoots) expirePlans(ctx context.Context) error {
 	return r.Planner.deleteRecords(ctx, expired)
 }
 
-func (r ArtifactRoots) selectExpiredPlans(ctx context.Context, records []metadata.Record[artifact], pinnedIDs []object.Digest, versions []metadata.Record[metadata.Version],
-) (expired []metadata.Record[artifact], err error) {
+func (r ArtifactRoots) selectExpiredPlans(ctx context.Context, records []kv.Record[artifact], pinnedIDs []object.Digest, versions []kv.Record[metadata.Version],
+) (expired []kv.Record[artifact], err error) {
 	isCommitted, manifestsErr := listManifests(versions)
-	uptime, uptimeErr := r.Planner.config.Metadata.GetUptime(ctx)
+	uptime, uptimeErr := r.Planner.config.Metadata.Clock.GetUptime(ctx)
 	if err := errors.Join(manifestsErr, uptimeErr); err != nil {
 		return nil, err
 	}
@@ -186,20 +187,20 @@ func (r ArtifactRoots) expireBundles(ctx context.Context) error {
 	return r.Planner.deleteRecords(ctx, unused, latestPlanTable.IfUnchanged(latestPlan))
 }
 
-func (r ArtifactRoots) selectUnusedBundles(ctx context.Context, records []metadata.Record[artifact], pinnedIDs []object.Digest) ([]metadata.Record[artifact], error) {
+func (r ArtifactRoots) selectUnusedBundles(ctx context.Context, records []kv.Record[artifact], pinnedIDs []object.Digest) ([]kv.Record[artifact], error) {
 	isUsed := map[string]bool{}
 	err := r.Planner.visitPlans(ctx, records, pinnedIDs, func(stored *storedPlan) {
 		for _, key := range stored.bundleKeys {
 			isUsed[key.Hex()] = true
 		}
 	})
-	return slices.DeleteFunc(slices.Clone(records), func(record metadata.Record[artifact]) bool {
+	return slices.DeleteFunc(slices.Clone(records), func(record kv.Record[artifact]) bool {
 		return !record.Value.Plan.IsZero() || isUsed[record.Key]
 	}), err
 }
 
 // visitPlans visits the plans of records and of otherIDs once each, except those that are no longer stored.
-func (s *Service) visitPlans(ctx context.Context, records []metadata.Record[artifact], otherIDs []object.Digest, visit func(*storedPlan)) error {
+func (s *Service) visitPlans(ctx context.Context, records []kv.Record[artifact], otherIDs []object.Digest, visit func(*storedPlan)) error {
 	planIDs := slices.Clone(otherIDs)
 	for _, record := range records {
 		planIDs = append(planIDs, record.Value.Plan)
@@ -218,7 +219,7 @@ func (s *Service) visitPlans(ctx context.Context, records []metadata.Record[arti
 
 func isPlanLost(err error) bool { return protocol.HasCode(err, protocol.CodeNotFound) }
 
-func listManifests(records []metadata.Record[metadata.Version]) (map[object.Digest]bool, error) {
+func listManifests(records []kv.Record[metadata.Version]) (map[object.Digest]bool, error) {
 	manifests := map[object.Digest]bool{}
 	for _, record := range records {
 		version, err := manifest.DecodeVersion(record.Value.Content)
@@ -232,19 +233,19 @@ func listManifests(records []metadata.Record[metadata.Version]) (map[object.Dige
 	return manifests, nil
 }
 
-func (s *Service) deleteRecords(ctx context.Context, records []metadata.Record[artifact], conditions ...metadata.Condition) error {
+func (s *Service) deleteRecords(ctx context.Context, records []kv.Record[artifact], conditions ...kv.Condition) error {
 	_, err := gc.DeleteUnchanged(ctx, s.config.Metadata, s.artifactTable, records, conditions...)
 	return err
 }
 
 // getLatestPlanTable returns a table whose only record changes whenever a plan is recorded.
-func (s *Service) getLatestPlanTable() *metadata.Table[object.Digest] {
-	return metadata.NewTable[object.Digest](s.config.Metadata, "latest-plan")
+func (s *Service) getLatestPlanTable() *kv.Table[object.Digest] {
+	return kv.NewTable[object.Digest](s.config.Metadata.KV, "latest-plan")
 }
 
 // newArtifactWrites returns the operations that record result under key.
-func (s *Service) newArtifactWrites(key string, result artifact) []metadata.Operation {
-	writes := []metadata.Operation{s.artifactTable.Put(key, result)}
+func (s *Service) newArtifactWrites(key string, result artifact) []kv.Operation {
+	writes := []kv.Operation{s.artifactTable.Put(key, result)}
 	if !result.Plan.IsZero() {
 		writes = append(writes, s.getLatestPlanTable().Put(latestPlanKey, result.Plan))
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/cluster"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 const maxLoggedPathLength = 200
@@ -42,15 +42,15 @@ func (n *Node) authenticateRequest(request *http.Request) (access.Principal, err
 		}
 	})()
 
-	info, err := n.Metadata.AuthenticateToken(ctx, token)
-	if errors.Is(err, metadata.ErrUnavailable) && request.URL.Path == protocol.GetClusterStatus.Path {
+	info, err := n.Metadata.Tokens.AuthenticateToken(ctx, token)
+	if errors.Is(err, kv.ErrUnavailable) && request.URL.Path == protocol.GetClusterStatus.Path {
 		// The status must be able to report a lost quorum.
-		info, err = n.Metadata.AuthenticateCachedToken(token)
+		info, err = n.Metadata.Tokens.AuthenticateCachedToken(token)
 	}
 	if protocol.HasCode(err, protocol.CodeUnauthenticated) && refusalLogLimiter.Allow() {
 		n.logger.Warn("refused a token", "address", request.RemoteAddr, "path", protocol.TruncateText(request.URL.Path, maxLoggedPathLength), "error", err)
 	}
-	return access.Principal{Scope: info.Scope, Site: info.Site, Robot: info.Robot, TokenID: info.ID, IsSuspended: info.IsSuspended, Repositories: n.Metadata.ListAllowedRepositories(info)}, err
+	return access.Principal{Scope: info.Scope, Site: info.Site, Robot: info.Robot, TokenID: info.ID, IsSuspended: info.IsSuspended, Repositories: n.Metadata.Robots.ListAllowedRepositories(info)}, err
 }
 
 // authenticateStartupRequest is authenticateRequest for the routes that are served also while the services are closed.
@@ -84,7 +84,7 @@ func (n *Node) cancelOnRevocation(ctx context.Context, request *http.Request) (c
 	if token := getToken(request); token != "" && !slices.Contains([]string{protocol.RevokeToken.Path, protocol.ConfirmTokens.Path, protocol.ApplyRestoreStep.Path}, request.URL.Path) {
 		go func() {
 			defer cancel()
-			n.Metadata.WaitForRevocation(ctx, token)
+			n.Metadata.Tokens.WaitForRevocation(ctx, token)
 		}()
 	}
 	return ctx, cancel

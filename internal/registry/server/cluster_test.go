@@ -25,7 +25,7 @@ var stableTag = protocol.Reference{Repository: "app", Tag: "stable"}
 
 // createTag creates stableTag at sequence 1 and returns an admin client.
 func createTag(t testing.TB, cluster *servertest.Cluster) *client.Client {
-	_, err := cluster.Nodes[0].Metadata.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: "push", Repository: "app", Tag: "stable", Content: []byte("version")})
+	_, err := cluster.Nodes[0].Metadata.Versions.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: "push", Repository: "app", Tag: "stable", Content: []byte("version")})
 	require.NoError(t, err)
 	return cluster.NewClient(cluster.AdminToken)
 }
@@ -96,7 +96,7 @@ func TestRequestsAreRefusedWithoutQuorum(t *testing.T) {
 	registry := createTag(t, cluster)
 	cluster.StopNode(1)
 	cluster.StopNode(2)
-	_, err := cluster.Nodes[0].Metadata.Resolve(t.Context(), stableTag)
+	_, err := cluster.Nodes[0].Metadata.Tags.Resolve(t.Context(), stableTag)
 	requireCode(t, protocol.CodeUnavailable, err)
 	require.ErrorContains(t, err, "no quorum")
 	status := servertest.CallRoute(t, registry, protocol.GetClusterStatus, protocol.Empty{})

@@ -108,13 +108,13 @@ func TestTokenExpiresAndIsPrunedOnlyByUptime(t *testing.T) {
 	_, err := client.Call(t.Context(), admin, protocol.RevokeToken, newRevokeRequest(cluster.AdminToken))
 	require.ErrorContains(t, err, "last admin token that does not expire")
 
-	store.SetClock(func() time.Time { return time.Now().AddDate(1, 0, 0) })
+	store.Clock.SetClock(func() time.Time { return time.Now().AddDate(1, 0, 0) })
 	require.ErrorContains(t, checkToken(t, cluster, siteToken), "expired at")
 	require.NoError(t, checkToken(t, cluster, robot.Token))
 
-	require.NoError(t, store.PruneTokens(t.Context(), time.Hour))
+	require.NoError(t, store.Tokens.PruneTokens(t.Context(), time.Hour))
 	require.Len(t, servertest.CallRoute(t, admin, protocol.ListTokens, protocol.Empty{}), 4)
-	require.NoError(t, store.PruneTokens(t.Context(), 30*24*time.Hour))
+	require.NoError(t, store.Tokens.PruneTokens(t.Context(), 30*24*time.Hour))
 	require.Len(t, servertest.CallRoute(t, admin, protocol.ListTokens, protocol.Empty{}), 2)
 }
 
@@ -128,7 +128,7 @@ func TestRobotKeepsItsPatternsThroughARestore(t *testing.T) {
 	cluster.StopNode(0)
 	cluster.DataDirectories[0] = t.TempDir()
 	cluster.StartStoppedNodes()
-	require.NoError(t, cluster.Nodes[0].Metadata.AdvanceCounters(t.Context(), 1000))
+	require.NoError(t, cluster.Nodes[0].Metadata.Counters.AdvanceCounters(t.Context(), 1000))
 	require.NoError(t, renewIdentity(t, cluster, key, enrollment))
 
 	_, err := client.Call(t.Context(), cluster.NewClient(enrollment.Token), protocol.Resolve, protocol.Reference{Repository: "other", Tag: "stable"})

@@ -99,9 +99,9 @@ func bindWrite[Request, Response any](f *writeFixture, route protocol.Route[Requ
 // readState returns the records that the writes of writeCases change.
 func (f *writeFixture) readState() map[string]string {
 	store := f.Nodes[0].Metadata
-	records, err := store.ExportRecords(f.t.Context())
+	records, err := store.Backups.ExportRecords(f.t.Context())
 	assert.NoError(f.t, err)
-	nodes, err := store.ListNodes(f.t.Context())
+	nodes, err := store.Nodes.ListNodes(f.t.Context())
 	assert.NoError(f.t, err)
 	state := map[string]string{"nodes": string(protocol.Marshal(nodes))}
 	for _, record := range records {
@@ -155,7 +155,7 @@ func TestNoWriteCommitsAfterRevocationOfItsToken(t *testing.T) {
 			f := newWriteFixture(t, cluster)
 			write, expected := writeCases[name](f), make(chan map[string]string, 1)
 			f.afterAuthentication.Store(new(func() {
-				assert.NoError(t, f.Nodes[1].Metadata.RevokeToken(t.Context(), newRevokeRequest(f.token)))
+				assert.NoError(t, f.Nodes[1].Metadata.Tokens.RevokeToken(t.Context(), newRevokeRequest(f.token)))
 				expected <- f.readState()
 			}))
 			require.ErrorContains(t, write.send(), "is revoked")

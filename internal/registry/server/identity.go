@@ -19,11 +19,11 @@ const maxRobotAddressLength = 300
 
 // getTrust includes rotations with which only other nodes have been restarted.
 func (n *Node) getTrust(context.Context, protocol.Empty) (protocol.Trust, error) {
-	return n.credentials.Trust.ApplyChain(n.Metadata.GetTrustUpdate("").Chain), nil
+	return n.credentials.Trust.ApplyChain(n.Metadata.Trust.GetTrustUpdate("").Chain), nil
 }
 
 func (n *Node) getTrustChain(context.Context, protocol.Empty) (protocol.TrustChain, error) {
-	return n.Metadata.GetTrustUpdate("").Chain, nil
+	return n.Metadata.Trust.GetTrustUpdate("").Chain, nil
 }
 
 func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) (enrollment protocol.Enrollment, err error) {
@@ -36,13 +36,13 @@ func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) 
 		return enrollment, err
 	}
 
-	robot, token, err := n.Metadata.EnrollRobot(ctx, protocol.TokenInfo{Site: caller.Site, Repositories: caller.Repositories}, request)
+	robot, token, err := n.Metadata.Robots.EnrollRobot(ctx, protocol.TokenInfo{Site: caller.Site, Repositories: caller.Repositories}, request)
 	if err != nil {
 		return enrollment, err
 	}
-	enrollment = protocol.Enrollment{Site: robot.Site, Robot: robot.Name, Token: token, FormerNames: robot.FormerNames, Update: n.Metadata.GetTrustUpdate(robot.Site)}
+	enrollment = protocol.Enrollment{Site: robot.Site, Robot: robot.Name, Token: token, FormerNames: robot.FormerNames, Update: n.Metadata.Trust.GetTrustUpdate(robot.Site)}
 	enrollment.Trust = n.credentials.Trust.ApplyChain(enrollment.Update.Chain)
-	for _, peer := range n.Metadata.ListRobots(robot.Site) {
+	for _, peer := range n.Metadata.Robots.ListRobots(robot.Site) {
 		if peer.IsActive() && peer.Address != "" && peer.Name != robot.Name && !slices.Contains(robot.FormerNames, peer.Name) {
 			enrollment.PeerAddresses = append(enrollment.PeerAddresses, peer.Address)
 		}
@@ -83,7 +83,7 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 	if !trust.UpdateKey.Equal(n.credentials.Trust.UpdateKey) {
 		return renewal, protocol.Errorf(protocol.CodeUnavailable, "node %s has not been restarted with the newest keys", n.config.Name)
 	}
-	if renewal.CounterFloor, err = n.Metadata.RecoverRevocations(ctx, n.selectValidLists(request.Revocations, trust)); err != nil {
+	if renewal.CounterFloor, err = n.Metadata.Robots.RecoverRevocations(ctx, n.selectValidLists(request.Revocations, trust)); err != nil {
 		return renewal, err
 	}
 
@@ -98,7 +98,7 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 	})
 	robot.Repositories = leaf.Subject.Organization
 	robot.PatternsVersion, _ = strconv.ParseUint(leaf.Subject.SerialNumber, 10, 64) // It is absent for 0.
-	robot, err = n.Metadata.ConfirmRobot(ctx, robot, request, isCertified)
+	robot, err = n.Metadata.Robots.ConfirmRobot(ctx, robot, request, isCertified)
 	if errors.Is(err, metadata.ErrEnrolledElsewhere) && request.AcceptsChanges {
 		return protocol.Renewal{IsEnrolledElsewhere: true}, nil
 	}

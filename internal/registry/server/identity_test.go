@@ -9,6 +9,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -51,9 +52,9 @@ func checkToken(t *testing.T, cluster *servertest.Cluster, token string) error {
 
 func listActiveRobots(t *testing.T, cluster *servertest.Cluster) (names []string) {
 	store := cluster.Nodes[0].Metadata
-	require.NoError(t, store.SyncRobots(t.Context()))
-	for _, site := range store.ListSites() {
-		for _, robot := range store.ListRobots(site) {
+	require.NoError(t, store.Robots.SyncRobots(t.Context()))
+	for _, site := range store.Robots.ListSites() {
+		for _, robot := range store.Robots.ListRobots(site) {
 			if robot.IsActive() {
 				names = append(names, site+"/"+robot.Name)
 			}
@@ -130,8 +131,8 @@ func TestRenamedMovedAndWipedRobotsKeepOneEnrollment(t *testing.T) {
 	require.Len(t, listActiveRobots(t, cluster), 2)
 
 	servertest.CallRoute(t, admin, protocol.RevokeRobot, protocol.RobotRequest{Site: "harbor", Robot: returned.Robot})
-	require.NoError(t, cluster.Nodes[0].Metadata.SyncRobots(t.Context()))
-	list, err := cluster.Nodes[0].Metadata.GetTrustUpdate("depot").Revocations.Verify(original.Trust)
+	require.NoError(t, cluster.Nodes[0].Metadata.Robots.SyncRobots(t.Context()))
+	list, err := cluster.Nodes[0].Metadata.Trust.GetTrustUpdate("depot").Revocations.Verify(original.Trust)
 	require.NoError(t, err)
 	require.Len(t, list.Keys, 1, "the former site refuses the certificate that it issued")
 }
@@ -167,7 +168,7 @@ func TestRenewalNeedsKeyAndCertificate(t *testing.T) {
 	require.ErrorContains(t, renew(key, enrollment.Certificate, "unknown"), "is not enrolled")
 
 	const floor = 1000
-	require.NoError(t, cluster.Nodes[0].Metadata.AdvanceCounters(t.Context(), floor))
+	require.NoError(t, cluster.Nodes[0].Metadata.Counters.AdvanceCounters(t.Context(), floor))
 	require.ErrorContains(t, renew(key, enrollment.Certificate, cluster.AdminToken), "does not belong to robot")
 	require.ErrorContains(t, renew(key, foreign.Certificate, "unknown"), "is not enrolled")
 	require.NoError(t, renew(key, enrollment.Certificate, "unknown"))
@@ -214,10 +215,10 @@ func TestRobotWhoseNameARestoreHasReturnedGetsASuffix(t *testing.T) {
 	cluster, key := servertest.Start(t, 1), generateKey(t)
 	depot, store := newEnroller(t, cluster, "depot"), cluster.Nodes[0].Metadata
 	replacement := depot.enrollRobot(key, protocol.EnrollRequest{Robot: "picker"})
-	_, err := store.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{metadata.NewTable[metadata.Robot](store, "robots").Delete("depot/picker")}})
+	_, err := store.KV.Commit(t.Context(), kv.Transaction{Then: []kv.Operation{kv.NewTable[metadata.Robot](store.KV, "robots").Delete("depot/picker")}})
 	require.NoError(t, err)
 	depot.enrollRobot(generateKey(t), protocol.EnrollRequest{Robot: "picker"})
-	require.NoError(t, store.AdvanceCounters(t.Context(), 1000))
+	require.NoError(t, store.Counters.AdvanceCounters(t.Context(), 1000))
 
 	name := renewAcceptingChanges(t, cluster, key, replacement)
 	require.Equal(t, name, renewAcceptingChanges(t, cluster, key, replacement), "the first answer was lost")

@@ -117,7 +117,7 @@ func TestForcedNodeServesOnlyAdvancedSequences(t *testing.T) {
 	override.Go(func() { overrideQuorum(t, cluster, 0) })
 	defer override.Wait()
 	waitUntilServing()
-	tags, err := cluster.Nodes[0].Metadata.ListTags(t.Context(), "app")
+	tags, err := cluster.Nodes[0].Metadata.Tags.ListTags(t.Context(), "app")
 	require.NoError(t, err)
 	require.NotEmpty(t, tags)
 	for _, tag := range tags {
@@ -144,7 +144,7 @@ func TestForcedQuorumEndsDuringAnUnfinishedRestore(t *testing.T) {
 	cluster := servertest.Start(t, 3)
 	registry := cluster.NewClient(cluster.AdminToken)
 	servertest.CallRoute(t, registry, protocol.ApplyRestoreStep, protocol.RestoreStep{RestoreID: "id", CallerKey: metadata.GetTokenRecordKey(cluster.AdminToken)})
-	_, err := cluster.Nodes[0].Metadata.ReadRevision(t.Context())
+	_, err := cluster.Nodes[0].Metadata.KV.ReadRevision(t.Context())
 	require.NoError(t, err)
 	stopNodes(cluster, 0, 1, 2)
 
@@ -160,7 +160,7 @@ func TestRemovedPairLearnsOfForcedQuorum(t *testing.T) {
 	terminateNode(t, cluster, 1)
 	cluster.StopNode(2)
 	startForced(t, cluster, 0)
-	require.NoError(t, cluster.Nodes[0].Metadata.UpdateNodes(t.Context(), func(nodes []metadata.Node) ([]metadata.Node, error) { return nodes[:1], nil }))
+	require.NoError(t, cluster.Nodes[0].Metadata.Nodes.UpdateNodes(t.Context(), func(nodes []metadata.Node) ([]metadata.Node, error) { return nodes[:1], nil }))
 	cluster.StopNode(0) // After a restart, the node has certainly applied the removal.
 	cluster.LaunchNodes(0)()
 

@@ -8,23 +8,23 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
 // loseEnrollments calls enroll, and then resets all robots and tokens as a forced quorum may.
 func loseEnrollments(t *testing.T, cluster *servertest.Cluster, enroll func()) {
 	store := cluster.Nodes[0].Metadata
-	revision, err := store.ReadRevision(t.Context())
+	revision, err := store.KV.ReadRevision(t.Context())
 	require.NoError(t, err)
 	enroll()
-	var reset metadata.Transaction
+	var reset kv.Transaction
 	for _, name := range []string{"robots", "tokens"} {
-		table := metadata.NewTable[any](store, name)
+		table := kv.NewTable[any](store.KV, name)
 		records, _, err := table.List(t.Context(), "")
 		require.NoError(t, err)
 		for _, record := range records {
-			saved, err := table.Get(metadata.AtRevision(t.Context(), revision), record.Key)
+			saved, err := table.Get(kv.AtRevision(t.Context(), revision), record.Key)
 			require.NoError(t, err)
 			if saved.Exists() {
 				reset.Then = append(reset.Then, table.Put(saved.Key, saved.Value))
@@ -33,11 +33,11 @@ func loseEnrollments(t *testing.T, cluster *servertest.Cluster, enroll func()) {
 			}
 		}
 	}
-	_, err = store.Commit(t.Context(), reset)
+	_, err = store.KV.Commit(t.Context(), reset)
 	require.NoError(t, err)
-	floor, err := store.GetCounterFloor(t.Context())
+	floor, err := store.Counters.GetCounterFloor(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, store.AdvanceCounters(t.Context(), floor+1000))
+	require.NoError(t, store.Counters.AdvanceCounters(t.Context(), floor+1000))
 }
 
 func TestLatestPatternsOfARobotSurviveLostWrites(t *testing.T) {
@@ -53,7 +53,7 @@ func TestLatestPatternsOfARobotSurviveLostWrites(t *testing.T) {
 
 		for _, enrollment := range []protocol.Enrollment{latest, earlier} {
 			require.NoError(t, renewIdentity(t, cluster, key, enrollment))
-			token, err := cluster.Nodes[0].Metadata.AuthenticateToken(t.Context(), latest.Token)
+			token, err := cluster.Nodes[0].Metadata.Tokens.AuthenticateToken(t.Context(), latest.Token)
 			require.NoError(t, err)
 			require.EqualValues(t, patterns[1], token.Repositories)
 		}
@@ -74,8 +74,8 @@ func TestRobotWithLostEnrollmentCanBeRevokedByName(t *testing.T) {
 		_, err := revokePicker(t, cluster)
 		require.Equal(t, hasEarlierKey, err == nil, "error: %v", err)
 		require.ErrorContains(t, renewIdentity(t, cluster, key, enrollment), "is revoked")
-		require.NoError(t, cluster.Nodes[0].Metadata.SyncRobots(t.Context()))
-		list, err := cluster.Nodes[0].Metadata.GetTrustUpdate("depot").Revocations.Verify(enrollment.Trust)
+		require.NoError(t, cluster.Nodes[0].Metadata.Robots.SyncRobots(t.Context()))
+		list, err := cluster.Nodes[0].Metadata.Trust.GetTrustUpdate("depot").Revocations.Verify(enrollment.Trust)
 		require.NoError(t, err)
 		require.Contains(t, list.Keys, object.ComputeDigest(protocol.EncodeRobotKey(key)))
 
@@ -115,8 +115,8 @@ func TestRevocationOfLostReplacementRevokesSiteTokensOnce(t *testing.T) {
 		token := cluster.CreateToken(protocol.ScopeSite, "depot")
 		_, err = revokePicker(t, cluster)
 		require.NoError(t, err)
-		require.NoError(t, cluster.Nodes[0].Metadata.SyncRobots(t.Context()))
-		_, err = cluster.Nodes[0].Metadata.AuthenticateToken(t.Context(), token)
+		require.NoError(t, cluster.Nodes[0].Metadata.Robots.SyncRobots(t.Context()))
+		_, err = cluster.Nodes[0].Metadata.Tokens.AuthenticateToken(t.Context(), token)
 		require.Equal(t, isRevocationExpected, err != nil, "error: %v", err)
 	}
 }

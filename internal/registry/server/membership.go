@@ -40,7 +40,7 @@ func (d ClusterDirectory) WriteAddedNode(status protocol.ClusterStatus, added No
 
 // registerNode records this node's address and release, and follows the list of nodes from then on.
 func (n *Node) registerNode(ctx context.Context) error {
-	if err := n.Metadata.CheckFormatVersion(ctx); err != nil {
+	if err := n.Metadata.Format.CheckFormatVersion(ctx); err != nil {
 		return err
 	}
 	if err := n.recordNode(ctx); err != nil {
@@ -48,20 +48,20 @@ func (n *Node) registerNode(ctx context.Context) error {
 	}
 	n.deferStop(n.maintainOwnRecord())
 
-	return n.Metadata.FollowNodes(ctx, func(nodes []metadata.Node) {
+	return n.Metadata.Nodes.FollowNodes(ctx, func(nodes []metadata.Node) {
 		n.nodes.Store(&nodes)
 		n.member.SetNodes(nodes)
 	})
 }
 
 func (n *Node) recordNode(ctx context.Context) error {
-	if err := n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
+	if err := n.Metadata.Nodes.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
 		nodes = n.recordOwnAddress(nodes)
 		return nodes, n.detectRelease1Nodes(ctx, nodes)
 	}); err != nil {
 		return err
 	}
-	return n.Metadata.CompleteUpgrade(ctx)
+	return n.Metadata.Format.CompleteUpgrade(ctx)
 }
 
 // recordStartedNodes lets each added node join that answers for the first time.
@@ -73,7 +73,7 @@ func (n *Node) recordStartedNodes(ctx context.Context) {
 			if !added.IsUnstarted || n.queryNodeStatus(ctx, added).State == protocol.NodeUnreachable {
 				return
 			}
-			_ = n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) { // The next call repeats it.
+			_ = n.Metadata.Nodes.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) { // The next call repeats it.
 				if index := slices.Index(nodes, added); index >= 0 {
 					nodes[index].IsUnstarted = false
 				}
@@ -99,7 +99,7 @@ func (n *Node) recordOwnAddress(nodes []metadata.Node) []metadata.Node {
 
 // updateNodes refuses a result that is not a valid cluster.
 func (n *Node) updateNodes(ctx context.Context, modify func([]metadata.Node) ([]metadata.Node, error)) error {
-	return n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
+	return n.Metadata.Nodes.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
 		nodes, err := modify(nodes)
 		if err != nil {
 			return nil, err
@@ -122,7 +122,7 @@ func (n *Node) addNode(ctx context.Context, request protocol.AddNodeRequest) err
 			return nodes, nil
 		}
 		// The node may run any release that accepts the metadata, until it records its own.
-		version, err := n.Metadata.GetMinFormatVersion(ctx)
+		version, err := n.Metadata.Format.GetMinFormatVersion(ctx)
 		node := added.toNode()
 		node.FormatVersion = version
 		node.IsUnstarted = version >= metadata.Release3FormatVersion // Release 2 would admit such a node.
@@ -157,7 +157,7 @@ func (n *Node) removeNode(ctx context.Context, request protocol.RemoveNodeReques
 		return err
 	}
 	// This node's own eviction may interrupt CompleteUpgrade. The next start of a node repeats it.
-	if err := n.Metadata.CompleteUpgrade(ctx); err != nil && request.Name != n.config.Name {
+	if err := n.Metadata.Format.CompleteUpgrade(ctx); err != nil && request.Name != n.config.Name {
 		return err
 	}
 	return n.member.WaitForEviction(ctx, request.Name)

@@ -191,6 +191,6 @@ func TestAddedNodeJoinsWithOutdatedAddresses(t *testing.T) {
 	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.AddNode, protocol.AddNodeRequest(added))
 
 	cluster.StartStoppedNodes()
-	_, err := cluster.Nodes[3].Metadata.ReadRevision(t.Context())
+	_, err := cluster.Nodes[3].Metadata.KV.ReadRevision(t.Context())
 	require.NoError(t, err)
 }

@@ -38,7 +38,7 @@ func stopNodes(cluster *servertest.Cluster, indexes ...int) {
 
 // terminateNode stops a node that has a quorum as SIGTERM does.
 func terminateNode(t *testing.T, cluster *servertest.Cluster, index int) {
-	_, err := cluster.Nodes[index].Metadata.ReadRevision(t.Context())
+	_, err := cluster.Nodes[index].Metadata.KV.ReadRevision(t.Context())
 	require.NoError(t, err)
 	terminated, cancel := context.WithCancel(t.Context())
 	cancel()

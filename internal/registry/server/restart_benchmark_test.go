@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
@@ -17,13 +17,13 @@ func BenchmarkRestart(b *testing.B) {
 		for _, indexes := range [][]int{{0}, {0, 1, 2}} {
 			b.Run(fmt.Sprintf("%d-records/%d-nodes", recordCount, len(indexes)), func(b *testing.B) {
 				cluster := servertest.Start(b, 3)
-				table := metadata.NewTable[[]byte](cluster.Nodes[0].Metadata, "padding")
+				table := kv.NewTable[[]byte](cluster.Nodes[0].Metadata.KV, "padding")
 				for index := 0; index < recordCount; {
-					var transaction metadata.Transaction
+					var transaction kv.Transaction
 					for ; len(transaction.Then) < 100; index++ {
 						transaction.Then = append(transaction.Then, table.Put(strconv.Itoa(index), make([]byte, 800)))
 					}
-					_, err := cluster.Nodes[0].Metadata.Commit(b.Context(), transaction)
+					_, err := cluster.Nodes[0].Metadata.KV.Commit(b.Context(), transaction)
 					require.NoError(b, err)
 				}
 

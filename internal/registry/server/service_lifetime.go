@@ -13,7 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/dashboard"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // serviceSet describes the open services. lifetime ends when they begin to close.
@@ -55,7 +55,7 @@ func (n *Node) openServicesWithRetry(ctx context.Context) error {
 			services.lifetime, services.end = context.WithCancel(context.Background())
 			n.services.Store(services)
 		}
-		if !errors.Is(err, metadata.ErrUnavailable) {
+		if !errors.Is(err, kv.ErrUnavailable) {
 			return err
 		}
 		n.logger.Warn("waiting for metadata", "error", err)

@@ -76,10 +76,10 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	}
 	n.fleet = fleetService
 	n.deferStop(fleetService.Start())
-	n.Metadata.SetClock(fleetService.Now)
-	n.Metadata.StartTokenPruning()
+	n.Metadata.Clock.SetClock(fleetService.Now)
+	n.Metadata.Tokens.StartTokenPruning()
 	n.platformGuard = ingest.PlatformGuard{Metadata: n.Metadata, ListFollowerPlatforms: fleetService.ListFollowerPlatforms, Pages: n.Packs}
-	n.Metadata.StartAuditPruning()
+	n.Metadata.Audit.StartAuditPruning()
 	fleetService.RegisterRoutes(router)
 	dashboard.RegisterRoutes(router, fleetService.GetStatus)
 	n.Collector.AddRootProvider(gc.ImageLister(fleetService.ListReportedVersions))
@@ -121,7 +121,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 }
 
 func (n *Node) listEndpoints(ctx context.Context) (endpoints []string, err error) {
-	nodes, err := n.Metadata.ListNodes(ctx)
+	nodes, err := n.Metadata.Nodes.ListNodes(ctx)
 	for _, node := range nodes {
 		endpoints = append(endpoints, node.Endpoint)
 	}
@@ -140,16 +140,17 @@ func (n *Node) openMetadata(ctx context.Context) (err error) {
 	if err := n.registerNode(ctx); err != nil {
 		return err
 	}
-	if err := n.Metadata.PublishTrustChain(ctx, n.credentials.Chain); err != nil {
+	if err := n.Metadata.Trust.PublishTrustChain(ctx, n.credentials.Chain); err != nil {
 		return err
 	}
 
-	if err := n.Metadata.BeginEpoch(ctx, n.epoch); err != nil {
+	if err := n.Metadata.Counters.BeginEpoch(ctx, n.epoch); err != nil {
 		return err
 	}
 
-	n.Metadata.StartRequestPruning()
-	n.Metadata.StartUptimeCounter()
-	_, err = n.Metadata.CreateToken(ctx, protocol.CreateTokenRequest{Hash: n.config.AdminTokenHash, Scope: protocol.ScopeAdmin, Description: "first admin token"})
+	n.Metadata.KV.StartRequestPruning()
+	n.Metadata.Clock.StartUptimeCounter()
+	n.Metadata.Format.StartConversionRetries()
+	_, err = n.Metadata.Tokens.CreateToken(ctx, protocol.CreateTokenRequest{Hash: n.config.AdminTokenHash, Scope: protocol.ScopeAdmin, Description: "first admin token"})
 	return err
 }

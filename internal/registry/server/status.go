@@ -42,7 +42,7 @@ func (n *Node) getNodeStatus(ctx context.Context, _ protocol.Empty) (protocol.No
 	status := protocol.NodeStatus{State: protocol.NodeJoining, Error: n.getWaitReason()}
 	_ = n.useServices(ctx, func(ctx context.Context) error { // Without services, the node is joining.
 		status = n.probeQuorum(ctx)
-		status.RobotTrustSignatures, status.RobotsWithUnprovenKeys = n.Metadata.GetRobotTrustSignatures(), n.leases.ListRobotsWithUnprovenKeys()
+		status.RobotTrustSignatures, status.RobotsWithUnprovenKeys = n.Metadata.Trust.GetRobotTrustSignatures(), n.leases.ListRobotsWithUnprovenKeys()
 		if err := n.Packs.CheckHealth(); err != nil {
 			status.StorageError = err.Error()
 		}
@@ -56,7 +56,7 @@ func (n *Node) getNodeStatus(ctx context.Context, _ protocol.Empty) (protocol.No
 func (n *Node) listNodes(ctx context.Context) ([]metadata.Node, error) {
 	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
 	defer cancel()
-	nodes, err := n.Metadata.ListNodes(ctx)
+	nodes, err := n.Metadata.Nodes.ListNodes(ctx)
 	if err != nil {
 		return n.member.ListNodes(), err
 	}
@@ -79,7 +79,7 @@ func (n *Node) probeQuorum(ctx context.Context) protocol.NodeStatus {
 func (n *Node) checkQuorum(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
 	defer cancel()
-	_, err := n.Metadata.ReadRevision(ctx)
+	_, err := n.Metadata.KV.ReadRevision(ctx)
 	return err
 }
 
@@ -116,14 +116,14 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 	nodes, err := n.listNodes(ctx)
 	status := n.queryNodeStatuses(ctx, nodes)
 	if status.HasQuorum && err != nil {
-		if nodes, err = n.Metadata.ListNodes(ctx); err == nil {
+		if nodes, err = n.Metadata.Nodes.ListNodes(ctx); err == nil {
 			status = n.queryNodeStatuses(ctx, nodes)
 		}
 	}
 	if status.HasQuorum = status.HasQuorum && err == nil; !status.HasQuorum {
 		return status, nil
 	}
-	_, restoreErr := n.Metadata.ExcludeRestore(ctx)
+	_, restoreErr := n.Metadata.Backups.ExcludeRestore(ctx)
 	status.IsRestoring = errors.Is(restoreErr, metadata.ErrRestoring)
 	if status.AwaitedRobot, err = n.fleet.FindAwaitedRobot(ctx, status.Nodes); err != nil {
 		return status, err

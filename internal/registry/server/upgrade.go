@@ -17,12 +17,12 @@ const ownRecordCheckInterval = time.Second
 // version, so a machine that runs it in place of an upgraded node keeps that node's. A node that does not answer counts
 // as one of release 1 until its maintainOwnRecord, unless the cluster is so new that no node has served.
 func (n *Node) detectRelease1Nodes(ctx context.Context, nodes []metadata.Node) error {
-	if version, err := n.Metadata.GetMinFormatVersion(ctx); err != nil || version >= metadata.Release2FormatVersion {
+	if version, err := n.Metadata.Format.GetMinFormatVersion(ctx); err != nil || version >= metadata.Release2FormatVersion {
 		return err
 	}
 	// A node records the admin token before it serves, and after the format version, which is therefore read again.
-	tokens, tokenErr := n.Metadata.ListTokens(ctx)
-	version, versionErr := n.Metadata.GetMinFormatVersion(ctx)
+	tokens, tokenErr := n.Metadata.Tokens.ListTokens(ctx)
+	version, versionErr := n.Metadata.Format.GetMinFormatVersion(ctx)
 	if err := errors.Join(tokenErr, versionErr); err != nil || version >= metadata.Release2FormatVersion {
 		return err
 	}

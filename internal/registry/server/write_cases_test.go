@@ -191,7 +191,7 @@ func (f *writeFixture) reserveNode() protocol.AddNodeRequest {
 	}
 	request := protocol.AddNodeRequest{Name: f.getName(), Address: reserveAddress(), RaftAddress: reserveAddress()}
 	f.t.Cleanup(func() {
-		require.NoError(f.t, f.Nodes[0].Metadata.UpdateNodes(context.Background(), func(nodes []metadata.Node) ([]metadata.Node, error) {
+		require.NoError(f.t, f.Nodes[0].Metadata.Nodes.UpdateNodes(context.Background(), func(nodes []metadata.Node) ([]metadata.Node, error) {
 			return slices.DeleteFunc(nodes, func(node metadata.Node) bool { return node.Name == request.Name }), nil
 		}))
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
@@ -40,7 +41,7 @@ type Index struct {
 	// pages is the source of the manifests that a search reads.
 	pages object.Source
 	// versions has the existing versions, and deletedVersions those that sites may still hold.
-	versions, deletedVersions *metadata.Mirror[version]
+	versions, deletedVersions *kv.Mirror[version]
 
 	mutex sync.RWMutex
 	// repositories is keyed by manifest. It only grows, because a repository's tokens could read whatever it once had.
@@ -52,10 +53,10 @@ type Index struct {
 // NewIndex returns an Index that stays current until store closes.
 func NewIndex(ctx context.Context, store *metadata.Store, packs *packstore.Store) (_ *Index, err error) {
 	x := &Index{metadata: store, packs: packs, pages: packs, repositories: map[object.Digest][]string{}, firstVersions: map[object.Digest]metadata.Version{}}
-	if x.versions, err = metadata.NewMirror(ctx, metadata.NewView[version](store.Versions())); err != nil {
+	if x.versions, err = kv.NewMirror(ctx, kv.NewView[version](store.Versions.Table())); err != nil {
 		return nil, err
 	}
-	if x.deletedVersions, err = metadata.NewMirror(ctx, metadata.NewView[version](store.DeletedVersions())); err != nil {
+	if x.deletedVersions, err = kv.NewMirror(ctx, kv.NewView[version](store.Versions.DeletedVersions())); err != nil {
 		return nil, err
 	}
 
@@ -64,7 +65,7 @@ func NewIndex(ctx context.Context, store *metadata.Store, packs *packstore.Store
 	return x, nil
 }
 
-func (x *Index) addVersion(record metadata.Record[version]) {
+func (x *Index) addVersion(record kv.Record[version]) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for _, root := range record.Value.manifests {
@@ -151,7 +152,7 @@ func (x *Index) findUnlisted(ctx context.Context, patterns protocol.RepositoryPa
 	}
 
 	hidden := slices.DeleteFunc(slices.Clone(roots), isVisible)
-	for _, mirror := range []*metadata.Mirror[version]{x.versions, x.deletedVersions} {
+	for _, mirror := range []*kv.Mirror[version]{x.versions, x.deletedVersions} {
 		if len(hidden) == 0 {
 			break
 		}

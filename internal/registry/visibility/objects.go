@@ -108,7 +108,7 @@ func (s *search) searchVersions(ctx context.Context, versions []object.Digest, s
 // resolveSources returns the versions of those sources that exist in the repositories of the caller of ctx.
 func (x *Index) resolveSources(ctx context.Context, sources []protocol.Reference) (digests []object.Digest) {
 	for _, source := range access.SelectAllowed(ctx, slices.Clone(sources), func(source protocol.Reference) string { return source.Repository }) {
-		if resolution, err := x.metadata.Resolve(ctx, source); err == nil {
+		if resolution, err := x.metadata.Tags.Resolve(ctx, source); err == nil {
 			digests = append(digests, object.ComputeDigest(resolution.Version))
 		}
 	}

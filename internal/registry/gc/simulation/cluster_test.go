@@ -142,7 +142,7 @@ func (n *node) startServices() (err error) {
 		return err
 	}
 	t.Cleanup(n.metadata.Close)
-	if _, err = n.metadata.Nodes().Update(ctx, n.name, func(member metadata.Node) metadata.Node {
+	if _, err = n.metadata.Nodes.Table().Update(ctx, n.name, func(member metadata.Node) metadata.Node {
 		member.Name, member.Endpoint = n.name, "https://"+n.name
 		return member
 	}); err != nil {

@@ -128,9 +128,9 @@ func pushVersion(ctx context.Context, n *node, random *rand.Rand) {
 // moveTag tags an existing version, which races with its deletion by retention.
 func moveTag(ctx context.Context, n *node, random *rand.Rand) {
 	time.Sleep(drawDuration(random, 500*time.Millisecond))
-	if versions, _, _ := n.metadata.Versions().List(ctx, ""); len(versions) > 0 {
+	if versions, _, _ := n.metadata.Versions.Table().List(ctx, ""); len(versions) > 0 {
 		source := versions[random.IntN(len(versions))].Value.Reference()
-		_, _ = n.metadata.SetTag(ctx, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: source, Target: drawTag(random)})
+		_, _ = n.metadata.Tags.SetTag(ctx, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: source, Target: drawTag(random)})
 	}
 }
 
@@ -168,7 +168,7 @@ func injectFault(ctx context.Context, n *node, random *rand.Rand) {
 	case 8:
 		n.rollBackDisk(random)
 	default:
-		_, _ = n.metadata.Nodes().Update(ctx, "node0", func(member metadata.Node) metadata.Node {
+		_, _ = n.metadata.Nodes.Table().Update(ctx, "node0", func(member metadata.Node) metadata.Node {
 			member.IsDraining = !member.IsDraining
 			return member
 		})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/cluster"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -30,13 +31,13 @@ func NewStore(t testing.TB) *metadata.Store {
 }
 
 // StartBackend starts an etcd member that opens no socket and stops when the test ends.
-func StartBackend(t testing.TB) metadata.Backend {
+func StartBackend(t testing.TB) kv.Backend {
 	t.Helper()
 	return StartBackendWithQuota(t, 0)
 }
 
 // StartBackendWithQuota is StartBackend with cluster.Config.QuotaBytes.
-func StartBackendWithQuota(t testing.TB, quotaBytes int64) metadata.Backend {
+func StartBackendWithQuota(t testing.TB, quotaBytes int64) kv.Backend {
 	t.Helper()
 	member, err := cluster.NewMember(cluster.Config{
 		Directory:  filepath.Join(t.TempDir(), "etcd"),
@@ -51,7 +52,7 @@ func StartBackendWithQuota(t testing.TB, quotaBytes int64) metadata.Backend {
 }
 
 // OpenStore opens the store of one node. Several nodes may share a backend.
-func OpenStore(t testing.TB, backend metadata.Backend, nodeName string) *metadata.Store {
+func OpenStore(t testing.TB, backend kv.Backend, nodeName string) *metadata.Store {
 	t.Helper()
 	store, err := metadata.Open(t.Context(), backend, metadata.Options{
 		Signer:   Signer,
@@ -61,4 +62,12 @@ func OpenStore(t testing.TB, backend metadata.Backend, nodeName string) *metadat
 	require.NoError(t, err)
 	t.Cleanup(store.Close)
 	return store
+}
+
+// CommitOperations commits operations unconditionally, and returns their revision.
+func CommitOperations(t *testing.T, store *metadata.Store, operations ...kv.Operation) int64 {
+	t.Helper()
+	revision, err := store.KV.Commit(t.Context(), kv.Transaction{Then: operations})
+	require.NoError(t, err)
+	return revision
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
@@ -64,24 +65,24 @@ func (p Pack) GetFile(listed Replica) replica.File {
 }
 
 // Record is a Pack with its revision.
-type Record = metadata.Record[Pack]
+type Record = kv.Record[Pack]
 
 // Catalog writes pack records and mirrors them in memory. It is safe for concurrent use.
 type Catalog struct {
-	*metadata.Mirror[Pack]
+	*kv.Mirror[Pack]
 	store       *metadata.Store
-	table       *metadata.Table[Pack]
-	retirements *metadata.Table[Retirement]
+	table       *kv.Table[Pack]
+	retirements *kv.Table[Retirement]
 }
 
 // Open loads the catalog, which stays current until store closes.
 func Open(ctx context.Context, store *metadata.Store) (*Catalog, error) {
-	table := metadata.NewTable[Pack](store, "packs")
-	mirror, err := metadata.NewMirror(ctx, table)
+	table := kv.NewTable[Pack](store.KV, "packs")
+	mirror, err := kv.NewMirror(ctx, table)
 	if err != nil {
 		return nil, fmt.Errorf("load the pack catalog: %w", err)
 	}
-	return &Catalog{Mirror: mirror, store: store, table: table, retirements: metadata.NewTable[Retirement](store, "retired-replicas")}, nil
+	return &Catalog{Mirror: mirror, store: store, table: table, retirements: kv.NewTable[Retirement](store.KV, "retired-replicas")}, nil
 }
 
 // GetPack returns the mirrored record of a pack. Its state is zero if the pack is absent.
@@ -150,9 +151,9 @@ func (c *Catalog) TrimReplicas(ctx context.Context, record Record, kept []Replic
 // Condemn irreversibly condemns the live packs among packIDs and then increments the generation. After it
 // returns, no reference that was confirmed in one of packIDs can be committed, whichever node condemned the pack.
 func (c *Catalog) Condemn(ctx context.Context, packIDs []uuid.UUID) error {
-	err := c.advanceState(ctx, packIDs, Live, func(record Record) []metadata.Operation {
+	err := c.advanceState(ctx, packIDs, Live, func(record Record) []kv.Operation {
 		record.Value.State = Condemned
-		return []metadata.Operation{c.table.Put(record.Key, record.Value)}
+		return []kv.Operation{c.table.Put(record.Key, record.Value)}
 	})
 	if err != nil {
 		return err
@@ -161,15 +162,15 @@ func (c *Catalog) Condemn(ctx context.Context, packIDs []uuid.UUID) error {
 }
 
 func (c *Catalog) incrementGeneration(ctx context.Context) error {
-	generation, err := c.store.GetGeneration(ctx)
+	generation, err := c.store.Versions.GetGeneration(ctx)
 	if err != nil {
 		return err
 	}
-	_, err = c.store.Commit(ctx, metadata.Transaction{
-		If:   []metadata.Condition{c.store.IfGeneration(generation)},
-		Then: []metadata.Operation{c.store.IncrementGeneration(generation)},
+	_, err = c.store.KV.Commit(ctx, kv.Transaction{
+		If:   []kv.Condition{c.store.Versions.IfGeneration(generation)},
+		Then: []kv.Operation{c.store.Versions.IncrementGeneration(generation)},
 	})
-	if errors.Is(err, metadata.ErrConflict) {
+	if errors.Is(err, kv.ErrConflict) {
 		return nil // Another collector incremented the generation during this call.
 	}
 	return err
@@ -185,14 +186,14 @@ func (c *Catalog) AbortUploads(ctx context.Context, packIDs []uuid.UUID) error {
 	return c.advanceState(ctx, packIDs, Uploading, c.newDeletion)
 }
 
-func (c *Catalog) newDeletion(record Record) []metadata.Operation {
+func (c *Catalog) newDeletion(record Record) []kv.Operation {
 	return append(c.retireReplicas(record.Value, nil), c.table.Delete(record.Key))
 }
 
 // advanceState commits newWrites for each of packIDs that has the expected state.
-func (c *Catalog) advanceState(ctx context.Context, packIDs []uuid.UUID, expected State, newWrites func(Record) []metadata.Operation) error {
+func (c *Catalog) advanceState(ctx context.Context, packIDs []uuid.UUID, expected State, newWrites func(Record) []kv.Operation) error {
 	for len(packIDs) > 0 {
-		packCount, err := metadata.RetryOnConflict(func() (int, error) { return c.advanceBatch(ctx, packIDs, expected, newWrites) })
+		packCount, err := kv.RetryOnConflict(func() (int, error) { return c.advanceBatch(ctx, packIDs, expected, newWrites) })
 		if err != nil {
 			return err
 		}
@@ -202,19 +203,19 @@ func (c *Catalog) advanceState(ctx context.Context, packIDs []uuid.UUID, expecte
 }
 
 // advanceBatch is advanceState for the first packCount of packIDs, which fit one transaction.
-func (c *Catalog) advanceBatch(ctx context.Context, packIDs []uuid.UUID, expected State, newWrites func(Record) []metadata.Operation) (packCount int, err error) {
+func (c *Catalog) advanceBatch(ctx context.Context, packIDs []uuid.UUID, expected State, newWrites func(Record) []kv.Operation) (packCount int, err error) {
 	if err := c.Sync(ctx); err != nil {
 		return 0, err
 	}
 
-	var transaction metadata.Transaction
+	var transaction kv.Transaction
 	for ; packCount < len(packIDs); packCount++ {
 		record := c.GetPack(packIDs[packCount])
 		if record.Value.State != expected {
 			continue
 		}
 		writes := newWrites(record)
-		if len(transaction.Then) > 0 && len(transaction.Then)+len(writes) > metadata.MaxTransactionSize {
+		if len(transaction.Then) > 0 && len(transaction.Then)+len(writes) > kv.MaxTransactionSize {
 			break
 		}
 		transaction.If = append(transaction.If, c.table.IfUnchanged(record))
@@ -222,7 +223,7 @@ func (c *Catalog) advanceBatch(ctx context.Context, packIDs []uuid.UUID, expecte
 	}
 
 	if len(transaction.Then) > 0 {
-		_, err = c.store.Commit(ctx, transaction)
+		_, err = c.store.KV.Commit(ctx, transaction)
 	}
 	return packCount, err
 }
@@ -239,7 +240,7 @@ func (c *Catalog) updatePack(ctx context.Context, record Record, modify func(*Pa
 			return Record{}, err
 		}
 		updated, err := c.compareAndPut(ctx, record, value)
-		if !errors.Is(err, metadata.ErrConflict) {
+		if !errors.Is(err, kv.ErrConflict) {
 			return updated, err
 		}
 		if record, err = c.table.Get(ctx, record.Key); err != nil {
@@ -249,8 +250,8 @@ func (c *Catalog) updatePack(ctx context.Context, record Record, modify func(*Pa
 }
 
 func (c *Catalog) compareAndPut(ctx context.Context, previous Record, value Pack) (Record, error) {
-	revision, err := c.store.Commit(ctx, metadata.Transaction{
-		If:   []metadata.Condition{c.table.IfUnchanged(previous)},
+	revision, err := c.store.KV.Commit(ctx, kv.Transaction{
+		If:   []kv.Condition{c.table.IfUnchanged(previous)},
 		Then: append(c.retireReplicas(previous.Value, value.Replicas), c.table.Put(previous.Key, value)),
 	})
 	return Record{Key: previous.Key, Value: value, Revision: revision}, err

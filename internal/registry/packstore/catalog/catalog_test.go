@@ -6,7 +6,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
 
@@ -40,7 +40,7 @@ func TestCondemningTwiceIncrementsGenerationTwice(t *testing.T) {
 	for range 2 {
 		require.NoError(t, catalog.Condemn(t.Context(), []uuid.UUID{live.Value.ID}))
 	}
-	generation, err := catalog.store.GetGeneration(t.Context())
+	generation, err := catalog.store.Versions.GetGeneration(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, 2, generation.Number)
 }
@@ -52,7 +52,7 @@ func TestStaleWriterCannotReviveCondemnedPack(t *testing.T) {
 
 	_, err := catalog.Publish(t.Context(), uploading)
 	require.ErrorIs(t, err, ErrRetired)
-	require.ErrorIs(t, catalog.TrimReplicas(t.Context(), live, nil), metadata.ErrConflict)
+	require.ErrorIs(t, catalog.TrimReplicas(t.Context(), live, nil), kv.ErrConflict)
 	_, _, err = catalog.AddReplica(t.Context(), live, "node2")
 	require.NoError(t, err)
 	requireState(t, catalog, live, Condemned)

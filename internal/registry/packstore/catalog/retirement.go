@@ -6,7 +6,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
@@ -24,10 +24,10 @@ func (r Retirement) GetFile() replica.File {
 func (r Retirement) getKey() string { return r.Replica.Node + "/" + r.Replica.ID.String() }
 
 // retireReplicas returns the writes that retire the replicas of previous that are not among kept.
-func (c *Catalog) retireReplicas(previous Pack, kept []Replica) (writes []metadata.Operation) {
+func (c *Catalog) retireReplicas(previous Pack, kept []Replica) (writes []kv.Operation) {
 	for _, listed := range previous.Replicas {
 		// Interrupted copies can leave more names than fit a transaction. Their files are then cataloged again.
-		if !slices.Contains(kept, listed) && len(writes) < metadata.MaxTransactionSize-1 {
+		if !slices.Contains(kept, listed) && len(writes) < kv.MaxTransactionSize-1 {
 			retirement := Retirement{PackID: previous.ID, Replica: listed}
 			writes = append(writes, c.retirements.Put(retirement.getKey(), retirement))
 		}
@@ -49,12 +49,12 @@ func (c *Catalog) ListRetirements(ctx context.Context, nodeName string) (retirem
 
 // DeleteRetirements deletes records whose files the caller has durably deleted.
 func (c *Catalog) DeleteRetirements(ctx context.Context, retirements []Retirement) error {
-	for batch := range slices.Chunk(retirements, metadata.MaxTransactionSize) {
-		var transaction metadata.Transaction
+	for batch := range slices.Chunk(retirements, kv.MaxTransactionSize) {
+		var transaction kv.Transaction
 		for _, retirement := range batch {
 			transaction.Then = append(transaction.Then, c.retirements.Delete(retirement.getKey()))
 		}
-		if _, err := c.store.Commit(ctx, transaction); err != nil {
+		if _, err := c.store.KV.Commit(ctx, transaction); err != nil {
 			return err
 		}
 	}

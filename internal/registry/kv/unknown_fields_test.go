@@ -1,11 +1,11 @@
-package metadata_test
+package kv_test
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
 
@@ -33,9 +33,9 @@ type newRecord struct {
 func TestRewriteByAnEarlierReleaseKeepsUnknownFields(t *testing.T) {
 	t.Parallel()
 	backend := metadatatest.StartBackend(t)
-	newTable := metadata.NewTable[newRecord](metadatatest.OpenStore(t, backend, "new"), "items")
+	newTable := kv.NewTable[newRecord](metadatatest.OpenStore(t, backend, "new").KV, "items")
 	oldStore := metadatatest.OpenStore(t, backend, "old")
-	oldTable := metadata.NewTable[itemRecord[oldItem]](oldStore, "items")
+	oldTable := kv.NewTable[itemRecord[oldItem]](oldStore.KV, "items")
 	rewrite := func(modify func(*itemRecord[oldItem])) newRecord {
 		_, err := oldTable.Update(t.Context(), "key", func(record itemRecord[oldItem]) itemRecord[oldItem] { modify(&record); return record })
 		require.NoError(t, err)
@@ -56,7 +56,7 @@ func TestRewriteByAnEarlierReleaseKeepsUnknownFields(t *testing.T) {
 	}))
 
 	// A new record under the key of a deleted one inherits nothing.
-	_, err = oldStore.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{newTable.Delete("key")}})
+	_, err = oldStore.KV.Commit(t.Context(), kv.Transaction{Then: []kv.Operation{newTable.Delete("key")}})
 	require.NoError(t, err)
 	require.Equal(t, newRecord{itemRecord: itemRecord[newItem]{Note: "new"}}, rewrite(func(record *itemRecord[oldItem]) { record.Note = "new" }))
 }

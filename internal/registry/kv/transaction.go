@@ -1,22 +1,18 @@
-package metadata
+package kv
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 	"strconv"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/wisp-registry/wisp/internal/registry/access"
 )
 
-// MaxTransactionSize limits the conditions of a transaction, and separately its operations. It fits
-// etcd's default --max-txn-ops.
+// MaxTransactionSize limits the conditions of a transaction, and separately its operations. It leaves
+// room below etcd's default --max-txn-ops for the additions of Options.InterceptCommit.
 const MaxTransactionSize = 120
 
 // maxConcurrentTransactions is the number of outcome slots of one node.
@@ -48,19 +44,31 @@ type Operation struct {
 	request clientv3.Op
 	// valueType is nil for a deletion.
 	valueType reflect.Type
-	// value is nil for a deletion. isRaw marks a write through getAllTables, which is not audited.
-	value any
-	isRaw bool
+	recordKey string
+	value     any
+	isRaw     bool
 }
+
+// RecordKey returns the key of the written record in Store.AllTables.
+func (o Operation) RecordKey() string { return o.recordKey }
+
+// Value returns the written value, or nil for a deletion.
+func (o Operation) Value() any { return o.value }
+
+// IsRaw reports whether Store.AllTables created the operation.
+func (o Operation) IsRaw() bool { return o.isRaw }
+
+// CommitFunc has the contract of Store.Commit.
+type CommitFunc func(context.Context, Transaction) (int64, error)
 
 // Transaction applies all of Then atomically if all of If hold. It may write each key only once.
 type Transaction struct {
 	If   []Condition
 	Then []Operation
-	// auditPrefix starts the detail of each audited change.
-	auditPrefix string
-	// ignoresRestore lets the transaction commit during an unfinished restore.
-	ignoresRestore bool
+	// AuditPrefix starts the detail of each audited change.
+	AuditPrefix string
+	// IgnoresRestore lets the transaction commit during an unfinished restore.
+	IgnoresRestore bool
 }
 
 // outcomeSlot is a key in which one transaction at a time records its ID and outcome. Each attempt
@@ -82,40 +90,11 @@ func newOutcomeSlots(keyPrefix string) chan *outcomeSlot {
 // Commit applies transaction at most once, also across leader elections, and returns the revision of
 // the records that it wrote. They are then durable on a majority. ErrConflict means that the
 // transaction has no effect, now or later. After any other error the outcome is unknown.
-//
-// The validity of the token of access.GetPrincipal is a further condition, so work that callers share needs a context
-// without a principal.
 func (s *Store) Commit(ctx context.Context, transaction Transaction) (int64, error) {
 	if size := max(len(transaction.If), len(transaction.Then)); size > MaxTransactionSize {
 		return 0, fmt.Errorf("transaction size %d exceeds the limit of %d", size, MaxTransactionSize)
 	}
-	if fence, isFenced := s.selectRestoreFence(ctx, transaction); isFenced && !transaction.ignoresRestore {
-		return s.commitFenced(ctx, transaction, fence)
-	}
-	return s.commitTransaction(ctx, transaction)
-}
-
-// commitTransaction makes the caller's token a condition, so that no delay lets a write commit after its revocation.
-func (s *Store) commitTransaction(ctx context.Context, transaction Transaction) (int64, error) {
-	tokenID := access.GetPrincipal(ctx).TokenID
-	if tokenID == "" {
-		return s.sendTransaction(ctx, transaction)
-	}
-	for {
-		token, authorized := s.tokenMirror.Get(tokenID), transaction
-		if err := s.checkToken(token.Value); err != nil {
-			return 0, err
-		}
-		authorized.If = append(slices.Clip(transaction.If), s.tokens.IfRevision(tokenID, token.Revision))
-		revision, err := s.sendTransaction(ctx, authorized)
-		if !errors.Is(err, ErrConflict) {
-			return revision, err
-		}
-		// Enrollments and restores rewrite valid tokens, which is no conflict for the caller.
-		if err := s.tokenMirror.Sync(AtRevision(ctx, 0)); err != nil || s.tokenMirror.Get(tokenID).Revision == token.Revision {
-			return 0, cmp.Or(err, ErrConflict)
-		}
-	}
+	return s.interceptCommit(ctx, transaction, s.sendTransaction)
 }
 
 func (s *Store) sendTransaction(ctx context.Context, transaction Transaction) (int64, error) {
@@ -124,7 +103,7 @@ func (s *Store) sendTransaction(ctx context.Context, transaction Transaction) (i
 		comparisons = append(comparisons, condition.toComparison())
 	}
 	var writes []clientv3.Op
-	for _, operation := range slices.Concat(transaction.Then, s.buildAuditWrites(ctx, transaction)) {
+	for _, operation := range transaction.Then {
 		writes = append(writes, s.unknownFields.restoreFields(operation, transaction.If))
 	}
 	select {

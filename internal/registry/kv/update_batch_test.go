@@ -1,4 +1,4 @@
-package metadata_test
+package kv_test
 
 import (
 	"fmt"
@@ -9,14 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
 
-func newBatchUpdater[V any](t testing.TB, store *metadata.Store) *metadata.BatchUpdater[V] {
-	mirror, err := metadata.NewMirror(t.Context(), metadata.NewTable[V](store, "test"))
+func newBatchUpdater[V any](t testing.TB, store *metadata.Store) *kv.BatchUpdater[V] {
+	mirror, err := kv.NewMirror(t.Context(), kv.NewTable[V](store.KV, "test"))
 	require.NoError(t, err)
-	return metadata.NewBatchUpdater(mirror)
+	return kv.NewBatchUpdater(mirror)
 }
 
 func increment(value int) int { return value + 1 }
@@ -26,7 +27,7 @@ func TestBatchedUpdatesOfTwoNodesEachApplyOnce(t *testing.T) {
 	const keyCount, updateCount = 300, 3000
 	backend := metadatatest.StartBackend(t)
 	store := metadatatest.OpenStore(t, backend, "first")
-	updaters := []*metadata.BatchUpdater[int]{newBatchUpdater[int](t, store), newBatchUpdater[int](t, metadatatest.OpenStore(t, backend, "second"))}
+	updaters := []*kv.BatchUpdater[int]{newBatchUpdater[int](t, store), newBatchUpdater[int](t, metadatatest.OpenStore(t, backend, "second"))}
 
 	var results sync.Map
 	var group errgroup.Group
@@ -42,7 +43,7 @@ func TestBatchedUpdatesOfTwoNodesEachApplyOnce(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 
-	records, revision, err := metadata.NewTable[int](store, "test").List(t.Context(), "")
+	records, revision, err := kv.NewTable[int](store.KV, "test").List(t.Context(), "")
 	require.NoError(t, err)
 	require.Len(t, records, keyCount)
 	for _, record := range records {
@@ -73,7 +74,7 @@ func BenchmarkUpdateOf2500Sites(b *testing.B) {
 			store := metadatatest.NewStore(b)
 			update := newBatchUpdater[int](b, store).Update
 			if !isBatched {
-				update = metadata.NewTable[int](store, "test").Update
+				update = kv.NewTable[int](store.KV, "test").Update
 			}
 
 			for b.Loop() {
@@ -86,7 +87,7 @@ func BenchmarkUpdateOf2500Sites(b *testing.B) {
 				}
 				require.NoError(b, group.Wait())
 			}
-			revision, err := store.ReadRevision(b.Context())
+			revision, err := store.KV.ReadRevision(b.Context())
 			require.NoError(b, err)
 			b.ReportMetric(float64(revision)/float64(b.N), "writes/op")
 		})

@@ -1,4 +1,4 @@
-package metadata
+package kv
 
 import (
 	"bytes"
@@ -27,7 +27,7 @@ func (t *Table[V]) Update(ctx context.Context, key string, modify func(V) V) (V,
 // UpdateOnce is Update through ApplyRequest. An error of modify refuses the request.
 func (t *Table[V]) UpdateOnce(ctx context.Context, key string, modify func(V) (V, error)) (V, error) {
 	return ApplyRequest(ctx, t.store, func(transaction *Transaction) (V, error) {
-		record, err := getForUpdate(ctx, transaction, t, key)
+		record, err := GetForUpdate(ctx, transaction, t, key)
 		if err != nil {
 			return record.Value, err
 		}

@@ -1,4 +1,4 @@
-package metadata_test
+package kv_test
 
 import (
 	"context"
@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
 
@@ -26,15 +26,15 @@ func (k compactingKV) Do(ctx context.Context, operation clientv3.Op) (clientv3.O
 
 func TestListingSurvivesCompactionBetweenPages(t *testing.T) {
 	t.Parallel()
-	backend := startFaultyBackend(t)
-	backend.client.KV = compactingKV{backend.client.KV}
+	backend := metadatatest.StartFaultyBackend(t)
+	backend.Client().KV = compactingKV{backend.Client().KV}
 	store := metadatatest.OpenStore(t, backend, "node1")
-	table, writes := metadata.NewTable[int](store, "numbers"), make([]metadata.Operation, 10_001)
+	table, writes := kv.NewTable[int](store.KV, "numbers"), make([]kv.Operation, 10_001)
 	for index := range writes {
 		writes[index] = table.Put(fmt.Sprint(index), index)
 	}
-	for batch := range slices.Chunk(writes, metadata.MaxTransactionSize) {
-		commitOperations(t, store, batch...)
+	for batch := range slices.Chunk(writes, kv.MaxTransactionSize) {
+		metadatatest.CommitOperations(t, store, batch...)
 	}
 	records, _, err := table.List(t.Context(), "")
 	require.NoError(t, err)

@@ -1,4 +1,4 @@
-package metadata
+package kv
 
 import (
 	"context"
@@ -73,6 +73,16 @@ func (m *Mirror[V]) Revision() int64 {
 
 // Changed returns a channel that closes after the next change of any record. Call it before reading.
 func (m *Mirror[V]) Changed() <-chan struct{} { return m.changed.Wait() }
+
+// WaitUntil evaluates condition now and after each change of any record. It fails only when ctx ends.
+func (m *Mirror[V]) WaitUntil(ctx context.Context, condition func() bool) error {
+	return m.changed.WaitUntil(ctx, condition)
+}
+
+// WaitForRecord returns once condition holds for the record of key. It fails only when ctx ends.
+func (m *Mirror[V]) WaitForRecord(ctx context.Context, key string, condition func(Record[V]) bool) error {
+	return m.recordChanged.Get(key).WaitUntil(ctx, func() bool { return condition(m.Get(key)) })
+}
 
 // RecordChanged is Changed for one key, and rarely for another. Use it where each site has a waiter.
 func (m *Mirror[V]) RecordChanged(key string) <-chan struct{} { return m.recordChanged.Get(key).Wait() }

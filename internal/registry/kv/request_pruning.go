@@ -1,4 +1,4 @@
-package metadata
+package kv
 
 import (
 	"cmp"
@@ -71,7 +71,7 @@ func (s *Store) requireUnprunedRequest(ctx context.Context, transaction *Transac
 	if unixTime == 0 {
 		return nil
 	}
-	pruned, err := getForUpdate(ctx, transaction, s.counters, prunedRequestTimeKey)
+	pruned, err := GetForUpdate(ctx, transaction, s.counters, prunedRequestTimeKey)
 	if err == nil && unixTime <= pruned.Value {
 		return protocol.Errorf(protocol.CodeInvalid, "the request was created at %s, too long ago to tell whether it has been applied: check the client's clock",
 			time.Unix(int64(unixTime), 0).UTC().Format(time.RFC3339))

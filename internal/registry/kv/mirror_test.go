@@ -1,4 +1,4 @@
-package metadata_test
+package kv_test
 
 import (
 	"context"
@@ -9,13 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
 
 // replaceableBackend sends requests to the current client.
 type replaceableBackend struct {
-	metadata.Backend
+	kv.Backend
 	clientv3.KV
 	current atomic.Pointer[clientv3.Client]
 }
@@ -48,19 +48,19 @@ func TestMirrorFollowsClusterThatLostWrites(t *testing.T) {
 	backend := &replaceableBackend{Backend: replacement}
 	backend.current.Store(original.Client())
 	store := metadatatest.OpenStore(t, backend, "node1")
-	table := metadata.NewTable[string](store, "texts")
+	table := kv.NewTable[string](store.KV, "texts")
 	for _, key := range []string{"a", "b", "c"} {
-		commitOperations(t, store, table.Put(key, "lost"))
+		metadatatest.CommitOperations(t, store, table.Put(key, "lost"))
 	}
-	mirror, err := metadata.NewMirror(t.Context(), table)
+	mirror, err := kv.NewMirror(t.Context(), table)
 	require.NoError(t, err)
-	require.NoError(t, mirror.WaitForRevision(t.Context(), commitOperations(t, store, table.Put("d", "lost"))))
+	require.NoError(t, mirror.WaitForRevision(t.Context(), metadatatest.CommitOperations(t, store, table.Put("d", "lost"))))
 
-	commitOperations(t, metadatatest.OpenStore(t, replacement, "node2"), table.Put("a", "kept"))
+	metadatatest.CommitOperations(t, metadatatest.OpenStore(t, replacement, "node2"), table.Put("a", "kept"))
 	backend.current.Store(replacement.Client())
 	original.Close()
 	require.Eventually(t, func() bool { return !mirror.Get("b").Exists() }, time.Minute, time.Millisecond)
-	commitOperations(t, store, table.Put("e", "added"))
+	metadatatest.CommitOperations(t, store, table.Put("e", "added"))
 	require.NoError(t, mirror.Sync(t.Context()))
 	require.Equal(t, []string{"kept", "added"}, []string{mirror.Get("a").Value, mirror.Get("e").Value})
 }

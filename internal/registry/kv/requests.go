@@ -1,4 +1,4 @@
-package metadata
+package kv
 
 import (
 	"context"
@@ -20,7 +20,7 @@ const (
 // prepare must make every check whose outcome can change, and may be called several times.
 func ApplyRequest[Result any](ctx context.Context, s *Store, prepare func(*Transaction) (Result, error)) (Result, error) {
 	if requestID := access.GetRequestID(ctx); requestID != "" {
-		return applyOnce(ctx, s, requestID, prepare)
+		return ApplyOnce(ctx, s, requestID, prepare)
 	}
 	return RetryOnConflict(func() (Result, error) {
 		var transaction Transaction
@@ -32,9 +32,9 @@ func ApplyRequest[Result any](ctx context.Context, s *Store, prepare func(*Trans
 	})
 }
 
-// applyOnce commits the transaction that prepare builds, together with a record of its result under
+// ApplyOnce commits the transaction that prepare builds, together with a record of its result under
 // requestID, and repeats both on a conflict. If requestID is recorded, it returns the recorded result.
-func applyOnce[Result any](ctx context.Context, s *Store, requestID string, prepare func(*Transaction) (Result, error)) (result Result, err error) {
+func ApplyOnce[Result any](ctx context.Context, s *Store, requestID string, prepare func(*Transaction) (Result, error)) (result Result, err error) {
 	if requestID == "" || len(requestID) > maxRequestIDLength {
 		return result, protocol.Errorf(protocol.CodeInvalid, "request ID has %d bytes, expected 1 to %d", len(requestID), maxRequestIDLength)
 	}
@@ -82,13 +82,13 @@ func (s *Store) commitOutcome(ctx context.Context, transaction Transaction, requ
 	return outcome, err
 }
 
-// FindCommitOutcome returns the result of the CommitVersion with requestID, if that is recorded.
-func (s *Store) FindCommitOutcome(ctx context.Context, requestID string) (record protocol.TagRecord, found bool, err error) {
+// FindRequestResult returns the result of ApplyOnce with requestID, if that is recorded.
+func FindRequestResult[Result any](ctx context.Context, s *Store, requestID string) (result Result, found bool, err error) {
 	outcome, err := s.requests.Get(ctx, requestID)
 	if outcome.Exists() {
-		err = outcome.Value.decodeResult(&record)
+		err = outcome.Value.decodeResult(&result)
 	}
-	return record, outcome.Exists(), err
+	return result, outcome.Exists(), err
 }
 
 // requestOutcome is the recorded result of a write.
@@ -118,8 +118,8 @@ func (o requestOutcome) decodeResult(target any) error {
 	return protocol.Unmarshal(o.Result, target)
 }
 
-// getForUpdate reads a record and makes transaction conditional on it.
-func getForUpdate[V any](ctx context.Context, transaction *Transaction, table *Table[V], key string) (Record[V], error) {
+// GetForUpdate reads a record and makes transaction conditional on it.
+func GetForUpdate[V any](ctx context.Context, transaction *Transaction, table *Table[V], key string) (Record[V], error) {
 	record, err := table.Get(ctx, key)
 	transaction.If = append(transaction.If, table.IfUnchanged(record))
 	return record, err

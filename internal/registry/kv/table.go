@@ -1,4 +1,4 @@
-package metadata
+package kv
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"strings"
 
+	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -47,14 +48,32 @@ func NewTable[V any](store *Store, name string) *Table[V] {
 	return &Table[V]{store: store, keyPrefix: store.keyPrefix + "tables/" + name + "/"}
 }
 
+// AllTables returns a view of every table, keyed by "table/key".
+func (s *Store) AllTables() *Table[cbor.RawMessage] {
+	return &Table[cbor.RawMessage]{store: s, keyPrefix: s.keyPrefix + "tables/"}
+}
+
+type revisionKey struct{}
+
+// AtRevision returns a context in which Table.Get and Table.List read the given revision, until it is compacted.
+func AtRevision(ctx context.Context, revision int64) context.Context {
+	return context.WithValue(ctx, revisionKey{}, revision)
+}
+
+// getReadRevision returns 0 for the current revision.
+func getReadRevision(ctx context.Context) int64 {
+	revision, _ := ctx.Value(revisionKey{}).(int64)
+	return revision
+}
+
 // Get reads one record. An absent record is not an error: it has Revision 0.
 func (t *Table[V]) Get(ctx context.Context, key string) (Record[V], error) {
-	record, _, err := t.getWithValueCondition(ctx, key)
+	record, _, err := t.GetWithValueCondition(ctx, key)
 	return record, err
 }
 
-// getWithValueCondition also returns a condition that holds while the record has the same value, or stays absent.
-func (t *Table[V]) getWithValueCondition(ctx context.Context, key string) (Record[V], Condition, error) {
+// GetWithValueCondition also returns a condition that holds while the record has the same value, or stays absent.
+func (t *Table[V]) GetWithValueCondition(ctx context.Context, key string) (Record[V], Condition, error) {
 	response, err := t.store.executeOperation(ctx, clientv3.OpGet(t.keyPrefix+key, clientv3.WithRev(getReadRevision(ctx))))
 	if err != nil || len(response.Get().Kvs) == 0 {
 		return Record[V]{Key: key}, t.IfRevision(key, 0), err
@@ -66,49 +85,50 @@ func (t *Table[V]) getWithValueCondition(ctx context.Context, key string) (Recor
 
 // List returns the records whose keys start with prefix, in key order, and the revision of that snapshot.
 func (t *Table[V]) List(ctx context.Context, prefix string) (records []Record[V], revision int64, err error) {
-	listing, err := t.readAllPages(ctx, prefix)
-	return listing.records, listing.revision, err
+	listing, err := t.ReadAllPages(ctx, prefix)
+	return listing.Records, listing.Revision, err
 }
 
-func (t *Table[V]) readAllPages(ctx context.Context, prefix string) (tablePage[V], error) {
-	all, err := t.readPage(ctx, prefix, prefix, listPageSize)
-	for all.nextKey != "" {
-		page, err := t.readPage(AtRevision(ctx, all.revision), prefix, all.nextKey, listPageSize)
+// ReadAllPages is List with the revision that created each record.
+func (t *Table[V]) ReadAllPages(ctx context.Context, prefix string) (Page[V], error) {
+	all, err := t.ReadPage(ctx, prefix, prefix, listPageSize)
+	for all.NextKey != "" {
+		page, err := t.ReadPage(AtRevision(ctx, all.Revision), prefix, all.NextKey, listPageSize)
 		if errors.Is(err, rpctypes.ErrCompacted) {
-			return t.readPage(ctx, prefix, prefix, 0) // No compaction can interrupt a single page.
+			return t.ReadPage(ctx, prefix, prefix, 0) // No compaction can interrupt a single page.
 		} else if err != nil {
 			return page, err
 		}
-		all.records, all.createRevisions, all.nextKey = append(all.records, page.records...), append(all.createRevisions, page.createRevisions...), page.nextKey
+		all.Records, all.CreateRevisions, all.NextKey = append(all.Records, page.Records...), append(all.CreateRevisions, page.CreateRevisions...), page.NextKey
 	}
 	return all, err
 }
 
-// tablePage is a part of a listing. nextKey is empty in the last one.
-type tablePage[V any] struct {
-	records []Record[V]
-	// createRevisions has, for each of records, the revision of the write that created its key.
-	createRevisions []int64
-	revision        int64
-	nextKey         string
+// Page is a part of a listing. NextKey is empty in the last one.
+type Page[V any] struct {
+	Records []Record[V]
+	// CreateRevisions has, for each of records, the revision of the write that created its key.
+	CreateRevisions []int64
+	Revision        int64
+	NextKey         string
 }
 
-// readPage reads the records with prefix from startKey on: at most limit, unless that is 0.
-func (t *Table[V]) readPage(ctx context.Context, prefix, startKey string, limit int64) (tablePage[V], error) {
+// ReadPage reads the records with prefix from startKey on: at most limit, unless that is 0.
+func (t *Table[V]) ReadPage(ctx context.Context, prefix, startKey string, limit int64) (Page[V], error) {
 	response, err := t.store.executeOperation(ctx, clientv3.OpGet(t.keyPrefix+startKey,
 		clientv3.WithRange(clientv3.GetPrefixRangeEnd(t.keyPrefix+prefix)), clientv3.WithLimit(limit), clientv3.WithRev(getReadRevision(ctx))))
 	if err != nil {
-		return tablePage[V]{}, err
+		return Page[V]{}, err
 	}
-	page := tablePage[V]{revision: cmp.Or(getReadRevision(ctx), response.Get().Header.Revision)}
+	page := Page[V]{Revision: cmp.Or(getReadRevision(ctx), response.Get().Header.Revision)}
 	for _, stored := range response.Get().Kvs {
 		record, err := t.decodeRecord(stored)
 		if err != nil {
-			return tablePage[V]{}, err
+			return Page[V]{}, err
 		}
-		page.records, page.createRevisions = append(page.records, record), append(page.createRevisions, stored.CreateRevision)
+		page.Records, page.CreateRevisions = append(page.Records, record), append(page.CreateRevisions, stored.CreateRevision)
 		if response.Get().More {
-			page.nextKey = record.Key + "\x00"
+			page.NextKey = record.Key + "\x00"
 		}
 	}
 	return page, nil
@@ -119,6 +139,9 @@ func (t *Table[V]) IfRevision(key string, revision int64) Condition {
 	return Condition{key: t.keyPrefix + key, revision: revision}
 }
 
+// IfEmpty holds if the table has no record.
+func (t *Table[V]) IfEmpty() Condition { return Condition{key: t.keyPrefix, isPrefix: true} }
+
 // IfUnchanged holds if record is still current.
 func (t *Table[V]) IfUnchanged(record Record[V]) Condition {
 	return t.IfRevision(record.Key, record.Revision)
@@ -126,15 +149,24 @@ func (t *Table[V]) IfUnchanged(record Record[V]) Condition {
 
 // Put returns an operation that stores value under key.
 func (t *Table[V]) Put(key string, value V) Operation {
-	return Operation{request: clientv3.OpPut(t.keyPrefix+key, string(protocol.Marshal(value))), valueType: reflect.TypeFor[V](), value: value, isRaw: t.isRaw()}
+	return Operation{request: clientv3.OpPut(t.keyPrefix+key, string(protocol.Marshal(value))), valueType: reflect.TypeFor[V](), value: value, recordKey: t.getRecordKey(key), isRaw: t.isRaw()}
 }
 
 // Delete returns an operation that removes key if it exists.
 func (t *Table[V]) Delete(key string) Operation {
-	return Operation{request: clientv3.OpDelete(t.keyPrefix + key), isRaw: t.isRaw()}
+	return Operation{request: clientv3.OpDelete(t.keyPrefix + key), recordKey: t.getRecordKey(key), isRaw: t.isRaw()}
 }
 
-func (t *Table[V]) isRaw() bool { return t.keyPrefix == t.store.getAllTables().keyPrefix }
+// DeleteAll returns an operation that removes every record.
+func (t *Table[V]) DeleteAll() Operation {
+	return Operation{request: clientv3.OpDelete(t.keyPrefix, clientv3.WithPrefix()), recordKey: t.getRecordKey("")}
+}
+
+func (t *Table[V]) getRecordKey(key string) string {
+	return strings.TrimPrefix(t.keyPrefix+key, t.store.AllTables().keyPrefix)
+}
+
+func (t *Table[V]) isRaw() bool { return t.keyPrefix == t.store.AllTables().keyPrefix }
 
 // CompareAndPut commits Put(key, value) on the condition IfRevision(key, revision).
 func (t *Table[V]) CompareAndPut(ctx context.Context, key string, revision int64, value V) (int64, error) {
@@ -153,4 +185,14 @@ func (t *Table[V]) decodeRecord(stored *mvccpb.KeyValue) (Record[V], error) {
 		value.Expand()
 	}
 	return record, nil
+}
+
+// ListValues returns the values of Table.List.
+func ListValues[V any](ctx context.Context, table *Table[V], prefix string) ([]V, error) {
+	records, _, err := table.List(ctx, prefix)
+	values := make([]V, len(records))
+	for index, record := range records {
+		values[index] = record.Value
+	}
+	return values, err
 }
