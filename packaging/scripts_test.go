@@ -20,6 +20,7 @@ func TestMaintainerScriptsControlServices(t *testing.T) {
 		"upgrade":     {command: "postinst configure", expected: restartAgent, unexpected: "systemd-run"},
 		"policy-rc.d": {"postinst configure", "usr/sbin/policy-rc.d", "#!/bin/sh\nexit 101", "daemon-reload", "restart"},
 		"in a hook":   {"postinst configure", "proc/self/cgroup", "0::/system.slice/wisp-agent.service\n", "/usr/bin/wisp lock --", restartAgent},
+		"in a scope":  {"postinst configure", "proc/self/cgroup", "0::/system.slice/wisp-hook-A2.scope\n", "/usr/bin/wisp lock --", restartAgent},
 		"removal":     {command: "prerm remove", expected: "systemctl stop wisp-agent.service", unexpected: "disable"},
 	} {
 		t.Run(name, func(t *testing.T) {

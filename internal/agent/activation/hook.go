@@ -2,10 +2,12 @@ package activation
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -20,8 +22,13 @@ const (
 	// clientExitTimeout lets a runtime's client remove its killed container.
 	clientExitTimeout = 5 * time.Second
 
-	// startScript sends its process group to the watchdog, and then becomes the script $1.
-	startScript = `echo $$ >&3 && exec /bin/sh -c "$1" 3>&-`
+	// scriptVariable passes a hook's script to startScript. systemd-run 258 and later would expand a "$" in an argument.
+	scriptVariable = "WISP_HOOK_SCRIPT"
+	// startScript sends its process group to the watchdog, reports its start, and then becomes the hook's script.
+	startScript = `set -- "$` + scriptVariable + `"; unset ` + scriptVariable + `
+echo $$ >&3 && echo >&4 && exec /bin/sh -c "$1" </dev/null 3>&- 4>&-
+exit 1
+`
 	// watchdogScript reads a process group, and terminates it at the end of its input, with SIGKILL after $1 seconds. Further
 	// arguments are a command that also kills the group's containers. It is repeated once, because a SIGTERM can end it while it starts.
 	watchdogScript = `trap "" TERM; read -r group || exit; read -r _; seconds=$1; shift
@@ -47,21 +54,52 @@ func (s *Supervisor) runHook(ctx context.Context, h hook, image store.Image) err
 	if h.script == "" {
 		return nil
 	}
+	if scopeCommand := buildScopeCommand(); scopeCommand != nil {
+		hasStarted, err := s.runScript(ctx, h, image, scopeCommand)
+		if hasStarted || ctx.Err() != nil {
+			return err
+		}
+		s.Logger.Warn("systemd-run cannot create a scope, so the command runs in the agent's unit", "error", err)
+	}
+	_, err := s.runScript(ctx, h, image, nil)
+	return err
+}
+
+// runScript runs the script of h through wrapperCommand, which may be empty and must execute its further arguments in
+// the same process. hasStarted is false if no part of the script has run.
+func (s *Supervisor) runScript(ctx context.Context, h hook, image store.Image, wrapperCommand []string) (hasStarted bool, err error) {
 	ctx, cancel := notify.WithPausableTimeout(ctx, s.Timeout)
 	defer cancel()
 	watchdogInput, stopWatchdog, err := startWatchdog(h.lock, s.TerminatorArguments)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer stopWatchdog()
-
-	command := exec.Command("/bin/sh", "-c", startScript, "sh", h.script)
-	command.Env = append(os.Environ(), "WISP_REFERENCE="+image.Reference, "WISP_DIGEST="+image.Version.String(), fmt.Sprint("WISP_SEQUENCE=", image.Sequence))
-	command.Stdout, command.Stderr, command.SysProcAttr = os.Stderr, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
-	command.ExtraFiles = []*os.File{watchdogInput}
-	if err := command.Start(); err != nil {
-		return err
+	startReader, startWriter, err := os.Pipe()
+	if err != nil {
+		return false, err
 	}
+	defer startReader.Close()
+
+	arguments := slices.Concat(wrapperCommand, []string{"/bin/sh", "-s"})
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Env = append(os.Environ(), scriptVariable+"="+h.script,
+		"WISP_REFERENCE="+image.Reference, "WISP_DIGEST="+image.Version.String(), fmt.Sprint("WISP_SEQUENCE=", image.Sequence))
+	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(startScript), os.Stderr, os.Stderr
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.ExtraFiles = []*os.File{watchdogInput, startWriter}
+	err = command.Start()
+	startWriter.Close()
+	if err != nil {
+		return false, err
+	}
+
+	err = s.waitForScript(ctx, h, command)
+	byteCount, _ := startReader.Read(make([]byte, 1)) // The pipe has no writer left.
+	return byteCount > 0, err
+}
+
+func (s *Supervisor) waitForScript(ctx context.Context, h hook, command *exec.Cmd) error {
 	exit := make(chan error, 1)
 	go func() { exit <- command.Wait() }()
 
@@ -75,6 +113,23 @@ func (s *Supervisor) runHook(ctx context.Context, h hook, image store.Image) err
 		s.TerminateProcessGroup(ctx, command.Process.Pid)
 		return fmt.Errorf("no success within %s", s.Timeout)
 	}
+}
+
+// buildScopeCommand returns the command that moves a hook into a scope of its own, or nil unless a systemd manager that
+// accepts this user's units has started the agent. What a hook leaves running would otherwise belong to the agent's
+// unit, stop with it, and have its low CPU and I/O weights.
+func buildScopeCommand() []string {
+	hasUserManager := os.Getenv("MANAGERPID") != ""
+	mayCreateUnits := hasUserManager || os.Geteuid() == 0
+	if os.Getenv("INVOCATION_ID") == "" || !mayCreateUnits {
+		return nil
+	}
+	managerFlag := "--system"
+	if hasUserManager {
+		managerFlag = "--user"
+	}
+	// The package's postinst recognizes a hook by this unit name.
+	return []string{"systemd-run", managerFlag, "--scope", "--quiet", "--collect", "--no-ask-password", "--unit", "wisp-hook-" + rand.Text(), "--description", "Wisp hook", "--"}
 }
 
 // startWatchdog starts a process that holds lock, and that terminates a hook if the agent ends before it has called stop.

@@ -46,10 +46,19 @@ func startSystemd(t *testing.T, stopSignal, overrides string) *fixture {
 	require.NoError(t, err)
 	command := fmt.Sprintf("%s run --data-dir %[2]s/data --network none --volume %[2]s:/data", f.prefixes["wisp"][0], f.directory)
 	f.writeFile("units/app.service", strings.Replace(string(example), "/usr/bin/wisp run", command, 1)+"[Service]\n"+overrides)
+	f.startSystemdManager("--net")
+	f.waitForOutput("", "systemctl", "start", "app")
+	f.waitForOutput("start", "cat", "starts")
+	return f
+}
+
+// startSystemdManager starts a manager that loads the directory "units". It may not yet accept commands.
+func (f *fixture) startSystemdManager(unshareFlags ...string) {
+	t := f.t
 	f.writeFile("runtime/empty", "")
 	f.environment = append(f.environment, "XDG_RUNTIME_DIR="+f.directory+"/runtime", "SYSTEMD_UNIT_PATH="+f.directory+"/units:", "HOME="+f.directory)
 
-	manager := f.newCommand("unshare", "--mount", "--net", "sh", "-c", systemdScript, filepath.Base(f.directory))
+	manager := f.newCommand("unshare", slices.Concat(unshareFlags, []string{"--mount", "sh", "-c", systemdScript, filepath.Base(f.directory)})...)
 	require.NoError(t, manager.Start())
 	t.Cleanup(func() {
 		require.NoError(t, manager.Process.Signal(syscall.SIGTERM))
@@ -57,9 +66,6 @@ func startSystemd(t *testing.T, stopSignal, overrides string) *fixture {
 	})
 	// systemctl tests whether the machine was booted with systemd.
 	f.prefixes["systemctl"] = []string{"nsenter", "--mount", "--target", fmt.Sprint(manager.Process.Pid), "systemctl", "--user"}
-	f.waitForOutput("", "systemctl", "start", "app")
-	f.waitForOutput("start", "cat", "starts")
-	return f
 }
 
 // listApplicationCgroups returns the cgroup v2 of each copy of the application's shell and its subshells.
