@@ -78,6 +78,7 @@ func (f *runFlags) addHostAccessFlags(flags *pflag.FlagSet) {
 }
 
 func (f *runFlags) runContainer(command *cobra.Command, arguments []string) error {
+	f.options.Service = rootfs.TakeServiceUnit()
 	err := errors.Join(f.applyIsolationFlags(), f.applyGPUFlag(), f.expandEnvironment())
 	if err != nil {
 		return err

@@ -76,6 +76,8 @@ type RunOptions struct {
 	IsReadOnly bool
 	// HasTerminal gives the process a pseudoterminal.
 	HasTerminal bool
+	// Service is what the systemd unit of this process provides to the container.
+	Service ServiceUnit
 
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
@@ -133,6 +135,7 @@ func (i *instance) runContainer(ctx context.Context, options RunOptions) (exitCo
 		return 0, err
 	}
 	supervisor := supervisorConfig{Runtime: options.Runtime, Directory: i.directory, StopSignal: config.stopSignal, HasTerminal: options.HasTerminal}
+	supervisor.ListenFileCount = len(options.Service.listenFiles)
 	if supervisor.Cgroup, err = selectInstanceCgroup(i.directory); err != nil {
 		return 0, err
 	}
@@ -149,6 +152,13 @@ func (i *instance) runContainer(ctx context.Context, options RunOptions) (exitCo
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, unix.Unmount(mountPoint, unix.MNT_DETACH), os.Remove(mountPoint)) }()
+	if options.Service.notifyAddress != "" {
+		relay, err := startNotificationRelay(i.lock, options.Service.notifyAddress)
+		if err != nil {
+			return 0, err
+		}
+		defer relay.Close()
+	}
 	if err := writeSpec(supervisor, config, options); err != nil {
 		return 0, err
 	}
@@ -198,7 +208,8 @@ func (i *instance) runSupervised(ctx context.Context, config supervisorConfig, o
 	defer creation.statusWriter.Close()
 
 	command := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{supervisorName, string(encodedConfig)}, ExtraFiles: []*os.File{controlReader, i.lock, creation.statusWriter},
+		Path: "/proc/self/exe", Args: []string{supervisorName, string(encodedConfig)},
+		ExtraFiles: append([]*os.File{controlReader, i.lock, creation.statusWriter}, options.Service.listenFiles...),
 		// In a session of its own, it receives a terminal's signals only once, through this process.
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGKILL, Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWNS},
 	}

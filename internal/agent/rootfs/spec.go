@@ -45,6 +45,7 @@ func writeSpec(supervisor supervisorConfig, config imageConfig, options RunOptio
 	if err := configureNetwork(spec, supervisor.Directory, options.UsesHostNetwork); err != nil {
 		return err
 	}
+	options.Service.configureSpec(spec, supervisor.Directory)
 	if err := errors.Join(addVolumes(spec, options.Volumes), addDevices(spec, options)); err != nil {
 		return err
 	}

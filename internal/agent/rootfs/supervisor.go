@@ -27,6 +27,8 @@ const (
 	lockDescriptor    = 4
 	// statusDescriptor receives one byte after the runtime's "create" has succeeded, and before its "start".
 	statusDescriptor = 5
+	// firstListenDescriptor starts the supervisorConfig.ListenFileCount descriptors of socket activation.
+	firstListenDescriptor = 6
 	// stopRequest, in place of a signal number, selects the image's stop signal.
 	stopRequest = 0
 	// unitSignalDelay is how long a stop request waits for the SIGTERM that systemd may be sending to the whole unit.
@@ -41,15 +43,16 @@ type supervisorConfig struct {
 	Runtime, Directory, Cgroup string
 	StopSignal                 syscall.Signal
 	HasTerminal                bool
+	ListenFileCount            int
 }
 
 // runSupervisor starts the container and returns its exit code.
 func runSupervisor(config supervisorConfig) (exitCode int, err error) {
 	unitSignals := make(chan os.Signal, 1)
 	signal.Notify(unitSignals, unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT)
-	unix.CloseOnExec(controlDescriptor)
-	unix.CloseOnExec(lockDescriptor)
-	unix.CloseOnExec(statusDescriptor)
+	for descriptor := controlDescriptor; descriptor < firstListenDescriptor+config.ListenFileCount; descriptor++ {
+		unix.CloseOnExec(descriptor)
+	}
 	if err := unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NOEXEC|unix.MS_NODEV, ""); err != nil {
 		return 0, fmt.Errorf("mount /proc: %w", err)
 	}
@@ -81,7 +84,16 @@ func startContainer(config supervisorConfig) (processID, exitCode int, err error
 	if config.HasTerminal {
 		creation = append(creation, "--console-socket", fmt.Sprintf("/proc/1/fd/%d/%s", lockDescriptor, consoleSocket))
 	}
-	if exitCode, err := callRuntime(config.Runtime, append(creation, containerID)...); exitCode != 0 || err != nil {
+	var listenFiles []*os.File
+	for index := range config.ListenFileCount {
+		file := os.NewFile(uintptr(firstListenDescriptor+index), "listener")
+		defer file.Close()
+		listenFiles = append(listenFiles, file)
+	}
+	if len(listenFiles) > 0 {
+		creation = append(creation, "--preserve-fds", strconv.Itoa(len(listenFiles)))
+	}
+	if exitCode, err := callRuntime(config.Runtime, listenFiles, append(creation, containerID)...); exitCode != 0 || err != nil {
 		return 0, exitCode, err
 	}
 
@@ -98,13 +110,14 @@ func startContainer(config supervisorConfig) (processID, exitCode int, err error
 	if _, err := unix.Write(statusDescriptor, []byte{0}); err != nil {
 		return 0, 0, fmt.Errorf("report the creation of container %s: %w", containerID, err)
 	}
-	exitCode, err = callRuntime(config.Runtime, "start", containerID)
+	exitCode, err = callRuntime(config.Runtime, nil, "start", containerID)
 	return processID, exitCode, err
 }
 
-func callRuntime(runtime string, arguments ...string) (exitCode int, err error) {
+func callRuntime(runtime string, extraFiles []*os.File, arguments ...string) (exitCode int, err error) {
 	command := exec.Command(runtime, arguments...)
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+	command.ExtraFiles = extraFiles
 	if err := command.Run(); err == nil || command.ProcessState == nil {
 		return 0, err
 	}
