@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -40,7 +39,7 @@ func RegisterActiveImage(ctx context.Context, dataDirectory, reference string) e
 	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
 	defer cancel()
 	_, err := callAgent(ctx, dataDirectory, registerRoute, reference)
-	if err == nil || errors.Is(err, protocol.ErrUnknownRoute) { // An agent of release 2 lacks the route.
+	if err == nil {
 		return nil
 	}
 	return fmt.Errorf("%s is active, but a container runtime may still start its previous image: %w", reference, err)

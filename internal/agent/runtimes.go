@@ -32,8 +32,6 @@ type RuntimeOptions struct {
 	// DockerAddress and PodmanAddress are the API sockets of engines that receive a copy of each image.
 	DockerAddress, PodmanAddress string
 	OCIAddress                   string
-	// OCIAllowsRuntimes is ociserver.Config.AllowsRuntimes.
-	OCIAllowsRuntimes bool
 
 	// snapshotter and importers are set by startRuntimeServices.
 	snapshotter *snapshotter.Service
@@ -163,7 +161,7 @@ func (r *runtimeServices) startOCIEndpoint(ctx context.Context, config *Config, 
 	}
 	server, err := ociserver.Start(ctx, ociserver.Config{
 		Address: config.Runtimes.OCIAddress, PasswordPath: filepath.Join(getStateDirectory(config.DataDirectory), ociPasswordFile),
-		AllowsRuntimes: config.Runtimes.OCIAllowsRuntimes, Store: imageStore, Logger: config.Logger,
+		Store: imageStore, Logger: config.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("start the OCI endpoint: %w", err)

@@ -40,8 +40,7 @@ func newAgentCommand() *cobra.Command {
 	command.Flags().StringVar(&runtimes.Containerd.Namespace, "containerd-namespace", "default", "containerd namespace for the active images")
 	command.Flags().StringVar(&runtimes.DockerAddress, "docker-address", "", "socket of a Docker Engine into which each image is imported, as localhost/REF, before it is ready")
 	command.Flags().StringVar(&runtimes.PodmanAddress, "podman-address", "", "socket of a podman service into which each image is imported, as localhost/REF, before it is ready")
-	command.Flags().StringVar(&runtimes.OCIAddress, "oci-listen", "", "loopback IP:PORT at which OCI clients pull the active images, with a password")
-	command.Flags().BoolVar(&runtimes.OCIAllowsRuntimes, "oci-allow-runtimes", false, "let Docker, podman and containerd pull from --oci-listen, although a power loss can empty what they have pulled")
+	command.Flags().StringVar(&runtimes.OCIAddress, "oci-listen", "", "loopback IP:PORT from which tools such as skopeo copy the active images, with a password")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config, err := loadConfig()
 		if err != nil {

@@ -98,10 +98,8 @@ func newBackupRestoreCommand() *cobra.Command {
 				return backup.Report{}, err
 			}
 			report, err := directory.Restore(command.Context(), config, backup.RestoreOptions{Number: number, AcceptsOutdatedKeys: acceptsOutdatedKeys})
-			if err == nil && report.AreTokensSuspended {
+			if err == nil {
 				command.PrintErrln("The snapshot's push, admin and site tokens are suspended. Revoke those that were revoked after it, then run 'wisp token confirm --all'.")
-			} else if err == nil {
-				command.PrintErrln("The nodes run an earlier release, so the snapshot's tokens are valid. Revoke those that were revoked after it.")
 			}
 			return report, err
 		})

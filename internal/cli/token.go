@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -32,7 +31,7 @@ func newTokenCreateCommand() *cobra.Command {
 
 			token := protocol.GenerateToken()
 			request.Hash, request.Scope = protocol.HashToken(token), cmp.Or(request.Scope, protocol.ScopeSite)
-			if err := registerToken(command, request); err != nil {
+			if _, err := callRegistry(command, protocol.CreateToken, request); err != nil {
 				return err
 			}
 			_, err := fmt.Fprintln(command.OutOrStdout(), token)
@@ -47,20 +46,6 @@ func newTokenCreateCommand() *cobra.Command {
 	command.Flags().StringVar(&lifetime, "expires", "", "time after which the token is refused, such as 12h or 90d; enrolled robots keep their access")
 	command.MarkFlagsOneRequired("site", "scope")
 	return command
-}
-
-// registerToken fails unless the registry has stored the limits of request. A node of release 1 ignores them.
-func registerToken(command *cobra.Command, request protocol.CreateTokenRequest) error {
-	stored, err := callRegistry(command, protocol.CreateToken, request)
-	if err != nil {
-		return err
-	}
-	if slices.Equal(stored.Repositories, request.Repositories) && (stored.ExpiryTime != 0 || request.Lifetime == 0) {
-		return nil
-	}
-
-	_, err = callRegistry(command, protocol.RevokeToken, protocol.RevokeTokenRequest{ID: stored.ID})
-	return errors.Join(errors.New("a registry node runs release 1, which ignores --repository and --expires: upgrade all nodes first"), err)
 }
 
 // parseTokenLimits refuses empty values, such as those of an unset shell variable, which would otherwise mean no limit.

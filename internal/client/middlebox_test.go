@@ -103,7 +103,7 @@ func serveIdleSession(ctx context.Context, input io.Reader, output *protocol.Res
 	if err := protocol.ReadFrame(bufio.NewReader(input), &protocol.LeaderMessage{}); err != nil {
 		return err
 	}
-	if err := output.SendFrame(protocol.RegistryMessage{Decision: &protocol.LeaseDecision{IsGranted: true}}); err != nil {
+	if err := output.SendFrame(protocol.RegistryMessage{Decision: &protocol.LeaseDecision{IsGranted: true}, Version: protocol.SessionVersion}); err != nil {
 		return err
 	}
 	return transport.SendHeartbeats(ctx, func() error { return output.SendFrame(protocol.RegistryMessage{}) })

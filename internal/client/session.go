@@ -17,8 +17,6 @@ type Session struct {
 	Decision protocol.LeaseDecision
 	// Uplink is the site's policy at the time of a granted Decision.
 	Uplink protocol.UplinkPolicy
-	// IsOutdated reports that the node runs release 1.
-	IsOutdated bool
 
 	output *io.PipeWriter
 	input  *bufio.Reader
@@ -71,7 +69,10 @@ func (s *Session) readDecision(ctx context.Context, current *connection, request
 	if message.Decision == nil {
 		return errors.New("site session did not start with a lease decision")
 	}
-	s.Decision, s.IsOutdated = *message.Decision, message.Version == 0
+	if message.Version == 0 {
+		return protocol.Errorf(protocol.CodeInvalid, "registry node %s: %w", current.baseURL, protocol.ErrUnsupportedNode)
+	}
+	s.Decision = *message.Decision
 	if message.Uplink != nil {
 		s.Uplink = *message.Uplink
 	}

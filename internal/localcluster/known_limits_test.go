@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,27 +52,6 @@ func (r *robotProcess) expectStall(reason string, release tagResult) {
 	testenv.ExpectFailure(r.cluster.t, isReady, "stall reason:", status.StallReason)
 }
 
-func TestKnownIssueRobotOfRelease1GetsNoReleaseFromUpgradedNodes(t *testing.T) {
-	t.Parallel()
-	f := startRelease1Fleet(t, 1, "a")
-	f.upgradeNodes()
-	f.robots[0].expectStall("upgrade", f.pushData([]byte("second")))
-}
-
-func TestKnownIssueNewRobotCopiesNothingFromRobotsOfRelease1(t *testing.T) {
-	t.Parallel()
-	f := startRelease1Fleet(t, 1, "a")
-	f.upgradeNodes()
-	added := f.newRobot("added", f.requireSuccess("token", "create", "--site", "depot"), f.startUplink())
-	added.arguments = append(added.arguments, "--holder-timeout", "1s")
-	initialBytes := f.uplink.Load()
-	added.startAgent(f.robots...)
-	waitForImage(f.runTagCommand("tag", "get", "app:stable"), added)
-
-	byteCount := f.uplink.Load() - initialBytes
-	testenv.ExpectFailure(t, byteCount <= controlBytes, "uplink bytes:", byteCount)
-}
-
 func TestKnownIssueNodeDoesNotStartOnAFullFilesystem(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()
@@ -98,25 +76,4 @@ func TestKnownIssueNodeDoesNotStartOnAFullFilesystem(t *testing.T) {
 	defer cancel()
 	_, err = client.Call(ctx, cluster.newClient(), protocol.GetTrust, protocol.Empty{})
 	testenv.ExpectFailure(t, err == nil, err)
-}
-
-func TestKnownIssueFollowerDoesNotLearnTheHolesOfARelease2Plan(t *testing.T) {
-	t.Parallel()
-	cluster, imageDirectory := startReleaseCluster(t, testenv.BuildRelease2(t), 1), t.TempDir()
-	require.NoError(t, os.WriteFile(imageDirectory+"/lastlog", []byte("root"), 0o600))
-	require.NoError(t, os.Truncate(imageDirectory+"/lastlog", 40<<20))
-	release := cluster.runTagCommand("push", "rootfs:"+imageDirectory, "app:stable")
-	dataDirectory := testenv.CreateLoopFilesystem(t, "32M").MountPoint
-	cluster.requireFailure("insufficient disk space", "pull", "app:stable", "--data-dir", dataDirectory)
-	cluster.upgradeNode(cluster.Nodes[0])
-	cluster.executable = ""
-
-	siteToken := cluster.requireSuccess("token", "create", "--site", "depot")
-	leader, follower := cluster.newRobot("leader", siteToken, cluster.joinEndpoints()), cluster.newRobot("follower", siteToken, cluster.joinEndpoints())
-	leader.arguments[slices.Index(leader.arguments, "app:stable")] = "maps:stable"
-	leader.startAgent()
-	waitForImage(cluster.pushFile("map", "maps:stable"), leader)
-	follower.arguments, follower.dataDirectory = append(follower.arguments, "--data-dir", dataDirectory), dataDirectory
-	follower.startAgent(leader)
-	follower.expectStall("insufficient disk space", release)
 }

@@ -29,7 +29,7 @@ import (
 // controlBytes bounds the handshakes, sessions and plans of one step of an upgrade.
 const controlBytes = 150_000
 
-// upgradeFleet is a cluster and one site that have both started with release 1.
+// upgradeFleet is a cluster and one site that have both started with an earlier release.
 type upgradeFleet struct {
 	*clusterProcess
 	// robots[0] is the first leader.
@@ -39,10 +39,6 @@ type upgradeFleet struct {
 	// uplink counts the payload in both directions. The registry's data is delayed while that exceeds uplinkLimit.
 	uplink      relay.Counter
 	uplinkLimit atomic.Int64
-}
-
-func startRelease1Cluster(t *testing.T, nodeCount int) *clusterProcess {
-	return startReleaseCluster(t, testenv.BuildRelease1(t), nodeCount)
 }
 
 // startReleaseCluster uses the executable at the path previous for the nodes and the clients.
@@ -63,8 +59,8 @@ func (c *clusterProcess) upgradeNode(node *localcluster.Node) {
 	c.waitUntilHealthy()
 }
 
-func startRelease1Fleet(t *testing.T, nodeCount int, robotNames ...string) *upgradeFleet {
-	f := &upgradeFleet{clusterProcess: startRelease1Cluster(t, nodeCount), imageDirectory: t.TempDir()}
+func startReleaseFleet(t *testing.T, previous string, nodeCount int, robotNames ...string) *upgradeFleet {
+	f := &upgradeFleet{clusterProcess: startReleaseCluster(t, previous, nodeCount), imageDirectory: t.TempDir()}
 	busybox, err := os.ReadFile(testenv.RequireProgram(t, "busybox"))
 	require.NoError(t, err)
 	f.writeImageFile("busybox", busybox)
@@ -135,19 +131,8 @@ func (f *upgradeFleet) requireUplinkCost(payloadBytes int64, step func()) {
 	require.LessOrEqual(f.t, f.uplink.Load()-initialBytes, payloadBytes+controlBytes)
 }
 
-// waitForIdleUplink waits for a period without a retry, which is longer than the backoff after a failed request.
-func (f *upgradeFleet) waitForIdleUplink() {
-	f.t.Helper()
-	const idlePeriod, heartbeatBytes = 12 * time.Second, 1000
-	require.Eventually(f.t, func() bool {
-		initialBytes := f.uplink.Load()
-		time.Sleep(idlePeriod)
-		return f.uplink.Load()-initialBytes <= heartbeatBytes
-	}, 4*idlePeriod, pollInterval)
-}
-
-// waitForFleetStatus expects every robot to be listed, with a name in outdatedNames if and only if it needs an upgrade.
-func (f *upgradeFleet) waitForFleetStatus(outdatedNames ...string) {
+// waitForFleetStatus expects every robot to be listed and ready.
+func (f *upgradeFleet) waitForFleetStatus() {
 	f.t.Helper()
 	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
 		output, err := f.runWisp("fleet", "status", "--json")
@@ -157,21 +142,14 @@ func (f *upgradeFleet) waitForFleetStatus(outdatedNames ...string) {
 
 		require.Len(t, status.Robots, len(f.robots), output)
 		for _, robot := range status.Robots {
-			require.Equal(t, slices.Contains(outdatedNames, robot.Name), strings.Contains(robot.Warning, "upgrade its agent"), output)
-			require.True(t, robot.Tags[0].State == "ready" || strings.Contains(robot.BehindReason, "upgrade its agent"), output)
+			require.EqualValues(t, "ready", robot.Tags[0].State, output)
 		}
 	}, waitTimeout, pollInterval)
 }
 
-func waitForStallReason(expected string, robots ...*robotProcess) {
-	for _, robot := range robots {
-		robot.waitForStatus(func(status robotStatus) bool { return strings.Contains(status.StallReason, expected) })
-	}
-}
-
-// startShell starts app:stable with release 1, and returns a function that runs a command in that container.
+// startShell starts app:stable with the earlier release, and returns a function that runs a command in that container.
 func (f *upgradeFleet) startShell(robot *robotProcess) (runCommand func(string) string) {
-	container := exec.CommandContext(f.t.Context(), testenv.BuildRelease1(f.t), "run", "app:stable", "--data-dir", robot.dataDirectory, "--", "/busybox", "sh")
+	container := exec.CommandContext(f.t.Context(), f.executable, "run", "app:stable", "--data-dir", robot.dataDirectory, "--", "/busybox", "sh")
 	container.Stderr = f.t.Output()
 	input, err := container.StdinPipe()
 	require.NoError(f.t, err)
@@ -191,50 +169,27 @@ func (f *upgradeFleet) startShell(robot *robotProcess) (runCommand func(string) 
 }
 
 // The steps are those of docs/upgrading.md.
-func TestSiteUpgradeFromRelease1(t *testing.T) {
+func TestSiteUpgradeFromRelease3(t *testing.T) {
 	t.Parallel()
 	for name, firstIndex := range map[string]int{"leader first": 0, "follower first": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startRelease1Fleet(t, 3, "a", "b", "c")
-			names, first := []string{"a", "b", "c"}, f.robots[firstIndex]
+			f := startReleaseFleet(t, testenv.BuildRelease3(t), 3, "a", "b", "c")
+			first, others := f.robots[firstIndex], slices.Delete(slices.Clone(f.robots), firstIndex, firstIndex+1)
 			content := testenv.GenerateContent("first", 2_000_000)
 			pushEdit := func(offset int) tagResult {
 				content[offset]++
 				return f.pushData(content)
 			}
 
-			var release tagResult
-			f.requireUplinkCost(0, func() {
-				f.upgradeNodes()
-				release = pushEdit(0)
-				waitForStallReason("upgrade", f.robots...)
-				f.waitForFleetStatus(names...)
-				f.requireFailure("upgrade its agent", "rollout", "wait", "app:stable", "--timeout", "5s")
-				waitForImage(f.firstRelease, f.robots...)
-			})
-
-			// A current agent takes the site's lease and downloads a delta. The others wait, and use no more of the uplink.
-			outdated := slices.Delete(slices.Clone(f.robots), firstIndex, firstIndex+1)
-			f.requireUplinkCost(0, func() {
-				f.upgradeAgent(first)
-				waitForImage(release, first)
-				release = pushEdit(500_000)
-				waitForImage(release, first)
-				waitForStallReason("upgrade its agent", outdated...)
-				f.waitForFleetStatus(slices.Delete(names, firstIndex, firstIndex+1)...)
-			})
-			f.waitForIdleUplink()
-			waitForImage(f.firstRelease, outdated...)
-
-			// They copy the image over the LAN.
-			f.requireUplinkCost(0, func() {
-				f.upgradeAgent(outdated[0])
-				f.upgradeAgent(outdated[1])
-				waitForImage(release, f.robots...)
-				waitForImage(pushEdit(1_000_000), f.robots...)
-				f.waitForFleetStatus()
-			})
+			// Whichever releases run together, every robot gets each build, and the site downloads one delta for it.
+			for step, upgrade := range []func(){f.upgradeNodes, func() { f.upgradeAgent(first) }, func() { f.upgradeAgent(others[0]); f.upgradeAgent(others[1]) }} {
+				f.requireUplinkCost(0, func() {
+					upgrade()
+					waitForImage(pushEdit(step*500_000), f.robots...)
+					f.waitForFleetStatus()
+				})
+			}
 			f.requireSuccess("rollout", "wait", "app:stable")
 			f.requireSuccess("fsck")
 			for _, robot := range f.robots {
@@ -247,7 +202,7 @@ func TestSiteUpgradeFromRelease1(t *testing.T) {
 func TestUpgradeDuringADownloadRepeatsOnlyTheWindow(t *testing.T) {
 	t.Parallel()
 	const payloadBytes, windowBytes = 12_000_000, 1 << 20
-	f := startRelease1Fleet(t, 1, "a", "b")
+	f := startReleaseFleet(t, testenv.BuildRelease3(t), 1, "a", "b")
 
 	f.requireUplinkCost(payloadBytes+windowBytes, func() {
 		f.uplinkLimit.Store(f.uplink.Load() + payloadBytes*2/3)
@@ -256,7 +211,6 @@ func TestUpgradeDuringADownloadRepeatsOnlyTheWindow(t *testing.T) {
 
 		f.upgradeNodes()
 		f.uplinkLimit.Store(math.MaxInt64)
-		waitForStallReason("upgrade", f.robots...)
 		f.upgradeAgent(f.robots[1])
 		waitForImage(release, f.robots[1])
 		f.upgradeAgent(f.robots[0])
@@ -264,28 +218,32 @@ func TestUpgradeDuringADownloadRepeatsOnlyTheWindow(t *testing.T) {
 	})
 }
 
-func TestAgentsThatAreUpgradedBeforeTheNodesWaitAndThenContinue(t *testing.T) {
+func TestAgentsThatAreUpgradedBeforeTheNodesContinue(t *testing.T) {
 	t.Parallel()
-	f := startRelease1Fleet(t, 1, "a", "b")
+	f := startReleaseFleet(t, testenv.BuildRelease3(t), 1, "a", "b")
 
 	f.requireUplinkCost(1_000_000, func() {
 		f.upgradeAgent(f.robots[0])
 		f.upgradeAgent(f.robots[1])
-		release := f.pushData(testenv.GenerateContent("second", 1_000_000))
-		waitForStallReason("upgrade the registry", f.robots...)
-		waitForImage(f.firstRelease, f.robots...)
-
+		waitForImage(f.pushData(testenv.GenerateContent("second", 1_000_000)), f.robots...)
 		f.upgradeNodes()
-		waitForImage(release, f.robots...)
 		f.waitForFleetStatus()
 	})
 }
 
-func TestContainerOfRelease1SurvivesUpgradeUpdatesAndCollections(t *testing.T) {
+func TestContainerSurvivesUpgradeUpdatesAndCollections(t *testing.T) {
 	t.Parallel()
 	testenv.RequireRoot(t)
 	testenv.RequireProgram(t, "runc")
-	f := startRelease1Fleet(t, 1, "a")
+	for name, buildRelease := range map[string]func(testing.TB) string{"release 1": testenv.BuildRelease1, "release 3": testenv.BuildRelease3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			startReleaseFleet(t, buildRelease(t), 1, "a").requireContainerSurvival(t)
+		})
+	}
+}
+
+func (f *upgradeFleet) requireContainerSurvival(t *testing.T) {
 	robot := f.robots[0]
 	runCommand := f.startShell(robot)
 	require.Equal(t, "started", runCommand("echo started | /busybox tee /written"))

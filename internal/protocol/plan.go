@@ -28,8 +28,6 @@ var (
 	CreatePlan = NewRoute[PlanRequest, PlanResponse]("plan", ScopePull).WithRequestLimit(8 << 20)
 	// GetPlan signs a stored plan with the current key. It ignores the request's Index.
 	GetPlan = NewRoute[DescriptorRequest, Signed[Plan]]("plan/get", ScopePull)
-	// MeasureHoles returns the Plan.HoleSizes of a stored plan, also if release 2 made it. It ignores the request's Index.
-	MeasureHoles = NewRoute[DescriptorRequest, map[int]int64]("plan/holes", ScopePull)
 	// GetDescriptor blocks until the part is encoded and replicated.
 	GetDescriptor = NewRoute[DescriptorRequest, Signed[Descriptor]]("descriptor", ScopePull)
 	// ComparePlans returns the parts of other plans that yield files of one plan. It omits expired plans.

@@ -18,6 +18,9 @@ func BuildRelease1(t testing.TB) string { return buildRelease(t, "1", "581ed7f")
 // BuildRelease2 is BuildRelease1 for release 2 and WISP_RELEASE_2.
 func BuildRelease2(t testing.TB) string { return buildRelease(t, "2", "2eab043") }
 
+// BuildRelease3 is BuildRelease1 for release 3 and WISP_RELEASE_3. It is the only one that may run beside this build.
+func BuildRelease3(t testing.TB) string { return buildRelease(t, "3", "920a26f") }
+
 func buildRelease(t testing.TB, number, commit string) string {
 	t.Helper()
 	directory := filepath.Dir(BuildWisp(t))

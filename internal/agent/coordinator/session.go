@@ -61,9 +61,6 @@ func (c *Coordinator) waitForNextSession(ctx context.Context, startTime time.Tim
 func (c *Coordinator) runSession(ctx context.Context) {
 	var request protocol.LeaseRequest
 	c.applyEvent(func() { request = c.machine.BuildLeaseRequest() })
-	if c.requests.wasOutdated {
-		request.Epoch = 0 // Only a new epoch comes with the signed grant that the peers need.
-	}
 	request.Addresses = c.config.Mesh.Addresses()
 	request.Addresses = request.Addresses[:min(len(request.Addresses), protocol.MaxLeaseAddresses)]
 
@@ -89,10 +86,6 @@ func (c *Coordinator) runSession(ctx context.Context) {
 		return
 	}
 	defer session.Close()
-	if c.requests.wasOutdated = session.IsOutdated; session.IsOutdated && !session.Decision.IsGranted {
-		c.applyEvent(func() { c.machine.HandleOutdatedRefusal(protocol.OutdatedRegistryReason) })
-		return
-	}
 	c.applyUplinkPolicy(session.Uplink) // It precedes the grant, so that no download starts without it.
 	c.applyLeaseDecision(session.Decision)
 	if session.Decision.IsGranted {
@@ -111,9 +104,6 @@ func (c *Coordinator) reportSessionFailure(err error) {
 }
 
 func (c *Coordinator) applyUplinkPolicy(policy protocol.UplinkPolicy) {
-	if c.requests.wasOutdated {
-		policy.HoldReason = protocol.OutdatedRegistryReason
-	}
 	c.applyEvent(func() { c.machine.HandlePolicy(policy) })
 }
 

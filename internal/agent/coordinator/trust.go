@@ -35,8 +35,6 @@ const minDuplicateDelay, maxDuplicateDelay = 10 * time.Second, 15 * time.Minute
 // requestHistory describes the earlier lease requests of this process.
 type requestHistory struct {
 	wasRefused bool
-	// wasOutdated reports that the latest answer came from a node of release 1.
-	wasOutdated bool
 	// hasKnownCopy is set by protocol.KnownCopyReason. The robot keeps its key if it cannot enroll another.
 	hasKnownCopy bool
 	// A robot with a duplicate identity makes no request for duplicateDelay after grantTime.

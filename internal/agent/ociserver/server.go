@@ -16,8 +16,8 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
-	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
@@ -26,8 +26,15 @@ import (
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
-// runtimePattern matches the User-Agent of Docker, containerd, CRI-O and podman.
-var runtimePattern = regexp.MustCompile(`^(docker|containerd|cri-o|libpod|containers)/`)
+// copyToolNames are the clients that may pull, as the first product of a User-Agent names them. Any other may be a container
+// runtime, whose pulls do not survive a power loss.
+var copyToolNames = []string{"skopeo", "crane", "oras", "regclient", "curl", "wisp"}
+
+func isCopyTool(userAgent string) bool {
+	product, _, _ := strings.Cut(userAgent, " ")
+	name, _, _ := strings.Cut(product, "/")
+	return slices.Contains(copyToolNames, name)
+}
 
 // Config configures the endpoint.
 type Config struct {
@@ -35,10 +42,8 @@ type Config struct {
 	Address string
 	// PasswordPath is the file with the password that clients must send. Start creates it if it is absent.
 	PasswordPath string
-	// AllowsRuntimes also serves container runtimes, whose pulls do not survive a power loss.
-	AllowsRuntimes bool
-	Store          *store.Store
-	Logger         *slog.Logger
+	Store        *store.Store
+	Logger       *slog.Logger
 }
 
 type handler struct {
@@ -110,9 +115,9 @@ func (h *handler) serveRequest(writer http.ResponseWriter, request *http.Request
 		return ocihttp.Errorf(ocihttp.NameUnknown, "repository %q has no complete, active image on this robot", route.Repository)
 	case route.Endpoint == ocihttp.EndpointTags:
 		return ocihttp.ServeNames(writer, request, route, slices.Collect(maps.Keys(imagesByTag)))
-	case !h.AllowsRuntimes && runtimePattern.MatchString(request.UserAgent()):
-		return ocihttp.Errorf(ocihttp.Denied, "a power loss can empty the files that a container runtime has pulled: "+
-			"start the agent with --docker-address, --podman-address or --containerd-address instead, or accept that with --oci-allow-runtimes")
+	case !isCopyTool(request.UserAgent()):
+		return ocihttp.Errorf(ocihttp.Denied, "client %q is not one of the copy tools %v, and a power loss can empty the files that a container runtime has pulled: "+
+			"for a runtime, start the agent with --docker-address, --podman-address or --containerd-address", request.UserAgent(), copyToolNames)
 	case route.Endpoint == ocihttp.EndpointManifest:
 		return h.serveManifest(writer, request, imagesByTag, route.Reference)
 	case route.Endpoint == ocihttp.EndpointBlob:

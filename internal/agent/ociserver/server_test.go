@@ -1,6 +1,7 @@
 package ociserver
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -27,6 +28,8 @@ type fixture struct {
 	t        *testing.T
 	handler  http.Handler
 	password string
+	// userAgent defaults to that of skopeo.
+	userAgent string
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -49,6 +52,7 @@ func (f *fixture) requireStatus(expected int, method, path string, ranges ...str
 	f.t.Helper()
 	request, response := httptest.NewRequest(method, path, nil), httptest.NewRecorder()
 	request.SetBasicAuth("user", f.password)
+	request.Header.Set("User-Agent", cmp.Or(f.userAgent, "skopeo/1.9.3"))
 	request.Header["Range"] = ranges
 	f.handler.ServeHTTP(response, request)
 	require.Equal(f.t, expected, response.Code, "%s %s: %s", method, path, response.Body)
@@ -126,4 +130,19 @@ func TestRangeOfCorruptObjectIsNotReturned(t *testing.T) {
 	defer reader.Close()
 	_, err = reader.ReadAt(make([]byte, 3), 2)
 	require.ErrorIs(t, err, object.ErrCorrupt)
+}
+
+func TestOnlyCopyToolsMayPull(t *testing.T) {
+	f := newFixture(t)
+	paths := []string{manifestPath, f.getLayerPath()}
+	for userAgent, expected := range map[string]int{
+		"skopeo/1.9.3": http.StatusOK, "crane/v0.20.2 go-containerregistry/v0.20.2": http.StatusOK, "regclient/regctl (v0.8.0)": http.StatusOK, "wisp": http.StatusOK,
+		"docker/27.3.1 go/go1.22.7 UpstreamClient(curl/8.5.0)": http.StatusForbidden, "containerd/v2.0.0": http.StatusForbidden, "buildkit/v0.16": http.StatusForbidden,
+		"Apptainer/1.3.4": http.StatusForbidden, "Go-http-client/1.1": http.StatusForbidden, "skopeo-runtime/1": http.StatusForbidden,
+	} {
+		f.userAgent = userAgent
+		for _, path := range paths {
+			f.requireStatus(expected, http.MethodGet, path)
+		}
+	}
 }

@@ -92,24 +92,13 @@ func (i *instance) useDirectory(parent string, use func(*instance) error) (err e
 
 	if i.isInMemory {
 		i.lacksMarker = i.manager.store.MarkMemoryInstance(i.directory) != nil // A disk that refuses this must still start its images.
-	} else if err := i.createFormerLink(); err != nil {
-		return err
 	}
 	return use(i)
 }
 
-// getFormerLinkPath returns the symlink through which release 2 finds the instance in directory.
+// getFormerLinkPath returns the symlink that release 3 creates for the instance in directory.
 func (m *Manager) getFormerLinkPath(directory string) string {
 	return filepath.Join(m.store.FormerInstanceDirectory(), filepath.Base(directory))
-}
-
-func (i *instance) createFormerLink() error {
-	parent := i.manager.store.FormerInstanceDirectory()
-	target, err := filepath.Rel(parent, i.directory)
-	if err := errors.Join(err, createListableDirectory(parent)); err != nil {
-		return err
-	}
-	return os.Symlink(target, i.manager.getFormerLinkPath(i.directory))
 }
 
 // removeStaleInstances removes the instances that neither a process nor a mount holds, whether they ended

@@ -20,28 +20,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
-func TestCleanupOfRelease1LeavesLaterInstances(t *testing.T) {
-	t.Parallel()
-	f, volume := newFixture(t, buildBusyboxImage(t, `{}`)), t.TempDir()
-	release1 := testenv.BuildRelease1(t)
-	mountPoint := f.mountImage(t, rootfs.MountOptions{})
-	require.NoError(t, os.WriteFile(filepath.Join(mountPoint, "written"), nil, 0o600))
-	container := f.startScript(t, `trap "echo > /created && exit 0; exit 1" TERM; `+waitScript, "--stop-timeout", "1m")
-
-	// Release 1 cannot open the current state, so it gets a store of its own beside the same instances.
-	require.NoError(t, os.MkdirAll(filepath.Join(volume, "store/pins"), 0o700))
-	require.NoError(t, os.WriteFile(filepath.Join(volume, "store/state.json"), []byte(`{"format_version": 1, "tags": {}, "pointers": {}}`), 0o600))
-	for _, name := range []string{"instances", "instances.v2"} {
-		require.NoError(t, os.Symlink(filepath.Join(f.dataDirectory, name), filepath.Join(volume, name)))
-	}
-	output, _ := exec.CommandContext(t.Context(), release1, "unmount", "--data-dir", volume, t.TempDir()).CombinedOutput()
-	require.Contains(t, string(output), "no image is mounted")
-
-	require.NoError(t, os.Rename(filepath.Join(mountPoint, "written"), filepath.Join(mountPoint, "renamed")))
-	require.NoError(t, container.Process.Signal(unix.SIGTERM))
-	require.NoError(t, container.Wait())
-}
-
 // mountInPrivateNamespace runs script, with the data directory as $0, and then mounts from dataDirectory. It returns a
 // path of the mount, and a function that ends the namespace.
 func (f *fixture) mountInPrivateNamespace(t *testing.T, script, dataDirectory string) (root string, endNamespace func()) {

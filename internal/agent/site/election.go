@@ -246,9 +246,6 @@ func (m *Machine) countAttempts() {
 			limit = max(initialBackoff, min(maxRefusalBackoff, m.config.HolderTimeout/3))
 			e.wasRefused = true
 		}
-		if attempt.IsMismatch {
-			limit = maxMismatchBackoff
-		}
 		if attempt.Leader == name { // Each copy would otherwise take the lease back at once.
 			e.duplicateCount++
 			e.attemptCount = max(e.attemptCount, 1+e.duplicateCount)

@@ -126,7 +126,7 @@ func (l *leader) checkPlan(d *download) {
 // canResumeRecordedPlan reports whether startJob would select the recorded plan, whose unsent segments need no holder.
 func (l *leader) canResumeRecordedPlan(d *download) bool {
 	recordedPlan := findTransfer(l.transfers, d.target.Manifest).Plan
-	// A node of release 2 names the unshared files of a limited plan only in a review, once the other download has finished.
+	// Once the other download has finished, a review of a dropped plan names its unshared files.
 	mayContinue := d.planCount == 0 || slices.Contains(d.droppedPlans, recordedPlan) && l.view.hasManifestBesides(d.knownManifests)
 	return !recordedPlan.IsZero() && recordedPlan != d.planID && mayContinue && len(d.reusedPlans) == 0 && l.selectStoredPlan(d) == recordedPlan
 }

@@ -114,15 +114,13 @@ type LeaseState struct {
 	Stalls []Stall `cbor:"5,keyasint,omitempty"`
 }
 
-// Attempt is a lease request that failed or was refused.
+// Attempt is a lease request that failed or was refused. Key 5 is reserved.
 type Attempt struct {
 	// Number increases with each attempt of one process.
 	Number int `cbor:"1,keyasint"`
 	// Failure is the error of a failed request, and Leader the robot that has kept the lease after a refused one.
 	Failure string `cbor:"3,keyasint,omitempty"`
 	Leader  string `cbor:"2,keyasint,omitempty"`
-	// IsMismatch reports that the Failure lasts until the registry is upgraded.
-	IsMismatch bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Stall is the reason why the leader does not download a manifest.

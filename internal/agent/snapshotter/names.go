@@ -12,12 +12,15 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 )
 
-// Release 2 mounts a snapshot only under a name that omits the manifest. So the first platform of a version gets that
-// name, and boundManifestLabel keeps the snapshot to that platform. Any other gets a name that includes its manifest.
+// The first platform of a version gets a name that omits the manifest, as in the snapshots that release 2 has stored, and
+// boundManifestLabel keeps the snapshot to that platform. Any other gets a name that includes its manifest.
+
+// emptyParentInfix is in the name of the empty parent that release 3 gave each snapshot of such another platform.
+const emptyParentInfix = "/release-2/"
 
 func (s *snapshotter) listImageSnapshots(ctx context.Context) (images []snapshots.Info, err error) {
 	err = s.Walk(ctx, func(_ context.Context, info snapshots.Info) error {
-		if formatSnapshotName(info.Labels) == path.Base(info.Name) && !strings.Contains(info.Name, downgradeParentInfix) {
+		if formatSnapshotName(info.Labels) == path.Base(info.Name) && !strings.Contains(info.Name, emptyParentInfix) {
 			images = append(images, info)
 		}
 		return nil

@@ -30,8 +30,7 @@ const (
 	registrationTimeout = 10 * time.Minute
 	// nameLabel repeats the name of a record that the agent wrote. A copy under another name keeps the label.
 	nameLabel = "wisp.name"
-	// recordVersionLabel replaces versionLabel in a record. Release 2 cannot mount a snapshot with manifestLabel, and
-	// rewrites a record without versionLabel when it resumes after a failed self-update.
+	// recordVersionLabel replaces versionLabel in a record.
 	recordVersionLabel = "wisp.version"
 	// dockerNamespace is where Docker keeps its images.
 	dockerNamespace = "moby"
@@ -239,14 +238,10 @@ func (s *Service) createSnapshot(ctx context.Context, name string, labels map[st
 	if _, err := client.Remove(ctx, &snapshotsapi.RemoveSnapshotRequest{Snapshotter: pluginName, Key: name}); ignoreCode(err, codes.NotFound) != nil {
 		return fmt.Errorf("replace the lost snapshot %s, whose containers must be removed first: %w", name, err)
 	}
-	parent, err := s.createDowngradeParent(ctx, labels)
-	if err != nil {
+	if _, err := client.Prepare(ctx, &snapshotsapi.PrepareSnapshotRequest{Snapshotter: pluginName, Key: key, Labels: labels}); err != nil {
 		return err
 	}
-	if _, err := client.Prepare(ctx, &snapshotsapi.PrepareSnapshotRequest{Snapshotter: pluginName, Key: key, Parent: parent, Labels: labels}); err != nil {
-		return err
-	}
-	_, err = client.Commit(ctx, &snapshotsapi.CommitSnapshotRequest{Snapshotter: pluginName, Name: name, Key: key, Labels: labels})
+	_, err := client.Commit(ctx, &snapshotsapi.CommitSnapshotRequest{Snapshotter: pluginName, Name: name, Key: key, Labels: labels})
 	return err
 }
 

@@ -94,9 +94,6 @@ func Start(ctx context.Context, dataDirectory string, options Options, followed 
 	if err := s.snapshotter.bindSnapshots(ctx); err != nil {
 		logger.Warn("record the platforms of release 2's snapshots", "error", err)
 	}
-	if err := s.snapshotter.updateDowngradeParents(ctx); err != nil {
-		logger.Warn("remove release 2's mounts of second platforms", "error", err)
-	}
 	snapshotsapi.RegisterSnapshotsServer(s.server, snapshotservice.FromSnapshotter(s.snapshotter))
 	s.tasks.Go(func() { _ = s.server.Serve(flaggingListener{listener, &s.needsAnnouncement}) }) // It returns when the server is stopped.
 	s.tasks.Go(func() { s.followActiveImages(ctx, logger) })
@@ -149,7 +146,6 @@ func (s *Service) followActiveImages(ctx context.Context, logger *slog.Logger) {
 		}
 
 		_, err := s.registerImages(ctx, func(target) bool { return true })
-		err = cmp.Or(err, s.snapshotter.updateDowngradeParents(ctx))
 		close(done)
 		if s.options.Namespace == criNamespace && s.needsAnnouncement.Swap(false) {
 			if announceErr := s.announceRecords(ctx); announceErr != nil {

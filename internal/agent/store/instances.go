@@ -25,8 +25,7 @@ func (s *Store) InstanceDirectories() (onDisk, inMemory string) {
 	return filepath.Join(dataDirectory, "instances.v2"), "/run/wisp-instances/" + object.ComputeDigest([]byte(dataDirectory)).Hex()[:16]
 }
 
-// FormerInstanceDirectory returns the directory with the instances of releases 1 and 2. Release 1 deletes every entry
-// that it did not create, so an instance on the disk has only a symlink there, which release 2 follows.
+// FormerInstanceDirectory returns the directory with the instances of releases 1 and 2. Release 3 stores only symlinks there.
 func (s *Store) FormerInstanceDirectory() string {
 	onDisk, _ := s.InstanceDirectories()
 	return filepath.Join(filepath.Dir(onDisk), "instances")

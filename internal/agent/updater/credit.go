@@ -40,7 +40,7 @@ func (u *Updater) fetchDescriptor(ctx context.Context, operation site.FetchDescr
 	return u.ensureSegmentSpace(ctx, current)
 }
 
-// downloadPlan stores a plan with a signature of the current key, unless it has expired or the node is of release 2.
+// downloadPlan stores a plan with a signature of the current key, unless it has expired.
 func (u *Updater) downloadPlan(ctx context.Context, epoch uint64, planID object.Digest) error {
 	signed, err := client.Call(ctx, u.config.Registry, protocol.GetPlan, protocol.DescriptorRequest{Epoch: epoch, Plan: planID})
 	if err == nil {

@@ -59,7 +59,6 @@ type installation struct {
 	latestPlan protocol.Plan
 	// shortage is nil until a plan has lacked disk space.
 	shortage *spaceShortage
-	holes    holeMeasurement
 }
 
 // installImage requests image, and performs the attempts that the site's state machine starts, until the image is
@@ -97,10 +96,6 @@ func (i *installation) performAttempts(ctx context.Context) error {
 		}
 		if err = i.runAttempt(ctx, view); isDiskFull(err) && i.evictPlans(err) > 0 {
 			i.failedPlans = nil
-			err = i.runAttempt(ctx, i.coordinator.Snapshot().View)
-		}
-		if isDiskFull(err) && i.requestHoleSizes(ctx) {
-			i.failedPlans, i.shortage = nil, nil
 			err = i.runAttempt(ctx, i.coordinator.Snapshot().View)
 		}
 		if err == nil || errors.Is(err, store.ErrStaleSequence) {

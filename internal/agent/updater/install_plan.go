@@ -106,7 +106,7 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 		return err
 	}
 
-	usage := bases.estimateUsage(ctx, update, i.holes.completePlan(source.Plan()))
+	usage := bases.estimateUsage(ctx, update, source.Plan())
 	usage.source = source
 	copies, _ := output.estimateCopies(ctx, missing, usage)
 	usage.headroom = usage.headroom.Add(copies)

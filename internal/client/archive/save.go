@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -73,8 +72,8 @@ func (s Saver) Save(ctx context.Context, reference protocol.Reference, directory
 		stored.Descriptors, result.Size = append(stored.Descriptors, signed), result.Size+size
 		s.ReportProgress(partIndex+1, plan.PartCount)
 	}
-	// The chain is read last, so that it has the key of every signature. Nodes of release 2 lack the route.
-	if stored.TrustChain, err = client.Call(ctx, s.Registry, protocol.GetTrustChain, protocol.Empty{}); err != nil && !errors.Is(err, protocol.ErrUnknownRoute) {
+	// The chain is read last, so that it has the key of every signature.
+	if stored.TrustChain, err = client.Call(ctx, s.Registry, protocol.GetTrustChain, protocol.Empty{}); err != nil {
 		return result, err
 	}
 	return result, durable.WriteFile(indexPath, protocol.Marshal(stored), 0o600)

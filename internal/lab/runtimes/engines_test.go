@@ -265,7 +265,7 @@ func TestComposeRecreatesServiceAfterUpdate(t *testing.T) {
 	e.runProgram("compose", "down")
 }
 
-func TestOCIEndpointRefusesRuntimesByDefault(t *testing.T) {
+func TestOCIEndpointRefusesRuntimes(t *testing.T) {
 	t.Parallel()
 	e := newFixture(t)
 	storetest.NewImage("file").MakeReady(t, e.store, reference, 1)

@@ -27,15 +27,11 @@ rmdir "$2"`
 // startEveryRuntime starts the active image in each documented way.
 func (f *fixture) startEveryRuntime() []*container {
 	endpointName, credentials := f.ociAddress+"/"+reference, "user:"+f.runProgram("cat", "data/agent/oci-password")
-	f.runProgram("podman", "pull", "--quiet", "--tls-verify=false", "--creds", credentials, endpointName)
-	f.runProgram("ctr", "images", "pull", "--plain-http", "--user", credentials, "--snapshotter", "wisp", endpointName)
 	f.runProgram("skopeo", "copy", "--src-tls-verify=false", "--src-creds", credentials, "docker://"+endpointName, "dir:"+rand.Text())
 	return []*container{
 		f.startContainer("wisp", "run", reference, "--network", "none"),
 		f.startWithSnapshotter(),
 		f.startContainer("bash", append([]string{"-c", podmanRecipe, "recipe", f.prefixes["wisp"][0], rand.Text()}, f.prefixes["podman run"]...)...),
-		f.startContainer("podman run", "--pull=never", endpointName),
-		f.startContainer("ctr run", "--rm", "--snapshotter", "wisp", endpointName, rand.Text()),
 	}
 }
 
@@ -49,7 +45,7 @@ func requireVersions(t *testing.T, expected string, containers []*container) {
 func TestEveryRuntimeKeepsRunningDuringUpdates(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.startAgent("--oci-allow-runtimes")
+	f.startAgent()
 	f.startDaemon("containerd")
 	f.rollOutBuild("first")
 	oldContainers := f.startEveryRuntime()

@@ -49,8 +49,6 @@ type Snapshot struct {
 type Report struct {
 	Snapshot
 	Damage
-	// AreTokensSuspended is set by a restore, unless the nodes run release 1 or 2.
-	AreTokensSuspended bool `json:"-"`
 }
 
 func (d Directory) getPath(elements ...string) string {

@@ -128,7 +128,7 @@ func (s Service) ListRoots(ctx context.Context) (roots gc.Roots, err error) {
 	return roots, err
 }
 
-// maintainPin renews a pin until the returned function releases it. It ignores failures, as of a node of release 2.
+// maintainPin renews a pin until the returned function releases it. It ignores failures: the next renewal repeats the request.
 func maintainPin(ctx context.Context, registry *client.Client, pinID object.Digest) (release func()) {
 	renewals, stopRenewals := context.WithCancel(ctx)
 	go func() {

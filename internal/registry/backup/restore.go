@@ -61,14 +61,27 @@ func (d Directory) Restore(ctx context.Context, config client.Config, options Re
 	if err := checkKeys(ctx, registry, content, options.AcceptsOutdatedKeys); err != nil {
 		return Report{}, err
 	}
-	isUpgraded, err := checkReleases(ctx, registry, config)
-	if err != nil {
+	if err := requireSupportedNodes(ctx, registry); err != nil {
 		return Report{}, err
 	}
 
 	r := &restorer{directory: d, registry: registry, callerToken: config.Token, restoreID: protocol.GenerateRequestID()}
 	damage, err := r.restoreContent(ctx, content)
-	return Report{Snapshot: snapshot, Damage: damage, AreTokensSuspended: isUpgraded}, err
+	return Report{Snapshot: snapshot, Damage: damage}, err
+}
+
+// requireSupportedNodes refuses nodes that would accept the tokens which a restore suspends.
+func requireSupportedNodes(ctx context.Context, registry *client.Client) error {
+	status, err := client.Call(ctx, registry, protocol.GetClusterStatus, protocol.Empty{})
+	if err != nil {
+		return err
+	}
+	for _, node := range status.Nodes {
+		if node.IsUnsupported() {
+			return fmt.Errorf("node %s: %w", node.Name, protocol.ErrUnsupportedNode)
+		}
+	}
+	return nil
 }
 
 func checkKeys(ctx context.Context, registry *client.Client, content protocol.MetadataSnapshot, acceptsOutdatedKeys bool) error {

@@ -33,7 +33,7 @@ type checksumRequest struct {
 	// IsScrub makes the member verify its files first.
 	IsScrub bool       `cbor:"3,keyasint,omitempty"`
 	Caller  callerInfo `cbor:"4,keyasint,omitzero"`
-	// Index, unless 0, raises Revision to the member's own once it has applied that entry. Release 2 ignores it.
+	// Index, unless 0, raises Revision to the member's own once it has applied that entry.
 	Index uint64 `cbor:"5,keyasint,omitempty"`
 }
 
@@ -107,7 +107,7 @@ func (m *Member) compareMetadata(ctx context.Context, isScrub bool) (_ map[strin
 	var queries sync.WaitGroup
 	for _, node := range nodes {
 		queries.Go(func() {
-			if status, err := callNode(ctx, m, node, getChecksum, m.getChecksum, request); err == nil || errors.Is(err, protocol.ErrUnknownRoute) { // Release 1 lacks the route.
+			if status, err := callNode(ctx, m, node, getChecksum, m.getChecksum, request); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				statuses[node.Name], roundTrips = status, append(roundTrips, time.Since(startTime)-status.WaitDuration)

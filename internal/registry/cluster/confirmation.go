@@ -6,7 +6,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -15,7 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wisp-registry/wisp/internal/notify"
-	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -92,7 +90,7 @@ func (m *Member) requestConfirmation(ctx context.Context, instance *etcdInstance
 func (m *Member) isConfirmedBy(ctx context.Context, instance *etcdInstance, node metadata.Node, request checksumRequest) bool {
 	status, err := callNode(ctx, m, node, getChecksum, m.getChecksum, request)
 	if err != nil || status.Checksum == "" {
-		return errors.Is(err, protocol.ErrUnknownRoute) // Release 1 has no checksums.
+		return false
 	}
 
 	own := instance.waitForChecksum(ctx, status.Revision)

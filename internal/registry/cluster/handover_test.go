@@ -10,8 +10,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 )
 
 func TestNewestNodeWithoutRaftDoesNotBlockRecovery(t *testing.T) {
@@ -77,7 +78,7 @@ func (r refusingTransport) RoundTrip(request *http.Request) (*http.Response, err
 func (c *testCluster) fenceSlowMember() *Member {
 	slow, err := NewMember(c.configs[0])
 	require.NoError(c.t, err)
-	fence := fenceRequest{Generation: 100 * generationStep}
+	fence := fenceRequest{Lineage: slow.readOwnLineage(), Generation: 100 * generationStep}
 	own, err := slow.fenceMember(c.t.Context(), fence)
 	require.NoError(c.t, err)
 	own.SaveDuration = time.Minute

@@ -22,6 +22,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -106,6 +107,13 @@ func (c *testCluster) disconnectMember(index int) (reconnect func()) {
 	transport, router := c.configs[index].Transport.(*blockableTransport), c.routers[index].Swap(nil)
 	transport.isBlocked.Store(true)
 	return func() { c.routers[index].Store(router); transport.isBlocked.Store(false) }
+}
+
+// readOwnLineage returns the fenceRequest.Lineage that m would send.
+func (m *Member) readOwnLineage() *raftlog.Lineage {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return new(m.getLocalState().getLineage())
 }
 
 func newNodeRouter() *access.Router {

@@ -1,10 +1,9 @@
 package cluster
 
-// Overrides of releases 1 and 2.
+// Logs that a force-quorum of release 1 or 2 has stored.
 //
-// Such a node installs a forced log at once and keeps no previous one, so its epoch does not show that the command succeeded.
-// The counter floor does: the command raises it before it returns. A node of this release therefore helps to establish such a log
-// only as part of the override or if the floor was raised. Its own such log supersedes no other until the epoch is confirmed.
+// Those releases installed a forced log at once and kept no previous one, so its epoch does not show that the command succeeded.
+// The counter floor does: the command raised it before it returned. Such a log supersedes no other until its epoch is confirmed.
 
 import (
 	"errors"
@@ -15,10 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 )
 
-var (
-	errFailedOverride       = errors.New("the log is from a failed force-quorum of release 1 or 2")
-	errFailedOverrideSource = errors.New("it is from an unfinished force-quorum of release 1 or 2: upgrade that node")
-)
+var errFailedOverride = errors.New("the log is from a failed force-quorum of release 1 or 2")
 
 func isFloorRaised(forced, previous checksum.CounterFloor) bool {
 	return forced != "" && forced != previous // Robots of a forced quorum can raise previous beyond forced.
@@ -36,9 +32,9 @@ func hasOverrideFailed(log raftlog.Log, states []memberState) bool {
 	return slices.ContainsFunc(selectEarlierLogs(log, states), func(state memberState) bool { return !isFloorRaised(log.CounterFloor, state.CounterFloor) })
 }
 
-// hasOverrideFinished reports whether states show the opposite. Releases 1 and 2 report no floor.
+// hasOverrideFinished reports whether states show the opposite.
 func hasOverrideFinished(log raftlog.Log, states []memberState) bool {
-	return !hasOverrideFailed(log, states) && slices.ContainsFunc(selectEarlierLogs(log, states), func(state memberState) bool { return state.HasLineage })
+	return len(selectEarlierLogs(log, states)) > 0 && !hasOverrideFailed(log, states)
 }
 
 // checkUnconfirmedLog returns nil if log, whose epoch is unconfirmed, may start a generation, and errFailedOverride if it
@@ -50,13 +46,11 @@ func (r recoveryRule) checkUnconfirmedLog(log raftlog.Log, states []memberState)
 		revision = max(revision, state.CommittedRevision)
 	}
 	switch {
-	case len(earlier) == 0, hasOverrideFinished(log, states), len(r.forcedNodeNames) > 0 && revision <= log.MaxRevision:
+	case !hasOverrideFailed(log, states), len(r.forcedNodeNames) > 0 && revision <= log.MaxRevision:
 		return nil
-	case !hasOverrideFailed(log, states):
-		return fmt.Errorf("this node's log is from a force-quorum of release 1 or 2 that may have failed: upgrade node %s, whose log shows that", earlier[0].Node.Name)
 	case revision < log.AppliedRevision:
 		return fmt.Errorf("this node's log is from a failed force-quorum of release 1 or 2, and no other can replace it (expected metadata revision %d, actual revision %d): "+
-			"upgrade the other nodes, or run \"wisp registry force-quorum\" to continue from this log", log.AppliedRevision, revision)
+			"start the other nodes, or run \"wisp registry force-quorum\" to continue from this log", log.AppliedRevision, revision)
 	}
 	return errFailedOverride
 }
@@ -97,19 +91,13 @@ func (m *Member) resolveUnconfirmedEpoch(rule recoveryRule, log raftlog.Log, fen
 	return err
 }
 
-// checkInferredEpochs compares the floors of this node's log and of staged, the copy from source. It needs m.mutex.
-func (m *Member) checkInferredEpochs(source memberState, staged raftlog.StagedMember) error {
+// confirmOverrideByCopy compares the floors of this node's log and of staged, the copy that would replace it. It needs m.mutex.
+func (m *Member) confirmOverrideByCopy(staged raftlog.StagedMember) {
 	own, _ := m.getLineage() // An unreadable log has no floor.
 	if own.Epoch == staged.Lineage.Epoch || !own.AcceptsHistory(staged.Lineage) {
-		return nil
+		return
 	}
 	log, _ := m.getStoppedLog()
-	source.HasLineage, source.Position.Epoch, source.CounterFloor = true, staged.Lineage.Epoch, staged.History.GetCounterFloor()
-	m.confirmFinishedOverride(log, []memberState{source})
-
-	isUnconfirmed := staged.IsEpochInferred && !source.IsEstablished && staged.Lineage.Epoch > m.listEpochs(own)[staged.Lineage.HistoryID]
-	if isUnconfirmed && len(m.forcedNodeNames) == 0 && !isFloorRaised(source.CounterFloor, log.CounterFloor) {
-		return errFailedOverrideSource
-	}
-	return nil
+	position := raftlog.Position{Epoch: staged.Lineage.Epoch, Generation: staged.Lineage.Generation}
+	m.confirmFinishedOverride(log, []memberState{{Position: position, CounterFloor: staged.History.GetCounterFloor()}})
 }

@@ -65,12 +65,12 @@ func (c *testCluster) installRelease2Override() {
 	require.NoError(c.t, err)
 }
 
-// runRelease2Override returns member a with a forced generation that admits any node.
-func (c *testCluster) runRelease2Override(isEstablished bool) *Member {
+// runRelease2Override returns member a with an established forced generation.
+func (c *testCluster) runRelease2Override() *Member {
 	member, err := NewMember(c.configs[0])
 	require.NoError(c.t, err)
 	member.forcedNodeNames, member.stop = []string{"a", "b", "c"}, func() {}
-	require.NoError(c.t, member.startStagedInstance(c.stageRelease2Override(), isEstablished, nil))
+	require.NoError(c.t, member.startStagedInstance(c.stageRelease2Override(), true, nil))
 	c.members[0] = member
 	return member
 }
@@ -101,26 +101,10 @@ func TestNodeWithAFailedOverrideOfRelease2JoinsTheServingNodes(t *testing.T) {
 	})
 }
 
-func TestOutsideNodesDoNotEstablishAnOverrideOfRelease2(t *testing.T) {
-	t.Parallel()
-	runWithEachFloor(t, func(t *testing.T, c *testCluster) {
-		c.execute(1, clientv3.OpPut("key", "value"))
-		c.stopAll()
-		c.serveRoutes(0, c.runRelease2Override(false))
-		for index := 1; index <= 2; index++ {
-			c.launchMember(index)
-			c.waitForReason(index, errFailedOverrideSource.Error())
-		}
-		c.stopMembers(0)
-		c.startStopped()
-		require.Equal(t, "value", c.readAll(0)["key"])
-	})
-}
-
 func TestFinishedOverrideOfRelease2SupersedesTheOtherNodes(t *testing.T) {
 	t.Parallel()
 	runWithEachFloor(t, func(t *testing.T, c *testCluster) {
-		c.runRelease2Override(true)
+		c.runRelease2Override()
 		c.execute(0, clientv3.OpPut(counterFloorKey, "override"))
 		c.stopMembers(0)
 		c.execute(1, clientv3.OpPut("key", "value"))
@@ -150,14 +134,4 @@ func TestFailedOverrideOfRelease2KeepsWritesThatOtherLogsLack(t *testing.T) {
 	_, err := c.members[0].ForceQuorum(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, "value", c.readAll(2)["key"])
-}
-
-func TestReportsOfRelease2DoNotConfirmAnOverride(t *testing.T) {
-	t.Parallel()
-	log := raftlog.Log{Position: raftlog.Position{Epoch: 1, Generation: raftlog.ForcedGenerationStep}, CounterFloor: "01"}
-	states := []memberState{{Position: log.Position, HasLineage: true}, {Position: raftlog.Position{Generation: 1}}}
-	require.ErrorContains(t, recoveryRule{}.checkUnconfirmedLog(log, states), "upgrade node")
-
-	states[1].HasLineage = true
-	require.NoError(t, recoveryRule{}.checkUnconfirmedLog(log, states))
 }

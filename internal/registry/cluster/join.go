@@ -79,7 +79,8 @@ func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if err := cmp.Or(m.checkInferredEpochs(source, staged), m.checkSource(staged.Lineage)); err != nil {
+	m.confirmOverrideByCopy(staged)
+	if err := m.checkSource(staged.Lineage); err != nil {
 		return fmt.Errorf("%w of node %s: %w", errStaging, source.Node.Name, err)
 	}
 	if !m.hasNodeSource {
@@ -95,15 +96,12 @@ func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 	return m.startStagedInstance(staged, source.IsEstablished, source.RequiredNames)
 }
 
-// stopForJoin stops the member and returns its promise, unless the log of source must not replace its own. A source of
-// release 1 or 2 shows its lineage only in the copy of its database.
+// stopForJoin stops the member and returns its promise, unless the log of source must not replace its own.
 func (m *Member) stopForJoin(source memberState) (promisedGeneration uint64, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if source.HasLineage {
-		if err := m.checkSource(source.getLineage()); err != nil {
-			return 0, err
-		}
+	if err := m.checkSource(source.getLineage()); err != nil {
+		return 0, err
 	}
 	m.stopInstance()
 	if !source.IsEstablished && len(source.Pair.Names) == 0 && slices.Contains(source.RequiredNames, m.config.Self.Name) {
@@ -195,7 +193,7 @@ func (m *Member) replaceMember(ctx context.Context, instance *etcdInstance, prev
 				err = changeMembership(ctx, instance, instance.RemoveMember, uint64(holder.ID))
 			}
 		case previousID:
-			// A node stops its member before it joins. Release 2 also joins from a disk of another history.
+			// A node stops its member before it joins.
 			if previous := instance.Cluster().Member(types.ID(previousID)); previous != nil && !slices.Equal(previous.PeerURLs, learner.PeerURLs) && m.isMemberRunning(ctx, previous) {
 				return protocol.Errorf(protocol.CodeConflict, "another node with the name %s runs at the Raft address %s", learner.Name, previous.PeerURLs[0])
 			}

@@ -90,7 +90,9 @@ func TestNodeAtAnotherAddressDoesNotEvictARunningNodeOfItsName(t *testing.T) {
 	server := httptest.NewServer(router)
 	defer server.Close()
 	duplicate.Endpoint = server.URL
-	access.Register(router, getMemberState, func(context.Context, callerInfo) (memberState, error) { return memberState{Node: duplicate}, nil })
+	access.Register(router, getMemberState, func(context.Context, callerInfo) (memberState, error) {
+		return memberState{Node: duplicate, HasLineage: true}, nil
+	})
 	previousID := uint64(c.members[2].instance.Load().MemberID())
 
 	var err error

@@ -146,12 +146,12 @@ func (s memberState) getLineage() raftlog.Lineage {
 func normalizeStates(states []memberState, selfName string) []memberState {
 	normalized := slices.Clone(states)
 	for index := range normalized {
-		normalized[index].inferLineage(states)
+		normalized[index].inferHistoryID(states)
 	}
 
 	historyID := chooseHistory(normalized, selfName)
 	for index, state := range normalized {
-		if !state.HasLineage || state.HistoryID == historyID || state.isServing() {
+		if state.HistoryID == historyID || state.isServing() {
 			continue
 		}
 		empty := memberState{Node: state.Node, HasOverride: state.HasOverride, isForeign: state.HistoryID.IsFinal()}
@@ -164,24 +164,12 @@ func normalizeStates(states []memberState, selfName string) []memberState {
 	return normalized
 }
 
-// inferLineage completes the report of a log that has not applied its history's ID yet, or of a release without lineages.
-func (s *memberState) inferLineage(states []memberState) {
-	generation := s.Position.Generation
-	if generation == 0 {
-		return
-	}
-	var nearest raftlog.Lineage
+// inferHistoryID completes the report of a log that has not applied its history's ID yet.
+func (s *memberState) inferHistoryID(states []memberState) {
 	for _, other := range states {
-		if other.Position.Generation == generation {
+		if s.Position.Generation != 0 && other.Position.Generation == s.Position.Generation {
 			s.HistoryID = s.getLineage().AdoptHistory(other.HistoryID).HistoryID
 		}
-		mayPrecede := other.Position.Generation/raftlog.ForcedGenerationStep <= generation/raftlog.ForcedGenerationStep
-		if other.HasLineage && mayPrecede && other.Position.Generation > nearest.Generation {
-			nearest = other.getLineage()
-		}
-	}
-	if !s.HasLineage {
-		s.Position.Epoch = nearest.AdvanceTo(generation).Epoch
 	}
 }
 

@@ -85,7 +85,7 @@ func (n *modelNode) getActiveLog() *modelLog {
 	return &n.log
 }
 
-// hasUnconfirmedEpoch is Member.hasUnconfirmedEpoch. A running node with such a log is of release 2.
+// hasUnconfirmedEpoch is Member.hasUnconfirmedEpoch.
 func (n *modelNode) hasUnconfirmedEpoch() bool {
 	return n.log.isEpochInferred && n.log.voters.countNodes() == 1 && n.log.epoch > n.knownEpochs[n.log.history]
 }

@@ -108,14 +108,14 @@ func (m *lineageModel) handOverLog(s *lineageState, index int, _ nodeMask) bool 
 	return !n.isRunning && s.handoverCount <= m.maxHandoverCount
 }
 
-// failRelease2Override leaves a running generation that other nodes may join. The node's next restart upgrades it.
+// failRelease2Override leaves the log of that override on a node that is then upgraded. Until then the node counts as stopped.
 func (m *lineageModel) failRelease2Override(s *lineageState, index int, _ nodeMask) bool {
 	if !m.hasRelease2Override || s.hasRelease2Override {
 		return false
 	}
 	n := &s.nodes[index]
 	n.log = modelLog{history: n.log.history, hasWrite: n.log.hasWrite, generation: 100 * modelGenerationStep, epoch: 1, voters: 1 << index, isEpochInferred: true}
-	n.promise, n.isPairEnded, n.modelProcess = n.log.generation, false, modelProcess{isRunning: true}
+	n.promise, n.isPairEnded, n.modelProcess = n.log.generation, false, modelProcess{}
 	s.hasRelease2Override = true
 	return true
 }
@@ -161,9 +161,6 @@ func (m *lineageModel) joinGeneration(s *lineageState, index int, through nodeMa
 	log := *source.getActiveLog()
 	if n.isRunning || members == 0 || !source.isEstablished && log.generation < n.promise ||
 		!m.getLineage(n.log).AcceptsHistory(m.getLineage(log)) || m.listEpochs(n).checkEpoch(m.getLineage(log)) != nil {
-		return false
-	}
-	if log.isEpochInferred && !source.isEstablished && m.mutation != withoutSourceFloorCheck {
 		return false
 	}
 	if log.voters, log.hasWrite = log.voters|1<<index, hasWrite; log.voters&^log.pair != 0 {

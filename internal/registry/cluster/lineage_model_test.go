@@ -29,7 +29,6 @@ const (
 	withoutProvisionalLogs    lineageMutation = "without provisional logs"
 	withoutHandedOverPosition lineageMutation = "without the position of a withheld log"
 	withoutPairEnd            lineageMutation = "without the end of a withheld pair"
-	withoutSourceFloorCheck   lineageMutation = "without the check of a source's counter floor"
 	withoutWithheldOverrides  lineageMutation = "without withholding the log of a failed override"
 	withoutWithheldRevision   lineageMutation = "without the revision of a failed override"
 )
@@ -87,7 +86,7 @@ func TestLineageModelLosesAWriteOnlyWithoutAGuard(t *testing.T) {
 		},
 		"failed override of release 2": {
 			lineageModel{maxRecoveryCount: 2, maxFaultCount: 1, hasRelease2Override: true}, 0, runWithOldCopy,
-			[]lineageMutation{withoutSourceFloorCheck, withoutWithheldOverrides, withoutWithheldRevision},
+			[]lineageMutation{withoutWithheldOverrides, withoutWithheldRevision},
 		},
 		"two overrides":        {lineageModel{maxRecoveryCount: 2, overrides: []nodeMask{0b100, 0b001}}, 0, nil, []lineageMutation{withoutClock}},
 		"interrupted override": {lineageModel{maxRecoveryCount: 2, overrides: []nodeMask{0b100}}, 0b011, addWriteToPair, []lineageMutation{withoutProvisionalLogs}},

@@ -84,6 +84,8 @@ type Member struct {
 	callers               sync.Map
 	readProbe, writeProbe probeTimer
 	getHeapBytes          func() uint64
+	// isReleaseSupported maps the name of each node that has reported to the result of acceptRelease.
+	isReleaseSupported sync.Map
 	// speed is never nil.
 	speed atomic.Pointer[speedPeriod]
 	// admissionLock serializes the membership changes that this node proposes for others.

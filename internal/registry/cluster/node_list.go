@@ -112,6 +112,6 @@ func omitFormerNodes(states []memberState) []memberState {
 	newest := findNewestState(states)
 	return slices.DeleteFunc(states, func(state memberState) bool {
 		_, isListed := metadata.FindNode(newest.Nodes, state.Node.Name)
-		return !isListed && newest.HasLineage && state.Position.Generation != newest.Position.Generation
+		return !isListed && state.Position.Generation != newest.Position.Generation
 	})
 }

@@ -126,7 +126,7 @@ func TestRecoveryNeedsNoNodesThatNeverStarted(t *testing.T) {
 	stopMembers()
 	fenced, err := NewMember(c.configs[1])
 	require.NoError(t, err)
-	_, err = fenced.fenceMember(t.Context(), fenceRequest{Generation: generation + generationStep})
+	_, err = fenced.fenceMember(t.Context(), fenceRequest{Lineage: fenced.readOwnLineage(), Generation: generation + generationStep})
 	require.NoError(t, err)
 	require.ErrorIs(t, c.startMembers(refusalTimeout, 0, 1, 2), context.DeadlineExceeded)
 }

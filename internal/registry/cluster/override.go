@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -65,7 +66,7 @@ func selectOverrideNodes(states []memberState, selfName string) ([]metadata.Node
 
 	isRemoved := func(state memberState) bool {
 		_, isListed := metadata.FindNode(newest.Nodes, state.Node.Name)
-		return !isListed && newest.HasLineage
+		return !isListed
 	}
 	states = slices.DeleteFunc(states, func(state memberState) bool { return isForeign(state) || isRemoved(state) })
 	nodes := listReportingNodes(states)
@@ -77,10 +78,6 @@ func selectOverrideNodes(states []memberState, selfName string) ([]metadata.Node
 	}
 	if isRemoved(newest) {
 		return nil, protocol.Errorf(protocol.CodeConflict, "node %s was removed from the cluster: stop it, and repeat the command", newest.Node.Name)
-	}
-	// Such a node installs a forced log at once, and establishes it with any node that joins later.
-	if index := slices.IndexFunc(states, memberState.isEarlierRelease); index >= 0 {
-		return nil, protocol.Errorf(protocol.CodeConflict, "node %s runs an earlier release, which cannot undo a failed override: upgrade it, and repeat the command", states[index].Node.Name)
 	}
 	return nodes, nil
 }
@@ -105,7 +102,11 @@ func (m *Member) abandonOverride(command context.Context, nodes []metadata.Node)
 	if isCurrent {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(command), stateQueryTimeout)
 		defer cancel()
-		collectStates(ctx, m, nodes, endOverride, m.endOverride, protocol.Empty{}, func([]memberState) bool { return false })
+		var calls sync.WaitGroup
+		for _, node := range nodes {
+			calls.Go(func() { _, _ = callNode(ctx, m, node, endOverride, m.endOverride, protocol.Empty{}) }) // expireOverride covers a failure.
+		}
+		calls.Wait()
 	}
 }
 
@@ -125,8 +126,7 @@ func (m *Member) queryStatesAndCheckOverride(ctx context.Context) ([]memberState
 	if len(names) == 0 {
 		return states, nil
 	}
-	// A command of release 2 sorts the names, so any node of that release may be running it.
-	if state, isFound := findState(states, names[0]); !isFound || state.HasOverride || state.IsEstablished || slices.ContainsFunc(states, memberState.isEarlierRelease) {
+	if state, isFound := findState(states, names[0]); !isFound || state.HasOverride || state.IsEstablished {
 		return states, nil
 	}
 

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
@@ -104,31 +103,6 @@ func TestNodeOutsideTheNewestListRefusesAnOverride(t *testing.T) {
 
 	_, err = added.ForceQuorum(t.Context())
 	require.ErrorContains(t, err, "run the command for one of the nodes [a]")
-}
-
-func TestOverrideWithANodeOfAnEarlierReleaseIsRefused(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 3)
-	c.execute(0, clientv3.OpPut(historyIDKey, "id"))
-	c.waitForStoredChecksums()
-	c.stopAll()
-	c.configs[2].Directory = t.TempDir()
-	members := c.serveIdleMembers(0, 2)
-	router := newNodeRouter()
-	access.Register(router, getMemberState, func(context.Context, callerInfo) (memberState, error) {
-		return memberState{Node: c.configs[1].Self}, nil
-	})
-	c.routers[1].Store(router)
-
-	_, err := members[0].ForceQuorum(t.Context())
-	require.ErrorContains(t, err, "node b runs an earlier release")
-	for _, member := range members {
-		require.Empty(t, member.getRecoveryRule().forcedNodeNames)
-	}
-	c.stopMembers(1)
-	names, err := members[0].ForceQuorum(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, []string{"a", "c"}, names)
 }
 
 func TestOverrideIncludesNoRemovedNode(t *testing.T) {

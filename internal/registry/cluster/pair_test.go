@@ -87,6 +87,7 @@ func TestPairFormsAfterItsFirstGenerationIsFenced(t *testing.T) {
 	}
 
 	fence := fenceRequest{Sender: c.configs[0].Self, PairNames: []string{"a", "b"}, IsExclusion: true, Generation: members[0].instance.Load().generation}
+	fence.Lineage = members[0].readOwnLineage()
 	fenceMembers := func() (states []memberState) {
 		fence.Generation += generationStep
 		for _, member := range members {

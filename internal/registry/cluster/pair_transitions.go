@@ -71,7 +71,7 @@ func (m *Member) probeNode(ctx context.Context, name string) (failures error) {
 
 	for range nodes {
 		err := <-results
-		if err == nil || errors.Is(err, protocol.ErrUnknownRoute) {
+		if err == nil {
 			return nil
 		}
 		failures = errors.Join(failures, err)

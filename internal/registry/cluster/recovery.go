@@ -33,7 +33,7 @@ type fenceRequest struct {
 	PairNames []string `cbor:"3,keyasint,omitempty"`
 	// IsExclusion stops even a member that is serving.
 	IsExclusion bool `cbor:"4,keyasint,omitempty"`
-	// Lineage is that of the sender's log. It is nil for releases 1 and 2.
+	// Lineage is that of the sender's log. serveFence refuses nil.
 	Lineage *raftlog.Lineage `cbor:"5,keyasint,omitempty"`
 	// CommittedRevision is the highest of the reports. Fenced nodes store it, in case the sender's disk is rolled back next.
 	CommittedRevision int64 `cbor:"6,keyasint,omitempty"`
@@ -56,7 +56,7 @@ func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer 
 		m.confirmFinishedOverride(log, states)
 	}
 	isUnconfirmed, isBackingOff := m.hasUnconfirmedEpoch(log.Lineage), time.Since(m.fenceTime) < m.recoveryBackoff
-	if newest := findNewestState(states); newest.HasLineage && newest.Position.Compare(log.Position) > 0 {
+	if newest := findNewestState(states); newest.Position.Compare(log.Position) > 0 {
 		m.adoptNodes(newest.Nodes)
 	}
 	m.mutex.Unlock()
@@ -172,7 +172,7 @@ func (m *Member) fenceMember(ctx context.Context, request fenceRequest) (memberS
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	state := m.getLocalState()
-	isForeign := request.Lineage != nil && !state.getLineage().AcceptsHistory(*request.Lineage)
+	isForeign := !state.getLineage().AcceptsHistory(*request.Lineage)
 	if isForeign && request.Lineage.HistoryID.IsFinal() {
 		return state, nil // This node helps no generation of that history, so its promise is not needed.
 	}
@@ -183,7 +183,7 @@ func (m *Member) fenceMember(ctx context.Context, request fenceRequest) (memberS
 	if request.Sender.Name != m.config.Self.Name {
 		m.fenceTime = time.Now()
 	}
-	if request.Lineage != nil && request.Lineage.HistoryID.IsFinal() {
+	if request.Lineage.HistoryID.IsFinal() {
 		m.stored.FencedLineage, m.stored.FencedRevision = *request.Lineage, request.CommittedRevision
 	}
 	m.saveState()

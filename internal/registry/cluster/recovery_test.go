@@ -152,7 +152,7 @@ func TestSupersededNodeWaitsForANodeThatStagesAGeneration(t *testing.T) {
 	require.NoError(t, member.recoverQuorum(t.Context(), member.queryStates(t.Context()), &stallTimer{}))
 	require.Positive(t, member.recoveryBackoff)
 
-	_, err := member.fenceMember(t.Context(), fenceRequest{Generation: member.stored.PromisedGeneration + 1})
+	_, err := member.fenceMember(t.Context(), fenceRequest{Lineage: member.readOwnLineage(), Generation: member.stored.PromisedGeneration + 1})
 	require.NoError(t, err)
 	states := member.queryStates(t.Context())
 	member.SetNodes(append(member.ListNodes(), formerPeers...))

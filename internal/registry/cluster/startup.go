@@ -69,7 +69,7 @@ func (m *Member) maintainMembership(ctx context.Context) {
 	}
 
 	for timers := (stallTimers{}); ctx.Err() == nil; {
-		err := m.advanceMembership(ctx, &timers)
+		err := m.addUnsupportedNodes(m.advanceMembership(ctx, &timers))
 		m.waitReason.Store(&err)
 		delay := stepInterval
 		if err != nil && !errors.Is(err, errWaitingForRaft) && ctx.Err() == nil {

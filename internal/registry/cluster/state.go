@@ -22,7 +22,7 @@ const stateFileName = "gate-state.v1"
 
 var getMemberState = protocol.NewRoute[callerInfo, memberState]("members/state", protocol.ScopeNode)
 
-// callerInfo accompanies the requests that members send each other periodically. Releases 1 and 2 send none.
+// callerInfo accompanies the requests that members send each other periodically.
 type callerInfo struct {
 	Node        metadata.Node `cbor:"1,keyasint"`
 	KnownEpochs knownEpochs   `cbor:"2,keyasint,omitempty"`
@@ -86,7 +86,7 @@ type memberState struct {
 	// WitnessGeneration, if zero, equals Position.Generation.
 	WitnessGeneration uint64 `cbor:"15,keyasint,omitempty"`
 
-	// HasLineage is false for releases 1 and 2, which report neither the next fields (see lineage.go) nor Position.Epoch.
+	// HasLineage is always set (see unsupported_release.go). The next fields are explained in lineage.go.
 	HasLineage  bool               `cbor:"16,keyasint,omitempty"`
 	HistoryID   checksum.HistoryID `cbor:"17,keyasint,omitempty"`
 	KnownEpochs knownEpochs        `cbor:"18,keyasint,omitempty"`
@@ -99,7 +99,7 @@ type memberState struct {
 	IsPairEnded  bool          `cbor:"22,keyasint,omitempty"`
 	// HandedOverPosition is the oldest log that may start a generation in place of this node's (see handover.go).
 	HandedOverPosition raftlog.Position `cbor:"23,keyasint,omitzero"`
-	// PreviousPromise is PromisedGeneration before the fence that this report answers, if any. It is nil for releases 1 and 2.
+	// PreviousPromise is PromisedGeneration before the fence that this report answers, if any. It is nil if isForeign.
 	PreviousPromise *uint64 `cbor:"24,keyasint,omitempty"`
 	HasOverride     bool    `cbor:"25,keyasint,omitempty"`
 	// CounterFloor is explained in inferred_epoch.go.
@@ -115,9 +115,6 @@ func findState(states []memberState, name string) (state memberState, isFound bo
 	return memberState{}, false
 }
 
-// isEarlierRelease reports whether the node runs release 1 or 2. Unlike HasLineage, it also holds after normalizeStates.
-func (s memberState) isEarlierRelease() bool { return s.PreviousPromise == nil && !s.isForeign }
-
 func (s memberState) hasQuorum() bool { return len(s.MemberIDs) > 0 }
 
 func (s memberState) isServing() bool { return s.hasQuorum() && s.IsEstablished }
@@ -131,10 +128,10 @@ func getHighestPromise(states []memberState) (generation uint64) {
 
 // RegisterRoutes serves the routes that other members call. They work before Start returns.
 func (m *Member) RegisterRoutes(router *access.Router) {
-	access.Register(router, getMemberState, m.getState)
+	access.Register(router, getMemberState, m.serveState)
 	access.Register(router, getChecksum, m.getChecksum)
 	access.Register(router, getKnownEpochs, func(context.Context, protocol.Empty) (knownEpochs, error) { return m.getKnownEpochs(), nil })
-	access.Register(router, fenceMember, m.fenceMember)
+	access.Register(router, fenceMember, m.serveFence)
 	access.Register(router, allowRecovery, m.allowRecovery)
 	access.Register(router, endOverride, m.endOverride)
 	router.Handle(admitLearner.Pattern(), admitLearner.Scope, admitLearner.NewStreamHandler(m.admitLearner))
@@ -154,7 +151,7 @@ func (m *Member) loadState() error {
 		m.stored = storedState{Nodes: append([]metadata.Node{m.config.Self}, m.config.Peers...)}
 		m.publishedState.Store(new(m.stored))
 	} else {
-		m.saveState() // Release 1 wrote no checksum.
+		m.saveState() // A file of release 1 has no checksum.
 	}
 	return nil
 }
@@ -262,7 +259,7 @@ func collectStates[Request any](ctx context.Context, m *Member, nodes []metadata
 		isAwaited[node.Name] = true
 		go func() {
 			state, err := callNode(ctx, m, node, route, handle, request)
-			if err != nil || state.Node.Name != node.Name {
+			if err != nil || state.Node.Name != node.Name || !m.acceptRelease(state) {
 				responses <- nil
 			} else {
 				responses <- &state

@@ -224,7 +224,6 @@ func (p *prober) probeReferenceRoutes() {
 
 func (p *prober) probePlanRoutes() {
 	probeRoute(p, protocol.GetPlan, protocol.DescriptorRequest{Plan: p.plan})
-	probeRoute(p, protocol.MeasureHoles, protocol.DescriptorRequest{Plan: p.plan})
 	withBase, withTarget := p.own, p.own
 	withBase.Bases, withTarget.Manifest = []object.Digest{p.manifest}, p.manifest
 	created := servertest.CallRoute(p.t, p.registry, protocol.CreatePlan, withBase)

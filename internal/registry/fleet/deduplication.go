@@ -5,16 +5,11 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // deduplicate returns the stored form of r, in which robots with equal states refer to the first of them. That is
-// most robots of a site, and a release rewrites the record of every site. Release 1 would erase the references, so r
-// stays as it is unless formatVersion, which all nodes have reached, is a later one.
-func (r siteRecord) deduplicate(formatVersion int) siteRecord {
-	if formatVersion < metadata.Release2FormatVersion {
-		return r
-	}
+// most robots of a site, and a release rewrites the record of every site.
+func (r siteRecord) deduplicate() siteRecord {
 	r.Robots = maps.Clone(r.Robots)
 	templates := map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(r.Robots)) {

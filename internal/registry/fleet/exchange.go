@@ -202,8 +202,7 @@ func (s *Service) saveActivity(ctx context.Context) {
 	}
 
 	t.remainingIncrementCount--
-	// Release 1 would add up the increments.
-	if sites := t.listBusySites(); len(sites) > 0 && s.store.Format.RequireUpgradedNodes(ctx, metadata.Release2FormatVersion) == nil {
+	if sites := t.listBusySites(); len(sites) > 0 {
 		s.saveSites(ctx, fmt.Sprint("increment-", t.remainingIncrementCount), sites)
 	}
 }

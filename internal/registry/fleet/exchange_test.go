@@ -67,14 +67,3 @@ func TestKnownIssueCrashOfTheOnlyNodeLosesSmallUplinkCounts(t *testing.T) {
 	actual := openTestFleet(t, crashing.store, "node").getStatus().Sites[0].UplinkBytes
 	testenv.ExpectFailure(t, actual == 1000, "uplink bytes after the restart:", actual)
 }
-
-func TestNoIncrementIsSavedWhileANodeRunsRelease1(t *testing.T) {
-	t.Parallel()
-	f := newTestFleet(t)
-	_, err := f.store.Nodes.Table().CompareAndPut(t.Context(), "old", 0, metadata.Node{Name: "old"})
-	require.NoError(t, err)
-	f.saveActivity(t.Context())
-	f.activity.updateSite("depot", func(activity *siteActivity) { activity.addBytes(minIncrementBytes, formatMonth(time.Now())) })
-	f.saveActivity(t.Context())
-	require.Zero(t, openTestFleet(t, f.store, "node").activity.sumActivity("depot", time.Now()).TotalBytes)
-}

@@ -142,7 +142,7 @@ func explainDelay(robot *protocol.RobotStatus, record robotRecord, sequence uint
 	switch absence := explainAbsence(robot, record); {
 	case absence != "":
 		return absence
-	case robot.Warning == protocol.OutdatedAgentReason:
+	case robot.Warning == protocol.UnsupportedAgentReason:
 		return robot.Warning
 	case robot.StallReason != "" && !isHealthFailure:
 		return robot.StallReason

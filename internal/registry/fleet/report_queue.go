@@ -105,8 +105,7 @@ func (s *Service) saveReports(ctx context.Context) (hasMore bool) {
 // saveBatch writes some sites of unwritten in one transaction, and deletes them from it.
 func (s *Service) saveBatch(ctx context.Context, unwritten map[string]siteReports, findLayers layerLookup) error {
 	counterFloor, err := s.store.Counters.GetCounterFloor(ctx)
-	formatVersion, formatErr := s.store.Format.GetCommonFormatVersion(ctx)
-	if err := errors.Join(err, formatErr, s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx)); err != nil {
+	if err := errors.Join(err, s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx)); err != nil {
 		return err
 	}
 
@@ -117,12 +116,12 @@ func (s *Service) saveBatch(ctx context.Context, unwritten map[string]siteReport
 			return err
 		}
 		stored := s.sites.mirror.Get(site)
-		record := s.applyReports(site, stored.Value.adjustToFloor(counterFloor), reports, findLayers, findRecords).deduplicate(formatVersion)
+		record := s.applyReports(site, stored.Value.adjustToFloor(counterFloor), reports, findLayers, findRecords).deduplicate()
 		switch encoded := protocol.Marshal(record); {
 		case len(encoded) > maxSiteRecordSize:
 			s.config.Logger.Warn("a site's status exceeds the limit and was not saved", "site", site, "size", len(encoded), "limit", maxSiteRecordSize)
 			sizes[site] = len(encoded)
-		case slices.Equal(encoded, protocol.Marshal(stored.Value.deduplicate(formatVersion))):
+		case slices.Equal(encoded, protocol.Marshal(stored.Value.deduplicate())):
 			sizes[site] = 0
 		default:
 			transaction.If, transaction.Then = append(transaction.If, s.sites.table.IfUnchanged(stored)), append(transaction.Then, s.sites.table.Put(site, record))

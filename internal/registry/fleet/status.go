@@ -220,7 +220,7 @@ func describeWarning(member member) string {
 	case !member.record.IsReported:
 		return ""
 	case agent.Version == "":
-		return protocol.OutdatedAgentReason
+		return protocol.UnsupportedAgentReason
 	default:
 		return cmp.Or(agent.DescribeDuplicate(), bundle.DescribeMismatch(agent.Codecs))
 	}

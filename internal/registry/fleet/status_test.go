@@ -320,5 +320,5 @@ func TestReportOfRelease1AsksForAnUpgrade(t *testing.T) {
 	f.openSession(leader, 0).HandleMessage(protocol.LeaderMessage{Status: []protocol.StatusGroup{{Robots: []string{"leader"}, State: buildState(1)}}})
 	robot := f.getRobots()["leader"]
 	require.Equal(t, buildState(1).Images, robot.Images)
-	require.Contains(t, robot.Warning, "upgrade its agent")
+	require.Contains(t, robot.Warning, "install the current package")
 }

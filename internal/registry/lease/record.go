@@ -22,7 +22,7 @@ type Record struct {
 	// Senders are the node processes that may have sent segments which Transfer.Sent lacks. A process adds itself
 	// before it sends one.
 	Senders []ProcessID `cbor:"8,keyasint,omitempty"`
-	// AddedPlans are the plans of Transfers that a node of release 3 or later has added.
+	// AddedPlans repeats the plans of Transfers. Only release 3 reads it, and skips the access check of a plan that it lacks.
 	AddedPlans []object.Digest `cbor:"21,keyasint,omitempty"`
 }
 
@@ -81,18 +81,12 @@ func (r Record) Continue(request protocol.LeaseRequest, process ProcessID) Recor
 func (r Record) replaceTransfers(update protocol.TransferUpdate) Record {
 	var addedPlans []object.Digest
 	for _, transfer := range update.Transfers {
-		if !transfer.Plan.IsZero() && !r.hasRelease2Pin(transfer.Plan) {
+		if !transfer.Plan.IsZero() {
 			addedPlans = append(addedPlans, transfer.Plan)
 		}
 	}
 	r.Transfers, r.UpdateID, r.AddedPlans = update.Transfers, update.ID, addedPlans
 	return r
-}
-
-// hasRelease2Pin reports whether r has listed planID ever since a node of release 2 added it.
-func (r Record) hasRelease2Pin(planID object.Digest) bool {
-	isListed := slices.ContainsFunc(r.Transfers, func(transfer protocol.Transfer) bool { return transfer.Plan == planID })
-	return isListed && !slices.Contains(r.AddedPlans, planID)
 }
 
 // AddSender returns r with process among its Senders.

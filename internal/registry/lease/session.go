@@ -33,8 +33,6 @@ type session struct {
 	offer    standingOffer
 	reporter *fleet.Reporter
 	leaseKey string
-	// isOutdated reports that the robot runs release 1. It downloads nothing, and any current agent takes its lease.
-	isOutdated bool
 	// outgoing is read by the handler's goroutine, the only one that writes the response.
 	outgoing    chan protocol.RegistryMessage
 	isWatched   map[protocol.Reference]bool
@@ -57,13 +55,13 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	if first.Lease == nil {
 		return protocol.Errorf(protocol.CodeInvalid, "a site session must start with a lease request")
 	}
+	if first.Version == 0 {
+		return protocol.Errorf(protocol.CodeInvalid, "%s", protocol.UnsupportedAgentReason)
+	}
 	if err := s.config.Fleet.CheckInstance(ctx, caller, *first.Lease); err != nil {
 		return err
 	}
 	current := &session{service: s, caller: caller, outgoing: make(chan protocol.RegistryMessage), isWatched: map[protocol.Reference]bool{}}
-	if current.isOutdated = first.Version == 0; current.isOutdated {
-		first.Lease.IsIsolated = true // Such robots do not see current ones, so they need a leader of their own.
-	}
 	// The session is visible before the grant, so that a probe right after the grant finds it.
 	id := robotID{caller.Site, caller.Robot}
 	s.sessions.Store(id, current)
@@ -153,7 +151,6 @@ func (s *session) sendMessage(ctx context.Context, message protocol.RegistryMess
 
 func (s *session) handleMessage(ctx context.Context, group *errgroup.Group, message protocol.LeaderMessage) error {
 	if message.ProbeReply != nil {
-		message.ProbeReply.IsStalled = message.ProbeReply.IsStalled || s.isOutdated
 		s.lastReply.Store(message.ProbeReply)
 		s.replied.Broadcast()
 	}
@@ -190,9 +187,6 @@ func (s *session) handleMessage(ctx context.Context, group *errgroup.Group, mess
 func (s *session) saveTransfers(ctx context.Context, update protocol.TransferUpdate) error {
 	if len(update.Transfers) > protocol.MaxTransfers {
 		return protocol.Errorf(protocol.CodeInvalid, "%d transfers exceed the limit of %d", len(update.Transfers), protocol.MaxTransfers)
-	}
-	if s.isOutdated {
-		update.Transfers = nil // The robot abandons this lease when it is upgraded, and its records would remain roots.
 	}
 	if err := s.updateOwnLease(ctx, func(record *Record) {
 		if !slices.EqualFunc(record.Transfers, update.Transfers, protocol.Transfer.Equal) { // A new offer alone needs no write.

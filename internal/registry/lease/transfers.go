@@ -7,22 +7,11 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/access"
 )
 
 // ListPinnedPlans returns, by a linearizable read, the IDs of the plans that sites are downloading.
 func (s *Service) ListPinnedPlans(ctx context.Context) ([]object.Digest, error) {
 	return s.listTransferFields(ctx, func(transfer protocol.Transfer) object.Digest { return transfer.Plan })
-}
-
-// HasRelease2Pin reports whether a lease of the caller of ctx pins planID since before the upgrade from release 2.
-// It reads the state of the request's CheckEpoch, or a later one.
-func (s *Service) HasRelease2Pin(ctx context.Context, planID object.Digest) bool {
-	caller := access.GetPrincipal(ctx)
-	hasPin := func(isIsolated bool) bool {
-		return s.mirror.Get(getLeaseKey(caller, isIsolated)).Value.hasRelease2Pin(planID)
-	}
-	return caller.Scope == protocol.ScopeSite && (hasPin(false) || hasPin(true))
 }
 
 // ListTransferredManifests is the gc.ImageLister of the manifests that sites are downloading or have downloaded

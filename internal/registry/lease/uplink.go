@@ -18,11 +18,7 @@ func (s *session) followPolicy(ctx context.Context) error {
 	return s.service.config.Fleet.WatchUplinkPolicy(ctx, s.caller.Site, func() error { return s.sendPolicyChange(ctx) })
 }
 
-// getPolicy holds the downloads of an agent of release 1, which would otherwise repeat requests that cannot succeed.
 func (s *session) getPolicy() protocol.UplinkPolicy {
-	if s.isOutdated {
-		return protocol.UplinkPolicy{HoldReason: protocol.OutdatedAgentReason}
-	}
 	return s.service.config.Fleet.GetUplinkPolicy(s.caller.Site)
 }
 

@@ -1,7 +1,6 @@
 package packstore
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"strings"
@@ -14,31 +13,15 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
-// removeContentCheckRoute makes the node answer like one of release 2.
-func (n *testNode) removeContentCheckRoute() {
-	n.interceptRequests(func(request *http.Request) {
-		request.URL.Path = strings.Replace(request.URL.Path, "check-content", "unknown", 1)
-	})
-}
-
 func TestConfirmedObjectSurvivesLossOfItsOnlyIntactReplica(t *testing.T) {
 	t.Parallel()
-	for _, hasRoute := range []bool{true, false} {
-		t.Run(fmt.Sprint("has route ", hasRoute), func(t *testing.T) {
-			t.Parallel()
-			nodes, digests := startClusterWithPack(t)
-			for _, node := range nodes[:2] {
-				node.corruptFiles(t, "replicas/*")
-			}
-			if !hasRoute {
-				nodes[1].removeContentCheckRoute()
-				nodes[2].removeContentCheckRoute()
-			}
-			nodes[0].requireMissing(t, digests)
-			nodes[2].stopStore(t)
-			nodes[0].requireObjects(t, testContent)
-		})
+	nodes, digests := startClusterWithPack(t)
+	for _, node := range nodes[:2] {
+		node.corruptFiles(t, "replicas/*")
 	}
+	nodes[0].requireMissing(t, digests)
+	nodes[2].stopStore(t)
+	nodes[0].requireObjects(t, testContent)
 }
 
 func TestObjectWithOnlyCorruptReplicasIsNotConfirmed(t *testing.T) {

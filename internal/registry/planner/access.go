@@ -84,8 +84,7 @@ func (s *Service) isPlanVisible(ctx context.Context, stored *storedPlan) (bool, 
 		return false, err
 	}
 	isReader := func() bool { return s.isReader(ctx, stored) }
-	// Release 2 records no readers, and serves a plan to every site that pins it.
-	if isReader() || s.config.HasRelease2Pin(ctx, stored.Plan.ID) {
+	if isReader() {
 		return true, nil
 	}
 	if hidden, err := s.config.Visibility.FindHiddenManifests(ctx, stored.Plan.Bases...); err != nil || len(hidden) == 0 {
@@ -98,7 +97,7 @@ func (s *Service) isPlanVisible(ctx context.Context, stored *storedPlan) (bool, 
 }
 
 // authorizeByBaseFiles makes the caller of ctx a reader of a PlanContentOnly if its repositories have the base of every
-// delta. A node of release 2 records no readers, and no repository has a described base. The other modes do not qualify,
+// delta. No repository has a described base, so only its files can show the access. The other modes do not qualify,
 // because their recipes are diffs against the manifests of the bases.
 func (s *Service) authorizeByBaseFiles(ctx context.Context, stored *storedPlan) (bool, error) {
 	if stored.Plan.Mode != protocol.PlanContentOnly {

@@ -3,7 +3,6 @@ package planner_test
 import (
 	"bytes"
 	"crypto/ed25519"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -17,7 +16,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func callForError[Request, Response any](f fixture, registry *client.Client, route protocol.Route[Request, Response], request Request) error {
@@ -74,7 +72,6 @@ func TestRobotReadsOnlyTheRepositoriesOfItsSite(t *testing.T) {
 		"plan":                       callForError(f, robot, protocol.CreatePlan, forbidden),
 		"plan under an allowed name": callForError(f, robot, protocol.CreatePlan, renamed),
 		"stored plan":                callForError(f, robot, protocol.GetPlan, protocol.DescriptorRequest{Epoch: epoch, Plan: forbiddenPlan.ID}),
-		"holes of a plan":            callForError(f, robot, protocol.MeasureHoles, protocol.DescriptorRequest{Epoch: epoch, Plan: forbiddenPlan.ID}),
 		"file as a part":             servertest.ReadFirstSegment(t, robot, protocol.PartRequest{Epoch: epoch, Part: secretFile}),
 		"file as a part of a plan":   servertest.ReadFirstSegment(t, robot, protocol.PartRequest{Epoch: epoch, Part: secretFile, Plan: descriptor.Plan, Index: 1}),
 		"file as a page":             callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: secretFile, Manifest: allowed.Manifest}),
@@ -272,17 +269,7 @@ func TestPlanWithDescribedBaseAndNoReadersNeedsOnlyItsBaseFiles(t *testing.T) {
 	f.limitClient(protocol.ScopePull).requireReadableBundle(described)
 }
 
-func TestSiteFinishesAPlanOfRelease2WhoseBaseWasDeleted(t *testing.T) {
-	checkAccessByPin(t, true)
-}
-
-func TestLaterPinGrantsNoPlanWithAHiddenBase(t *testing.T) {
-	checkAccessByPin(t, false)
-}
-
-// checkAccessByPin deletes the base of a plan that a site has pinned, and expects access only if isPinnedByRelease2.
-func checkAccessByPin(t *testing.T, isPinnedByRelease2 bool) {
-	const addedPlansField = 21
+func TestPinGrantsNoPlanWithAHiddenBase(t *testing.T) {
 	f := startFixture(t, 1)
 	previous, next := f.pushTwoRepositories()
 	plan, _ := f.requestPlan(f.copyToAllowedRepository(next), previous.Manifest) // An admin's request records no readers.
@@ -304,30 +291,12 @@ func checkAccessByPin(t *testing.T, isPinnedByRelease2 bool) {
 		return callForError(f, robot, protocol.GetDescriptor, protocol.DescriptorRequest{Epoch: epoch, Plan: plan.ID, Index: 1})
 	}
 	require.NoError(t, pinAndRead(leader, plan.ID))
-	if isPinnedByRelease2 {
-		f.removeField("leases", addedPlansField)
-	}
 	f.expireVersionAndRestart(previous)
 
 	for _, token := range []string{leader, successor} {
-		if err := pinAndRead(token, plan.ID); isPinnedByRelease2 {
-			require.NoError(t, err)
-		} else {
-			require.ErrorContains(t, err, "plan has expired")
-		}
+		require.ErrorContains(t, pinAndRead(token, plan.ID), "plan has expired")
 	}
 	for _, pinned := range []object.Digest{{}, plan.ID} {
-		require.ErrorContains(t, pinAndRead(successor, pinned), "plan has expired", "the access ends with the pin")
+		require.ErrorContains(t, pinAndRead(successor, pinned), "plan has expired")
 	}
-}
-
-func TestKnownIssuePlanOfRelease2WithDeletedBaseIsRefused(t *testing.T) {
-	f := startFixture(t, 1)
-	previous, next := f.pushTwoRepositories()
-	plan, _ := f.limitClient(protocol.ScopePull).requestPlan(f.copyToAllowedRepository(next), previous.Manifest)
-	f.removeReaders()
-	f.expireVersionAndRestart(previous)
-
-	err := callForError(f, f.limitClient(protocol.ScopePull).registry, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: 1})
-	testenv.ExpectFailure(t, err == nil, fmt.Sprint(err))
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/sparse"
 )
 
@@ -19,18 +18,6 @@ const (
 	maxHoleSampleCount = 16
 	holeConcurrency    = 8
 )
-
-// measurePlanHoles implements protocol.MeasureHoles.
-func (s *Service) measurePlanHoles(ctx context.Context, request protocol.DescriptorRequest) (map[int]int64, error) {
-	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
-		return nil, err
-	}
-	stored, err := s.loadVisiblePlan(ctx, request.Plan)
-	if err != nil {
-		return nil, err
-	}
-	return s.holeSizes.getValue(ctx, request.Plan, func(ctx context.Context) (map[int]int64, error) { return s.measureHoles(ctx, stored.Bundles) })
-}
 
 // measureHoles returns the protocol.Plan.HoleSizes of bundles.
 func (s *Service) measureHoles(ctx context.Context, bundles []bundle.Spec) (map[int]int64, error) {

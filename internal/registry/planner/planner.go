@@ -30,7 +30,6 @@ const (
 	artifactCacheSize   = 32 << 20
 	comparisonCacheSize = 32 << 20
 	variantCacheSize    = 1 << 20
-	holeCacheSize       = 1 << 20
 	// entrySize approximates the memory of one manifest entry or bundle item.
 	entrySize = 256
 )
@@ -51,9 +50,7 @@ type Config struct {
 	Transport http.RoundTripper
 	// CheckEpoch refuses a robot that does not hold its site's lease at epoch.
 	CheckEpoch func(ctx context.Context, epoch uint64) error
-	// HasRelease2Pin reports whether the caller's site has been downloading planID since before the upgrade from release 2.
-	HasRelease2Pin func(ctx context.Context, planID object.Digest) bool
-	Logger         *slog.Logger
+	Logger     *slog.Logger
 }
 
 // Service is one node's planner. It is safe for concurrent use.
@@ -82,7 +79,6 @@ type Service struct {
 	replacements *cache[bool]
 	plans        *cache[*storedPlan]
 	variants     *cache[planVariant]
-	holeSizes    *cache[map[int]int64]
 	objects      *cache[[]byte]
 }
 
@@ -110,7 +106,6 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 		comparisons:   newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
 		plans:         newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
 		variants:      newCache(tasks, variantCacheSize, func(variant planVariant) int { return entrySize + len(variant.Choices) }),
-		holeSizes:     newCache(tasks, holeCacheSize, func(sizes map[int]int64) int { return (1 + len(sizes)) * entrySize }),
 		objects:       newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
 	}
 	s.attempts = newAttemptLog(config.Metadata, config.NodeName, s.getProcessID)
@@ -130,7 +125,6 @@ func (s *Service) Close() { s.tasks.stopTasks() }
 func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.CreatePlan, s.CreatePlan)
 	access.Register(router, protocol.GetPlan, s.getPlan)
-	access.Register(router, protocol.MeasureHoles, s.measurePlanHoles)
 	access.Register(router, protocol.GetDescriptor, addRepair(s, s.getDescriptor))
 	access.Register(router, protocol.ComparePlans, s.comparePlans)
 	access.Register(router, protocol.ReadPage, s.readPage)

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
@@ -46,7 +48,7 @@ func (n *Node) registerNode(ctx context.Context) error {
 	if err := n.recordNode(ctx); err != nil {
 		return err
 	}
-	n.deferStop(n.maintainOwnRecord())
+	n.deferStop(n.pollAddedNodes())
 
 	return n.Metadata.Nodes.FollowNodes(ctx, func(nodes []metadata.Node) {
 		n.nodes.Store(&nodes)
@@ -57,11 +59,24 @@ func (n *Node) registerNode(ctx context.Context) error {
 func (n *Node) recordNode(ctx context.Context) error {
 	if err := n.Metadata.Nodes.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
 		nodes = n.recordOwnAddress(nodes)
-		return nodes, n.detectRelease1Nodes(ctx, nodes)
+		return nodes, n.excludeUnsupportedReleases(ctx, nodes)
 	}); err != nil {
 		return err
 	}
 	return n.Metadata.Format.CompleteUpgrade(ctx)
+}
+
+// pollAddedNodes repeats recordStartedNodes until stop is called.
+func (n *Node) pollAddedNodes() (stop func()) {
+	const pollInterval = time.Second
+	ctx, cancel := context.WithCancel(context.Background())
+	var task sync.WaitGroup
+	task.Go(func() {
+		for notify.Sleep(ctx, pollInterval) == nil {
+			n.recordStartedNodes(ctx)
+		}
+	})
+	return func() { cancel(); task.Wait() }
 }
 
 // recordStartedNodes lets each added node join that answers for the first time.
@@ -111,7 +126,7 @@ func (n *Node) updateNodes(ctx context.Context, modify func([]metadata.Node) ([]
 		if err := validateNodes(addresses); err != nil {
 			return nil, protocol.Errorf(protocol.CodeInvalid, "%w", err)
 		}
-		return nodes, n.detectRelease1Nodes(ctx, nodes)
+		return nodes, nil
 	})
 }
 
@@ -124,8 +139,7 @@ func (n *Node) addNode(ctx context.Context, request protocol.AddNodeRequest) err
 		// The node may run any release that accepts the metadata, until it records its own.
 		version, err := n.Metadata.Format.GetMinFormatVersion(ctx)
 		node := added.toNode()
-		node.FormatVersion = version
-		node.IsUnstarted = version >= metadata.Release3FormatVersion // Release 2 would admit such a node.
+		node.FormatVersion, node.IsUnstarted = version, true
 		return append(nodes, node), err
 	})
 }

@@ -71,8 +71,6 @@ type StagedMember struct {
 	History *checksum.History
 	Pair    Pair
 	Lineage Lineage
-	// IsEpochInferred is as in Log.
-	IsEpochInferred bool
 
 	settings map[string][]byte
 }
@@ -155,7 +153,7 @@ func (d Directory) stageMember(generation, memberID uint64, entries []*raftpb.En
 			staged.Pair, err = readPair(stored.RaftState, generation)
 		}
 		if err == nil {
-			staged.Lineage, staged.IsEpochInferred, err = readLineage(stored, generation)
+			staged.Lineage, _, err = readLineage(stored, generation)
 		}
 		if err == nil {
 			err = addMissingChecksums(databasePath, stored)

@@ -28,13 +28,11 @@ type Client struct {
 	*failureDetector
 	transport http.RoundTripper
 	endpoint  string
-	// checks is used for a node of release 1 or 2.
-	checks *checkQueue
 }
 
 // NewClient returns a client of the node at endpoint ("https://host:port"). Its background pings end with lifetime.
 func NewClient(lifetime context.Context, transport http.RoundTripper, endpoint string) *Client {
-	c := &Client{transport: transport, endpoint: endpoint, checks: newCheckQueue()}
+	c := &Client{transport: transport, endpoint: endpoint}
 	c.failureDetector = newFailureDetector(lifetime, c.sendPing)
 	return c
 }
@@ -97,20 +95,9 @@ func (c *Client) CheckFiles(ctx context.Context, files []File) (isPresent []bool
 	return isPresent, nil
 }
 
-// CheckContent implements Node. A node of release 1 or 2 refuses the route, so its file is read and checked here.
+// CheckContent implements Node.
 func (c *Client) CheckContent(ctx context.Context, file File, summary pack.Summary) (bool, error) {
-	isIntact, err := Call(ctx, c, contentCheckTimeout, contentCheckRoute, contentCheckRequest{File: file, Summary: summary, RequestDigest: getRequestDigest(ctx)})
-	if !protocol.HasCode(err, protocol.CodeInvalid) {
-		return isIntact, err
-	}
-	isPresent, err := c.CheckFiles(ctx, []File{file})
-	if err != nil || !isPresent[0] {
-		return false, err
-	}
-	return c.checks.runCheck(ctx, file, func() (bool, error) {
-		content, err := c.ReadRange(c.lifetime, Range{File: file, Length: file.Size})
-		return err == nil && summary.Verify(content) == nil, err
-	})
+	return Call(ctx, c, contentCheckTimeout, contentCheckRoute, contentCheckRequest{File: file, Summary: summary, RequestDigest: getRequestDigest(ctx)})
 }
 
 func (c *Client) sendPing(ctx context.Context) error { return c.postBody(ctx, pingRoute.Path, nil) }
