@@ -101,6 +101,9 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 			return nil, err
 		}
 	}
+	if err := removeFormerSiteContent(ctx, config.DataDirectory, imageStore); err != nil {
+		return nil, err
+	}
 	if enrolled != nil {
 		err = r.joinSite(config, enrolled, objects)
 	} else {

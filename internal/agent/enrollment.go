@@ -93,12 +93,20 @@ func (i *identity) enrollRobot(ctx context.Context, config Config) (*identity, e
 
 	config.Registry.GetClusterRoots = i.getClusterRoots
 	request := next.buildEnrollRequest(config, name)
+	var err error
+	if request.Holdings, err = i.describeHoldings(config.DataDirectory); err != nil {
+		return nil, err
+	}
 	enrollment, err := callRegistry(ctx, config, protocol.Enroll, request)
 	if err != nil {
 		return nil, err
 	}
 	if expected, actual := i.Enrollment.Trust.ClusterID, enrollment.Trust.ClusterID; i.isEnrolled() && expected != actual {
 		return nil, fmt.Errorf("data directory %s belongs to registry cluster %s, not to cluster %s", config.DataDirectory, expected, actual)
+	}
+
+	if err := i.recordMove(config.DataDirectory, enrollment); err != nil {
+		return nil, err
 	}
 
 	hasProcessEnrolled.Store(true)

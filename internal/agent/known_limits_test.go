@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -73,32 +72,6 @@ func TestKnownIssueCloneWithEqualAddressesSharesTheEntryOfItsOriginal(t *testing
 	original.pullImage(followedTag)
 	robotCount := len(s.getFleetStatus().Robots)
 	testenv.ExpectFailure(t, robotCount == 2, "listed robots:", robotCount)
-}
-
-func TestKnownIssueRobotReadsTheRepositoriesOfItsPeers(t *testing.T) {
-	s := startSite(t)
-	s.pushImage("secret:stable", firstBuild)
-	privileged, limited := s.newRobot(), s.newRobot()
-	privileged.token = s.createToken("--site", "depot", "--repository", "secret")
-	limited.token = s.createToken("--site", "depot", "--repository", "app")
-	privileged.startAgent().stopAgent(syscall.SIGTERM)
-
-	_, err := limited.runCommand("pull", "secret:stable")
-	testenv.ExpectFailure(t, err != nil, "a robot that is limited to app pulled secret:stable")
-}
-
-func TestKnownIssueMovedRobotKeepsTheImagesOfItsFormerSite(t *testing.T) {
-	s := startSite(t)
-	s.pushImage("secret:stable", firstBuild)
-	robot := s.newRobot()
-	robot.pullImage("secret:stable")
-	robot.token = s.createToken("--site", "harbor", "--repository", "app")
-	s.pushImage(followedTag, secondBuild)
-	robot.pullImage(followedTag)
-	require.Equal(t, "harbor", s.getFleetStatus().Robots[0].Site)
-
-	_, err := s.runCommand("", "", "export", "secret:stable", filepath.Join(t.TempDir(), "rootfs"), "--data-dir", robot.directory)
-	testenv.ExpectFailure(t, err != nil, "a robot at a site that is limited to app exported secret:stable")
 }
 
 // bufferingProxy reads from the registry at once and forwards at slowProxyRate, like a TCP proxy in front of a slow uplink.

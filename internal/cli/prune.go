@@ -58,10 +58,7 @@ func pruneImages(ctx context.Context, dataDirectory string) (store.CollectResult
 		return store.CollectResult{}, err
 	}
 	defer imageStore.Watch()() // A watcher keeps the store sealed.
-	if err := imageStore.ReleaseAdoptedImages(); err != nil {
-		return store.CollectResult{}, err
-	}
-	return imageStore.Collect(ctx, store.CollectOptions{EvictsAll: true})
+	return imageStore.RemoveOlderImages(ctx)
 }
 
 // addDiskLimitFlags adds the agent's flags that set limits.

@@ -42,7 +42,7 @@ func newTokenCreateCommand() *cobra.Command {
 	command.Flags().StringVar((*string)(&request.Scope), "scope", "", "push, pull or admin")
 	command.Flags().StringVar(&request.Description, "description", "", "text that 'wisp token list' shows")
 	command.Flags().StringSliceVar((*[]string)(&request.Repositories), "repository", nil,
-		"limit the token, and the robots that it enrolls, to a repository or a pattern such as acme/*; may be repeated")
+		"limit the token, or with --site the whole site, to a repository or a pattern such as acme/*; may be repeated")
 	command.Flags().StringVar(&lifetime, "expires", "", "time after which the token is refused, such as 12h or 90d; enrolled robots keep their access")
 	command.MarkFlagsOneRequired("site", "scope")
 	return command
@@ -50,8 +50,8 @@ func newTokenCreateCommand() *cobra.Command {
 
 // parseTokenLimits refuses empty values, such as those of an unset shell variable, which would otherwise mean no limit.
 func parseTokenLimits(command *cobra.Command, lifetime string, request *protocol.CreateTokenRequest) (err error) {
-	if command.Flags().Changed("repository") && len(request.Repositories) == 0 {
-		return errors.New("invalid --repository: expected a repository or a pattern such as acme/*")
+	if err := requireRepositoryPatterns(command, request.Repositories); err != nil {
+		return err
 	}
 	if !command.Flags().Changed("expires") {
 		return nil

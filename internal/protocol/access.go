@@ -20,15 +20,32 @@ func (p RepositoryPatterns) Allows(repository string) bool {
 	})
 }
 
-// Covers reports whether each pattern of other matches only repositories that one pattern of p matches.
-func (p RepositoryPatterns) Covers(other RepositoryPatterns) bool {
-	return len(p) == 0 || len(other) > 0 && !slices.ContainsFunc(other, func(pattern string) bool { return !p.Allows(pattern) })
-}
-
 // Includes reports whether p allows every repository that other allows.
 func (p RepositoryPatterns) Includes(other RepositoryPatterns) bool {
 	// Only a prefix matches the final "*" of a pattern.
 	return len(p) == 0 || len(other) > 0 && !slices.ContainsFunc(other, func(pattern string) bool { return !p.Allows(pattern) })
+}
+
+// List returns the patterns as an operator states them.
+func (p RepositoryPatterns) List() []string {
+	if len(p) == 0 {
+		return []string{"*"}
+	}
+	return p
+}
+
+func (p RepositoryPatterns) String() string { return strings.Join(p.List(), ", ") }
+
+// UnitePatterns returns sorted, distinct patterns that allow what any of lists allows. They are empty if that is every repository.
+func UnitePatterns(lists ...RepositoryPatterns) (united RepositoryPatterns) {
+	for _, list := range lists {
+		if slices.Contains(list.List(), "*") {
+			return nil
+		}
+		united = append(united, list...)
+	}
+	slices.Sort(united)
+	return slices.Compact(united)
 }
 
 // Validate checks that each pattern can match a repository.

@@ -70,6 +70,8 @@ type EnrollRequest struct {
 	FollowedTags []Reference `cbor:"7,keyasint,omitempty"`
 	// Signature proves that the sender holds the private key. Sign sets it.
 	Signature []byte `cbor:"8,keyasint,omitempty"`
+	// Holdings is set by a robot that is enrolled already.
+	Holdings Holdings `cbor:"16,keyasint,omitzero"`
 }
 
 // Sign returns r with the public key of key, and with a signature that is valid only together with siteToken.

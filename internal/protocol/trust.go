@@ -62,6 +62,8 @@ type RevocationList struct {
 	// Names covers robots whose keys the registry may have lost. A certificate for such a name is revoked if the serial
 	// number of its subject is below the value.
 	Names map[string]uint64 `cbor:"6,keyasint,omitempty"`
+	// Access is set once the site's patterns have changed, which a backup may lack.
+	Access SiteAccess `cbor:"12,keyasint,omitzero"`
 }
 
 // IsNewerThan reports whether the registry issued l after other.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -85,7 +84,7 @@ func (t *tagTally) assessRobot(robot *protocol.RobotStatus, member member, follo
 		tag := t.getStatus(reference)
 		progress := t.assessProgress(robot, member.record, tag)
 		if patterns := member.enrollment.Repositories; progress.State == protocol.StateBehind && !patterns.Allows(reference.Repository) {
-			progress.Reason = "the robot's site token allows only the repositories " + strings.Join(patterns, ", ")
+			progress.Reason = "the robot's site allows only the repositories " + patterns.String()
 		}
 		robot.Tags, robot.BehindReason = append(robot.Tags, progress), cmp.Or(robot.BehindReason, progress.Reason)
 		countProgress(tag, progress)

@@ -42,6 +42,7 @@ func (s *Service) listMembers(site string, counterFloor uint64) (members []membe
 			record = robotRecord{}
 		}
 		if enrollment.IsActive() {
+			enrollment.Repositories = s.store.Sites.GetCachedRepositories(protocol.TokenInfo{Site: site, Robot: enrollment.Name, Repositories: enrollment.Repositories})
 			members = append(members, member{enrollment, record})
 		}
 	}

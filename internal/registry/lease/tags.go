@@ -8,8 +8,8 @@ import (
 
 // watchTag sends each record of a tag that is later than watch.Known, until ctx ends.
 func (s *session) watchTag(ctx context.Context, watch protocol.TagWatch) error {
-	if err := s.service.config.Metadata.Robots.WaitForAccess(ctx, s.caller.TokenID, watch.Reference.Repository); err != nil {
-		return err
+	if !s.caller.Repositories.Allows(watch.Reference.Repository) {
+		return nil // The session ends when the site's patterns change.
 	}
 
 	known, _ := watch.Known.DecodeUnverified() // Without a valid record, the site receives the current one.

@@ -32,7 +32,8 @@ const (
 // auditedKinds maps each audited table to its protocol.AuditChange.Kind.
 var auditedKinds = map[string]string{
 	"tags": "tag", "versions": "version", "tokens": "token", "robots": "robot", "revoked-robot-names": "robot", "site-uplinks": "uplink",
-	"retention": "retention", "collection-schedule": "schedule", "nodes": "node", "restore": "restore",
+	"site-access": "site",
+	"retention":   "retention", "collection-schedule": "schedule", "nodes": "node", "restore": "restore",
 }
 
 // auditDescriber is a value that describes its own write. An empty result is not audited. Other values appear as JSON.

@@ -26,8 +26,10 @@ type conversion struct {
 
 // listConversions returns the conversions in the order in which they run. Each may rely on those before it. A new one
 // goes last.
-func listConversions(_ *Store) []conversion {
-	return []conversion{}
+func listConversions(s *Store) []conversion {
+	return []conversion{
+		{name: "site-access", convert: s.Sites.convertAccess},
+	}
 }
 
 // convertRecords runs the unfinished conversions if FormatVersion is recorded. It fails with ErrRestoring if a restore

@@ -140,6 +140,9 @@ func (s *RobotStore) recoverRevocationList(ctx context.Context, list protocol.Re
 			return err
 		}
 	}
+	if err := s.store.Sites.recoverAccess(ctx, list); err != nil {
+		return err
+	}
 	return s.recoverNameRevocations(ctx, list)
 }
 

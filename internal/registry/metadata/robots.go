@@ -40,7 +40,7 @@ type Robot struct {
 	FollowedTags *[]protocol.Reference `cbor:"8,keyasint,omitempty"`
 	// FormerNames is as in protocol.Enrollment.
 	FormerNames []string `cbor:"9,keyasint,omitempty"`
-	// Repositories are those of the site token of the latest enrollment.
+	// Repositories are those of the site at the latest enrollment. They apply only while the site has no record in SiteStore.
 	Repositories protocol.RepositoryPatterns `cbor:"10,keyasint,omitempty"`
 	// PatternsVersion increases with each enrollment that changes the Repositories of the key, and is at least the counter
 	// floor of the latest enrollment. Certificates state it too.
@@ -312,32 +312,4 @@ func (s *RobotStore) getRobotForUpdate(ctx context.Context, transaction *kv.Tran
 		err = protocol.Errorf(protocol.CodeNotFound, "robot %q of site %q not found", request.Robot, request.Site)
 	}
 	return robot, err
-}
-
-// ListAllowedRepositories returns the patterns of token. A robot has those of all robots of its site, by this node's
-// possibly stale state, because it downloads for them when it leads.
-func (s *RobotStore) ListAllowedRepositories(token protocol.TokenInfo) protocol.RepositoryPatterns {
-	patterns := slices.Clone(token.Repositories)
-	if token.Robot == "" || len(patterns) == 0 {
-		return patterns
-	}
-
-	for _, robot := range s.ListRobots(token.Site) {
-		if robot.IsActive() && len(robot.Repositories) == 0 {
-			return nil
-		} else if robot.IsActive() {
-			patterns = append(patterns, robot.Repositories...)
-		}
-	}
-	slices.Sort(patterns)
-	return slices.Compact(patterns)
-}
-
-// WaitForAccess returns once the robot with the given token has access to repository, or when ctx ends. It gains that
-// when a robot with other patterns joins its site.
-func (s *RobotStore) WaitForAccess(ctx context.Context, tokenID, repository string) error {
-	return s.identities.siteChanged.Get(s.store.Tokens.tokenMirror.Get(tokenID).Value.Info.Site).WaitUntil(ctx, func() bool {
-		token := s.store.Tokens.tokenMirror.Get(tokenID)
-		return token.Exists() && s.ListAllowedRepositories(token.Value.Info).Allows(repository)
-	})
 }

@@ -31,6 +31,7 @@ type Store struct {
 	Format   *FormatStore
 	Nodes    *NodeStore
 	Robots   *RobotStore
+	Sites    *SiteStore
 	Tags     *TagStore
 	Tokens   *TokenStore
 	Trust    *TrustStore
@@ -59,6 +60,7 @@ func Open(ctx context.Context, backend kv.Backend, options Options) (*Store, err
 	s.Format = &FormatStore{subject: shared, finishedConversions: kv.NewTable[bool](db, "conversions")}
 	s.Nodes = &NodeStore{subject: shared, nodes: kv.NewTable[Node](db, "nodes")}
 	s.Robots = &RobotStore{subject: shared, robots: kv.NewTable[Robot](db, "robots")}
+	s.Sites = &SiteStore{subject: shared, access: kv.NewTable[siteAccess](db, "site-access"), siteTokens: newSiteTokenIndex()}
 	s.Tags = &TagStore{subject: shared, tags: kv.NewTable[tagState](db, "tags"), history: kv.NewTable[protocol.TagEvent](db, "tag-history")}
 	s.Tags.resolutions = batch.NewReader(s.Tags.readResolution)
 	s.Tokens = &TokenStore{subject: shared, tokens: kv.NewTable[tokenState](db, "tokens")}
@@ -83,6 +85,10 @@ func (s *Store) openMirrors(ctx context.Context) (err error) {
 	if s.Backups.restoreMirror, err = kv.NewMirror(ctx, s.Backups.restores); err != nil {
 		return err
 	}
+	if s.Sites.accessMirror, err = kv.NewMirror(ctx, s.Sites.access); err != nil {
+		return err
+	}
+	s.Tokens.tokenMirror.Observe(s.Sites.siteTokens.observeToken)
 	return s.Robots.openIdentityIndex(ctx)
 }
 

@@ -78,6 +78,12 @@ func (s *TokenStore) prepareTokenCreation(ctx context.Context, transaction *kv.T
 	}
 
 	state := newTokenState(request.Hash, protocol.TokenInfo{Scope: request.Scope, Site: request.Site, Description: request.Description, Repositories: request.Repositories})
+	if request.Site != "" {
+		var err error
+		if state.Info.Repositories, err = s.store.Sites.prepareSiteToken(ctx, transaction, request.Site, request.Repositories); err != nil {
+			return protocol.TokenInfo{}, err
+		}
+	}
 	if request.Lifetime != 0 {
 		uptime, err := s.store.Clock.GetUptime(ctx)
 		if err != nil {
@@ -89,6 +95,7 @@ func (s *TokenStore) prepareTokenCreation(ctx context.Context, transaction *kv.T
 	restore, err := kv.GetForUpdate(ctx, transaction, s.store.Backups.restores, activeRestoreKey)
 	state.IsCreatedDuringRestore = restore.Exists()
 	transaction.Then = append(transaction.Then, s.tokens.Put(state.Info.ID, state))
+	state.Info.Repositories = request.Repositories // The command of release 3 revokes a token for which it gets other patterns.
 	return state.Info, err
 }
 
@@ -175,9 +182,13 @@ func (s *TokenStore) isRevoked(tokenID string) bool {
 // ListTokens returns all tokens, including revoked ones, in ID order.
 func (s *TokenStore) ListTokens(ctx context.Context) ([]protocol.TokenInfo, error) {
 	states, err := kv.ListValues(ctx, s.tokens, "")
+	if err == nil {
+		err = s.store.Sites.accessMirror.Sync(ctx)
+	}
 	infos := []protocol.TokenInfo{}
 	for _, state := range states {
 		if !state.Hash.IsZero() && !state.IsRetired {
+			state.Info.Repositories = s.store.Sites.GetCachedRepositories(state.Info)
 			infos = append(infos, state.Info)
 		}
 	}

@@ -54,7 +54,9 @@ func (s *TrustStore) GetTrustUpdate(site string) (update protocol.TrustUpdate) {
 	if s.trustMirror != nil {
 		update.Chain = s.trustMirror.Get(trustChainKey).Value
 	}
-	if list := s.store.Robots.identities.buildRevocationList(site); list.Revision != 0 || list.CounterFloor != 0 {
+	list := s.store.Robots.identities.buildRevocationList(site)
+	s.store.Sites.addAccess(&list)
+	if list.Revision != 0 || list.CounterFloor != 0 {
 		update.Revocations = protocol.Sign(s.signer, list)
 	}
 	return update

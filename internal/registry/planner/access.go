@@ -137,7 +137,7 @@ func (s *Service) isReader(ctx context.Context, stored *storedPlan) bool {
 // collected. result is its current record. It names repositories where it can, so that sites with different patterns share one write.
 func (s *Service) recordReader(ctx context.Context, planJob job, result artifact, stored *storedPlan) error {
 	caller := access.GetPrincipal(ctx)
-	if !caller.IsLimited() || len(stored.Plan.Bases) == 0 || slices.ContainsFunc(result.Readers, caller.Repositories.Covers) {
+	if !caller.IsLimited() || len(stored.Plan.Bases) == 0 || slices.ContainsFunc(result.Readers, caller.Repositories.Includes) {
 		return nil
 	}
 	key, reader := planJob.Key, caller.Repositories
@@ -154,7 +154,7 @@ func (s *Service) recordReader(ctx context.Context, planJob job, result artifact
 func (s *Service) saveReader(ctx context.Context, key string, planID object.Digest, reader protocol.RepositoryPatterns) error {
 	_, err := kv.RetryOnConflict(func() (int64, error) {
 		record, err := s.artifactTable.Get(ctx, key)
-		if err != nil || record.Value.Plan != planID || slices.ContainsFunc(record.Value.Readers, reader.Covers) {
+		if err != nil || record.Value.Plan != planID || slices.ContainsFunc(record.Value.Readers, reader.Includes) {
 			return 0, err
 		}
 		record.Value.Readers = append(record.Value.Readers, reader)

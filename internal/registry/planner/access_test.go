@@ -84,9 +84,11 @@ func TestRobotReadsOnlyTheRepositoriesOfItsSite(t *testing.T) {
 	require.NoError(t, session.Send(protocol.LeaderMessage{Watch: []protocol.TagWatch{{Reference: forbiddenTag}, {Reference: allowedTag}}}))
 	require.Equal(t, allowedTag, receiveTag(t, session))
 
-	f.enrollLimitedRobot("other", "app")
-	require.Equal(t, forbiddenTag, receiveTag(t, session), "a leader downloads for every robot of its site")
+	servertest.CallRoute(t, f.registry, protocol.ChangeSiteAccess, protocol.SiteAccessChange{Site: "depot", Repositories: []string{"acme/*", "app"}})
 	require.NoError(t, callForError(f, robot, protocol.CreatePlan, forbidden))
+	for err == nil { // The session ends, so that the leader watches its tags with the new patterns.
+		_, err = session.Receive()
+	}
 }
 
 func receiveTag(t *testing.T, session *client.Session) protocol.Reference {

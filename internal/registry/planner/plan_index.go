@@ -45,7 +45,7 @@ func (x *planIndex) addArtifact(record kv.Record[artifact]) {
 }
 
 func addReader(readers []protocol.RepositoryPatterns, patterns protocol.RepositoryPatterns) []protocol.RepositoryPatterns {
-	if slices.ContainsFunc(readers, patterns.Covers) {
+	if slices.ContainsFunc(readers, patterns.Includes) {
 		return readers
 	}
 	return append(readers, patterns)
@@ -68,7 +68,7 @@ func (x *planIndex) getRecordKey(id object.Digest) string {
 func (x *planIndex) hasReader(id object.Digest, patterns protocol.RepositoryPatterns) bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	return slices.ContainsFunc(x.readers[id], patterns.Covers)
+	return slices.ContainsFunc(x.readers[id], patterns.Includes)
 }
 
 // checkCurrent evaluates condition, which reads x, linearizably. It does no I/O if condition already holds.

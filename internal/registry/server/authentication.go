@@ -50,7 +50,14 @@ func (n *Node) authenticateRequest(request *http.Request) (access.Principal, err
 	if protocol.HasCode(err, protocol.CodeUnauthenticated) && refusalLogLimiter.Allow() {
 		n.logger.Warn("refused a token", "address", request.RemoteAddr, "path", protocol.TruncateText(request.URL.Path, maxLoggedPathLength), "error", err)
 	}
-	return access.Principal{Scope: info.Scope, Site: info.Site, Robot: info.Robot, TokenID: info.ID, IsSuspended: info.IsSuspended, Repositories: n.Metadata.Robots.ListAllowedRepositories(info)}, err
+	if err != nil {
+		return access.Principal{}, err
+	}
+	patterns, err := n.Metadata.Sites.GetRepositories(ctx, info)
+	if info.Site != "" {
+		go n.cancelOnAccessChange(request.Context(), info, patterns)
+	}
+	return access.Principal{Scope: info.Scope, Site: info.Site, Robot: info.Robot, TokenID: info.ID, IsSuspended: info.IsSuspended, Repositories: patterns}, err
 }
 
 // authenticateStartupRequest is authenticateRequest for the routes that are served also while the services are closed.
@@ -87,5 +94,16 @@ func (n *Node) cancelOnRevocation(ctx context.Context, request *http.Request) (c
 			n.Metadata.Tokens.WaitForRevocation(ctx, token)
 		}()
 	}
-	return ctx, cancel
+	return context.WithValue(ctx, cancelRequestKey{}, cancel), cancel
+}
+
+type cancelRequestKey struct{}
+
+// cancelOnAccessChange cancels ctx, which descends from a result of cancelOnRevocation, once the site of token no longer
+// has patterns. The robot then repeats its request.
+func (n *Node) cancelOnAccessChange(ctx context.Context, token protocol.TokenInfo, patterns protocol.RepositoryPatterns) {
+	if cancel, isCancellable := ctx.Value(cancelRequestKey{}).(context.CancelFunc); isCancellable {
+		n.Metadata.Sites.WaitForAccessChange(ctx, token, patterns)
+		cancel()
+	}
 }

@@ -36,6 +36,10 @@ func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) 
 		return enrollment, err
 	}
 
+	if err := request.Holdings.CheckMove(caller.Site, caller.Repositories); err != nil {
+		return enrollment, err
+	}
+
 	robot, token, err := n.Metadata.Robots.EnrollRobot(ctx, protocol.TokenInfo{Site: caller.Site, Repositories: caller.Repositories}, request)
 	if err != nil {
 		return enrollment, err

@@ -19,7 +19,7 @@ func loseEnrollments(t *testing.T, cluster *servertest.Cluster, enroll func()) {
 	require.NoError(t, err)
 	enroll()
 	var reset kv.Transaction
-	for _, name := range []string{"robots", "tokens"} {
+	for _, name := range []string{"robots", "tokens", "site-access"} {
 		table := kv.NewTable[any](store.KV, name)
 		records, _, err := table.List(t.Context(), "")
 		require.NoError(t, err)
@@ -38,26 +38,6 @@ func loseEnrollments(t *testing.T, cluster *servertest.Cluster, enroll func()) {
 	floor, err := store.Counters.GetCounterFloor(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, store.Counters.AdvanceCounters(t.Context(), floor+1000))
-}
-
-func TestLatestPatternsOfARobotSurviveLostWrites(t *testing.T) {
-	t.Parallel()
-	for _, patterns := range [][2][]string{{nil, {"app"}}, {{"app"}, {"a*"}}} {
-		cluster, key := servertest.Start(t, 1), generateKey(t)
-		enroll := func(repositories []string) protocol.Enrollment {
-			token := cluster.CreateLimitedToken(protocol.CreateTokenRequest{Scope: protocol.ScopeSite, Site: "depot", Repositories: repositories})
-			return enroller{t, token, cluster.NewClient(token)}.enrollRobot(key, protocol.EnrollRequest{Robot: "picker"})
-		}
-		earlier, latest := enroll(patterns[0]), protocol.Enrollment{}
-		loseEnrollments(t, cluster, func() { latest = enroll(patterns[1]) })
-
-		for _, enrollment := range []protocol.Enrollment{latest, earlier} {
-			require.NoError(t, renewIdentity(t, cluster, key, enrollment))
-			token, err := cluster.Nodes[0].Metadata.Tokens.AuthenticateToken(t.Context(), latest.Token)
-			require.NoError(t, err)
-			require.EqualValues(t, patterns[1], token.Repositories)
-		}
-	}
 }
 
 func TestRobotWithLostEnrollmentCanBeRevokedByName(t *testing.T) {

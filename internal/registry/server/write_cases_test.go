@@ -71,6 +71,11 @@ var writeCases = map[string]func(*writeFixture) testWrite{
 		f.CreateToken(protocol.ScopeSite, f.getName())
 		return bindPair(f, protocol.ChangeUplinkSettings, protocol.UplinkChange{Site: f.getName(), IsPaused: new(false)}, protocol.UplinkChange{Site: f.getName(), IsPaused: new(true)})
 	},
+	"site/access": func(f *writeFixture) testWrite {
+		f.CreateToken(protocol.ScopeSite, f.getName())
+		return bindPair(f, protocol.ChangeSiteAccess,
+			protocol.SiteAccessChange{Site: f.getName(), Repositories: []string{"*"}}, protocol.SiteAccessChange{Site: f.getName(), Repositories: []string{"app"}})
+	},
 	"tokens/create": func(f *writeFixture) testWrite {
 		token := protocol.GenerateToken()
 		creation := protocol.CreateTokenRequest{Hash: protocol.HashToken(token), Scope: protocol.ScopeAdmin}

@@ -1,0 +1,64 @@
+package agent_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTokenCannotWidenTheAccessOfItsSite(t *testing.T) {
+	s := startSite(t)
+	s.pushImage("secret:stable", firstBuild)
+	robot := s.newRobot()
+	robot.token = s.createToken("--site", "harbor", "--repository", "app")
+	s.requireAdminError("wisp site access harbor", "token", "create", "--site", "harbor", "--repository", "secret")
+	s.requireAdminError("wisp site access harbor", "token", "create", "--site", "harbor", "--repository", "*")
+
+	for _, token := range []string{robot.token, s.createToken("--site", "harbor")} {
+		robot.token = token
+		_, err := robot.runCommand("pull", "secret:stable")
+		require.ErrorContains(t, err, "allows only the repositories app")
+	}
+}
+
+func TestRunningRobotFollowsTheAccessOfItsSite(t *testing.T) {
+	s := startSite(t)
+	s.runAdmin("site", "access", "--default", "--repository", "acme/*")
+	digest := s.pushImage(followedTag, firstBuild)
+	robot := s.newRobot()
+	robot.token = s.createToken("--site", "harbor")
+	robot.startAgent("--follow", followedTag)
+	s.requireAdminError("allows only the repositories acme/*", "rollout", "wait", followedTag, "--timeout", "2s")
+
+	require.JSONEq(t, `{"repositories": ["*"]}`, s.runAdmin("site", "access", "harbor", "--repository", "*", "--json"))
+	s.requireImage(followedTag, digest, firstBuild, robot)
+
+	s.runAdmin("site", "access", "harbor", "--repository", "other")
+	s.pushImage(followedTag, secondBuild)
+	s.requireAdminError("allows only the repositories other", "rollout", "wait", followedTag, "--timeout", "2s")
+	require.Equal(t, digest.String(), robot.getStatus().Images[0].Digest.String())
+}
+
+func TestMovedRobotCarriesNoImageThatItsNewSiteMayNotRead(t *testing.T) {
+	s := startSite(t)
+	s.pushImage("secret:stable", fileSizes{"secret": mebibyte})
+	s.pushImage(followedTag, firstBuild)
+	robot := s.newRobot()
+	robot.pullImage("secret:stable")
+	robot.pullImage(followedTag)
+
+	robot.token = s.createToken("--site", "harbor", "--repository", "app")
+	s.pushImage(followedTag, secondBuild)
+	_, err := robot.runCommand("pull", followedTag)
+	require.ErrorContains(t, err, `holds images of "secret"`)
+	require.Equal(t, "depot", s.getFleetStatus().Robots[0].Site)
+
+	_, err = s.runCommand("", "", "remove", "secret:stable", "--data-dir", robot.directory)
+	require.NoError(t, err)
+	robot.pullImage(followedTag)
+	require.Equal(t, "harbor", s.getFleetStatus().Robots[0].Site)
+	require.Len(t, robot.getStatus().Images, 1)
+	output, err := s.runCommand("", "", "prune", "--data-dir", robot.directory)
+	require.NoError(t, err)
+	require.Regexp(t, `removed objects\s+0\n`, output, "the move has left files of the former site")
+}

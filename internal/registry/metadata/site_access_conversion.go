@@ -1,0 +1,93 @@
+package metadata
+
+// Release 3 stored repository patterns only in tokens and enrollments. This file derives those of a site from them.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
+)
+
+// siteTokenIndex has the patterns of each unrevoked token that enrolls robots. It is safe for concurrent use.
+type siteTokenIndex struct {
+	mutex sync.Mutex
+	// sites maps a token ID to its site, and patterns a site to its tokens' patterns by ID.
+	sites    map[string]string
+	patterns map[string]map[string]protocol.RepositoryPatterns
+}
+
+func newSiteTokenIndex() siteTokenIndex {
+	return siteTokenIndex{sites: map[string]string{}, patterns: map[string]map[string]protocol.RepositoryPatterns{}}
+}
+
+func (x *siteTokenIndex) observeToken(record kv.Record[tokenState]) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+
+	delete(x.patterns[x.sites[record.Key]], record.Key)
+	delete(x.sites, record.Key)
+	token := record.Value.Info
+	if token.Site == "" || token.Robot != "" || token.IsRevoked {
+		return
+	}
+	if x.patterns[token.Site] == nil {
+		x.patterns[token.Site] = map[string]protocol.RepositoryPatterns{}
+	}
+	x.sites[record.Key], x.patterns[token.Site][record.Key] = token.Site, token.Repositories
+}
+
+func (x *siteTokenIndex) listPatterns(site string) []protocol.RepositoryPatterns {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return slices.Collect(maps.Values(x.patterns[site]))
+}
+
+func (s *SiteStore) listRobotPatterns(site string) (patterns []protocol.RepositoryPatterns) {
+	for _, robot := range s.store.Robots.ListRobots(site) {
+		if robot.IsActive() {
+			patterns = append(patterns, robot.Repositories)
+		}
+	}
+	return patterns
+}
+
+// deriveAccess returns what the active robots of site can read together or, if it has none, what its tokens allow.
+// isKnown is false if it has neither.
+func (s *SiteStore) deriveAccess(site string) (_ siteAccess, isKnown bool) {
+	patterns := s.listRobotPatterns(site)
+	if len(patterns) == 0 {
+		patterns = s.siteTokens.listPatterns(site)
+	}
+	return siteAccess{Repositories: protocol.UnitePatterns(patterns...)}, len(patterns) > 0
+}
+
+// convertAccess gives each site the record that deriveAccess returns, unless it has one.
+func (s *SiteStore) convertAccess(ctx context.Context) error {
+	if err := s.store.Robots.SyncRobots(ctx); err != nil {
+		return err
+	}
+	for sites := range slices.Chunk(s.store.Robots.ListSites(), kv.MaxTransactionSize) {
+		if _, err := kv.RetryOnConflict(func() (int64, error) { return s.convertSites(ctx, sites) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *SiteStore) convertSites(ctx context.Context, sites []string) (int64, error) {
+	if err := s.accessMirror.Sync(ctx); err != nil {
+		return 0, err
+	}
+	var transaction kv.Transaction
+	for _, site := range sites {
+		if access, isKnown := s.deriveAccess(site); isKnown && !s.accessMirror.Get(site).Exists() {
+			transaction.If = append(transaction.If, s.access.IfRevision(site, 0))
+			transaction.Then = append(transaction.Then, s.access.Put(site, access))
+		}
+	}
+	return s.db.Commit(ctx, transaction)
+}

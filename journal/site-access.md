@@ -1,0 +1,19 @@
+# Repository patterns belong to the site
+
+**Problem.** Patterns were stored in tokens, but a leader downloads for its whole site, so the registry enforced the union of the patterns
+of a site's robots. A robot that was limited to `app` could read `secret` as soon as a neighbor was allowed to, and one token without
+`--repository` opened every repository to the site. A moved robot also carried its former site's images. Both had expected-failure tests.
+
+**Decision.** One record for each site, with a registry-wide default for new sites. The union remains only for a site without a record:
+during the upgrade from release 3, whose conversion then stores it, and after a restore of a snapshot that precedes the site.
+
+| Question | Options | Choice |
+|---|---|---|
+| A token whose `--repository` differs from its site's | Replace the patterns; refuse; narrow but never widen | The last. Replacing widens the access of robots that the operator did not name, which is the bug. Refusing breaks release 3's documented way to limit a site, a new token with `--repository` |
+| A change that a restore loses | Order the patterns in robots' certificates, as before; put them in the site's revocation list | The list. A certificate is issued only at an enrollment or renewal, so it misses a change, and its one number already orders name revocations. The list is signed, reaches the site at once, and robots of release 3 return it unread. Only sites whose patterns have changed get the field |
+| Running requests | Let each handler read the patterns again; cancel the request | Cancel, as for a revoked token. A session and a segment stream keep their principal for days. This also replaced a wait for access inside each tag watch |
+| A moved robot | Delete foreign references; refuse; a flag that accepts them | Refuse. With a wrong token, deleting would remove the running application's image. No flag is needed: `wisp site access` states the same decision where it is audited |
+| Its older images and downloads | Keep; delete | Delete, if the new site is limited. The store does not know their repositories. They are a cache, so this costs bytes only |
+
+**Limit.** The robot states its own references. The check stops a mistake, not modified software, which could copy the files in any case.
+An agent of release 3 states none.
