@@ -30,8 +30,11 @@ type Status struct {
 	IsSiteLeader   bool   `cbor:"3,keyasint" json:"is_site_leader"`
 	SiteLeader     string `cbor:"4,keyasint" json:"site_leader,omitempty"`
 	PeerCount      int    `cbor:"5,keyasint" json:"peer_count"`
-	// Images lists the ready images. It is read from the store, so it needs no agent.
+	// Images lists the ready images, and the damaged ones of references whose active image is complete. It is read from
+	// the store, so it needs no agent.
 	Images []protocol.ImageStatus `cbor:"-" json:"images"`
+	// WithdrawnReferences lists the references whose active image is withdrawn.
+	WithdrawnReferences []string `cbor:"-" json:"withdrawn_references,omitempty"`
 	// DamagedReferences lists the references whose ready or active image lacks an object.
 	DamagedReferences []string           `cbor:"-" json:"damaged_references,omitempty"`
 	Updates           []updater.Progress `cbor:"6,keyasint" json:"updates,omitempty"`
@@ -58,14 +61,36 @@ func GetStatus(ctx context.Context, dataDirectory string) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	images, err := updater.ListImages(ctx, imageStore)
-	for _, image := range images {
-		status.Images = append(status.Images, image.Status)
+	references, err := imageStore.ListCheckedReferences(ctx)
+	for _, name := range slices.Sorted(maps.Keys(references)) {
+		err = errors.Join(err, status.addReference(name, references[name]))
 	}
-	references, listErr := imageStore.ListReferences()
-	maps.DeleteFunc(references, func(_ string, reference store.ReferenceStatus) bool { return !reference.IsDamaged })
-	status.DamagedReferences = slices.Sorted(maps.Keys(references))
-	return status, cmp.Or(err, listErr)
+	return status, err
+}
+
+func (s *Status) addReference(name string, reference store.ReferenceStatus) error {
+	if reference.IsDamaged {
+		s.DamagedReferences = append(s.DamagedReferences, name)
+	}
+	if errors.Is(reference.ActiveRefusal, store.ErrWithdrawn) {
+		s.WithdrawnReferences = append(s.WithdrawnReferences, name)
+	}
+
+	image, err := updater.DescribeImage(reference.Current, reference)
+	image.Status.IsDamaged = errors.Is(reference.CurrentRefusal, store.ErrIncomplete)
+	if !image.Status.IsDamaged || !errors.Is(reference.ActiveRefusal, store.ErrIncomplete) {
+		s.Images = append(s.Images, image.Status)
+	}
+	return err
+}
+
+// findFailure returns the stall reason that the site reports for this robot, which includes a failed activation.
+func (s Status) findFailure() string {
+	failure := s.StallReason
+	for _, image := range s.Images {
+		failure = cmp.Or(failure, image.HealthFailure)
+	}
+	return failure
 }
 
 func queryAgentStatus(ctx context.Context, dataDirectory string) Status {

@@ -21,7 +21,7 @@ func newActivateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			image, err := imageStore.Activate(reference.String())
+			image, err := imageStore.Activate(command.Context(), reference.String())
 			if err != nil {
 				return err
 			}

@@ -45,7 +45,7 @@ func runLock(command *cobra.Command, arguments []string) error {
 	child.Stdin, child.Stdout, child.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
 	runErr := runWithLock(child, lock)
-	if err := imageStore.UnlockUpdates(lock); err != nil {
+	if err := imageStore.UnlockUpdates(command.Context(), lock); err != nil {
 		return errors.Join(runErr, err)
 	}
 

@@ -31,6 +31,9 @@ func newStatusCommand() *cobra.Command {
 			for _, reference := range status.DamagedReferences {
 				rows = append(rows, []any{"damaged: " + reference + ` has missing, corrupt or unreadable files; the agent or "wisp verify" repairs it`})
 			}
+			for _, reference := range status.WithdrawnReferences {
+				rows = append(rows, []any{"withdrawn: " + reference + " still starts a version that its site no longer gets"})
+			}
 			for _, conflict := range status.NameConflicts {
 				rows = append(rows, []any{"conflict: " + conflict})
 			}

@@ -28,10 +28,12 @@ type ImageStatus struct {
 	IsHealthCheckPending bool `cbor:"6,keyasint,omitempty" json:"is_health_check_pending,omitempty"`
 	// IsUpdateLocked reports that an application holds the update lock, so the active image cannot change or its hook cannot run.
 	IsUpdateLocked bool `cbor:"7,keyasint,omitempty" json:"is_update_locked,omitempty"`
-	// WaitReason states what else delays the activation steps while IsHealthCheckPending, or is empty.
+	// WaitReason states what else delays the activation of Digest or its steps, or is empty.
 	WaitReason string `cbor:"8,keyasint,omitempty" json:"wait_reason,omitempty"`
 	// ActiveFailure states how ActiveDigest has failed, unless HealthFailure is set.
 	ActiveFailure string `cbor:"9,keyasint,omitempty" json:"active_failure,omitempty"`
+	// IsDamaged marks an entry of "wisp status" that is listed only for its ActiveDigest, because Digest awaits a repair.
+	IsDamaged bool `cbor:"-" json:"is_damaged,omitempty"`
 }
 
 // RobotState is what a site leader reports about a robot.

@@ -37,6 +37,8 @@ type Options struct {
 	Timeout time.Duration
 	// RegisterImage, unless nil, gives the active image of reference to a container runtime. ActivationHook waits for its success.
 	RegisterImage func(ctx context.Context, reference string) error
+	// VerifyLayers, unless nil, does the work of a first start after a boot that Store.VerifyImage omits.
+	VerifyLayers func(ctx context.Context, image store.Image)
 	// Runtimes are those in which a command may start a container.
 	Runtimes []Runtime
 	// TerminatorArguments, followed by the ID of a process group, make this program call TerminateProcessGroup with Runtimes.
@@ -52,11 +54,14 @@ type Store interface {
 	ListReferences() (map[string]store.ReferenceStatus, error)
 	TryLockExclusive() (*store.ExclusiveLock, error)
 	LockExclusive() (*store.ExclusiveLock, error)
-	ActivatePending() error
-	BeginAnnouncement(reference string) error
+	VerifyImage(ctx context.Context, image store.Image) error
+	CheckActivation(ctx context.Context, image store.Image) error
+	ActivatePending(ctx context.Context) error
+	BeginAnnouncement(ctx context.Context, image store.Image) error
 	FinishAnnouncement(image store.Image) error
 	SetWaitReason(step store.Activation, reason string) error
-	BeginStep(step store.Activation) error
+	BeginStep(ctx context.Context, step store.Activation) error
+	RestartSteps(step store.Activation) error
 	FinishStep(step store.Activation, failure error) error
 }
 
@@ -76,6 +81,8 @@ type Supervisor struct {
 	lock *store.ExclusiveLock
 	// lockRequest, unless nil, is the result of requestLock.
 	lockRequest <-chan *store.ExclusiveLock
+	// verifications holds the running and the successful ones.
+	verifications map[store.HeldManifest]*verification
 	// maxCheckCount, unless zero, ends a health check before its timeout. Tests set it.
 	maxCheckCount int
 }
@@ -100,6 +107,7 @@ func (s *Supervisor) ConfigureStore() error {
 
 // Run supervises until ctx ends.
 func (s *Supervisor) Run(ctx context.Context) {
+	defer s.waitForVerifications()
 	defer s.releaseLock()
 	for lastFailure := ""; ctx.Err() == nil; {
 		hasAdvanced, err := s.advanceAll(ctx)
@@ -130,6 +138,7 @@ func (s *Supervisor) advanceAll(ctx context.Context) (hasAdvanced bool, err erro
 		return false, err
 	}
 
+	s.removeUnusedVerifications(statuses)
 	for _, step := range s.listSteps(statuses) {
 		stepErr := step(ctx)
 		if stepErr == nil || errors.Is(stepErr, store.ErrStepObsolete) {
@@ -148,24 +157,29 @@ func (s *Supervisor) listSteps(statuses map[string]store.ReferenceStatus) []func
 	var urgentSteps, steps []func(context.Context) error
 	for _, status := range statuses {
 		if status.Selected != status.Active {
-			urgentSteps = append(urgentSteps, s.activatePending)
-			break
+			urgentSteps = append(urgentSteps, func(ctx context.Context) error { return s.activateSelected(ctx, status) })
 		}
 	}
 
 	for _, reference := range s.Followed {
-		status, found := statuses[reference.String()]
-		isAnnounced := !found || status.Current.Version == status.AnnouncedVersion
+		status := statuses[reference.String()]
+		isAnnounced := !status.NeedsAnnouncement()
 		if !isAnnounced {
 			steps = append(steps, func(ctx context.Context) error { return s.announceImage(ctx, status.Pointer) })
 		}
 		step := func(ctx context.Context) error {
+			if status.Selected != status.Active && s.isVerifying(status.Selected) {
+				return store.ErrUnverified
+			}
 			err := s.runStep(ctx, status.Activation)
 			s.recordWait(ctx, status.Activation, err)
 			return err
 		}
-		switch last := s.retries[reference.String()]; {
-		case !status.NeedsStep() || last.activationNumber == status.Number && time.Now().Before(last.time):
+		last := s.retries[reference.String()]
+		isRetryDelayed := last.activationNumber == status.Number && time.Now().Before(last.time)
+		awaitsAnnouncement := !isAnnounced && status.IsCurrentActive()
+		switch {
+		case !status.NeedsStep() || isRetryDelayed || awaitsAnnouncement:
 		case s.lock != nil && isAnnounced && s.isUrgent(status.Activation):
 			urgentSteps = append(urgentSteps, step)
 		default:
@@ -183,11 +197,19 @@ func (s *Supervisor) isUrgent(step store.Activation) bool {
 	return step.Phase == store.PhaseApplying
 }
 
-func (s *Supervisor) activatePending(context.Context) error {
+// activateSelected verifies before it takes the update lock, which applications would otherwise wait for.
+func (s *Supervisor) activateSelected(ctx context.Context, status store.ReferenceStatus) error {
+	if err := s.verifyImage(ctx, status.Selected); err != nil {
+		s.recordWait(ctx, status.Activation, err)
+		return err
+	}
+	if status.WaitReason == store.ErrUnverified.Error() {
+		s.recordWait(ctx, status.Activation, store.ErrUpdatesLocked) // Only the lock can delay the image now.
+	}
 	if err := s.acquireLock(); err != nil {
 		return err
 	}
-	return s.Store.ActivatePending()
+	return s.Store.ActivatePending(ctx)
 }
 
 // recordWait stores cause, unless it is nil, as the reason why step has no result.
@@ -203,7 +225,11 @@ func (s *Supervisor) announceImage(ctx context.Context, pointer store.Pointer) e
 		failure = nil
 	} else if pointer.AnnouncementCount < store.MaxAttemptCount {
 		s.releaseLock()
-		if err := s.Store.BeginAnnouncement(ready.Reference); err != nil {
+		if err := s.verifyImage(ctx, ready); err != nil {
+			s.recordWait(ctx, pointer.Activation, err)
+			return err
+		}
+		if err := s.Store.BeginAnnouncement(ctx, ready); err != nil {
 			return err
 		}
 		failure = s.runHook(ctx, hook{script: s.ReadyHook, mayStartDaemons: true}, ready)
@@ -216,6 +242,13 @@ func (s *Supervisor) announceImage(ctx context.Context, pointer store.Pointer) e
 }
 
 func (s *Supervisor) runStep(ctx context.Context, step store.Activation) error {
+	if err := s.verifyImage(ctx, step.Active); err != nil {
+		return err
+	}
+	if err := s.Store.CheckActivation(ctx, step.Active); err != nil {
+		return err
+	}
+
 	switch runOwnStep := s.StepFuncs[step.Active.Reference]; {
 	case runOwnStep != nil:
 		s.releaseLock()
@@ -256,7 +289,7 @@ func (s *Supervisor) applyImage(ctx context.Context, step store.Activation) erro
 	if err := s.acquireLock(); err != nil {
 		return err
 	}
-	if err := s.Store.BeginStep(step); err != nil {
+	if err := s.Store.BeginStep(ctx, step); err != nil {
 		return err
 	}
 	failure := s.runHook(ctx, hook{script: s.ActivationHook, mayStartDaemons: true, lock: s.lock.File}, step.Active)
@@ -288,12 +321,12 @@ func (s *Supervisor) registerImage(ctx context.Context, step store.Activation) e
 	}
 }
 
-// checkHealth repeats the check until the timeout, unless the image is known to fail or is replaced.
+// checkHealth repeats the check until the timeout, unless the image is known to fail, is replaced or must no longer start.
 func (s *Supervisor) checkHealth(ctx context.Context, step store.Activation) error {
 	if s.releaseLock(); s.HealthCheck == "" {
 		return s.finishStep(ctx, step, nil)
 	}
-	if err := s.Store.BeginStep(step); err != nil {
+	if err := s.Store.BeginStep(ctx, step); err != nil {
 		return err
 	}
 
@@ -306,6 +339,10 @@ func (s *Supervisor) checkHealth(ctx context.Context, step store.Activation) err
 		}
 		if statuses, err := s.Store.ListReferences(); err == nil && statuses[step.Active.Reference].Number != step.Number {
 			return store.ErrStepObsolete
+		}
+		// A check may start the image. Without a result, the attempt must not count as interrupted.
+		if s.Store.CheckActivation(ctx, step.Active) != nil {
+			return s.recordResult(ctx, func() error { return s.Store.RestartSteps(step) })
 		}
 	}
 }

@@ -28,18 +28,20 @@ type faultyStore struct {
 	intercept func(write func() error) error
 }
 
-func (f faultyStore) ActivatePending() error { return f.intercept(f.Store.ActivatePending) }
+func (f faultyStore) ActivatePending(ctx context.Context) error {
+	return f.intercept(func() error { return f.Store.ActivatePending(ctx) })
+}
 
-func (f faultyStore) BeginAnnouncement(reference string) error {
-	return f.intercept(func() error { return f.Store.BeginAnnouncement(reference) })
+func (f faultyStore) BeginAnnouncement(ctx context.Context, image store.Image) error {
+	return f.intercept(func() error { return f.Store.BeginAnnouncement(ctx, image) })
 }
 
 func (f faultyStore) FinishAnnouncement(image store.Image) error {
 	return f.intercept(func() error { return f.Store.FinishAnnouncement(image) })
 }
 
-func (f faultyStore) BeginStep(step store.Activation) error {
-	return f.intercept(func() error { return f.Store.BeginStep(step) })
+func (f faultyStore) BeginStep(ctx context.Context, step store.Activation) error {
+	return f.intercept(func() error { return f.Store.BeginStep(ctx, step) })
 }
 
 func (f faultyStore) FinishStep(step store.Activation, failure error) error {
@@ -285,7 +287,7 @@ func TestRejectedVersionStaysInactiveUntilActivated(t *testing.T) {
 	clearFault()
 	second := r.releaseImage("second")
 	r.requireRunning(first)
-	_, err := r.store.Activate(followedTag)
+	_, err := r.store.Activate(t.Context(), followedTag)
 	require.NoError(t, err)
 	require.Empty(t, r.requireRunning(second).HealthFailure)
 }
@@ -330,7 +332,7 @@ func TestManualActivationHasNoPendingCheck(t *testing.T) {
 
 	r.releaseImage("second")
 	require.False(t, r.requireRunning(first).IsHealthCheckPending)
-	_, err := r.store.Activate(followedTag)
+	_, err := r.store.Activate(t.Context(), followedTag)
 	require.NoError(t, err)
 	require.True(t, r.getStatus().IsHealthCheckPending)
 }

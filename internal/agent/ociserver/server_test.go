@@ -109,7 +109,7 @@ func TestOnlyCompleteActiveImagesAreServed(t *testing.T) {
 	storetest.NewImage("second").MakeReady(t, f.Store, "team/app:stable", 2)
 	require.Equal(t, firstPath, f.getLayerPath())
 
-	_, err := f.Store.Activate("team/app:stable")
+	_, err := f.Store.Activate(t.Context(), "team/app:stable")
 	require.NoError(t, err)
 	secondPath := f.getLayerPath()
 	require.Contains(t, string(f.requireStatus(http.StatusOK, http.MethodGet, secondPath)), "second")

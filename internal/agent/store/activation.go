@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,6 +14,7 @@ import (
 //
 // A failed step rejects the active image if the store has another to return to, and is repeated otherwise.
 // MaxAttemptCount interrupted steps count as a failure that is not repeated: PhaseHalted.
+// A step that is due waits while checkActivation refuses the active image.
 
 // Phase names the step that the active image needs next.
 type Phase string
@@ -47,7 +47,7 @@ type Activation struct {
 	AttemptCount int `json:"attempt_count,omitempty"`
 	// Failure is the latest failure of Active if there was no image to return to. It lasts until PhaseHealthy.
 	Failure string `json:"failure,omitempty"`
-	// WaitReason states why the step of Phase has not begun, if that is known.
+	// WaitReason states why the step of Phase, or the activation of another image, has not begun, if that is known.
 	WaitReason string `json:"wait_reason,omitempty"`
 	// WasDamaged means that Active has lacked an object since its steps began.
 	WasDamaged bool `json:"was_damaged,omitempty"`
@@ -83,46 +83,8 @@ func (r Rejection) matchesImage(image Image) bool {
 	return r.Version == image.Version && (r.Manifest.IsZero() || r.Manifest == image.Manifest)
 }
 
-// ReferenceStatus is a Pointer and what follows from the rest of the store's state.
-type ReferenceStatus struct {
-	Pointer
-	// Selected is the image that becomes active once the update lock is free.
-	Selected Image
-	// IsDamaged is set while the ready or the active image lacks an object.
-	IsDamaged bool
-	// HealthFailure and IsHealthCheckPending describe Current, as in protocol.ImageStatus.
-	HealthFailure        string
-	IsHealthCheckPending bool
-	// ActiveFailure is as in protocol.ImageStatus.
-	ActiveFailure string
-}
-
 // IsCurrentActive reports whether starts use the content of the ready image.
 func (p *Pointer) IsCurrentActive() bool { return p.Active.hasContentOf(p.Current) }
-
-// NeedsStep reports whether the hook or the health check of the active image is due.
-func (r ReferenceStatus) NeedsStep() bool {
-	return (r.Phase == PhaseApplying || r.Phase == PhaseChecking) && r.findRejection(r.Active) == ""
-}
-
-func (s *state) describeReference(reference string) ReferenceStatus {
-	p := s.Pointers[reference]
-	status := ReferenceStatus{Pointer: p, Selected: s.selectActive(p), HealthFailure: p.findRejection(p.Current)}
-	status.IsDamaged = !s.isComplete(p.Current) || !s.isComplete(p.Active)
-	isCurrentActive := p.IsCurrentActive()
-
-	switch {
-	case status.HealthFailure != "" && p.Failure != "":
-		status.HealthFailure += "; after the rollback, " + p.Failure
-	case status.HealthFailure == "" && isCurrentActive:
-		status.HealthFailure = p.Failure
-	case status.HealthFailure == "":
-		status.ActiveFailure = cmp.Or(p.findRejection(p.Active), p.Failure)
-	}
-	status.IsHealthCheckPending = s.isChecked(reference) && status.HealthFailure == "" &&
-		status.Selected.hasContentOf(p.Current) && (!isCurrentActive || p.Phase != PhaseHealthy)
-	return status
-}
 
 func (s *state) isChecked(reference string) bool {
 	return slices.Contains(s.CheckedReferences, reference)
@@ -154,58 +116,6 @@ func (a *Activation) getRejection(image Image) Rejection {
 	return Rejection{}
 }
 
-func (s *state) canActivateCurrent(p Pointer) bool {
-	return p.IsCurrentActive() || !s.isWithdrawn(p.Current)
-}
-
-func (s *state) selectActive(p Pointer) Image {
-	isAutomatic := !s.IsActivationManual
-	if isAutomatic && p.findRejection(p.Current) == "" && s.canActivateCurrent(p) {
-		return p.Current
-	}
-	isWithdrawn := isAutomatic && s.isWithdrawn(p.Active) && !s.isAwaitingUntriedVersion(p)
-	if fallback, found := s.selectFallback(p); found && (isWithdrawn || p.findRejection(p.Active) != "") {
-		return fallback
-	}
-	if isWithdrawn && !s.isWithdrawn(p.Current) { // It is rejected, but no other image can replace p.Active.
-		return p.Current
-	}
-	return p.Active
-}
-
-// selectFallback returns the image that replaces p.Active if that fails. It prefers one that is complete.
-func (s *state) selectFallback(p Pointer) (_ Image, found bool) {
-	if p.Fallback.hasContentOf(p.Active) || s.isWithdrawn(p.Fallback) {
-		return Image{}, false
-	}
-	candidates := []Image{p.Fallback}
-	if !s.IsActivationManual { // Otherwise nobody may have approved that image.
-		candidates = append(candidates, p.Previous)
-	}
-
-	for _, candidate := range candidates {
-		if !candidate.hasContentOf(p.Active) && s.isUsableFallback(&p, candidate) {
-			return candidate, true
-		}
-	}
-	return p.Fallback, p.Fallback != Image{} && p.findRejection(p.Fallback) == ""
-}
-
-// setActive makes starts use image. The steps begin anew for other content, and for a new sequence of a failing one.
-func (s *state) setActive(p *Pointer, image Image) {
-	isOtherContent := !image.hasContentOf(p.Active)
-	if isOtherContent && p.Fallback == (Image{}) && p.findRejection(p.Active) == "" && s.isChecked(image.Reference) {
-		p.Fallback = p.Active
-	}
-	if isOtherContent {
-		s.recordReplacement(p, image)
-	}
-	if isOtherContent || p.Failure != "" && image != p.Active {
-		p.restartSteps()
-	}
-	p.Active = image
-}
-
 func (a *Activation) restartSteps() {
 	a.Number, a.Phase, a.AttemptCount, a.Failure, a.WaitReason = a.Number+1, PhaseApplying, 0, "", ""
 	a.WasDamaged = false
@@ -216,32 +126,11 @@ func (a *Activation) removeRejection(image Image) {
 	if a.findRejection(image) != "" && a.Active.hasContentOf(image) {
 		a.restartSteps()
 	}
+	a.deleteRejections(image)
+}
+
+func (a *Activation) deleteRejections(image Image) {
 	a.Rejections = slices.DeleteFunc(a.Rejections, func(r Rejection) bool { return r.matchesImage(image) })
-}
-
-// activateCurrent selects the ready image even if it has failed, but not if it is withdrawn.
-func (s *state) activateCurrent(p *Pointer) error {
-	if !s.canActivateCurrent(*p) {
-		return fmt.Errorf("the ready version %.12s of %s is withdrawn; activate the tag once its version %.12s is ready",
-			p.Current.Version.Hex(), p.Current.Reference, s.Tags[p.Current.Reference].Version.Hex())
-	}
-	if p.removeRejection(p.Current); p.IsCurrentActive() && p.Failure != "" {
-		p.restartSteps()
-	}
-	s.setActive(p, p.Current)
-	return nil
-}
-
-func (s *state) activatePending() (isModified bool) {
-	for reference, p := range s.Pointers {
-		if selected := s.selectActive(p); selected != p.Active {
-			p.removeRejection(selected)
-			s.setActive(&p, selected)
-			s.updateFallback(&p)
-			s.Pointers[reference], isModified = p, true
-		}
-	}
-	return isModified
 }
 
 // finishStep applies the result of the step of p.Phase.

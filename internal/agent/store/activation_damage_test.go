@@ -20,7 +20,7 @@ func TestFailureOfADamagedImageIsRetriedOnceAfterItsRepair(t *testing.T) {
 		imageStore, err := store.Open(t.TempDir())
 		require.NoError(t, err)
 		getStatus := func() store.ReferenceStatus {
-			activationErr := imageStore.ActivatePending()
+			activationErr := imageStore.ActivatePending(t.Context())
 			statuses, err := imageStore.ListReferences()
 			require.NoError(t, errors.Join(activationErr, err))
 			return statuses[name]

@@ -64,7 +64,7 @@ func (s *state) isAwaitingUntriedVersion(p Pointer) bool {
 }
 
 func (s *state) isUsableFallback(p *Pointer, image Image) bool {
-	return s.isComplete(image) && p.findRejection(image) == "" && !s.isWithdrawn(image)
+	return s.isEligible(image) && p.findRejection(image) == ""
 }
 
 // recordPass makes a healthy p.Active the last of p.PassedImages.

@@ -77,7 +77,15 @@ func (m *activationModel) appendWithdrawal(versions protocol.VersionPrefixes) {
 }
 
 func (m *activationModel) finishDownload() {
-	m.state.setPointer(Image{Reference: modelReference, Version: m.record.Version, Manifest: m.record.Version, Sequence: m.record.Sequence})
+	require.NoError(m, m.state.setPointer(Image{Reference: modelReference, Version: m.record.Version, Manifest: m.record.Version, Sequence: m.record.Sequence}))
+}
+
+// getPreconditions allows every held image.
+func (m *activationModel) getPreconditions() (present preconditions) {
+	for _, record := range m.state.Manifests {
+		present.verified = append(present.verified, record.HeldManifest)
+	}
+	return present
 }
 
 func (m *activationModel) collectImages() {
@@ -116,7 +124,8 @@ func (m *activationModel) holdsPassedImage() bool {
 // activatePending also checks the invariants of an activation.
 func (m *activationModel) activatePending() {
 	before := m.getPointer().Active
-	m.state.activatePending()
+	_, err := m.state.activatePending(m.getPreconditions())
+	require.NoError(m, err)
 	p := m.getPointer()
 	require.True(m, m.state.isComplete(p.Active), "the active image is incomplete: %q", m.trace)
 	if p.Active.Version != before.Version {
@@ -135,7 +144,8 @@ func (m *activationModel) activatePending() {
 		require.False(m, m.isWithdrawn(p.Active), "a withdrawn version stays active: %q", m.trace)
 		require.Empty(m, p.findRejection(p.Active), "a rejected version stays active without steps: %q", m.trace)
 	}
-	require.False(m, m.state.activatePending(), "the selection is not stable: %q", m.trace)
+	isModified, _ := m.state.activatePending(m.getPreconditions())
+	require.False(m, isModified, "the selection is not stable: %q", m.trace)
 }
 
 func TestActivationInvariantsHoldForRandomHistories(t *testing.T) {
@@ -197,14 +207,14 @@ func TestManualActivationRefusesAWithdrawnVersion(t *testing.T) {
 	m.withdrawVersion()
 	releaseVersion(3)
 	p := m.getPointer()
-	require.ErrorContains(t, m.state.activateCurrent(&p), "is withdrawn")
+	require.ErrorContains(t, m.state.activateCurrent(&p, m.getPreconditions()), "is withdrawn")
 	require.Equal(t, object.Digest{1}, p.Active.Version)
 
 	releaseVersion(2)
-	require.NoError(t, m.state.activateCurrent(&p))
+	require.NoError(t, m.state.activateCurrent(&p, m.getPreconditions()))
 	require.Equal(t, object.Digest{2}, p.Active.Version)
 	m.withdrawVersion()
-	require.NoError(t, m.state.activateCurrent(&p), "the version is already active")
+	require.NoError(t, m.state.activateCurrent(&p, m.getPreconditions()), "the version is already active")
 }
 
 func TestHealthyImageStaysUntilTheUntriedTargetOfARollbackIsReady(t *testing.T) {

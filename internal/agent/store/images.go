@@ -75,7 +75,16 @@ func (p *Pointer) isReturnAfterMove(image Image) bool {
 	return p.Current.Sequence == 0 && image.Sequence != 0 && image.hasContentOf(p.Previous) && p.findRejection(image) == "" && p.Fallback.hasContentOf(p.Current)
 }
 
-func (s *state) setPointer(image Image) {
+// setPointer records image as complete, and makes it the ready image of its reference. An image that has no reference or
+// is not eligible is only held, so every Pointer has an active image.
+func (s *state) setPointer(image Image) error {
+	if wasDamaged := s.insertManifest(image.getHeldManifest()); wasDamaged {
+		defer s.recordDamageChange(image.getHeldManifest())
+	}
+	if err := s.checkEligibility(image); err != nil || image.Reference == "" {
+		return err
+	}
+
 	updated := s.Pointers[image.Reference]
 	if updated.isReturnAfterMove(image) {
 		updated.Fallback, updated.PassedImages = image, nil
@@ -87,30 +96,31 @@ func (s *state) setPointer(image Image) {
 		updated.removeRejection(image)
 	}
 	if updated.Current.Manifest != image.Manifest {
-		if updated.Previous = updated.Current; image.Reference != "" {
-			s.endSeeding(image.Reference, adoptionLifetime)
-		}
+		updated.Previous = updated.Current
+		s.endSeeding(image.Reference, adoptionLifetime)
 	}
 	updated.Current = image
 	if updated.Active.Version.IsZero() || updated.Active.hasContentOf(image) {
-		s.setActive(&updated, image)
+		if err := s.setActive(&updated, image, newInstallationPreconditions(image)); err != nil {
+			return err
+		}
 	}
 	updated.pruneRejections()
+	s.updateFallback(&updated)
+	s.Pointers[image.Reference] = updated
+	return nil
+}
 
-	held := image.getHeldManifest()
+// insertManifest makes a complete record of held the first of s.Manifests.
+func (s *state) insertManifest(held HeldManifest) (wasDamaged bool) {
 	if index := slices.IndexFunc(s.Manifests, func(r manifestRecord) bool { return r.HeldManifest == held }); index >= 0 {
-		if s.Manifests[index].IsDamaged {
-			defer s.recordDamageChange(held)
-		}
+		wasDamaged = s.Manifests[index].IsDamaged
 		s.Manifests = slices.Delete(s.Manifests, index, index+1)
 	} else {
 		s.UnreferencedAge++
 	}
 	s.Manifests = slices.Insert(s.Manifests, 0, manifestRecord{HeldManifest: held})
-	if image.Reference != "" {
-		s.updateFallback(&updated)
-		s.Pointers[image.Reference] = updated
-	}
+	return wasDamaged
 }
 
 // listCurrentImages returns the image of every reference, damaged or not, sorted by reference.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,12 +14,16 @@ func (s *Store) ListReferences() (map[string]ReferenceStatus, error) {
 	if err != nil {
 		return nil, err
 	}
+	return current.describeReferences(), nil
+}
 
-	statuses := map[string]ReferenceStatus{}
-	for reference := range current.Pointers {
-		statuses[reference] = current.describeReference(reference)
+// ListCheckedReferences is ListReferences that reflects all damage that has been detected, as ListImages does.
+func (s *Store) ListCheckedReferences(ctx context.Context) (map[string]ReferenceStatus, error) {
+	current, err := s.readCheckedState(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return statuses, nil
+	return current.describeReferences(), nil
 }
 
 // ConfigureActivation durably selects whether an image that replaces another waits for Activate, and which
@@ -49,29 +54,45 @@ func (s *Store) updatePointer(reference string, modify func(*state, *Pointer) er
 }
 
 // updateStep is updatePointer that returns ErrStepObsolete unless the activation is still in the phase of step.
-func (s *Store) updateStep(step Activation, modify func(*state, *Pointer)) error {
+func (s *Store) updateStep(step Activation, modify func(*state, *Pointer) error) error {
 	return s.updatePointer(step.Active.Reference, func(current *state, p *Pointer) error {
 		if p.Number != step.Number || p.Phase != step.Phase {
 			return ErrStepObsolete
 		}
-		modify(current, p)
+		return modify(current, p)
+	})
+}
+
+// BeginStep durably counts an attempt at the step of step.Phase, unless CheckActivation refuses its image. Call it before
+// the step has any effect.
+func (s *Store) BeginStep(ctx context.Context, step Activation) error {
+	present, err := s.readPreconditions(ctx)
+	if err != nil {
+		return err
+	}
+	return s.updateStep(step, func(current *state, p *Pointer) error {
+		if err := current.checkActivation(p.Active, present); err != nil {
+			return err
+		}
+		p.AttemptCount, p.WaitReason = p.AttemptCount+1, ""
 		return nil
 	})
 }
 
-// BeginStep durably counts an attempt at the step of step.Phase. Call it before the step has any effect.
-func (s *Store) BeginStep(step Activation) error {
-	return s.updateStep(step, func(_ *state, p *Pointer) { p.AttemptCount, p.WaitReason = p.AttemptCount+1, "" })
-}
-
 // SetWaitReason stores why the step of step.Phase cannot begin.
 func (s *Store) SetWaitReason(step Activation, reason string) error {
-	return s.updateStep(step, func(_ *state, p *Pointer) { p.WaitReason = reason })
+	return s.updateStep(step, func(_ *state, p *Pointer) error {
+		p.WaitReason = reason
+		return nil
+	})
 }
 
 // RestartSteps makes all steps of step.Active due again.
 func (s *Store) RestartSteps(step Activation) error {
-	return s.updateStep(step, func(_ *state, p *Pointer) { p.restartSteps() })
+	return s.updateStep(step, func(_ *state, p *Pointer) error {
+		p.restartSteps()
+		return nil
+	})
 }
 
 // FinishStep durably stores the result of the step of step.Phase. failure is nil for a success.
@@ -79,12 +100,22 @@ func (s *Store) FinishStep(step Activation, failure error) error {
 	if failure != nil {
 		_, _ = s.readCheckedState(context.Background()) // It records damage that a start has found. Its failure must not delay a rollback.
 	}
-	return s.updateStep(step, func(current *state, p *Pointer) { current.finishStep(p, failure) })
+	return s.updateStep(step, func(current *state, p *Pointer) error {
+		current.finishStep(p, failure)
+		return nil
+	})
 }
 
-// BeginAnnouncement durably counts a start of the ready hook of reference.
-func (s *Store) BeginAnnouncement(reference string) error {
-	return s.updatePointer(reference, func(_ *state, p *Pointer) error {
+// BeginAnnouncement durably counts a start of the ready hook for image, unless CheckActivation refuses that.
+func (s *Store) BeginAnnouncement(ctx context.Context, image Image) error {
+	present, err := s.readPreconditions(ctx)
+	if err != nil {
+		return err
+	}
+	return s.updatePointer(image.Reference, func(current *state, p *Pointer) error {
+		if err := current.checkActivation(image, present); err != nil {
+			return err
+		}
 		p.AnnouncementCount++
 		return nil
 	})
@@ -98,12 +129,37 @@ func (s *Store) FinishAnnouncement(image Image) error {
 	})
 }
 
-// Activate makes starts use the ready image of reference. If that has failed, its hook and health check run again.
-// It refuses a withdrawn image that is not already active.
-func (s *Store) Activate(reference string) (active Image, err error) {
+// Activate verifies the ready image of reference, and makes starts use it. If it has failed, its hook and health check run again.
+// The error wraps ErrIncomplete, ErrWithdrawn or ErrUpdatesLocked where they apply.
+func (s *Store) Activate(ctx context.Context, reference string) (active Image, err error) {
+	for {
+		current, err := s.readCheckedState(ctx)
+		if err != nil {
+			return Image{}, err
+		}
+		ready := current.Pointers[reference].Current
+		if current.isEligible(ready) {
+			if err := s.VerifyImage(ctx, ready); err != nil {
+				return Image{}, fmt.Errorf("verify the ready image of %s: %w", reference, err)
+			}
+		}
+
+		active, err = s.activateVerified(ctx, reference)
+		if latest, _ := s.ListReferences(); !errors.Is(err, ErrUnverified) || latest[reference].Current == ready {
+			return active, err
+		}
+		// Another image has become ready during the verification.
+	}
+}
+
+func (s *Store) activateVerified(ctx context.Context, reference string) (active Image, err error) {
+	present, err := s.readPreconditions(ctx)
+	if err != nil {
+		return Image{}, err
+	}
 	err = s.runAfterActivation(func() error {
 		return s.updatePointer(reference, func(current *state, p *Pointer) error {
-			if err := current.activateCurrent(p); err != nil {
+			if err := current.activateCurrent(p, present); err != nil {
 				return err
 			}
 			active = p.Active
@@ -113,19 +169,47 @@ func (s *Store) Activate(reference string) (active Image, err error) {
 	return active, err
 }
 
-// ActivatePending activates the selected image of every reference. The caller must hold an ExclusiveLock.
-func (s *Store) ActivatePending() error { return s.updateState((*state).activatePending) }
+// ActivatePending activates the selected image of every reference. It returns ErrUnverified if all of those need
+// VerifyImage. The caller must hold an ExclusiveLock.
+func (s *Store) ActivatePending(ctx context.Context) error {
+	present, err := s.readPreconditions(ctx)
+	if err != nil {
+		return err
+	}
+	var refusal error
+	err = s.updateState(func(current *state) (isModified bool) {
+		if isModified, refusal = current.activatePending(present); isModified {
+			refusal = nil
+		}
+		return isModified
+	})
+	return cmp.Or(err, refusal)
+}
+
+// verifySelectedImages calls VerifyImage for the images that ActivatePending would activate, and reports whether there are any.
+// It returns no error of VerifyImage: that image is then no longer selected, or waits for the agent.
+func (s *Store) verifySelectedImages(ctx context.Context) (isAnyPending bool, err error) {
+	statuses, err := s.ListReferences()
+	for _, status := range statuses {
+		if status.Selected != status.Active && s.VerifyImage(ctx, status.Selected) == nil {
+			isAnyPending = true
+		}
+	}
+	return isAnyPending, err
+}
 
 // storePointer makes image ready and, unless the update lock is held, activates it, in one write with modify.
 func (s *Store) storePointer(image Image, modify func(*state)) error {
 	writeState := func(isLocked bool) error {
-		return s.updateState(func(current *state) bool {
-			current.setPointer(image)
+		var refusal error
+		err := s.updateState(func(current *state) bool {
+			refusal = current.setPointer(image)
 			if modify(current); !isLocked {
-				current.activatePending()
+				_, _ = current.activatePending(newInstallationPreconditions(image)) // The agent activates other images.
 			}
 			return true
 		})
+		return cmp.Or(err, refusal)
 	}
 	if err := s.RunUnlessLocked(func() error { return writeState(false) }); !errors.Is(err, ErrUpdatesLocked) {
 		return err

@@ -20,7 +20,8 @@ const unknownReplacedBytes = math.MaxInt64 / 4
 
 // SetReady checks that the version object, manifest pages and files of image are committed, then
 // atomically and durably points image.Reference to it. The replaced image becomes the reference's
-// previous image. An image without a reference is only held. The error wraps ErrIncomplete or ErrStaleSequence where they apply.
+// previous image. An image without a reference is only held, and so is a withdrawn one. The error wraps ErrIncomplete,
+// ErrWithdrawn or ErrStaleSequence where they apply.
 // Under Watch, it reads only the pages in which image differs from a complete image.
 func (s *Store) SetReady(ctx context.Context, image Image) error {
 	return s.setReady(ctx, image, func(*state) {})
@@ -47,6 +48,7 @@ func (s *Store) setReady(ctx context.Context, image Image, modify func(*state)) 
 	if err != nil {
 		return fmt.Errorf("set %s to version %s: %w", image.Reference, image.Version, err)
 	}
+	s.verifiedImages.Store(image.getHeldManifest(), nil)
 
 	replacedBytes, claimedCount := s.measureReplacedBytes(ctx, current.Pointers[image.Reference].Current, image), s.claimObjects(checked)
 	reused := s.findReusedAdoption(ctx, current, image)

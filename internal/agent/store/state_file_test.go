@@ -102,9 +102,9 @@ func TestRollbackWorksOnAFullDisk(t *testing.T) {
 	require.NoError(t, mounted.ConsumeFreeSpace())
 
 	step := getReference(t, s).Activation
-	require.NoError(t, s.BeginStep(step))
+	require.NoError(t, s.BeginStep(t.Context(), step))
 	require.NoError(t, s.FinishStep(step, os.ErrDeadlineExceeded))
-	require.NoError(t, s.ActivatePending())
+	require.NoError(t, s.ActivatePending(t.Context()))
 	require.Equal(t, expected, getReference(t, openAfterPowerLoss(t, mounted)).Active)
 }
 
@@ -133,7 +133,8 @@ func TestActivationOfRelease1IsMigrated(t *testing.T) {
 		"first image": {`"active": IMAGE_B, "applied_version": "B", "failed_version": "B", "failure": "x"`, "b", "x", store.PhaseChecking},
 	} {
 		dataDirectory := t.TempDir()
-		content := `{"format_version": 1, "tags": {"robot:stable": {"sequence": 2}}, "pointers": {"robot:stable": {"current": IMAGE_B, ` + test.fields + `}}}`
+		content := `{"format_version": 1, "manifests": [{"version": "B", "manifest": "B"}, {"version": "A", "manifest": "A"}],
+			"tags": {"robot:stable": {"sequence": 2}}, "pointers": {"robot:stable": {"current": IMAGE_B, ` + test.fields + `}}}`
 		require.NoError(t, os.Mkdir(store.GetDirectory(dataDirectory), 0o700))
 		require.NoError(t, os.WriteFile(store.GetStatePath(dataDirectory), []byte(digests.Replace(replacer.Replace(content))), 0o644))
 

@@ -72,6 +72,8 @@ type Store struct {
 	unclaimed sync.Map
 	// unrecordedFingerprints holds those that the disk has refused.
 	unrecordedFingerprints sync.Map
+	// verifiedImages holds each HeldManifest that SetReady or VerifyImage has checked.
+	verifiedImages sync.Map
 }
 
 // Open opens the store of dataDirectory, and creates, migrates or repairs its directories and state files as necessary.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -24,12 +25,17 @@ var ErrUpdatesLocked = errors.New("an application holds the update lock")
 // processes. It waits for a running activation hook.
 func (s *Store) LockUpdates() (*os.File, error) { return s.openUpdateLock(unix.LOCK_SH) }
 
-// UnlockUpdates closes a result of LockUpdates. Its last holder first activates the selected images.
-func (s *Store) UnlockUpdates(lock *os.File) error {
-	if err := runIfOnlyHolder(lock, s.ActivatePending); !errors.Is(err, ErrUpdatesLocked) {
+// UnlockUpdates closes a result of LockUpdates. Its last holder first verifies and activates the selected images.
+func (s *Store) UnlockUpdates(ctx context.Context, lock *os.File) error {
+	if isAnyPending, err := s.verifySelectedImages(ctx); !isAnyPending {
+		unlockFile(lock)
 		return err
 	}
-	return nil
+	err := runIfOnlyHolder(lock, func() error { return s.ActivatePending(ctx) })
+	if errors.Is(err, ErrUpdatesLocked) || errors.Is(err, ErrUnverified) { // The next holder or the agent activates the images.
+		return nil
+	}
+	return err
 }
 
 func (s *Store) openUpdateLock(operation int) (*os.File, error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -57,13 +58,22 @@ func (u *Updater) followReference(ctx context.Context, reference protocol.Refere
 		if err == nil || errors.Is(err, errSuperseded) {
 			continue
 		}
-		u.publishFollowFailure(reference, err.Error())
+		if !errors.Is(err, store.ErrWithdrawn) { // The store has a record that the snapshot is about to show.
+			u.publishFollowFailure(reference, err.Error())
+		}
 		if !reference.IsTag() {
 			_ = notify.Sleep(ctx, delays.NextBackOff()) // The next iteration checks ctx.
 			continue
 		}
-		_, _ = u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool { return snapshot.Tags[reference].Sequence > release.Sequence })
+		_, _ = u.waitForLaterRelease(ctx, release) // The next iteration checks ctx.
 	}
+}
+
+func (u *Updater) waitForLaterRelease(ctx context.Context, release coordinator.Release) (coordinator.Release, error) {
+	snapshot, err := u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool {
+		return snapshot.Tags[release.Reference].Sequence > release.Sequence
+	})
+	return snapshot.Tags[release.Reference], err
 }
 
 // publishFollowFailure states why reference cannot be installed. An empty reason removes the statement.
@@ -136,8 +146,9 @@ func (u *Updater) installRelease(ctx context.Context, release coordinator.Releas
 		}
 
 		next, err := u.selectTarget(latest)
-		isAbandoned := latest.Record.RollbackSequence > release.Sequence || snapshot.View.HasSkippedImage(image.Image)
-		if isAbandoned && next.Manifest != image.Manifest || err == nil && snapshot.View.ShouldCancelUpdate(image.Manifest, next.Manifest) {
+		isSkipped := snapshot.View.HasSkippedImage(image.Image) && next.Manifest != image.Manifest
+		isOutdated := err == nil && snapshot.View.ShouldCancelUpdate(image.Manifest, next.Manifest)
+		if isSkipped || isOutdated || u.isRolledBack(snapshot, image) {
 			return errSuperseded
 		}
 		if successor := (site.Successor{Reference: release.Reference, Predecessor: image.Manifest, Target: u.describeTarget(next)}); err == nil &&
@@ -155,6 +166,16 @@ func (u *Updater) installRelease(ctx context.Context, release coordinator.Releas
 		u.publishSuccessor(release.Reference)
 	}
 	return err
+}
+
+// isRolledBack reports whether the site has returned to other content since the release of image.
+func (u *Updater) isRolledBack(snapshot coordinator.Snapshot, image target) bool {
+	latest := snapshot.Tags[image.Status.Reference]
+	if latest.Sequence <= image.Status.Sequence || latest.Record.RollbackSequence <= image.Status.Sequence {
+		return false
+	}
+	next, _ := u.selectTarget(latest) // It is zero if the version lacks the platform.
+	return next.Manifest != image.Manifest
 }
 
 // publishSuccessor replaces the successor of reference by at most one.

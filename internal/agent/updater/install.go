@@ -104,6 +104,9 @@ func (i *installation) performAttempts(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
+		if errors.Is(err, store.ErrWithdrawn) {
+			return err
+		}
 
 		i.config.Logger.Debug("installation failed", "reference", i.target.Status.Reference, "error", err)
 		missing, _ := errors.AsType[missingObjectsError](err)

@@ -17,25 +17,48 @@ import (
 // maxRepairAttempts is the number of unsuccessful lease requests after which a repair stops using the uplink.
 const maxRepairAttempts = 3
 
+var errRolledBack = errors.New("the tag was rolled back")
+
 // Pull makes a linearizable read of reference and waits until that image, or a later one of the same tag, is
-// ready. In a site it outlasts uplink outages and leader changes. Run must be running.
+// ready. If the robot learns of a rollback, it continues with the tag's latest record. In a site it outlasts uplink
+// outages and leader changes. Run must be running.
 func (u *Updater) Pull(ctx context.Context, reference protocol.Reference) (protocol.ImageStatus, error) {
 	release, err := u.coordinator.Resolve(ctx, reference)
+	for err == nil {
+		err = u.pullRelease(ctx, release)
+		if !errors.Is(err, errRolledBack) && !errors.Is(err, store.ErrWithdrawn) {
+			break
+		}
+		release, err = u.waitForLaterRelease(ctx, release)
+	}
 	if err != nil {
 		return protocol.ImageStatus{}, err
 	}
-	image, err := u.selectTarget(release)
-	if err != nil {
-		return protocol.ImageStatus{}, err
-	}
-	if err := u.installOnce(ctx, image, image.Status.Sequence); err != nil {
-		return protocol.ImageStatus{}, err
-	}
-	status, isReady := findReadyImage(u.coordinator.Snapshot(), image.Status)
+
+	status, isReady := findReadyImage(u.coordinator.Snapshot(), release.ImageStatus)
 	if !isReady {
 		return status, fmt.Errorf("pull %s: %w", reference, store.ErrIncomplete)
 	}
 	return status, nil
+}
+
+// pullRelease returns errRolledBack if a rollback cancels the update.
+func (u *Updater) pullRelease(ctx context.Context, release coordinator.Release) error {
+	image, err := u.selectTarget(release)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := u.coordinator.CancelWhen(ctx, func(snapshot coordinator.Snapshot) error {
+		if u.isRolledBack(snapshot, image) {
+			return errRolledBack
+		}
+		return nil
+	})
+	defer cancel()
+	if err = u.installOnce(ctx, image, release.Sequence); errors.Is(err, errRolledBack) {
+		u.saveCancellation(release, image.Manifest)
+	}
+	return err
 }
 
 // installOnce is installImage for a caller that waits: it returns the failures that need an operator. It returns
@@ -171,7 +194,11 @@ func (u *Updater) repairFromRegistry(ctx context.Context, damaged store.Image, i
 		return err
 	}
 	ready, _ := findReadyImage(u.coordinator.Snapshot(), image.Status) // An active image may be older than the ready one.
-	return u.installOnce(ctx, target{Image: image, encodedVersion: release.Resolution.Version, isOnlyHeld: isOnlyHeld}, max(ready.Sequence, damaged.Sequence))
+	err = u.installOnce(ctx, target{Image: image, encodedVersion: release.Resolution.Version, isOnlyHeld: isOnlyHeld}, max(ready.Sequence, damaged.Sequence))
+	if errors.Is(err, store.ErrWithdrawn) { // The image is complete again.
+		return nil
+	}
+	return err
 }
 
 // Progress describes a running update.

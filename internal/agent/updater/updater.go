@@ -180,20 +180,24 @@ func ListImages(ctx context.Context, imageStore *store.Store) ([]site.Image, err
 	}
 	images := make([]site.Image, len(stored))
 	for index, image := range stored {
-		if images[index], err = convertImage(image); err != nil {
+		if images[index], err = DescribeImage(image, pointers[image.Reference]); err != nil {
 			return nil, err
-		}
-		pointer, status := pointers[image.Reference], &images[index].Status
-		if !pointer.IsCurrentActive() {
-			status.ActiveDigest = pointer.Active.Version
-		}
-		status.IsHealthCheckPending, status.HealthFailure = pointer.IsHealthCheckPending, pointer.HealthFailure
-		status.IsUpdateLocked = pointer.Selected != pointer.Active || pointer.IsHealthCheckPending && pointer.WaitReason == store.ErrUpdatesLocked.Error()
-		if status.ActiveFailure = pointer.ActiveFailure; pointer.IsHealthCheckPending && !status.IsUpdateLocked {
-			status.WaitReason = pointer.WaitReason
 		}
 	}
 	return images, nil
+}
+
+// DescribeImage returns the ready image of a reference with the state of its activation.
+func DescribeImage(ready store.Image, pointer store.ReferenceStatus) (site.Image, error) {
+	image, err := convertImage(ready)
+	status := &image.Status
+	if !pointer.IsCurrentActive() {
+		status.ActiveDigest = pointer.Active.Version
+	}
+	status.IsHealthCheckPending, status.HealthFailure = pointer.IsHealthCheckPending, pointer.HealthFailure
+	status.IsUpdateLocked, status.WaitReason = pointer.DescribeWait()
+	status.ActiveFailure = pointer.ActiveFailure
+	return image, err
 }
 
 func convertImage(image store.Image) (site.Image, error) {

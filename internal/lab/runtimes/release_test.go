@@ -105,7 +105,7 @@ func TestVersionTagsSelectOneReleaseWhateverTheOtherTagsName(t *testing.T) {
 		}
 
 		killDaemon(agent) // No tag has moved when release 2 becomes active.
-		_, err := e.store.Activate("stack:stable")
+		_, err := e.store.Activate(t.Context(), "stack:stable")
 		require.NoError(e.t, err)
 		e.startAgent("--follow", "stack:stable", "--manual-activation", "--health-check", "sleep 100")
 		for build, versionTag := range versionTags {

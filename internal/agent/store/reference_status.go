@@ -1,0 +1,80 @@
+package store
+
+import "cmp"
+
+// ReferenceStatus is a Pointer and what follows from the rest of the store's state.
+type ReferenceStatus struct {
+	Pointer
+	// Selected is the image that becomes active once it is verified and the update lock is free.
+	Selected Image
+	// CurrentRefusal and ActiveRefusal, unless nil, state why no hook runs for that image. They wrap ErrIncomplete or ErrWithdrawn.
+	CurrentRefusal, ActiveRefusal error
+	// IsDamaged is set while the ready or the active image lacks an object.
+	IsDamaged bool
+	// HealthFailure and IsHealthCheckPending describe Current, as in protocol.ImageStatus.
+	HealthFailure        string
+	IsHealthCheckPending bool
+	// ActiveFailure is as in protocol.ImageStatus.
+	ActiveFailure string
+}
+
+// NeedsStep reports whether the hook or the health check of the active image is due, and may run.
+func (r ReferenceStatus) NeedsStep() bool {
+	isDue := r.Phase == PhaseApplying || r.Phase == PhaseChecking
+	return isDue && r.findRejection(r.Active) == "" && r.ActiveRefusal == nil
+}
+
+// NeedsAnnouncement reports whether the ready hook is due, and may run.
+func (r ReferenceStatus) NeedsAnnouncement() bool {
+	return r.Current.Version != r.AnnouncedVersion && r.CurrentRefusal == nil
+}
+
+// DescribeWait returns the IsUpdateLocked and WaitReason of protocol.ImageStatus.
+func (r ReferenceStatus) DescribeWait() (isUpdateLocked bool, reason string) {
+	switch {
+	case r.Selected != r.Active && r.WaitReason == ErrUnverified.Error():
+		return false, r.WaitReason
+	case r.Selected != r.Active:
+		return true, ""
+	case r.CurrentRefusal != nil && (r.IsHealthCheckPending || !r.IsCurrentActive()):
+		return false, r.CurrentRefusal.Error()
+	case !r.IsHealthCheckPending:
+		return false, ""
+	case r.WaitReason == ErrUpdatesLocked.Error():
+		return true, ""
+	default:
+		return false, r.WaitReason
+	}
+}
+
+func (s *state) describeReferences() map[string]ReferenceStatus {
+	statuses := map[string]ReferenceStatus{}
+	for reference := range s.Pointers {
+		statuses[reference] = s.describeReference(reference)
+	}
+	return statuses
+}
+
+func (s *state) describeReference(reference string) ReferenceStatus {
+	p := s.Pointers[reference]
+	status := ReferenceStatus{Pointer: p, Selected: s.selectActive(p), HealthFailure: p.findRejection(p.Current)}
+	status.CurrentRefusal, status.ActiveRefusal = s.checkEligibility(p.Current), s.checkEligibility(p.Active)
+	status.IsDamaged = !s.isComplete(p.Current) || !s.isComplete(p.Active)
+	isCurrentActive := p.IsCurrentActive()
+
+	switch {
+	case status.HealthFailure != "" && p.Failure != "":
+		status.HealthFailure += "; after the rollback, " + p.Failure
+	case status.HealthFailure == "" && isCurrentActive:
+		status.HealthFailure = p.Failure
+	case status.HealthFailure == "":
+		status.ActiveFailure = cmp.Or(p.findRejection(p.Active), p.Failure)
+		if status.ActiveFailure == "" && !s.isComplete(p.Active) {
+			status.ActiveFailure = status.ActiveRefusal.Error()
+		}
+	}
+
+	awaitsResult := status.HealthFailure == "" && (!isCurrentActive || p.Phase != PhaseHealthy)
+	status.IsHealthCheckPending = s.isChecked(reference) && status.Selected.hasContentOf(p.Current) && awaitsResult
+	return status
+}
