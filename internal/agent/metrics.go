@@ -50,11 +50,18 @@ func (c Config) checkReadiness(ctx context.Context) error {
 func (c Config) readGauges(ctx context.Context, gauges *telemetry.Gauges) {
 	status, err := GetStatus(ctx, c.DataDirectory)
 	gauges.AddFlag("wisp_agent_site_leader", "Whether this robot holds the site lease.", status.IsSiteLeader, nil)
-	gauges.AddFlag("wisp_agent_stalled", "Whether an update makes no progress.", err != nil || status.StallReason != "", nil)
+	gauges.AddFlag("wisp_agent_stalled", "Whether an update makes no progress, or its activation has failed.", err != nil || status.findFailure() != "", nil)
+	gauges.Add("wisp_agent_damaged_references", "References whose ready or active image awaits a repair.", int64(len(status.DamagedReferences)), nil)
+	gauges.Add("wisp_agent_withdrawn_references", "References whose active image is withdrawn.", int64(len(status.WithdrawnReferences)), nil)
 	gauges.Add("wisp_agent_peers", "Robots reachable over the LAN.", int64(status.PeerCount), nil)
 	gauges.Add("wisp_agent_updates", "Running updates.", int64(len(status.Updates)), nil)
 	for _, image := range status.Images {
 		labels := prometheus.Labels{"reference": image.Reference.String(), "digest": image.Digest.String()}
-		gauges.Add("wisp_agent_image_sequence", "Tag sequence of a ready image.", int64(image.Sequence), labels)
+		if !image.IsDamaged {
+			gauges.Add("wisp_agent_image_sequence", "Tag sequence of a ready image.", int64(image.Sequence), labels)
+		}
+		gauges.AddFlag("wisp_agent_image_active", "Whether starts use a ready image.", image.ActiveDigest.IsZero(), labels)
+		hasFailed := image.HealthFailure != "" || image.ActiveFailure != ""
+		gauges.AddFlag("wisp_agent_image_failed", "Whether a ready image, or the one that is active instead, has failed.", hasFailed, labels)
 	}
 }

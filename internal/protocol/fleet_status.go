@@ -35,9 +35,15 @@ type TagStatus struct {
 	Digest       object.Digest `cbor:"14,keyasint,omitzero" json:"digest,omitzero"`
 	NewestDigest object.Digest `cbor:"15,keyasint,omitzero" json:"newest_digest,omitzero"`
 	RolloutCounts
-	// FollowerCount covers all sites. UpToDateCount counts the followers that are ready with their own site's version.
+	// FollowerCount covers all sites. UpToDateCount counts the followers that are ready with their own site's version, and
+	// whose active version is not withdrawn.
 	FollowerCount int `cbor:"16,keyasint" json:"follower_count"`
 	UpToDateCount int `cbor:"17,keyasint" json:"up_to_date_count"`
+	// InactiveCount counts the followers that are ready but start another version, WithdrawnCount those that start a
+	// withdrawn one, and FailedFollowerCount those on which their site's version has failed.
+	InactiveCount       int `cbor:"19,keyasint,omitempty" json:"inactive_count"`
+	WithdrawnCount      int `cbor:"20,keyasint,omitempty" json:"withdrawn_count"`
+	FailedFollowerCount int `cbor:"21,keyasint,omitempty" json:"failed_follower_count"`
 	// UplinkBytes is all traffic, since the release of NewestDigest, of the sites that get it. It is nil if the node
 	// that answers has started since then.
 	UplinkBytes *int64 `cbor:"18,keyasint,omitempty" json:"uplink_bytes_since_release,omitempty"`
@@ -71,6 +77,8 @@ type TagProgress struct {
 	IsCounted bool `cbor:"8,keyasint,omitempty" json:"is_counted"`
 	// ReadyTime is the time of the first report of ReadyDigest.
 	ReadyTime int64 `cbor:"9,keyasint,omitempty" json:"ready_unix_time,omitempty"`
+	// IsActiveWithdrawn reports that the site has returned from ActiveDigest to an earlier version.
+	IsActiveWithdrawn bool `cbor:"10,keyasint,omitempty" json:"is_active_withdrawn,omitempty"`
 }
 
 // DownloadStatus is DownloadProgress by the registry's clock.

@@ -21,12 +21,17 @@ func (s *Service) readGauges(ctx context.Context, gauges *telemetry.Gauges) {
 	for _, tag := range status.Tags {
 		labels := prometheus.Labels{"tag": tag.Tag.String()}
 		gauges.Add("wisp_tag_robots", "Robots that follow a tag.", int64(tag.FollowerCount), labels)
-		gauges.Add("wisp_tag_robots_behind", "Robots that are not ready with their site's version of a tag.", int64(tag.FollowerCount-tag.UpToDateCount), labels)
+		gauges.Add("wisp_tag_robots_behind", "Robots that are not ready with their site's version of a tag, or start a withdrawn one.", int64(tag.FollowerCount-tag.UpToDateCount), labels)
+		gauges.Add("wisp_tag_robots_inactive", "Robots that are ready with their site's version of a tag, but start another.", int64(tag.InactiveCount), labels)
+		gauges.Add("wisp_tag_robots_withdrawn", "Robots that start a withdrawn version of a tag.", int64(tag.WithdrawnCount), labels)
+		gauges.Add("wisp_tag_robots_failed", "Robots on which their site's version of a tag has failed.", int64(tag.FailedFollowerCount), labels)
+		gauges.AddFlag("wisp_tag_rollout_failed", "Whether failures have paused the staged rollout of a tag.", tag.Event.Rollout.PauseReason != "", labels)
 	}
 
 	for _, site := range status.Sites {
 		labels := prometheus.Labels{"site": site.Name}
 		gauges.Add("wisp_site_robots", "Robots that are enrolled at a site.", int64(site.RobotCount), labels)
+		gauges.AddFlag("wisp_site_offline", "Whether no robot of a site is in contact, so that its other gauges describe the past.", site.IsOffline, labels)
 		gauges.Add("wisp_site_last_contact_timestamp_seconds", "Time of the last packet from a site.", site.ContactTime, labels)
 		gauges.AddFlag("wisp_site_stalled", "Whether a robot of a site reports a stall.", site.StallReason != "", labels)
 		gauges.AddFlag("wisp_site_downloading", "Whether a site reports a running download.", site.Download != nil, labels)

@@ -55,6 +55,9 @@ func (t *tagTally) addCounts(added protocol.TagStatus) {
 	}
 	sum.FollowerCount += added.FollowerCount
 	sum.UpToDateCount += added.UpToDateCount
+	sum.InactiveCount += added.InactiveCount
+	sum.WithdrawnCount += added.WithdrawnCount
+	sum.FailedFollowerCount += added.FailedFollowerCount
 	sum.RobotCount += added.RobotCount
 	sum.ReadyCount += added.ReadyCount
 	sum.ActiveCount += added.ActiveCount
@@ -98,6 +101,7 @@ func (t *tagTally) assessProgress(robot *protocol.RobotStatus, record robotRecor
 	if index, found := robot.FindImage(tag.Tag); found {
 		image, progress.ReadyTime = robot.Images[index], robot.ReadyTimes[index]
 		progress.ReadyDigest, progress.ActiveDigest = image.Digest, cmp.Or(image.ActiveDigest, image.Digest)
+		progress.IsActiveWithdrawn = target.Withdrawn.HasVersion(progress.ActiveDigest)
 	}
 
 	// A report from before a rollback or restore may name the target although the robot has since left it.
@@ -124,7 +128,10 @@ func (t *tagTally) assessProgress(robot *protocol.RobotStatus, record robotRecor
 		progress.Reason = cmp.Or(explainAbsence(robot, record), explainLock(image), image.WaitReason, "the health check has not finished") + formatActiveFailure(image)
 	default:
 		if progress.State = protocol.StateReady; !image.ActiveDigest.IsZero() {
-			progress.InactiveReason = cmp.Or(explainLock(image), "the version awaits activation") + formatActiveFailure(image)
+			progress.InactiveReason = cmp.Or(explainLock(image), image.WaitReason, "the version awaits activation") + formatActiveFailure(image)
+			if progress.IsActiveWithdrawn {
+				progress.InactiveReason += "; the active version is withdrawn"
+			}
 		}
 	}
 	return progress
@@ -195,7 +202,10 @@ func countProgress(tag *protocol.TagStatus, progress protocol.TagProgress) {
 	}
 	isReady := progress.State == protocol.StateReady
 	tag.FollowerCount++
-	addIf(&tag.UpToDateCount, isReady)
+	addIf(&tag.UpToDateCount, isReady && !progress.IsActiveWithdrawn)
+	addIf(&tag.InactiveCount, isReady && progress.InactiveReason != "")
+	addIf(&tag.WithdrawnCount, progress.IsActiveWithdrawn)
+	addIf(&tag.FailedFollowerCount, progress.State == protocol.StateFailed)
 	addIf(&tag.RobotCount, progress.IsCounted)
 	addIf(&tag.ReadyCount, progress.IsCounted && isReady)
 	addIf(&tag.ActiveCount, progress.IsCounted && isReady && progress.InactiveReason == "")
