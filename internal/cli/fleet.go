@@ -139,6 +139,7 @@ func formatRobotState(robot protocol.RobotStatus) string {
 
 	for _, progress := range robot.Tags {
 		addPart(string(progress.State)+": ", cmp.Or(progress.Reason, progress.InactiveReason))
+		addPart("failed: ", progress.WithheldFailure)
 	}
 	if len(parts) == 0 && len(robot.Tags) > 0 {
 		addPart("", "up to date")

@@ -79,6 +79,9 @@ type TagProgress struct {
 	ReadyTime int64 `cbor:"9,keyasint,omitempty" json:"ready_unix_time,omitempty"`
 	// IsActiveWithdrawn reports that the site has returned from ActiveDigest to an earlier version.
 	IsActiveWithdrawn bool `cbor:"10,keyasint,omitempty" json:"is_active_withdrawn,omitempty"`
+	// WithheldFailure is set if the candidate of a paused rollout has failed on the robot, and its site no longer gets that.
+	// RolloutCounts.FailedCount includes the robot, whatever its State.
+	WithheldFailure string `cbor:"11,keyasint,omitempty" json:"withheld_failure,omitempty"`
 }
 
 // DownloadStatus is DownloadProgress by the registry's clock.

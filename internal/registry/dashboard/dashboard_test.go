@@ -232,3 +232,14 @@ func TestPageCountsOnlyTheSitesThatGetACandidate(t *testing.T) {
 	server.openPage(tab, "")
 	require.Contains(t, tab.WaitForText("was released"), "to 1 of its 3 sites")
 }
+
+func TestPageNamesTheFailedRobotsOfASiteThatHasReturnedToTheTag(t *testing.T) {
+	status, err := newSyntheticFleet(3, "")(t.Context(), protocol.FleetQuery{})
+	require.NoError(t, err)
+	for _, index := range []int{17, 18} {
+		status.Robots[index].Tags[0].WithheldFailure = "the candidate failed here"
+	}
+	server, tab := startServer(t, func(context.Context, protocol.FleetQuery) (protocol.FleetStatus, error) { return status, nil }), browser.Start(t)
+	server.openPage(tab, "")
+	require.Regexp(t, `(?s)robot-17.*the candidate failed here.*robot-18.*the candidate failed here.*robot-0.*Sites.*depot-002.*2 failed.*depot-000`, tab.WaitForText("was released"))
+}

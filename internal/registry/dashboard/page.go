@@ -70,19 +70,20 @@ type robotRow struct {
 	Progress []protocol.TagProgress
 }
 
+func hasFailed(progress protocol.TagProgress) bool {
+	return progress.State == protocol.StateFailed || progress.WithheldFailure != ""
+}
+
 // getRank orders the robots that need attention first.
 func (r robotRow) getRank() int {
-	hasState := func(state protocol.ProgressState) bool {
-		return slices.ContainsFunc(r.Progress, func(progress protocol.TagProgress) bool { return progress.State == state })
-	}
-	isBehind := hasState(protocol.StateBehind)
-	return slices.Index([]bool{hasState(protocol.StateFailed), isBehind && r.Download == nil, isBehind, true}, true)
+	isBehind := slices.ContainsFunc(r.Progress, func(progress protocol.TagProgress) bool { return progress.State == protocol.StateBehind })
+	return slices.Index([]bool{slices.ContainsFunc(r.Progress, hasFailed), isBehind && r.Download == nil, isBehind, true}, true)
 }
 
 // selectProgress returns the lines of robot, whose progress with the page's tag is given, or nil to omit it.
 func (q query) selectProgress(robot *protocol.RobotStatus, progress protocol.TagProgress) []protocol.TagProgress {
 	switch isOverview := q.Site == "" && q.Search == ""; {
-	case isOverview && cmp.Or(progress.Reason, progress.InactiveReason, robot.Warning) == "", !isOverview && !q.matchesName(robot.Name):
+	case isOverview && cmp.Or(progress.Reason, progress.InactiveReason, progress.WithheldFailure, robot.Warning) == "", !isOverview && !q.matchesName(robot.Name):
 		return nil
 	case isOverview && progress.State != "" || len(robot.Tags) == 0:
 		return []protocol.TagProgress{progress}
@@ -96,12 +97,14 @@ type siteRow struct {
 	// Version is the one that the site should have. ReadyCount counts those of its FollowerCount robots that do.
 	Version                   object.Digest
 	ReadyCount, FollowerCount int
-	IsPinned, IsStaged        bool
+	// FailedCount counts the robots on which that version, or the candidate of a paused rollout, has failed.
+	FailedCount        int
+	IsPinned, IsStaged bool
 }
 
 // getRank orders the sites that need attention first.
 func (r siteRow) getRank() int {
-	return slices.Index([]bool{r.StallReason != "", r.IsOffline && r.RobotCount > 0, r.Download != nil, r.ReadyCount < r.FollowerCount, r.IsStaged, r.IsPinned, true}, true)
+	return slices.Index([]bool{r.FailedCount > 0, r.StallReason != "", r.IsOffline && r.RobotCount > 0, r.Download != nil, r.ReadyCount < r.FollowerCount, r.IsStaged, r.IsPinned, true}, true)
 }
 
 // buildPage takes the status of the sites that selection covers.
@@ -164,6 +167,9 @@ func (r *siteRow) countRobot(progress protocol.TagProgress) {
 	}
 	if progress.State == protocol.StateReady {
 		r.ReadyCount++
+	}
+	if hasFailed(progress) {
+		r.FailedCount++
 	}
 }
 

@@ -31,6 +31,8 @@ type tagTally struct {
 	tags         map[protocol.Reference]*protocol.TagStatus
 	// unixTime is that of the status.
 	unixTime int64
+	// getLatestKeyID is metadata.RobotStore.GetLatestKeyID.
+	getLatestKeyID func(protocol.KeyID) protocol.KeyID
 }
 
 func newTagTally(getTag tagLookup, counterFloor uint64) *tagTally {
@@ -89,6 +91,7 @@ func (t *tagTally) assessRobot(robot *protocol.RobotStatus, member member, follo
 		if patterns := member.enrollment.Repositories; progress.State == protocol.StateBehind && !patterns.Allows(reference.Repository) {
 			progress.Reason = "the robot's site allows only the repositories " + patterns.String()
 		}
+		progress.WithheldFailure = t.describeWithheldFailure(robot.Site, member, tag.Event.Rollout)
 		robot.Tags, robot.BehindReason = append(robot.Tags, progress), cmp.Or(robot.BehindReason, progress.Reason)
 		countProgress(tag, progress)
 	}
@@ -228,7 +231,8 @@ func (s *Service) getRolloutStatus(ctx context.Context, reference protocol.Refer
 	for _, robot := range selectBehindRobots(fleet.Robots, reference) {
 		progress, _ := robot.FindTag(reference)
 		status.Behind = append(status.Behind, protocol.BehindRobot{
-			Name: robot.Name, Site: robot.Site, Reason: cmp.Or(progress.Reason, progress.InactiveReason), IsReady: progress.State == protocol.StateReady,
+			Name: robot.Name, Site: robot.Site, Reason: cmp.Or(progress.WithheldFailure, progress.Reason, progress.InactiveReason),
+			IsReady: progress.IsCounted && progress.State == protocol.StateReady,
 		})
 	}
 	for _, tag := range fleet.Tags {
@@ -244,6 +248,8 @@ func selectBehindRobots(robots []protocol.RobotStatus, tag protocol.Reference) [
 	var behind, inactive []protocol.RobotStatus
 	for index := 0; index < len(robots) && len(behind) < maxBehindCount; index++ {
 		switch progress, _ := robots[index].FindTag(tag); {
+		case progress.WithheldFailure != "":
+			behind = append(behind, robots[index])
 		case !progress.IsCounted:
 		case progress.Reason != "":
 			behind = append(behind, robots[index])

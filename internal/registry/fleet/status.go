@@ -124,7 +124,7 @@ func (s *Service) computeStatus(ctx context.Context, query protocol.FleetQuery, 
 }
 
 func (s *Service) describeSites(names []string, tags *tagTally, now time.Time) (status protocol.FleetStatus) {
-	tags.unixTime = now.Unix()
+	tags.unixTime, tags.getLatestKeyID = now.Unix(), s.store.Robots.GetLatestKeyID
 	members, robotCount := make([][]member, len(names)), 0
 	for index, name := range names {
 		members[index] = s.listMembers(name, tags.counterFloor)

@@ -1,0 +1,20 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// describeWithheldFailure returns protocol.TagProgress.WithheldFailure. The robot no longer reports that failure, so it
+// comes from the keys that the pause has stored.
+func (t *tagTally) describeWithheldFailure(site string, robot member, rollout protocol.Rollout) string {
+	isRobot := func(key protocol.KeyID) bool {
+		return key == robot.record.KeyID || t.getLatestKeyID(key) == robot.enrollment.KeyID
+	}
+	if failedKeys := rollout.FailedKeys[site]; !slices.ContainsFunc(failedKeys, isRobot) || !rollout.IsWithheld(site) {
+		return ""
+	}
+	return fmt.Sprintf("version %.12s failed its health check here before the rollout was paused", rollout.Candidate.Hex())
+}
