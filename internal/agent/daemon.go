@@ -126,12 +126,16 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 		group.Go(func() { d.robot.maintainStore(ctx, config.Logger) })
 		group.Go(func() { d.robot.keepSpaceFree(ctx, config.Logger) })
 		group.Go(func() { d.robot.keepStoreSealed(ctx) })
+		group.Go(func() { d.services.runtimes.watchFailures(ctx, d.robot.updater.PublishImages) })
 		runScrubs(ctx, func() {
 			_, err := d.robot.store.Verify(ctx)
 			if err = errors.Join(err, d.robot.updater.RepairImages(ctx)); err != nil {
 				config.Logger.Warn("scrub the store", "error", err)
 			}
 			d.robot.sealStore(ctx) // A cleared flag causes no event.
+			if report := d.services.runtimes.verifyImages(ctx); report.Failure != "" && ctx.Err() == nil {
+				config.Logger.Warn("scrub the container runtimes", "error", report.Failure)
+			}
 		})
 		if cause := context.Cause(ctx); errors.Is(cause, selfupdate.ErrRestart) {
 			return cause
@@ -191,6 +195,7 @@ func (d *daemon) newHandler() http.Handler {
 	mux.Handle(statusRoute.Pattern(), statusRoute.NewHandler(d.serveStatus))
 	mux.Handle(announceRoute.Pattern(), announceRoute.NewHandler(d.serveAnnouncement))
 	mux.Handle(registerRoute.Pattern(), registerRoute.NewHandler(d.serveRegistration))
+	mux.Handle(verifyRuntimesRoute.Pattern(), verifyRuntimesRoute.NewHandler(d.serveRuntimeVerification))
 	pullOperation.registerRoute(mux, d)
 	repairOperation.registerRoute(mux, d)
 	loadOperation.registerRoute(mux, d)
@@ -203,7 +208,7 @@ func (d *daemon) serveStatus(ctx context.Context, _ protocol.Empty) (Status, err
 	select {
 	case <-d.started:
 		status := d.robot.getStatus()
-		status.Addresses = d.robot.mesh.Addresses()
+		status.Addresses, status.RuntimeFailures = d.robot.mesh.Addresses(), d.services.runtimes.listFailures(ctx)
 		if d.services.names != nil {
 			status.NameConflicts = d.services.names.DescribeConflicts(ctx)
 		}

@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,11 +27,7 @@ var registerRoute = protocol.NewRoute[string, protocol.Empty]("agent/register", 
 // RegisterActiveImage returns once the container runtimes of the agent of dataDirectory start the active image of reference.
 // After an error, the agent makes them do so when it can.
 func RegisterActiveImage(ctx context.Context, dataDirectory, reference string) error {
-	hasDirectory := func(name string) bool {
-		_, err := os.Stat(filepath.Join(dataDirectory, name))
-		return err == nil
-	}
-	if !slices.ContainsFunc(slices.AppendSeq([]string{snapshotter.DirectoryName}, maps.Keys(RuntimeOptions{}.listEngineAddresses())), hasDirectory) {
+	if !slices.ContainsFunc(append([]string{snapshotter.DirectoryName}, engineNames...), func(name string) bool { return hasEntry(dataDirectory, name) }) {
 		return nil
 	}
 
@@ -45,11 +40,18 @@ func RegisterActiveImage(ctx context.Context, dataDirectory, reference string) e
 	return fmt.Errorf("%s is active, but a container runtime may still start its previous image: %w", reference, err)
 }
 
+func hasEntry(dataDirectory, name string) bool {
+	_, err := os.Stat(filepath.Join(dataDirectory, name))
+	return err == nil
+}
+
 // serveRegistration needs no enrollment, and so no network.
 func (d *daemon) serveRegistration(ctx context.Context, reference string) (protocol.Empty, error) {
 	select {
 	case <-d.servicesStarted:
-		registerImage := func() (protocol.Empty, error) { return protocol.Empty{}, d.services.registerImage(ctx, reference) }
+		registerImage := func() (protocol.Empty, error) {
+			return protocol.Empty{}, d.services.runtimes.registerImage(ctx, reference)
+		}
 		return backoff.Retry(ctx, registerImage, backoff.WithBackOff(backoff.NewConstantBackOff(registrationRetryInterval)), backoff.WithMaxElapsedTime(reconnectionTimeout))
 	case <-ctx.Done():
 		return protocol.Empty{}, ctx.Err()

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/agent/activation"
 	"github.com/wisp-registry/wisp/internal/agent/dockerimport"
 	"github.com/wisp-registry/wisp/internal/agent/ociserver"
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
@@ -31,16 +32,37 @@ type RuntimeOptions struct {
 	Containerd snapshotter.Options
 	// DockerAddress and PodmanAddress are the API sockets of engines that receive a copy of each image.
 	DockerAddress, PodmanAddress string
-	OCIAddress                   string
+	// DockerContainerd is dockerimport.Config.Containerd.
+	DockerContainerd dockerimport.ContainerdStore
+	OCIAddress       string
 
-	// snapshotter and importers are set by startRuntimeServices.
-	snapshotter *snapshotter.Service
-	importers   []*dockerimport.Importer
+	// started is set by startRuntimeServices.
+	started runtimeSet
 }
 
-// listEngineAddresses is keyed by the name of each engine, which is also that of its importer's directory.
-func (o RuntimeOptions) listEngineAddresses() map[string]string {
-	return map[string]string{"docker": o.DockerAddress, "podman": o.PodmanAddress}
+// engineNames are also the names of the importers' directories.
+var engineNames = []string{"docker", "podman"}
+
+// containerRuntime is a container runtime that starts the store's active images under their names.
+type containerRuntime interface {
+	activation.Runtime
+	// PrepareImage does what must precede the readiness of image, and calls setReady unless that fails.
+	PrepareImage(ctx context.Context, image store.Image, setReady func() error) error
+	// RegisterImage succeeds once the runtime starts the active image of reference.
+	RegisterImage(ctx context.Context, reference string) error
+	// VerifyImages rehashes the runtime's own copies, and repairs them from the store. It fails if damage may remain.
+	VerifyImages(ctx context.Context) (repairedCount int, err error)
+	// ListFailures returns, by reference, why the runtime cannot start its image. It does not contact the runtime.
+	ListFailures(ctx context.Context) map[string]string
+}
+
+type runtimeSet []containerRuntime
+
+func (r runtimeSet) registerImage(ctx context.Context, reference string) (err error) {
+	for _, runtime := range r {
+		err = errors.Join(err, runtime.RegisterImage(ctx, reference))
+	}
+	return err
 }
 
 // newReadySetter returns a replacement for imageStore.SetReady that first prepares the image for every runtime.
@@ -51,12 +73,9 @@ func newReadySetter(config Config, imageStore *store.Store) func(context.Context
 			return setReady()
 		}
 
-		if service := config.Runtimes.snapshotter; service != nil {
-			defer service.RefreshImages()
-		}
-		for _, importer := range config.Runtimes.importers {
+		for _, runtime := range config.Runtimes.started {
 			next := setReady
-			setReady = func() error { return importer.PrepareImage(ctx, image, next) }
+			setReady = func() error { return runtime.PrepareImage(ctx, image, next) }
 		}
 		manager, err := rootfs.NewManager(config.DataDirectory)
 		if err != nil {
@@ -68,12 +87,11 @@ func newReadySetter(config Config, imageStore *store.Store) func(context.Context
 
 // runtimeServices are the running services, which need no enrollment.
 type runtimeServices struct {
-	closers []io.Closer
-	cancel  context.CancelFunc
-	tasks   sync.WaitGroup
-	// registrars give the active image of a reference to one runtime each.
-	registrars []func(ctx context.Context, reference string) error
-	// names is nil without a registrar.
+	closers  []io.Closer
+	cancel   context.CancelFunc
+	tasks    sync.WaitGroup
+	runtimes runtimeSet
+	// names is nil without a runtime.
 	names *store.MemberView
 }
 
@@ -89,13 +107,6 @@ func (r *runtimeServices) Close() (err error) {
 	r.tasks.Wait()
 	for _, service := range r.closers {
 		err = errors.Join(err, service.Close())
-	}
-	return err
-}
-
-func (r *runtimeServices) registerImage(ctx context.Context, reference string) (err error) {
-	for _, register := range r.registrars {
-		err = errors.Join(err, register(ctx, reference))
 	}
 	return err
 }
@@ -116,8 +127,12 @@ func startRuntimeServices(ctx context.Context, config *Config) (*runtimeServices
 		}
 	}
 
-	if len(services.registrars) > 0 {
-		config.Activation.RegisterImage, config.Activation.TerminatorArguments = services.registerImage, formatTerminatorArguments(config.Runtimes)
+	config.Runtimes.started = services.runtimes
+	for _, runtime := range services.runtimes {
+		config.Activation.Runtimes = append(config.Activation.Runtimes, runtime)
+	}
+	if len(services.runtimes) > 0 {
+		config.Activation.RegisterImage, config.Activation.TerminatorArguments = services.runtimes.registerImage, formatTerminatorArguments(config.Runtimes)
 		services.names = store.NewMemberView(imageStore, config.formatFollowed())
 	}
 	return services, nil
@@ -180,25 +195,31 @@ func (r *runtimeServices) startSnapshotter(ctx context.Context, config *Config, 
 		return fmt.Errorf("start the containerd snapshotter: %w", err)
 	}
 	service.RefreshImages() // An application that starts after the agent must get an image that was activated meanwhile.
-	config.Runtimes.snapshotter, config.Activation.Runtimes = service, append(config.Activation.Runtimes, service)
-	r.closers, r.registrars = append(r.closers, service), append(r.registrars, service.RegisterImage)
+	r.closers, r.runtimes = append(r.closers, service), append(r.runtimes, service)
 	return nil
 }
 
 func (r *runtimeServices) startImporters(ctx context.Context, config *Config, imageStore *store.Store) error {
-	for name, socketPath := range config.Runtimes.listEngineAddresses() {
-		if socketPath == "" {
+	configs := map[string]dockerimport.Config{
+		"docker": {SocketPath: config.Runtimes.DockerAddress, Containerd: config.Runtimes.DockerContainerd},
+		"podman": {SocketPath: config.Runtimes.PodmanAddress},
+	}
+	for _, name := range engineNames {
+		engine := configs[name]
+		engine.Directory, engine.Store = filepath.Join(config.DataDirectory, name), imageStore
+		engine.Followed, engine.Logger = config.formatFollowed(), config.Logger.With("engine", name)
+		if err := recordImporterConfig(engine); err != nil { // The agent must start on a full disk.
+			engine.Logger.Warn(`cannot record the engine's socket for "wisp verify"`, "error", err)
+		}
+		if engine.SocketPath == "" {
 			continue
 		}
-		importer, err := dockerimport.New(dockerimport.Config{
-			SocketPath: socketPath, Directory: filepath.Join(config.DataDirectory, name), Store: imageStore, Logger: config.Logger.With("engine", name),
-			Followed: config.formatFollowed(),
-		})
+
+		importer, err := dockerimport.New(engine)
 		if err != nil {
 			return fmt.Errorf("start imports into %s: %w", name, err)
 		}
-		config.Runtimes.importers, r.registrars = append(config.Runtimes.importers, importer), append(r.registrars, importer.RegisterImage)
-		config.Activation.Runtimes = append(config.Activation.Runtimes, dockerimport.NewRuntime(socketPath))
+		r.runtimes = append(r.runtimes, importer)
 		r.tasks.Go(func() { importer.Run(ctx) })
 	}
 	return nil

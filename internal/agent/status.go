@@ -45,6 +45,8 @@ type Status struct {
 	RepeatedBytes int64 `cbor:"9,keyasint" json:"repeated_bytes"`
 	// NameConflicts describes the names in container runtimes that more than one reference needs.
 	NameConflicts []string `cbor:"10,keyasint,omitempty" json:"name_conflicts,omitempty"`
+	// RuntimeFailures states, by reference, why a container runtime cannot start its image.
+	RuntimeFailures map[string]string `cbor:"20,keyasint,omitempty" json:"runtime_failures,omitempty"`
 }
 
 // GetStatus returns the state of dataDirectory, with or without an agent. It uses no network.

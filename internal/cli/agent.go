@@ -39,6 +39,8 @@ func newAgentCommand() *cobra.Command {
 	command.Flags().StringVar(&runtimes.Containerd.Address, "containerd-address", "", "socket of a containerd that may start the active images, through a snapshotter")
 	command.Flags().StringVar(&runtimes.Containerd.Namespace, "containerd-namespace", "default", "containerd namespace for the active images")
 	command.Flags().StringVar(&runtimes.DockerAddress, "docker-address", "", "socket of a Docker Engine into which each image is imported, as localhost/REF, before it is ready")
+	command.Flags().StringVar(&runtimes.DockerContainerd.Directory, "docker-containerd-directory", "", "root directory of Docker's containerd image store, if the agent cannot find it")
+	command.Flags().StringVar(&runtimes.DockerContainerd.Address, "docker-containerd-address", "", "socket of the containerd of that store, if the agent cannot see its process")
 	command.Flags().StringVar(&runtimes.PodmanAddress, "podman-address", "", "socket of a podman service into which each image is imported, as localhost/REF, before it is ready")
 	command.Flags().StringVar(&runtimes.OCIAddress, "oci-listen", "", "loopback IP:PORT from which tools such as skopeo copy the active images, with a password")
 	command.RunE = func(command *cobra.Command, _ []string) error {

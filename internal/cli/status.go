@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -36,6 +38,9 @@ func newStatusCommand() *cobra.Command {
 			}
 			for _, conflict := range status.NameConflicts {
 				rows = append(rows, []any{"conflict: " + conflict})
+			}
+			for _, reference := range slices.Sorted(maps.Keys(status.RuntimeFailures)) {
+				rows = append(rows, []any{"cannot start " + reference + ": " + status.RuntimeFailures[reference]})
 			}
 			for line := range strings.SplitSeq(formatUpdates(status), "\n") {
 				rows = append(rows, []any{line})

@@ -24,7 +24,9 @@ type verifyResult struct {
 	// DamagedImageCount includes older images that no reference names.
 	DamagedImageCount int      `json:"damaged_image_count"`
 	DamagedReferences []string `json:"damaged_references,omitempty"`
-	repairErr         error
+	// RuntimeFailure describes the copies in Docker or podman that remain damaged or unverified.
+	RuntimeFailure string `json:"runtime_failure,omitempty"`
+	repairErr      error
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -32,8 +34,9 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify",
 		Short: "Rehash a robot's store and repair damaged images",
 		Long: `Rehash a robot's store and repair damaged images from peers or the registry.
+Then rehash the copies in Docker and podman, and repair them from the store.
 
-The command fails if the image of a reference remains damaged. An intact store needs no network.`,
+The command fails if the image of a reference remains damaged, or an engine's copy cannot be verified. An intact store needs no network.`,
 		Args: cobra.NoArgs,
 	}
 	return configureRobotCommand(command, func(robot agent.Command, _ []string) error {
@@ -41,9 +44,18 @@ The command fails if the image of a reference remains damaged. An intact store n
 		if err != nil {
 			return err
 		}
+		runtimes, err := robot.VerifyRuntimes(command.Context())
+		if err != nil {
+			runtimes.Failure = err.Error()
+		}
+		result.RepairedImageCount, result.RuntimeFailure = result.RepairedImageCount+runtimes.RepairedCount, runtimes.Failure
+
 		err = printResult(command, result,
 			[]any{"objects", result.ObjectCount}, []any{"corrupt objects", result.CorruptObjectCount}, []any{"unreadable objects", result.UnreadableObjectCount},
 			[]any{"repaired images", result.RepairedImageCount}, []any{"damaged images", result.DamagedImageCount})
+		if result.RuntimeFailure != "" {
+			err = errors.Join(fmt.Errorf("verify the copies in container runtimes: %s", result.RuntimeFailure), err)
+		}
 		if len(result.DamagedReferences) > 0 {
 			return errors.Join(fmt.Errorf("missing, corrupt or unreadable objects remain in %s", strings.Join(result.DamagedReferences, ", ")), result.repairErr, err)
 		}

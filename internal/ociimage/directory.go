@@ -100,6 +100,11 @@ func (d directoryLayer) listChanges(ctx context.Context, budget *metadataBudget)
 	})
 }
 
+// ReadEntry returns the entry of the file name in directory, whose Lstat is info. It has no Digest or HardlinkGroup.
+func ReadEntry(directory, name string, info fs.FileInfo) (manifest.Entry, error) {
+	return directoryLayer(directory).readEntry(filepath.Join(directory, name), info)
+}
+
 func (d directoryLayer) readEntry(filePath string, info fs.FileInfo) (entry manifest.Entry, err error) {
 	header, err := tar.FileInfoHeader(numericOwnerInfo{info}, "")
 	if err != nil {

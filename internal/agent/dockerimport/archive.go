@@ -131,9 +131,9 @@ func (a *imageArchive) startLayer(size int64) error {
 	return a.members.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: size})
 }
 
-// addExistingLayers selects the OCI layout if root has the blobs of layers.
-func (a *imageArchive) addExistingLayers(layers []layerRecord, root containerdRoot) error {
-	if blobs, found := root.listLayerBlobs(layers); found {
+// addExistingLayers selects the OCI layout if containerd has the blobs of layers.
+func (a *imageArchive) addExistingLayers(layers []layerRecord, containerd ContainerdStore) error {
+	if blobs, found := containerd.listLayerBlobs(layers); found {
 		a.layers, a.isLayout = blobs, true
 		return nil
 	}
@@ -170,7 +170,7 @@ func (a *imageArchive) finishImage(name, platform string, originalConfig []byte)
 	}
 	if a.isLayout {
 		image.Manifest.Platform = nil // Docker then reads it from the config, as for the other format.
-		return a.finishLayout(map[string]v1.Descriptor{name: image.Manifest.Descriptor}, image.Config, image.Manifest)
+		return a.finishLayout(name, image.Manifest.Descriptor, image.Config, image.Manifest)
 	}
 	configPath := image.Config.Digest.Encoded() + ".json"
 	listing, err := json.Marshal([]map[string]any{{"Config": configPath, "RepoTags": []string{name}, "Layers": a.layerPaths}})
@@ -180,15 +180,13 @@ func (a *imageArchive) finishImage(name, platform string, originalConfig []byte)
 	return a.finishArchive(map[string][]byte{configPath: image.Config.Content, "manifest.json": listing})
 }
 
-// finishLayout ends the archive with documents, and an index that gives each of manifests its key as a name.
+// finishLayout ends the archive with documents, and an index that gives name to descriptor.
 // containerd identifies a blob by its content, whatever its path.
-func (a *imageArchive) finishLayout(manifests map[string]v1.Descriptor, documents ...flatimage.Document) error {
+func (a *imageArchive) finishLayout(name string, descriptor v1.Descriptor, documents ...flatimage.Document) error {
 	// The salt keeps containerd from reusing an equal index whose file a power loss has removed.
 	index := v1.Index{Versioned: specs.Versioned{SchemaVersion: 2}, Annotations: map[string]string{"wisp.salt": rand.Text()}}
-	for name, descriptor := range manifests {
-		descriptor.Annotations = map[string]string{"io.containerd.image.name": name}
-		index.Manifests = append(index.Manifests, descriptor)
-	}
+	descriptor.Annotations = map[string]string{"io.containerd.image.name": name}
+	index.Manifests = []v1.Descriptor{descriptor}
 	content, err := json.Marshal(index)
 	if err != nil {
 		return err

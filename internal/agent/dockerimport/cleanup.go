@@ -91,11 +91,21 @@ func (i *Importer) forgetRemovedImages(ctx context.Context, references []string)
 		return err
 	}
 	previous := i.state.Load()
-	images := maps.Clone(previous.Images)
-	maps.DeleteFunc(images, func(root object.Digest, _ imageRecord) bool { return !i.isImported(root, imageIDs) })
+	forget := func(current *state) {
+		maps.DeleteFunc(current.Images, func(root object.Digest, _ imageRecord) bool { return !i.isImported(root, imageIDs) })
+		maps.DeleteFunc(current.CorruptImages, func(imageID, _ string) bool { return imageIDs[imageID] == "" })
+		isUsed := map[object.Digest]bool{}
+		for _, record := range current.Images {
+			for _, layer := range record.Layers {
+				isUsed[layer.DiffID] = true
+			}
+		}
+		maps.DeleteFunc(current.DamagedPaths, func(diffID object.Digest, _ [][]byte) bool { return !isUsed[diffID] })
+		current.References = references
+	}
 
-	if len(images) != len(previous.Images) || !slices.Equal(references, previous.References) {
-		if err := i.updateState(func(current *state) { current.Images, current.References = images, references }); err != nil {
+	if next := previous.copyWith(forget); next.countRecords() != previous.countRecords() || !slices.Equal(references, previous.References) {
+		if err := i.updateState(forget); err != nil {
 			return err
 		}
 	}

@@ -12,7 +12,7 @@ const containerdDatabasePath = "/io.containerd.metadata.v1.bolt/meta.db"
 // containerdProcess is a running containerd. Docker 26 reports neither the directory nor the socket of its own.
 type containerdProcess struct {
 	procDirectory string
-	root          containerdRoot
+	root          string
 	openPaths     []string
 }
 
@@ -28,7 +28,7 @@ func listContainerdProcesses() (processes []containerdProcess) {
 			path, _ := os.Readlink(descriptor) // The descriptor may have been closed.
 			process.openPaths = append(process.openPaths, path)
 			if root, found := strings.CutSuffix(path, containerdDatabasePath); found {
-				process.root = containerdRoot(root)
+				process.root = root
 			}
 		}
 		if process.root != "" {

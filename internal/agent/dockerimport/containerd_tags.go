@@ -2,45 +2,77 @@ package dockerimport
 
 import (
 	"context"
-	"io"
+	"fmt"
 
-	v1 "github.com/opencontainers/image-spec/specs-go/v1"
+	imagesapi "github.com/containerd/containerd/api/services/images/v1"
+	"github.com/containerd/containerd/api/types"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/fieldmaskpb"
 )
 
+// danglingPrefix starts the name of the record by which Docker keeps an image without a tag.
+const danglingPrefix = "moby-dangling@"
+
 // replaceRecords applies those of changes that move an existing tag in Docker's containerd store, and returns the
-// others, or all after an error. Docker's tag endpoint deletes containerd's record and then creates it, so a crash
-// leaves no tag. A load of an index updates each record in one transaction.
-func (e engine) replaceRecords(ctx context.Context, root containerdRoot, changes []tagChange) (remaining []tagChange, err error) {
-	if root == "" || len(changes) == 0 {
+// others. Docker's tag endpoint deletes containerd's record and then creates it, so a crash leaves no tag. containerd
+// updates a record in one transaction.
+func (e engine) replaceRecords(ctx context.Context, location ContainerdStore, changes []tagChange) (remaining []tagChange, err error) {
+	if location.Address == "" || len(changes) == 0 {
 		return changes, nil
 	}
 	imageIDs, err := e.listTags(ctx)
 	if err != nil {
-		return changes, err
+		return nil, err
 	}
-	manifests := map[string]v1.Descriptor{}
-	for _, change := range changes {
-		// A load deletes an image that loses its only tag, which would be a user's. The tag endpoint keeps it.
-		if change.source == "" || !hasOtherTag(imageIDs, change.name) {
-			remaining = append(remaining, change)
-		} else if manifests[change.name], err = root.readManifestDescriptor(imageIDs[change.source]); err != nil {
-			return changes, err
+	err = location.callAPI(ctx, func(ctx context.Context, connection *grpc.ClientConn) error {
+		var moves errgroup.Group
+		for _, change := range changes {
+			if change.source == "" || imageIDs[change.name] == "" {
+				remaining = append(remaining, change)
+			} else {
+				moves.Go(func() error { return moveRecord(ctx, imagesapi.NewImagesClient(connection), change, imageIDs) })
+			}
+		}
+		return moves.Wait()
+	})
+	return remaining, err
+}
+
+func moveRecord(ctx context.Context, client imagesapi.ImagesClient, change tagChange, imageIDs map[string]string) error {
+	target, err := findTarget(ctx, client, imageIDs[change.source])
+	if err != nil {
+		return err
+	}
+	if formerID := imageIDs[change.name]; !hasOtherTag(imageIDs, change.name) { // containerd would collect that image, which is a user's.
+		former, err := findTarget(ctx, client, formerID)
+		if err == nil {
+			_, err = client.Create(ctx, &imagesapi.CreateImageRequest{Image: &imagesapi.Image{Name: danglingPrefix + formerID, Target: former}})
+		}
+		if err != nil && status.Code(err) != codes.AlreadyExists {
+			return fmt.Errorf("keep the image that loses the tag %s: %w", change.name, err)
 		}
 	}
-	if len(manifests) == 0 {
-		return changes, nil
-	}
 
-	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
-	defer cancel()
-	e.loads = &loadMonitor{} // A concurrent import keeps its deadline.
-
-	for range 2 { // The first load after an interrupted one can fail. See indexSizeUnit.
-		if err = e.loadArchive(ctx, func(output io.Writer) error { return newImageArchive(output).finishLayout(manifests) }); err == nil {
-			return remaining, nil
-		}
+	record := &imagesapi.Image{Name: change.name, Target: target}
+	if _, err := client.Update(ctx, &imagesapi.UpdateImageRequest{Image: record, UpdateMask: &fieldmaskpb.FieldMask{Paths: []string{"target"}}}); err != nil {
+		return fmt.Errorf("move the tag %s: %w", change.name, err)
 	}
-	return changes, err
+	return nil
+}
+
+// findTarget returns the descriptor in containerd's records of imageID.
+func findTarget(ctx context.Context, client imagesapi.ImagesClient, imageID string) (*types.Descriptor, error) {
+	response, err := client.List(ctx, &imagesapi.ListImagesRequest{Filters: []string{fmt.Sprintf("target.digest==%q", imageID)}})
+	if err != nil {
+		return nil, err
+	}
+	if len(response.GetImages()) == 0 {
+		return nil, fmt.Errorf("containerd has no record of the image %q in the namespace moby", imageID)
+	}
+	return response.GetImages()[0].GetTarget(), nil
 }
 
 // hasOtherTag reports whether name exists in the result of listTags, and its image has a second tag.

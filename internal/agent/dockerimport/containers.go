@@ -11,10 +11,21 @@ import (
 // NewRuntime returns a client of the engine at socketPath, without contacting it.
 func NewRuntime(socketPath string) activation.Runtime { return newEngine(socketPath) }
 
+type containerSummary struct{ ID, ImageID string }
+
+func (e engine) listRunningContainers(ctx context.Context) (summaries []containerSummary, err error) {
+	err = e.callEndpoint(ctx, http.MethodGet, "/containers/json", &summaries)
+	return summaries, err
+}
+
+// ListContainers implements activation.Runtime.
+func (i *Importer) ListContainers(ctx context.Context) ([]activation.Container, error) {
+	return i.engine.ListContainers(ctx)
+}
+
 // ListContainers implements activation.Runtime.
 func (e engine) ListContainers(ctx context.Context) (containers []activation.Container, err error) {
-	var summaries []struct{ ID string }
-	err = e.callEndpoint(ctx, http.MethodGet, "/containers/json", &summaries)
+	summaries, err := e.listRunningContainers(ctx)
 	for _, summary := range summaries {
 		var details struct {
 			Created time.Time

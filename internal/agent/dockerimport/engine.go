@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -40,8 +39,12 @@ func computeTransferTimeout(byteCount int64) time.Duration {
 	return requestTimeout + time.Duration(byteCount/minLoadRate)*time.Second
 }
 
-// errInUse reports that a container uses an image.
-var errInUse = errors.New("conflict")
+var (
+	// errInUse reports that a container uses an image.
+	errInUse = errors.New("conflict")
+	// errEngineFailure reports that a running engine has failed at a valid request.
+	errEngineFailure = errors.New("500 Internal Server Error")
+)
 
 // engine is a client of the Docker Engine API, which podman also serves. Its requests have no version prefix, because
 // no version is accepted by both Docker 20.10 and 29, and the fields used here are the same in all.
@@ -49,15 +52,17 @@ type engine struct {
 	client     *http.Client
 	socketPath string
 	loads      *loadMonitor
+	// containerd is Config.Containerd.
+	containerd ContainerdStore
 }
 
 func newEngine(socketPath string) engine {
-	return engine{&http.Client{Transport: &http.Transport{
+	return engine{client: &http.Client{Transport: &http.Transport{
 		DisableKeepAlives: true,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return (&net.Dialer{}).DialContext(ctx, "unix", socketPath)
 		},
-	}}, socketPath, &loadMonitor{}}
+	}}, socketPath: socketPath, loads: &loadMonitor{}}
 }
 
 // sendRequest passes the body of a successful response to consume.
@@ -80,8 +85,11 @@ func readResponse(response *http.Response, consume func(io.Reader) error) error 
 	}
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize)) // The status alone is an error too.
 	status := errors.New(response.Status)
-	if response.StatusCode == http.StatusConflict {
+	switch response.StatusCode {
+	case http.StatusConflict:
 		status = errInUse
+	case http.StatusInternalServerError:
+		status = errEngineFailure
 	}
 	return fmt.Errorf("%s %s: %w: %s", response.Request.Method, response.Request.URL.RequestURI(), status, bytes.TrimSpace(message))
 }
@@ -113,17 +121,6 @@ func (e engine) listTags(ctx context.Context) (map[string]string, error) {
 		}
 	}
 	return imageIDs, err
-}
-
-// listLayerDirectories returns the unpacked layers of an image, or nothing unless the engine uses an overlay driver.
-func (e engine) listLayerDirectories(ctx context.Context, imageID string) ([]string, error) {
-	var image struct {
-		GraphDriver struct {
-			Data struct{ LowerDir, UpperDir string }
-		}
-	}
-	err := e.callEndpoint(ctx, http.MethodGet, "/images/"+imageID+"/json", &image)
-	return slices.Concat(filepath.SplitList(image.GraphDriver.Data.LowerDir), filepath.SplitList(image.GraphDriver.Data.UpperDir)), err
 }
 
 // checkResponse fails if the engine hangs, which other requests tolerate for requestTimeout.
@@ -241,7 +238,7 @@ type storage struct {
 	DriverStatus  [][2]string
 	// BuildahVersion is set only by podman.
 	BuildahVersion string
-	containerdRoot containerdRoot
+	containerd     ContainerdStore
 }
 
 func (e engine) getStorage(ctx context.Context) (result storage, err error) {
@@ -250,12 +247,12 @@ func (e engine) getStorage(ctx context.Context) (result storage, err error) {
 		return result, err
 	}
 	imageIDs, err := e.listTags(ctx)
-	result.containerdRoot = findContainerdRoot(imageIDs)
+	result.containerd = findContainerdStore(e.containerd, imageIDs)
 	return result, err
 }
 
 // getImageDirectory returns the directory of the layers and tags.
-func (s storage) getImageDirectory() string { return cmp.Or(string(s.containerdRoot), s.DockerRootDir) }
+func (s storage) getImageDirectory() string { return cmp.Or(s.containerd.Directory, s.DockerRootDir) }
 
 func (s storage) measureSpace() (spaceLimit, error) {
 	var filesystem, temporary unix.Statfs_t
@@ -286,7 +283,7 @@ func (s storage) usesContainerd() bool {
 // syncImages makes the engine's layers and tags durable, which the engine does not do.
 func (s storage) syncImages() error {
 	if s.usesContainerd() {
-		unix.Sync() // containerdRoot may be unknown, and the snapshots may be on another filesystem.
+		unix.Sync() // The snapshots may be on another filesystem.
 	}
 	return durable.SyncFilesystem(s.DockerRootDir)
 }

@@ -9,9 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,7 +17,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
-	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -37,18 +34,20 @@ const (
 	recheckInterval = 30 * time.Second
 )
 
-// Config configures an Importer.
+// Config configures an Importer. Its JSON form lets a command verify the engine's images while no agent runs.
 type Config struct {
 	// SocketPath is the socket of the Docker Engine API. The engine may start later.
-	SocketPath string
-	// Directory holds the importer's records. One Importer at a time may use it and the engine.
-	Directory string
-	// TemporaryDirectory is where podman keeps the archives that it loads. Empty means /var/tmp.
-	TemporaryDirectory string
-	Store              *store.Store
+	SocketPath string `json:"socket_path"`
+	// Containerd replaces the search for Docker's containerd image store.
+	Containerd ContainerdStore `json:"containerd,omitzero"`
 	// Followed is the argument of store.NewMemberView.
-	Followed []string
-	Logger   *slog.Logger
+	Followed []string `json:"followed,omitempty"`
+	// Directory holds the importer's records. One Importer at a time may use it and the engine.
+	Directory string `json:"-"`
+	// TemporaryDirectory is where podman keeps the archives that it loads. Empty means /var/tmp.
+	TemporaryDirectory string       `json:"-"`
+	Store              *store.Store `json:"-"`
+	Logger             *slog.Logger `json:"-"`
 }
 
 // Importer is safe for concurrent use.
@@ -67,6 +66,14 @@ type Importer struct {
 	// exhaustedLoad is the latest load that seemed to fit, but ran out of inodes or temporary space. Smaller layers are
 	// preferred until its size is free in addition. It requires importMutex.
 	exhaustedLoad struct{ freeBytes, diskBytes int64 }
+	// unverifiable has, by manifest, the latest error that wraps errUnverifiable. It requires importMutex.
+	unverifiable map[object.Digest]failedVerification
+	// nextArchiveCheck delays restoreArchives. It requires importMutex.
+	nextArchiveCheck time.Time
+	// imageDirectory is that of the latest locateStorage.
+	imageDirectory atomic.Pointer[string]
+	// failures is the result of the latest Reconcile.
+	failures atomic.Pointer[failureMap]
 }
 
 // New returns an Importer without contacting the engine.
@@ -75,6 +82,7 @@ func New(config Config) (*Importer, error) {
 		return nil, err
 	}
 	i := &Importer{config: config, images: store.NewMemberView(config.Store, config.Followed), engine: newEngine(config.SocketPath)}
+	i.engine.containerd, i.unverifiable = config.Containerd, map[object.Digest]failedVerification{}
 	return i, i.loadState()
 }
 
@@ -101,6 +109,9 @@ func (i *Importer) importAndSetReady(ctx context.Context, image store.Image, set
 	if err != nil {
 		return err
 	}
+	if err := i.verifyOncePerMount(ctx, members...); err != nil && !errors.Is(err, errUnverifiable) {
+		return i.wrapError(image.Reference, err)
+	}
 	for _, member := range members {
 		if err := i.ensureImported(ctx, member); err != nil && !i.canDeferRepair(ctx, member.Manifest, err) {
 			return i.wrapError(member.Reference, err)
@@ -124,20 +135,55 @@ func (i *Importer) importAndSetReady(ctx context.Context, image store.Image, set
 	return nil
 }
 
+// canDeferRepair reports whether importErr is a lack of space, and the engine has an import of the manifest root whose
+// files have the right content. That import is usable until Reconcile has repaired it.
+func (i *Importer) canDeferRepair(ctx context.Context, root object.Digest, importErr error) bool {
+	if !errors.Is(importErr, store.ErrInsufficientSpace) && !isEngineFull(importErr) {
+		return false
+	}
+	imageIDs, err := i.engine.listTags(ctx)
+	return err == nil && i.isStartable(root, imageIDs)
+}
+
 // RegisterImage durably points the engine's tag of reference, or of each of its members, to the active image, and
-// removes the tags that the active image does not have.
+// removes the tags that the active image does not have. After a mount, it first verifies that image. If the engine's
+// copy is corrupt and cannot be repaired, it fails and leaves no tag.
 func (i *Importer) RegisterImage(ctx context.Context, reference string) error {
-	for {
+	for hasVerified := false; ; hasVerified = true {
 		absent, err := i.moveTags(ctx, reference)
-		if err == nil && absent != nil {
-			i.importMutex.Lock()
-			err = i.ensureImported(ctx, *absent)
-			i.importMutex.Unlock()
+		if err != nil || (absent == nil && (hasVerified || !i.needsVerification(ctx, reference))) {
+			return i.wrapError(reference, err)
 		}
-		if err != nil || absent == nil {
+		if err := i.verifyAndImport(ctx, absent); err != nil {
 			return i.wrapError(reference, err)
 		}
 	}
+}
+
+// needsVerification reports whether an active image of reference has not been verified since the latest mount.
+func (i *Importer) needsVerification(ctx context.Context, reference string) bool {
+	pointers, _ := i.images.ListPointers(ctx) // moveTags reports an unreadable image.
+	var images []store.Image
+	for _, pointer := range pointers {
+		if pointer.Owner == reference {
+			images = append(images, pointer.Active)
+		}
+	}
+	return len(i.listUnverified(images)) > 0
+}
+
+// verifyAndImport imports absent unless it is nil. Otherwise it succeeds even if the verification is impossible, because a
+// rollback must work on a full disk. Reconcile reports that.
+func (i *Importer) verifyAndImport(ctx context.Context, absent *store.Image) error {
+	i.importMutex.Lock()
+	defer i.importMutex.Unlock()
+	switch err := i.verifyOncePerMount(ctx); {
+	case absent == nil:
+		return ctx.Err()
+	case err != nil && !errors.Is(err, errUnverifiable):
+		return err
+	}
+	return i.ensureImported(ctx, *absent)
 }
 
 func (i *Importer) wrapError(reference string, err error) error {
@@ -145,68 +191,4 @@ func (i *Importer) wrapError(reference string, err error) error {
 		return nil
 	}
 	return fmt.Errorf("import %s into the engine at %s: %w", reference, i.config.SocketPath, err)
-}
-
-// Run keeps the engine consistent with the store until ctx ends. It logs a failure only when it differs from the last.
-func (i *Importer) Run(ctx context.Context) {
-	var previousErr error
-	var previousKey string
-	var nextCheck time.Time
-	for ; ctx.Err() == nil; _ = notify.Sleep(ctx, pollInterval) {
-		pointers, err := i.config.Store.ListReferences()
-		key := fmt.Sprint(pointers)
-		if key == previousKey && time.Now().Before(nextCheck) {
-			continue
-		}
-		if err == nil {
-			err = i.Reconcile(ctx)
-		}
-
-		previousKey, nextCheck = key, time.Now().Add(recheckInterval)
-		if err != nil {
-			nextCheck = time.Now().Add(retryInterval)
-			if ctx.Err() == nil && err.Error() != fmt.Sprint(previousErr) {
-				i.config.Logger.Warn("image import failed and will be retried", "error", err)
-			}
-		}
-		previousErr = err
-	}
-}
-
-// Reconcile tags the active image of each reference, imports the ready and fallback ones, and removes what is obsolete.
-func (i *Importer) Reconcile(ctx context.Context) error {
-	pointers, err := i.images.ListPointers(ctx)
-	err = errors.Join(err, i.registerOwners(ctx, pointers))
-	previousState := i.state.Load()
-	if err = errors.Join(err, i.importAll(ctx, pointers)); i.state.Load() != previousState {
-		err = errors.Join(err, i.registerOwners(ctx, pointers)) // An active image may have been repaired.
-	}
-
-	i.importMutex.Lock()
-	defer i.importMutex.Unlock()
-	return errors.Join(err, i.removeObsoleteImages(ctx))
-}
-
-func (i *Importer) registerOwners(ctx context.Context, pointers map[string]store.NamedPointer) (err error) {
-	isRegistered := map[string]bool{}
-	for _, name := range slices.Sorted(maps.Keys(pointers)) {
-		if owner := pointers[name].Owner; !isRegistered[owner] {
-			isRegistered[owner], err = true, errors.Join(err, i.RegisterImage(ctx, owner))
-		}
-	}
-	return err
-}
-
-func (i *Importer) importAll(ctx context.Context, pointers map[string]store.NamedPointer) (err error) {
-	i.importMutex.Lock()
-	defer i.importMutex.Unlock()
-	isAttempted := map[object.Digest]bool{}
-	for _, name := range slices.Sorted(maps.Keys(pointers)) {
-		for _, image := range pointers[name].ListImages() {
-			if !isAttempted[image.Manifest] {
-				isAttempted[image.Manifest], err = true, errors.Join(err, i.wrapError(name, i.ensureImported(ctx, image)))
-			}
-		}
-	}
-	return err
 }

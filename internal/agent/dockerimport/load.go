@@ -20,15 +20,18 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// ensureImported loads image unless the engine holds it durably. It requires importMutex.
+// ensureImported loads image unless the engine holds it durably, without known damage. It requires importMutex.
 func (i *Importer) ensureImported(ctx context.Context, image store.Image) error {
 	imageIDs, err := i.restoreHoldingTags(ctx)
-	if err == nil {
-		err = i.markInexactLayers(ctx, imageIDs)
-	}
-	if err != nil || i.isImported(image.Manifest, imageIDs) && i.state.Load().Images[image.Manifest].HasExactACLs {
+	if err != nil || (i.isImported(image.Manifest, imageIDs) && i.state.Load().Images[image.Manifest].Condition == conditionIntact) {
 		return err
 	}
+	return i.importImage(ctx, image, false)
+}
+
+// importImage loads image as a new layer, which also replaces each damaged file of the layers below. If needsArchives is
+// set, it uses only layers that "docker save" can export. It requires importMutex.
+func (i *Importer) importImage(ctx context.Context, image store.Image, needsArchives bool) error {
 	defer debug.FreeOSMemory()
 	ctx, stop := i.engine.cancelOnHang(ctx)
 	defer stop()
@@ -43,20 +46,24 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 	if err != nil {
 		return err
 	}
-	location, err := i.engine.probeStorage(ctx)
+	location, err := i.locateStorage(ctx)
 	if err != nil {
 		return err
 	}
-	if location.usesContainerd() && location.containerdRoot == "" {
-		i.config.Logger.Warn("cannot find containerd's directory, which --min-free, atomic tag moves and docker save need")
+	imageIDs, err := i.restoreHoldingTags(ctx)
+	if err != nil {
+		return err
 	}
-	i.releaseInterruptedLoads(ctx, location.containerdRoot)
+	i.releaseInterruptedLoads(ctx, location.containerd)
 	space, err := location.measureSpace()
 	if err != nil {
 		return err
 	}
 	tree := layerdiff.NewTree(loaded)
-	plan, err := i.planLayer(ctx, image, tree, imageIDs, space, location.containerdRoot)
+	plan, err := i.planLayer(ctx, image, tree, imageIDs, space, location.containerd)
+	if err == nil && needsArchives && plan.lacksBlobs {
+		err = errNoRoomForArchives
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", location.getImageDirectory(), err)
 	}
@@ -71,7 +78,7 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 		}
 	}
 	plan.entries = location.omitOversizedXattrs(plan.entries)
-	if err := i.loadImage(ctx, image, loaded.Config, plan, salt, location.containerdRoot); err != nil {
+	if err := i.loadImage(ctx, image, loaded.Config, plan, salt, location.containerd); err != nil {
 		if isEngineFull(err) {
 			i.exhaustedLoad.freeBytes, i.exhaustedLoad.diskBytes = space.freeBytes, plan.diskBytes
 		}
@@ -81,7 +88,7 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 		return err
 	}
 	i.config.Logger.Info("image imported", "reference", image.Reference, "digest", image.Version, "layer_count", len(plan.lowerLayers)+1, "layer_bytes", plan.diskBytes)
-	return i.recordImage(ctx, image.Manifest)
+	return i.recordImage(ctx, image.Manifest, location, plan.entries)
 }
 
 func isEngineFull(err error) bool { return strings.Contains(err.Error(), unix.ENOSPC.Error()) }
@@ -92,12 +99,18 @@ func (i *Importer) isImported(root object.Digest, imageIDs map[string]string) bo
 	return found && imageIDs[formatHoldingName(root)] == record.ID
 }
 
-func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerdiff.Tree, imageIDs map[string]string, space spaceLimit, blobRoot containerdRoot) (layerPlan, error) {
+// isStartable is isImported for an image that is not known to be corrupt.
+func (i *Importer) isStartable(root object.Digest, imageIDs map[string]string) bool {
+	return i.isImported(root, imageIDs) && i.state.Load().Images[root].Condition != conditionCorrupt
+}
+
+// planLayer builds only on images that have been verified since the latest mount.
+func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerdiff.Tree, imageIDs map[string]string, space spaceLimit, containerd ContainerdStore) (layerPlan, error) {
 	pointers, _ := i.images.ListPointers(ctx) // An omitted image only makes its layers seem unshared.
 	var existing []imageRecord
-	isShared := map[object.Digest]bool{}
+	isShared, mountID := map[object.Digest]bool{}, i.getMountID()
 	for root, record := range i.state.Load().Images {
-		if !i.isImported(root, imageIDs) {
+		if !i.isImported(root, imageIDs) || !record.isVerified(mountID) {
 			continue
 		}
 		existing = append(existing, record)
@@ -112,8 +125,8 @@ func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerd
 
 	plans := i.listPlans(tree, existing)
 	for index := range plans {
-		_, found := blobRoot.listLayerBlobs(plans[index].lowerLayers)
-		plans[index].lacksBlobs = blobRoot != "" && !found
+		_, found := containerd.listLayerBlobs(plans[index].lowerLayers)
+		plans[index].lacksBlobs = containerd.Directory != "" && !found
 	}
 	plan, err := i.selectFittingPlan(plans, isShared, space, isRollback(image, pointers[image.Reference]))
 	if err != nil {
@@ -151,7 +164,7 @@ func (i *Importer) selectFittingPlan(plans []layerPlan, isShared map[object.Dige
 
 // loadImage records the new stack as unfinished before it ends the archive, which is when the engine starts to unpack.
 // Each attempt has its own tag, because the engine may still finish a cancelled one.
-func (i *Importer) loadImage(ctx context.Context, image store.Image, config []byte, plan layerPlan, salt string, blobRoot containerdRoot) error {
+func (i *Importer) loadImage(ctx context.Context, image store.Image, config []byte, plan layerPlan, salt string, containerd ContainerdStore) error {
 	platform, err := i.images.GetPlatform(ctx, image)
 	if err != nil {
 		return err
@@ -161,7 +174,7 @@ func (i *Importer) loadImage(ctx context.Context, image store.Image, config []by
 	defer cancel()
 	return i.engine.loadArchive(ctx, func(output io.Writer) (err error) {
 		archive, layer := newImageArchive(output), layerRecord{DiskBytes: plan.diskBytes, Manifest: image.Manifest}
-		if err := archive.addExistingLayers(plan.lowerLayers, blobRoot); err != nil {
+		if err := archive.addExistingLayers(plan.lowerLayers, containerd); err != nil {
 			return err
 		}
 		if layer.DiffID, err = archive.addLayer(ctx, newLayerArchive(plan.entries, salt), i.config.Store); err != nil {
@@ -178,8 +191,9 @@ func (i *Importer) loadImage(ctx context.Context, image store.Image, config []by
 	})
 }
 
-// recordImage turns the unfinished stack, which must be synced, into the image of the manifest root.
-func (i *Importer) recordImage(ctx context.Context, root object.Digest) error {
+// recordImage turns the unfinished stack, which must be synced, into the image of the manifest root. entries are
+// those of its top layer.
+func (i *Importer) recordImage(ctx context.Context, root object.Digest, location storage, entries []manifest.Entry) error {
 	layers := i.state.Load().UnfinishedLayers
 	attemptName := formatHoldingName(layers[len(layers)-1].DiffID)
 	imageIDs, err := i.engine.listTags(ctx)
@@ -187,9 +201,12 @@ func (i *Importer) recordImage(ctx context.Context, root object.Digest) error {
 		return errors.Join(fmt.Errorf("the engine lacks the loaded image %s", attemptName), err)
 	}
 
+	record := imageRecord{ID: imageIDs[attemptName], Layers: layers, HasExactACLs: true, MountID: i.getMountID()}
+	unpreserved := append(i.findUnpreservedAttributes(ctx, location, record, entries), i.state.Load().UnpreservedAttributes...)
+	slices.Sort(unpreserved)
 	err = i.updateState(func(current *state) {
-		current.Images[root], current.UnfinishedLayers = imageRecord{ID: imageIDs[attemptName], Layers: layers, HasExactACLs: true}, nil
-		current.UnfinishedSalt = ""
+		current.Images[root], current.UnpreservedAttributes = record, slices.Clone(slices.Compact(unpreserved))
+		current.UnfinishedLayers, current.UnfinishedSalt = nil, ""
 	})
 	if err != nil {
 		return err
@@ -216,8 +233,8 @@ func (i *Importer) removeUnfinishedImport(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	location, _ := i.engine.probeStorage(ctx) // It can fail on a full disk, which must not prevent the removals.
-	i.releaseInterruptedLoads(ctx, location.containerdRoot)
+	location, _ := i.locateStorage(ctx) // It can fail on a full disk, which must not prevent the removals.
+	i.releaseInterruptedLoads(ctx, location.containerd)
 	if name := formatHoldingName(layers[len(layers)-1].DiffID); imageIDs[name] != "" {
 		if err := i.removeTag(ctx, name); err != nil {
 			return err
@@ -229,7 +246,7 @@ func (i *Importer) removeUnfinishedImport(ctx context.Context) error {
 	defer cancel()
 	err = i.engine.loadArchive(ctx, func(output io.Writer) error {
 		archive := newImageArchive(output)
-		if err := archive.addExistingLayers(layers, ""); err != nil {
+		if err := archive.addExistingLayers(layers, ContainerdStore{}); err != nil {
 			return err
 		}
 		return archive.finishImage(name, "linux/"+runtime.GOARCH, nil)

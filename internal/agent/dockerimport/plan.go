@@ -50,7 +50,9 @@ func (i *Importer) listPlans(tree layerdiff.Tree, images []imageRecord) []layerP
 	for _, image := range images {
 		for _, stack := range [][]layerRecord{image.Layers[:1], image.Layers} {
 			top := stack[len(stack)-1]
-			if isListed[top.DiffID] || len(stack) >= maxLayerCount {
+			damagedPaths := i.state.Load().DamagedPaths[top.DiffID]
+			isUnusable := slices.ContainsFunc(damagedPaths, func(path []byte) bool { return string(path) == manifest.RootPath })
+			if isListed[top.DiffID] || isUnusable || len(stack) >= maxLayerCount {
 				continue
 			}
 			isListed[top.DiffID] = true
@@ -61,7 +63,7 @@ func (i *Importer) listPlans(tree layerdiff.Tree, images []imageRecord) []layerP
 				continue
 			}
 			tree.InvalidateSubtrees(index, top.InexactDirectories)
-			plans = append(plans, newLayerPlan(stack, tree.ComputeLayer(index)))
+			plans = append(plans, newLayerPlan(stack, tree.ComputeLayer(tree.InvalidatePaths(index, damagedPaths))))
 		}
 	}
 	return plans

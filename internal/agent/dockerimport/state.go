@@ -31,6 +31,28 @@ type state struct {
 	UnfinishedSalt string `json:"unfinished_salt,omitempty"`
 	// References lists the references that have a tag in the engine.
 	References []string `json:"references,omitempty"`
+	// DamagedPaths has, by diff ID, the sorted paths at which the stack up to that layer may differ from its index.
+	// manifest.RootPath means all. A path need not be UTF-8. It stays listed while an image has the layer.
+	DamagedPaths map[object.Digest][][]byte `json:"damaged_paths,omitempty"`
+	// CorruptImages has, by image ID, the reference of each image that was found corrupt, while the engine has it.
+	CorruptImages map[string]string `json:"corrupt_images,omitempty"`
+	// UnpreservedAttributes lists the layerdiff.Difference.Attributes that the engine has changed during a load, so that
+	// they are no sign of damage.
+	UnpreservedAttributes []string `json:"unpreserved_attributes,omitempty"`
+}
+
+func newState() *state {
+	return &state{Images: map[object.Digest]imageRecord{}, DamagedPaths: map[object.Digest][][]byte{}, CorruptImages: map[string]string{}}
+}
+
+func (s *state) countRecords() int { return len(s.Images) + len(s.DamagedPaths) + len(s.CorruptImages) }
+
+// copyWith returns a copy of s after modify, which may change its maps, but not the elements of a slice.
+func (s *state) copyWith(modify func(*state)) *state {
+	updated := *s
+	updated.Images, updated.DamagedPaths, updated.CorruptImages = maps.Clone(s.Images), maps.Clone(s.DamagedPaths), maps.Clone(s.CorruptImages)
+	modify(&updated)
+	return &updated
 }
 
 type imageRecord struct {
@@ -39,6 +61,9 @@ type imageRecord struct {
 	Layers []layerRecord `json:"layers"`
 	// HasExactACLs is false for an import of release 2, whose files inherit default ACLs, until it is known to have none.
 	HasExactACLs bool `json:"has_exact_acls,omitempty"`
+	// MountID is that of the engine's filesystem when the image was last loaded or verified, and Condition is the result.
+	MountID   object.Digest `json:"mount_id,omitzero"`
+	Condition condition     `json:"condition,omitempty"`
 }
 
 type layerRecord struct {
@@ -53,10 +78,16 @@ type layerRecord struct {
 
 func (i *Importer) loadState() (err error) {
 	for _, name := range []string{stateFile, stateCopyFile} {
-		loaded := state{Images: map[object.Digest]imageRecord{}}
-		readErr := durable.ReadJSON(filepath.Join(i.config.Directory, name), &loaded)
+		loaded := newState()
+		readErr := durable.ReadJSON(filepath.Join(i.config.Directory, name), loaded)
 		if readErr == nil {
-			i.state.Store(&loaded)
+			if name == stateCopyFile { // It may lack the latest damage.
+				for root, record := range loaded.Images {
+					record.MountID = object.Digest{}
+					loaded.Images[root] = record
+				}
+			}
+			i.state.Store(loaded)
 			return nil
 		}
 		if !errors.Is(readErr, fs.ErrNotExist) {
@@ -64,7 +95,7 @@ func (i *Importer) loadState() (err error) {
 		}
 	}
 
-	i.state.Store(&state{Images: map[object.Digest]imageRecord{}})
+	i.state.Store(newState())
 	if errors.Is(err, durable.ErrDamaged) {
 		i.config.Logger.Warn("the images will be imported again", "error", err)
 		return nil
@@ -74,14 +105,12 @@ func (i *Importer) loadState() (err error) {
 
 // updateState durably applies modify to a copy of the state. It requires importMutex.
 func (i *Importer) updateState(modify func(*state)) error {
-	updated := *i.state.Load()
-	updated.Images = maps.Clone(updated.Images)
-	modify(&updated)
-	if err := durable.WriteJSON(filepath.Join(i.config.Directory, stateFile), &updated, 0o600); err != nil {
+	updated := i.state.Load().copyWith(modify)
+	if err := durable.WriteJSON(filepath.Join(i.config.Directory, stateFile), updated, 0o600); err != nil {
 		return err
 	}
-	i.state.Store(&updated)
-	_ = durable.WriteJSON(filepath.Join(i.config.Directory, stateCopyFile), &updated, 0o600) // See stateCopyFile.
+	i.state.Store(updated)
+	_ = durable.WriteJSON(filepath.Join(i.config.Directory, stateCopyFile), updated, 0o600) // See stateCopyFile.
 	return nil
 }
 

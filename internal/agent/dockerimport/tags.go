@@ -2,6 +2,7 @@ package dockerimport
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -69,7 +70,7 @@ func (i *Importer) addVersionTags(ctx context.Context, members []store.Image) er
 	return i.applyTagChanges(ctx, changes, nil)
 }
 
-// moveTags makes the tags of reference match the store. If part of its active image is not imported, it changes
+// moveTags makes the tags of reference match the store. If part of its active image is absent or corrupt, it changes
 // nothing and returns that part.
 func (i *Importer) moveTags(ctx context.Context, reference string) (absent *store.Image, err error) {
 	i.tagMutex.Lock()
@@ -92,7 +93,7 @@ func (i *Importer) moveTags(ctx context.Context, reference string) (absent *stor
 		pointer := pointers[name]
 		change := tagChange{name: formatName(name), source: formatHoldingName(pointer.Active.Manifest)}
 		switch {
-		case !i.isImported(pointer.Active.Manifest, imageIDs):
+		case !i.isStartable(pointer.Active.Manifest, imageIDs):
 			if !pointer.Active.Manifest.IsZero() && !pointer.IsVersionName && pointer.Owner == reference {
 				return &pointer.Active, nil
 			}
@@ -110,6 +111,23 @@ func (i *Importer) moveTags(ctx context.Context, reference string) (absent *stor
 		return nil, err
 	}
 	return nil, i.flushTags(ctx, imageIDs)
+}
+
+// removeCorruptTags removes the tags by which users would start a corrupt image. Its holding tag keeps the layers for the repair.
+func (i *Importer) removeCorruptTags(ctx context.Context) error {
+	current := i.state.Load()
+	if len(current.CorruptImages) == 0 {
+		return nil
+	}
+	i.tagMutex.Lock()
+	defer i.tagMutex.Unlock()
+	imageIDs, err := i.restoreHoldingTagsLocked(ctx)
+	for _, reference := range current.References {
+		if name := formatName(reference); current.CorruptImages[imageIDs[name]] != "" {
+			err = errors.Join(err, i.applyTagChanges(ctx, nil, []tagChange{{name: name}}))
+		}
+	}
+	return err
 }
 
 // flushTags makes the tags that the engine lists durable, unless they are known to be. It requires tagMutex.
@@ -154,11 +172,11 @@ func (i *Importer) applyTagChanges(ctx context.Context, additions, moves []tagCh
 	location.releaseReserve()
 	defer location.allocateReserve()
 	for _, changes := range append(slices.Collect(slices.Chunk(additions, 1)), moves) {
-		remaining, err := i.engine.replaceRecords(ctx, location.containerdRoot, changes)
-		if err != nil { // The tag endpoint needs less disk space, and a rollback must not wait.
-			i.config.Logger.Warn("cannot move tags by a load, so they are deleted and created", "error", err)
+		remaining, err := i.engine.replaceRecords(ctx, location.containerd, changes)
+		if err == nil {
+			err = i.engine.changeTags(ctx, remaining)
 		}
-		if err := i.engine.changeTags(ctx, remaining); err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -20,6 +20,9 @@ import (
 const (
 	// criNamespace is where containerd's CRI plugin keeps its images.
 	criNamespace = "k8s.io"
+	// pinnedLabel keeps a record from the kubelet's image collection, which could not free the image's space in the store.
+	pinnedLabel = "io.cri-containerd.pinned"
+	pinnedValue = "pinned"
 	// criTimeout limits one wait for the plugin's cache, which follows the records asynchronously.
 	criTimeout      = 3 * time.Second
 	criPollInterval = 10 * time.Millisecond

@@ -49,7 +49,7 @@ const (
 func (s *Service) RegisterImage(ctx context.Context, reference string) error {
 	imageIDs, err := s.registerImages(ctx, func(image target) bool {
 		return image.Reference == reference || image.isShared && store.IsNameOf(image.name, reference)
-	})
+	}, map[string]error{})
 	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
 	defer cancel()
 	for name, imageID := range imageIDs {
@@ -60,8 +60,9 @@ func (s *Service) RegisterImage(ctx context.Context, reference string) error {
 	return err
 }
 
-// registerImages returns the image ID for each name of the selected references' active images.
-func (s *Service) registerImages(ctx context.Context, isSelected func(target) bool) (imageIDs map[string]string, err error) {
+// registerImages returns the image ID for each name of the selected references' active images. It adds each
+// reference that it cannot register to referenceErrs.
+func (s *Service) registerImages(ctx context.Context, isSelected func(target) bool, referenceErrs map[string]error) (imageIDs map[string]string, err error) {
 	s.registrationMutex.Lock()
 	defer s.registrationMutex.Unlock()
 	ctx, cancel := context.WithTimeout(s.addNamespace(ctx), registrationTimeout)
@@ -81,7 +82,8 @@ func (s *Service) registerImages(ctx context.Context, isSelected func(target) bo
 		}
 		isFound = true
 		if imageErr := s.registerTargets(ctx, targetsByReference[reference], imageIDs); imageErr != nil {
-			err = errors.Join(err, fmt.Errorf("register %s with containerd at %s: %w", reference, s.options.Address, imageErr))
+			referenceErrs[reference] = fmt.Errorf("register %s with containerd at %s: %w", reference, s.options.Address, imageErr)
+			err = errors.Join(err, referenceErrs[reference])
 		}
 	}
 
@@ -159,7 +161,9 @@ func (s *Service) findRegistered(ctx context.Context, targets []target) (_ manif
 			}
 			manifests[snapshotName] = &storedManifest{record.GetTarget(), imageID}
 		}
-		snapshotNames[record.GetName()] = snapshotName
+		if s.options.Namespace != criNamespace || record.GetLabels()[pinnedLabel] == pinnedValue {
+			snapshotNames[record.GetName()] = snapshotName
+		}
 	}
 	return manifests, slices.DeleteFunc(slices.Clone(targets), func(image target) bool { return snapshotNames[image.formatName()] == image.getSnapshotName() }), nil
 }
@@ -252,6 +256,9 @@ func (s *Service) writeRecord(ctx context.Context, image target, stored *storedM
 	labels := image.getLabels()
 	labels[nameLabel], labels[recordVersionLabel] = image.formatName(), image.Version.String()
 	delete(labels, versionLabel)
+	if s.options.Namespace == criNamespace {
+		labels[pinnedLabel] = pinnedValue
+	}
 	client, record := imagesapi.NewImagesClient(s.containerd), &imagesapi.Image{Name: image.formatName(), Labels: labels, Target: stored.descriptor}
 	_, err := client.Update(ctx, &imagesapi.UpdateImageRequest{Image: record})
 	if status.Code(err) == codes.NotFound {

@@ -62,6 +62,7 @@ type Service struct {
 	measuredImages    map[string]measuredImage
 	// needsAnnouncement requests announceRecords.
 	needsAnnouncement atomic.Bool
+	latestPoll        atomic.Pointer[pollResult]
 }
 
 // Start serves the snapshotter of dataDirectory, whose lock the caller must hold. containerd may start later.
@@ -79,6 +80,7 @@ func Start(ctx context.Context, dataDirectory string, options Options, followed 
 		return nil, err
 	}
 	s.members, s.refreshRequests = store.NewMemberView(s.snapshotter.store, followed), make(chan chan struct{})
+	s.latestPoll.Store(&pollResult{endTime: time.Now()})
 	s.containerd, err = newConnection(options.Address)
 	if err != nil {
 		return nil, errors.Join(err, s.snapshotter.Close())
@@ -145,8 +147,16 @@ func (s *Service) followActiveImages(ctx context.Context, logger *slog.Logger) {
 		case <-time.After(pollInterval):
 		}
 
-		_, err := s.registerImages(ctx, func(target) bool { return true })
+		result := pollResult{referenceErrs: map[string]error{}}
+		_, err := s.registerImages(ctx, func(target) bool { return true }, result.referenceErrs)
+		if s.options.Namespace == criNamespace {
+			result.commonErr = s.checkCRISnapshotter(ctx)
+		}
+		result.endTime = time.Now()
+		s.latestPoll.Store(&result)
 		close(done)
+
+		err = cmp.Or(err, result.commonErr)
 		if s.options.Namespace == criNamespace && s.needsAnnouncement.Swap(false) {
 			if announceErr := s.announceRecords(ctx); announceErr != nil {
 				s.needsAnnouncement.Store(true)
@@ -159,6 +169,15 @@ func (s *Service) followActiveImages(ctx context.Context, logger *slog.Logger) {
 		previousErr = err
 	}
 }
+
+// PrepareImage calls setReady, and registers the image if that has activated it. The snapshotter needs no copy.
+func (s *Service) PrepareImage(_ context.Context, _ store.Image, setReady func() error) error {
+	defer s.RefreshImages()
+	return setReady()
+}
+
+// VerifyImages repairs nothing, because containers read the store, and each poll verifies containerd's documents.
+func (s *Service) VerifyImages(context.Context) (repairedCount int, err error) { return 0, nil }
 
 // RefreshImages registers the active images now, and waits at most refreshTimeout for that. A failure is logged and retried.
 func (s *Service) RefreshImages() {

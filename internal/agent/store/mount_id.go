@@ -29,11 +29,11 @@ func formatInodeID(path string) string {
 	return fmt.Sprintf("%d-%d", stat.Dev, stat.Ino)
 }
 
-// computeMountID returns a value that changes whenever the filesystem of path is mounted anew, and so may have been
+// ComputeMountID returns a value that changes whenever the filesystem of path is mounted anew, and so may have been
 // changed behind the kernel. The kernel's mount IDs differ between mount namespaces, which would make each start in a
 // systemd sandbox verify its image again. So it prefers the filesystem's directory in sysfs, which has a new inode
 // number for each superblock.
-func computeMountID(path string) object.Digest {
+func ComputeMountID(path string) object.Digest {
 	var stat unix.Statx_t
 	var filesystem unix.Statfs_t
 	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID|unix.STATX_MNT_ID_UNIQUE, &stat) != nil || unix.Statfs(path, &filesystem) != nil {

@@ -55,7 +55,7 @@ const (
 // Store is an object.Source over the "store" subdirectory of a data directory.
 type Store struct {
 	directory string
-	// getMountID returns the result of computeMountID. The directory must exist.
+	// getMountID returns the result of ComputeMountID. The directory must exist.
 	getMountID func() object.Digest
 
 	suspects            suspectSet
@@ -141,7 +141,7 @@ func GetStatePath(dataDirectory string) string {
 
 func newStore(dataDirectory string) (*Store, error) {
 	directory, err := filepath.Abs(GetDirectory(dataDirectory))
-	getMountID := sync.OnceValue(func() object.Digest { return computeMountID(directory) })
+	getMountID := sync.OnceValue(func() object.Digest { return ComputeMountID(directory) })
 	return &Store{
 		directory: directory, getMountID: getMountID, suspects: suspectSet{suspects: map[object.Digest]suspect{}},
 		reservations: spaceReservations{namePrefix: sharedSpacePrefix + rand.Text(), readClock: readMonotonicClock},

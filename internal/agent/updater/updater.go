@@ -49,6 +49,8 @@ type Config struct {
 	Site string
 	// SetReady replaces Store.SetReady. It also prepares the image for container runtimes, which may take minutes.
 	SetReady func(context.Context, store.Image) error
+	// ListRuntimeFailures, unless nil, returns by reference why a container runtime cannot start its image.
+	ListRuntimeFailures func(context.Context) map[string]string
 	// Platform selects a version's manifest, for example "linux/arm64".
 	Platform string
 	// Followed lists the references that Run keeps up to date.
@@ -151,6 +153,7 @@ func (u *Updater) publishInventory(ctx context.Context, includeUnreferenced bool
 		return err
 	}
 	images = slices.DeleteFunc(images, func(image site.Image) bool { return u.hasWrongPlatform(ctx, image) })
+	u.addRuntimeFailures(ctx, images)
 	inventory, err := u.store.GetInventory(ctx)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"log/slog"
 	"net/http"
 	"os"
 	"slices"
@@ -209,17 +210,13 @@ func updateContainerdStoreWithRelease2(t *testing.T) *engine {
 	return e
 }
 
-func TestKnownIssueContainerdStoreCountsTheDefaultACLOfAnotherImage(t *testing.T) {
+func TestContainerdStoreIgnoresTheDefaultACLOfAnotherImage(t *testing.T) {
 	e := updateContainerdStoreWithRelease2(t)
 	e.runProgram("docker ctr", "snapshots", "prepare", "other")
 	e.runProgram("sh", "-ec", "mkdir other; "+e.runProgram("docker ctr", "snapshots", "mounts", e.directory+"/other", "other")+"; mkdir other/opt")
 	require.NoError(t, unix.Setxattr(e.directory+"/other/opt", "system.posix_acl_default", []byte(acl), 0))
 
-	err := e.newImporter(e.socketPath).Reconcile(t.Context())
-	if err != nil {
-		require.ErrorIs(t, err, store.ErrInsufficientSpace)
-	}
-	testenv.ExpectFailure(t, err == nil, err)
+	require.NoError(t, e.newImporter(e.socketPath).Reconcile(t.Context()))
 }
 
 func TestContainerdStoreRepairsAnUpdateOfRelease2WithAThinLayer(t *testing.T) {
@@ -230,6 +227,7 @@ func TestContainerdStoreRepairsAnUpdateOfRelease2WithAThinLayer(t *testing.T) {
 
 func TestContainerdStoreReplacesNoBaseWithTheSpaceOfAnotherImage(t *testing.T) {
 	e, importer := startContainerdStoreWithoutBaseBlob(t)
+	e.limitContainerdSpace(3 << 20)
 	require.NoError(t, importer.Reconcile(t.Context())) // It allocates the reserve.
 	busybox, err := os.Stat(testenv.RequireProgram(t, "busybox"))
 	require.NoError(t, err)
@@ -241,13 +239,18 @@ func TestContainerdStoreReplacesNoBaseWithTheSpaceOfAnotherImage(t *testing.T) {
 	require.NoError(t, e.importImage(importer, other, "other:stable"))
 }
 
-func TestKnownIssueContainerdStoreKeepsABaseWithoutABlobOnASmallDisk(t *testing.T) {
+func TestContainerdStoreRestoresTheBlobOfABaseOnceItFits(t *testing.T) {
 	e, importer := startContainerdStoreWithoutBaseBlob(t)
+	e.limitContainerdSpace(3 << 20)
 	require.NoError(t, importer.Reconcile(t.Context())) // It allocates the reserve.
-	e.limitContainerdSpace(1 << 20)
 	e.importVersions(importer, "build-2")
+	require.Empty(t, importer.ListFailures(t.Context()))
 	_, isComplete := e.readSavedLayers()
-	testenv.ExpectFailure(t, isComplete, "a saved layer differs from its diff ID")
+	require.False(t, isComplete, "a new base has used --min-free")
+
+	require.NoError(t, e.store.SetLimits(store.Limits{}))
+	require.NoError(t, e.newImporter(e.socketPath).Reconcile(t.Context()))
+	e.requireSavedImage("build-2", 1)
 }
 
 func TestContainerdStoreKeepsMinFreeOnContainerdsDisk(t *testing.T) {
@@ -277,17 +280,29 @@ func TestContainerdStoreRollsBackOnAFullDisk(t *testing.T) {
 	e.requireSavedImage("build-1", 1)
 }
 
-func TestKnownIssueContainerdStoreIgnoresMinFreeInAHiddenDirectory(t *testing.T) {
+func TestHiddenContainerdStoreGetsNoImportUntilItsDirectoryIsSet(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.runProgram("mount", "--mkdir", "--bind", testenv.CreateLoopFilesystem(t, "128M").MountPoint, "docker")
-	f.prefixes["containerd"] = append([]string{"unshare", "--mount", "--propagation", "slave", "sh", "-c", `mount --mkdir -t tmpfs -o size=32M tmpfs root && exec "$0" "$@"`}, f.prefixes["containerd"]...)
+	f.prefixes["containerd"] = append([]string{"unshare", "--mount", "--propagation", "slave", "sh", "-c", `mount --mkdir -t tmpfs -o size=32M tmpfs root && echo $$ >containerd.pid && exec "$0" "$@"`}, f.prefixes["containerd"]...)
 	e := f.startContainerdStore()
 	require.NoError(t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(48 << 20))}))
 
-	err := e.importImage(e.newImporter(e.socketPath), storetest.NewImage("file"), reference)
-	if err != nil {
-		require.ErrorIs(t, err, store.ErrInsufficientSpace)
-	}
-	testenv.ExpectFailure(t, err != nil, "the import has used --min-free")
+	require.ErrorIs(t, e.importImage(e.newImporter(e.socketPath), storetest.NewImage("file"), reference), dockerimport.ErrStoreHidden)
+	require.Empty(t, e.runProgram("docker ctr", "images", "list", "--quiet"))
+
+	processID := e.runProgram("cat", "containerd.pid")
+	importer, err := dockerimport.New(dockerimport.Config{
+		SocketPath: e.socketPath, Directory: e.directory + "/data/docker", Store: e.store, Logger: slog.New(slog.DiscardHandler),
+		Containerd: dockerimport.ContainerdStore{Directory: "/proc/" + processID + "/root" + f.directory + "/root"},
+	})
+	require.NoError(t, err)
+	require.ErrorIs(t, e.importImage(importer, storetest.NewImage("file"), reference), store.ErrInsufficientSpace)
+
+	require.NoError(t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(1 << 20))}))
+	e.importVersions(importer, "build-1", "build-2")
+	e.requireSavedImage("build-2", 2)
+	repairedCount, err := importer.VerifyImages(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, repairedCount)
 }

@@ -66,6 +66,8 @@ func (m dockerMock) handleRequest(ctx context.Context, request *http.Request) (a
 	switch {
 	case name == "/info":
 		return map[string]any{"DockerRootDir": m.directory + "/docker", "Driver": "overlayfs", "DriverStatus": [][]string{{"driver-type", "io.containerd.snapshotter.v1"}}}, nil
+	case name == "/containers/json":
+		return nil, nil
 	case name == "json":
 		records, err := m.images.List(ctx, &imagesapi.ListImagesRequest{})
 		var summaries []map[string]any

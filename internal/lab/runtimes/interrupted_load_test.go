@@ -20,7 +20,6 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestContainerdStoreImportsASmallerLayerAfterAnInterruptedLoad(t *testing.T) {
@@ -94,7 +93,7 @@ func TestContainerdStoreReleasesOnlyTheLeasesOfItsInterruptedLoad(t *testing.T) 
 	require.ElementsMatch(t, []string{"other-write", "other-unpack"}, strings.Fields(e.runProgram("docker ctr", "leases", "list", "--quiet")))
 }
 
-func TestKnownIssueContainerdStoreDeletesATagIfALoadFails(t *testing.T) {
+func TestContainerdStoreMovesATagWithoutALoad(t *testing.T) {
 	t.Parallel()
 	e := newFixture(t).startContainerdStore()
 	require.NoError(t, e.store.ConfigureActivation(false, []string{reference}))
@@ -110,5 +109,22 @@ func TestKnownIssueContainerdStoreDeletesATagIfALoadFails(t *testing.T) {
 
 	e.rejectActiveImage(reference)
 	require.NoError(t, e.newImporter(socketPath).RegisterImage(t.Context(), reference))
-	testenv.ExpectFailure(t, creationTime.Equal(e.getRecordCreationTime()), "the record was created again")
+	require.Equal(t, creationTime, e.getRecordCreationTime(), "the record was created again")
+	e.requireSavedImage("build-1", 1)
+}
+
+func TestContainerdStoreKeepsAUsersImageThatLosesItsOnlyTag(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startContainerdStore()
+	e.writeFile("build/version", "own")
+	e.runProgram("buildah", "build", "--quiet", "--isolation", "chroot", "--tag", "built", "build")
+	e.runProgram("buildah", "push", "--quiet", "built", "docker-archive:own.tar:"+containerdName)
+	e.runProgram("docker ctr", "images", "import", "own.tar")
+	e.runProgram("docker ctr", "images", "remove", "localhost/built:latest")
+	creationTime := e.getRecordCreationTime()
+
+	e.importVersions(e.newImporter(e.socketPath), "build-1")
+	require.Equal(t, creationTime, e.getRecordCreationTime(), "the record was created again")
+	require.Contains(t, e.runProgram("docker ctr", "images", "list", "--quiet"), "moby-dangling@")
+	e.requireSavedImage("build-1", 1)
 }

@@ -1,0 +1,131 @@
+package dockerimport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
+	"github.com/wisp-registry/wisp/internal/manifest"
+)
+
+// findings is the result of comparing one image in the engine with its manifest.
+type findings struct {
+	condition condition
+	// description names an example of the damage.
+	description string
+	// paths are those at which the image differs, and basePaths those at which its base may. manifest.RootPath means all.
+	paths, basePaths []string
+	// inexactDirectories is as in layerRecord.
+	inexactDirectories [][]byte
+}
+
+// inspectImage reads the engine's copy of an image from the disk. entries are those of its manifest.
+func (i *Importer) inspectImage(ctx context.Context, reader *layerdiff.StackReader, location storage, record imageRecord, entries []manifest.Entry) (result findings, err error) {
+	directories, err := i.engine.listLayerDirectories(ctx, location, record)
+	switch {
+	case err != nil:
+	case len(directories) == 0:
+		result, err = i.inspectExport(ctx, record, location)
+	default:
+		result, err = i.inspectDirectories(ctx, reader, directories, record, location.omitOversizedXattrs(entries))
+	}
+
+	if errors.Is(err, layerdiff.ErrUnreadableStack) {
+		all := []string{manifest.RootPath}
+		return findings{condition: conditionCorrupt, description: err.Error(), paths: all, basePaths: all}, nil
+	}
+	if err == nil && !location.hasIntactConfig(record.ID) {
+		result.condition, result.description = conditionCorrupt, "the config is damaged"
+	}
+	return result, err
+}
+
+func (i *Importer) inspectDirectories(ctx context.Context, reader *layerdiff.StackReader, directories []string, record imageRecord, entries []manifest.Entry) (result findings, err error) {
+	stack, err := reader.ReadStack(ctx, directories)
+	if err != nil {
+		return result, err
+	}
+	unpreserved := i.state.Load().UnpreservedAttributes
+	for _, difference := range layerdiff.CompareEntries(entries, stack, true) {
+		attributes := slices.DeleteFunc(slices.Clone(difference.Attributes), func(name string) bool { return slices.Contains(unpreserved, name) })
+		switch {
+		case len(difference.Attributes) == 0:
+			result.condition, result.description = conditionCorrupt, fmt.Sprintf("%q differs", "/"+difference.Path)
+		case len(attributes) == 0:
+			continue
+		case result.condition == conditionIntact:
+			result.condition, result.description = conditionInexact, fmt.Sprintf("%q has another %s", "/"+difference.Path, attributes[0])
+		}
+		if result.paths = append(result.paths, difference.Path); difference.LayerIndex == 0 {
+			result.basePaths = append(result.basePaths, difference.Path)
+		}
+	}
+
+	if len(directories) == 1 {
+		return result, nil
+	}
+	// A squash replaces the upper layers, and then shows files of the base that the image hides.
+	index, indexErr := layerdiff.ReadIndex(i.getIndexPath(record.Layers[0].Manifest))
+	base, err := reader.ReadStack(ctx, directories[:1])
+	if indexErr != nil || errors.Is(err, layerdiff.ErrUnreadableStack) {
+		result.basePaths = []string{manifest.RootPath}
+		return result, ctx.Err()
+	}
+	result.basePaths = append(result.basePaths, index.FindHiddenDifferences(base, stack)...)
+	return result, err
+}
+
+// findUnpreservedAttributes returns the attributes that the engine has not stored as entries, the new top layer of
+// record, has them. A failure returns none, which costs one needless repair.
+func (i *Importer) findUnpreservedAttributes(ctx context.Context, location storage, record imageRecord, entries []manifest.Entry) (names []string) {
+	directories, _ := i.engine.listLayerDirectories(ctx, location, record)
+	if len(directories) == 0 {
+		return nil
+	}
+	layer, _ := (&layerdiff.StackReader{SkipsContent: true}).ReadStack(ctx, directories[len(directories)-1:])
+	for _, difference := range layerdiff.CompareEntries(entries, layer, false) {
+		names = append(names, difference.Attributes...)
+	}
+	return names
+}
+
+// listLayerDirectories returns the unpacked layers of record, base first, or nothing unless the engine uses an overlay
+// driver. The error wraps layerdiff.ErrUnreadableStack if the engine has lost one.
+func (e engine) listLayerDirectories(ctx context.Context, location storage, record imageRecord) (directories []string, err error) {
+	if location.usesContainerd() {
+		directories, err = location.containerd.listSnapshotDirectories(ctx, location.Driver, record.Layers)
+	} else {
+		var image struct {
+			GraphDriver struct {
+				Data struct{ LowerDir, UpperDir string }
+			}
+		}
+		if err = e.callEndpoint(ctx, http.MethodGet, "/images/"+record.ID+"/json", &image); errors.Is(err, errEngineFailure) {
+			err = fmt.Errorf("%w: %w", layerdiff.ErrUnreadableStack, err)
+		}
+		directories = slices.Concat(filepath.SplitList(image.GraphDriver.Data.UpperDir), filepath.SplitList(image.GraphDriver.Data.LowerDir))
+	}
+
+	if len(directories) > 0 && len(directories) != len(record.Layers) {
+		return nil, fmt.Errorf("%w: the engine has %d directories for %d layers", layerdiff.ErrUnreadableStack, len(directories), len(record.Layers))
+	}
+	slices.Reverse(directories)
+	return directories, err
+}
+
+// hasIntactConfig compares the documents that hold the command and environment of imageID with their digests. podman and
+// Docker's classic store do that themselves.
+func (s storage) hasIntactConfig(imageID string) bool {
+	if !s.usesContainerd() {
+		return true
+	}
+	image, err := s.containerd.readManifest(imageID)
+	if err == nil {
+		_, err = s.containerd.readBlob(image.Config.Digest.String())
+	}
+	return err == nil
+}

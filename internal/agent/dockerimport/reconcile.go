@@ -1,0 +1,152 @@
+package dockerimport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// Run keeps the engine consistent with the store until ctx ends. It logs a failure only when it differs from the last.
+func (i *Importer) Run(ctx context.Context) {
+	var previousErr error
+	var previousKey string
+	var nextCheck time.Time
+	for ; ctx.Err() == nil; _ = notify.Sleep(ctx, pollInterval) {
+		pointers, err := i.config.Store.ListReferences()
+		key := fmt.Sprint(pointers, i.state.Load().CorruptImages)
+		if key == previousKey && time.Now().Before(nextCheck) {
+			continue
+		}
+		if err == nil {
+			err = i.Reconcile(ctx)
+		}
+
+		previousKey, nextCheck = key, time.Now().Add(recheckInterval)
+		if err != nil {
+			nextCheck = time.Now().Add(retryInterval)
+			if ctx.Err() == nil && err.Error() != fmt.Sprint(previousErr) {
+				i.config.Logger.Warn("image import failed and will be retried", "error", err)
+			}
+		}
+		previousErr = err
+	}
+}
+
+// failureMap has, by reference, the first reason why the engine does not start its ready or active image.
+type failureMap map[string]error
+
+// addFailure returns err, which may be nil.
+func (f failureMap) addFailure(reference string, err error) error {
+	if err != nil {
+		f[reference] = cmp.Or(f[reference], err)
+	}
+	return err
+}
+
+// Reconcile tags the active image of each reference, imports the ready and fallback ones, repairs those that are known to be
+// damaged, and removes what is obsolete.
+func (i *Importer) Reconcile(ctx context.Context) error {
+	pointers, listErr := i.images.ListPointers(ctx)
+	failures := failureMap{}
+	if err := i.engine.checkResponse(ctx); err != nil {
+		for _, pointer := range pointers {
+			_ = failures.addFailure(pointer.Owner, i.wrapError(pointer.Owner, err))
+		}
+		i.failures.Store(&failures)
+		return errors.Join(listErr, fmt.Errorf("reach the engine at %s: %w", i.config.SocketPath, err))
+	}
+
+	_ = i.registerOwners(ctx, pointers, failureMap{}) // It precedes the long imports. The second call reports a failure.
+	err := errors.Join(listErr, i.importAll(ctx, pointers, failures), i.registerOwners(ctx, pointers, failures))
+	err = errors.Join(err, i.removeCorruptTags(ctx), i.checkContainers(ctx, pointers, failures))
+	i.failures.Store(&failures)
+
+	i.importMutex.Lock()
+	defer i.importMutex.Unlock()
+	return errors.Join(err, i.removeObsoleteImages(ctx))
+}
+
+func (i *Importer) registerOwners(ctx context.Context, pointers map[string]store.NamedPointer, failures failureMap) (err error) {
+	isRegistered := map[string]bool{}
+	for _, name := range slices.Sorted(maps.Keys(pointers)) {
+		if owner := pointers[name].Owner; !isRegistered[owner] {
+			isRegistered[owner], err = true, errors.Join(err, failures.addFailure(owner, i.RegisterImage(ctx, owner)))
+		}
+	}
+	return err
+}
+
+func (i *Importer) importAll(ctx context.Context, pointers map[string]store.NamedPointer, failures failureMap) (err error) {
+	i.importMutex.Lock()
+	defer i.importMutex.Unlock()
+	verifyErr := i.verifyOncePerMount(ctx)
+	results := map[object.Digest]error{}
+	for _, name := range slices.Sorted(maps.Keys(pointers)) {
+		pointer := pointers[name]
+		for _, image := range pointer.ListImages() {
+			if _, isAttempted := results[image.Manifest]; !isAttempted {
+				if results[image.Manifest] = verifyErr; verifyErr == nil || len(i.listUnverified([]store.Image{image})) == 0 {
+					results[image.Manifest] = i.ensureImported(ctx, image)
+				}
+				err = errors.Join(err, i.wrapError(name, results[image.Manifest]))
+			}
+			if image == pointer.Active || image == pointer.Current {
+				_ = failures.addFailure(pointer.Owner, i.wrapError(name, results[image.Manifest]))
+			}
+		}
+	}
+	if err == nil {
+		i.restoreArchives(ctx, listImages(pointers))
+	}
+	return err
+}
+
+// checkContainers reports each running container of a corrupt image, because no repair changes an existing container.
+func (i *Importer) checkContainers(ctx context.Context, pointers map[string]store.NamedPointer, failures failureMap) error {
+	corruptImages := i.state.Load().CorruptImages
+	if len(corruptImages) == 0 {
+		return nil
+	}
+	containers, err := i.engine.listRunningContainers(ctx)
+	for _, container := range containers {
+		if name, found := corruptImages[container.ImageID]; found {
+			failure := fmt.Errorf("the container %.12s runs a damaged copy of %s: create it again", container.ID, formatName(name))
+			err = errors.Join(err, failures.addFailure(cmp.Or(pointers[name].Owner, name), failure))
+		}
+	}
+	return err
+}
+
+// ListFailures returns, by reference, why the engine does not start its ready or active image as the store has it.
+func (i *Importer) ListFailures(ctx context.Context) map[string]string {
+	reasons, records := map[string]string{}, i.state.Load().Images
+	if failures := i.failures.Load(); failures != nil {
+		for reference, err := range *failures {
+			reasons[reference] = err.Error()
+		}
+	}
+	if !slices.ContainsFunc(slices.Collect(maps.Values(records)), func(record imageRecord) bool { return record.Condition != conditionIntact }) {
+		return reasons
+	}
+
+	isDamaged := map[string]bool{}
+	pointers, _ := i.images.ListPointers(ctx) // The store reports an unreadable image.
+	for _, pointer := range pointers {
+		if records[pointer.Active.Manifest].Condition != conditionIntact || records[pointer.Current.Manifest].Condition != conditionIntact {
+			isDamaged[pointer.Owner] = true
+		}
+	}
+	for reference := range isDamaged {
+		reasons[reference] = strings.TrimSuffix("the engine's copy is damaged; "+reasons[reference], "; ")
+	}
+	return reasons
+}
