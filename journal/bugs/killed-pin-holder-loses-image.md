@@ -16,9 +16,15 @@ overlay has none, and overlayfs locks only directories on a writable mount. A re
 Such a mount now has a further, empty layer: an ext2 filesystem of 8 KiB in a memfd, on an autoclearing loop device. The memfd has the name that the mount's source has, and collectors
 read it in `/sys/block`, which no namespace hides. The kernel detaches the device with the overlay's last reference, and it holds no file of the damaged disk.
 
-That costs one loop device for each mount on a read-only disk. Where `wisp mount` cannot get one, it warns and mounts, because a read-only disk must start its images. The mount table and
-the pin holder stay for that case, for a collector without sysfs, and for release 2.
+That costs one loop device for each mount on a read-only disk.
 
-**Open.** If all three are missing, the collector shares only a disk that refused writes with the mount, and collects the image (`TestKnownIssueIsolatedCollectionMissesAMountWithoutALoopDevice`).
+**No evidence is not "no mount".** At first, a mount without a loop device only warned, and a collector without sysfs found no device. With a killed pin holder and separate
+namespaces, both still lost the image. Now each side fails safe:
 
-**Tests.** `TestMountOnReadOnlyDiskKeepsItsImageWithoutItsPinHolder`, `TestIsolatedCollectionKeepsAMountWithoutItsPinHolder`, `TestWriteOnReadOnlyDiskChangesEveryHardlink`.
+- The mount is refused without a loop device. The two processes share only a disk that refuses writes, so no other channel exists, and only the operator knows whether they share `/run`: `--allow-no-loop-device` states that.
+- A collector that cannot read `/sys/block` keeps every image, and `wisp wipe` fails.
+- A process without the kernel's boot ID, as under `ProcSubset=pid`, took every marker for one of an earlier boot, and wrote markers that others took for such. It now removes none, and writes none.
+- An unreadable directory of instances on the disk counted as empty. It is now an error.
+
+**Tests.** `TestMountOnReadOnlyDiskKeepsItsImageWithoutItsPinHolder`, `TestIsolatedCollectionKeepsAMountWithoutItsPinHolder`, `TestWriteOnReadOnlyDiskChangesEveryHardlink`,
+`TestMountThatACollectorCouldMissIsRefused`, `TestCollectorThatCannotSeeAMountKeepsItsImage`.

@@ -116,7 +116,7 @@ func TestMountOnReadOnlyDiskKeepsItsImageWithoutItsPinHolder(t *testing.T) {
 	t.Parallel()
 	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))
 	f.removeMount(t, f.mountImage(t, rootfs.MountOptions{})) // The next mount uses these layers on the disk.
-	root, endNamespace := f.mountInPrivateNamespace(t, noLoopDeviceScript+killedPinHolderScript, f.dataDirectory)
+	root, endNamespace := f.mountInPrivateNamespace(t, noLoopDeviceScript+killedPinHolderScript+" --allow-no-loop-device", f.dataDirectory)
 	f.replaceImage(t)
 	require.Equal(t, "first", readText(t, root, "first"))
 
@@ -125,10 +125,11 @@ func TestMountOnReadOnlyDiskKeepsItsImageWithoutItsPinHolder(t *testing.T) {
 	f.waitUntilCollected(t, []byte("first"))
 }
 
-// pruneInPIDNamespace replaces the image, and then collects without seeing other processes.
-func (f *fixture) pruneInPIDNamespace(t *testing.T) {
+// pruneInPIDNamespace replaces the image, and then runs script and collects without seeing other processes.
+func (f *fixture) pruneInPIDNamespace(t *testing.T, script string) {
 	f.replaceImage(t)
-	testenv.RunCommand(t, exec.CommandContext(t.Context(), "unshare", "--pid", "--fork", "--mount-proc", testenv.BuildWisp(t), "prune", "--data-dir", f.dataDirectory))
+	testenv.RunCommand(t, exec.CommandContext(t.Context(), "unshare", "--pid", "--fork", "--mount-proc", "sh", "-c", script+` && exec "$@"`, "sh",
+		testenv.BuildWisp(t), "prune", "--data-dir", f.dataDirectory))
 }
 
 func TestIsolatedCollectionKeepsAMountWithoutItsPinHolder(t *testing.T) {
@@ -138,7 +139,7 @@ func TestIsolatedCollectionKeepsAMountWithoutItsPinHolder(t *testing.T) {
 		f.removeMount(t, f.mountImage(t, rootfs.MountOptions{})) // The next mount uses these layers on the disk.
 		f.waitUntilReleased(t)
 		root, endNamespace := f.mountInPrivateNamespace(t, killedPinHolderScript+" "+flag, f.dataDirectory)
-		f.pruneInPIDNamespace(t)
+		f.pruneInPIDNamespace(t, "true")
 		require.Equal(t, "first", readText(t, root, "first"), flag)
 
 		endNamespace()
@@ -146,13 +147,42 @@ func TestIsolatedCollectionKeepsAMountWithoutItsPinHolder(t *testing.T) {
 	}
 }
 
-func TestKnownIssueIsolatedCollectionMissesAMountWithoutALoopDevice(t *testing.T) {
+func TestMountThatACollectorCouldMissIsRefused(t *testing.T) {
 	t.Parallel()
-	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))
-	root, _ := f.mountInPrivateNamespace(t, noLoopDeviceScript+killedPinHolderScript, f.dataDirectory)
-	f.pruneInPIDNamespace(t)
-	_, err := os.ReadFile(filepath.Join(root, "first"))
-	testenv.ExpectFailure(t, err == nil, fmt.Sprint(err))
+	f, mountPoint := newFixtureAt(t, t.TempDir(), storetest.NewImage("first")), t.TempDir()
+	output, err := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-c", noLoopDeviceScript+killedPinHolderScript+` && exec "$@"`,
+		f.dataDirectory, testenv.BuildWisp(t), "mount", "--data-dir", f.dataDirectory, reference, mountPoint).CombinedOutput()
+	require.Error(t, err, string(output))
+	require.Contains(t, string(output), "--allow-no-loop-device")
+}
+
+func TestCollectorThatCannotSeeAMountKeepsItsImage(t *testing.T) {
+	t.Parallel()
+	const hideBootID = "mount -t tmpfs tmpfs /proc/sys"
+	for name, testCase := range map[string]struct {
+		isDiskFull                   bool
+		mountScript, collectorScript string
+	}{
+		"no sysfs":                  {false, killedPinHolderScript, "mount -t tmpfs tmpfs /sys"},
+		"empty /sys/block":          {false, killedPinHolderScript, "mount -t tmpfs tmpfs /sys/block"},
+		"collector without boot ID": {true, "mount -t tmpfs tmpfs /run", hideBootID},
+		"mount without boot ID":     {true, hideBootID + ` && mount -t tmpfs tmpfs /run && set -- unshare --pid --fork "$@"`, "true"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			filesystem := testenv.CreateLoopFilesystem(t, "16M")
+			f := newFixtureAt(t, filesystem.MountPoint, storetest.NewImage("first"))
+			fillerPath := filepath.Join(filesystem.MountPoint, "absent")
+			if testCase.isDiskFull {
+				fillerPath = filesystem.FillSpace()
+			}
+			root, _ := f.mountInPrivateNamespace(t, testCase.mountScript, f.dataDirectory)
+			require.NoError(t, os.RemoveAll(fillerPath))
+
+			f.pruneInPIDNamespace(t, testCase.collectorScript)
+			require.Equal(t, "first", readText(t, root, "first"))
+		})
+	}
 }
 
 func TestWipeRefusesAMountOfAnotherRunDirectory(t *testing.T) {

@@ -31,6 +31,9 @@ type MountOptions struct {
 	IsReadOnly bool
 	// IsLowerLayer means that another overlay, whose writable layer is in the data directory, will be above the mount.
 	IsLowerLayer bool
+	// AllowsNoLoopDevice accepts a mount that only /run, the mount table and the pin holder show to collectors. It is off
+	// because a collector may see none of them. See journal/bugs/killed-pin-holder-loses-image.md.
+	AllowsNoLoopDevice bool
 }
 
 // Mount mounts the image that reference names on directory, which must be empty or absent. It needs root.

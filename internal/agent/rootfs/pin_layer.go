@@ -2,6 +2,7 @@ package rootfs
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 
@@ -16,7 +17,7 @@ import (
 // pinDirectory is the temporary mount point of that layer.
 const pinDirectory = "pin"
 
-// mountUnmarkedImage is mountImage, with that layer if the system can provide it.
+// mountUnmarkedImage is mountImage, with that layer. If the system cannot provide it, options.AllowsNoLoopDevice is required.
 func (i *instance) mountUnmarkedImage(ctx context.Context, mountPoint string, options MountOptions) error {
 	mountLayer := func(directory string) error {
 		return mountEmptyLoopDevice(i.manager.store.FormatMountPin(i.image.Manifest), directory)
@@ -27,6 +28,10 @@ func (i *instance) mountUnmarkedImage(ctx context.Context, mountPoint string, op
 	})
 	if i.pinLayer != "" {
 		return err
+	}
+	if !options.AllowsNoLoopDevice {
+		return fmt.Errorf("the data directory refuses writes and no loop device is available, so the mounted image could be collected; "+
+			"provide /dev/loop-control and the ext4 driver, or use \"wisp mount --allow-no-loop-device\" if the agent shares /run with this process: %w", err)
 	}
 	slog.Warn("cannot mount a loop device; an agent with its own /run and PID namespace keeps this image only while "+pinHolderName+" runs", "error", err)
 	return i.mountImage(ctx, mountPoint, options)

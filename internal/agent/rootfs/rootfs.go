@@ -92,7 +92,11 @@ func RemoveLayers(dataDirectory string, imageStore *store.Store) error {
 	if err != nil {
 		return err
 	}
-	if len(markedNames) > 0 || imageStore.HasMountPin() {
+	hasMountPin, err := imageStore.HasMountPin()
+	if err != nil {
+		return err
+	}
+	if len(markedNames) > 0 || hasMountPin {
 		return errors.New(`a mount or container with another /run or another path of the data directory uses its images; stop it or run "wisp unmount" there, or reboot`)
 	}
 	return os.RemoveAll(m.treesDirectory)

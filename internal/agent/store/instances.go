@@ -37,7 +37,9 @@ func (s *Store) ListInstances() ([]string, error) {
 	onDisk, inMemory := s.InstanceDirectories()
 	for _, directory := range []string{onDisk, inMemory, s.FormerInstanceDirectory()} {
 		entries, err := os.ReadDir(directory)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+		// An instance in memory also has a marker or a mount pin. One on the disk has only its entry.
+		hasOtherEvidence := directory == inMemory && errors.Is(err, fs.ErrPermission)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !hasOtherEvidence {
 			return nil, err
 		}
 		for _, entry := range entries {
@@ -52,7 +54,16 @@ func (s *Store) ListInstances() ([]string, error) {
 // MarkMemoryInstance shows the existing instance at path to processes that have another /run, or another path of the
 // data directory. The marker is a hardlink, because that needs no inode and no block.
 func (s *Store) MarkMemoryInstance(path string) error {
+	if err := checkBootID(); err != nil {
+		return err // Other processes would take the marker for one of an earlier boot.
+	}
 	return os.Link(s.getPath(updateLockFile), s.getPath(s.formatMemoryMarkerPrefix()+filepath.Base(path)))
+}
+
+// checkBootID fails if readBootID is not the kernel's, as under systemd's ProcSubset=pid.
+func checkBootID() error {
+	_, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return err
 }
 
 // formatMemoryMarkerPrefix identifies this boot, and the directory of instances in memory that this process sees.
@@ -65,7 +76,7 @@ func (s *Store) formatMemoryMarkerPrefix() string {
 func (s *Store) PruneMemoryMarkers() (instanceNames []string, err error) {
 	names, err := s.listNames(".")
 	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, memoryMarkerPrefix) }) {
-		hasEnded := !strings.HasPrefix(name, memoryMarkerPrefix+readBootID())
+		hasEnded := checkBootID() == nil && !strings.HasPrefix(name, memoryMarkerPrefix+readBootID())
 		if instanceName, isVisible := strings.CutPrefix(name, s.formatMemoryMarkerPrefix()); isVisible {
 			_, inMemory := s.InstanceDirectories()
 			_, err := os.Lstat(filepath.Join(inMemory, instanceName))

@@ -2,11 +2,23 @@ package store
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
+
+const blockDeviceDirectory = "/sys/block"
+
+var invisibleMountsWarning sync.Once
 
 // FormatMountPin returns the text that, in the source of a mount or the name of a loop device's backing file, keeps the
 // image with the given root digest from collection. It needs neither a write nor a process. A source binds only
@@ -18,12 +30,18 @@ func (s *Store) FormatMountPin(root object.Digest) string {
 func (s *Store) formatMountPinPrefix() string { return "pin." + formatInodeID(s.directory) + "." }
 
 // HasMountPin reports whether a mount or loop device has a result of FormatMountPin. It needs no state file.
-func (s *Store) HasMountPin() bool {
-	return bytes.Contains(readMountPinSources(), []byte(s.formatMountPinPrefix()))
+func (s *Store) HasMountPin() (bool, error) {
+	sources, err := readMountPinSources()
+	return bytes.Contains(sources, []byte(s.formatMountPinPrefix())), err
 }
 
-func readMountPinSources() []byte {
-	return bytes.Join(append(readMountTables(), readBackingFileNames()...), []byte("\n"))
+// readMountPinSources fails if a mount may be invisible to this process.
+func readMountPinSources() ([]byte, error) {
+	names, err := readBackingFileNames()
+	if err != nil {
+		return nil, fmt.Errorf("cannot tell which images are mounted; make %s readable for this process: %w", blockDeviceDirectory, err)
+	}
+	return bytes.Join(append(readMountTables(), names...), []byte("\n")), nil
 }
 
 // ListMountPins returns the root digests of the held images that have a mount or loop device with the result of FormatMountPin.
@@ -36,13 +54,17 @@ func (s *Store) ListMountPins() ([]object.Digest, error) {
 	return s.findMountPins(current.Manifests), nil
 }
 
+// findMountPins returns the root digests of the records that may be mounted.
 func (s *Store) findMountPins(records []manifestRecord) (roots []object.Digest) {
 	if len(records) == 0 {
 		return nil
 	}
-	sources := readMountPinSources()
+	sources, err := readMountPinSources()
+	if err != nil {
+		invisibleMountsWarning.Do(func() { slog.Warn("no image is deleted", "error", err) })
+	}
 	for _, record := range records {
-		if bytes.Contains(sources, []byte(s.FormatMountPin(record.Manifest))) {
+		if err != nil || bytes.Contains(sources, []byte(s.FormatMountPin(record.Manifest))) {
 			roots = append(roots, record.Manifest)
 		}
 	}
@@ -50,13 +72,31 @@ func (s *Store) findMountPins(records []manifestRecord) (roots []object.Digest) 
 }
 
 // readBackingFileNames returns the paths of the backing files of all loop devices, which no namespace hides.
-func readBackingFileNames() (names [][]byte) {
-	paths, _ := filepath.Glob("/sys/block/loop*/loop/backing_file") // It fails only for a malformed pattern.
-	for _, path := range paths {
-		name, _ := os.ReadFile(path) // It fails if the device has been detached.
+func readBackingFileNames() (names [][]byte, err error) {
+	var filesystem unix.Statfs_t
+	if err := unix.Statfs(blockDeviceDirectory, &filesystem); err != nil {
+		return nil, os.NewSyscallError("statfs", err)
+	}
+	if filesystem.Type != unix.SYSFS_MAGIC {
+		return nil, errors.New("another filesystem hides it")
+	}
+	devices, err := os.ReadDir(blockDeviceDirectory)
+	if err != nil {
+		return nil, err
+	}
+
+	for _, device := range devices {
+		if !strings.HasPrefix(device.Name(), "loop") {
+			continue
+		}
+		name, err := os.ReadFile(filepath.Join(blockDeviceDirectory, device.Name(), "loop/backing_file"))
+		isDetached := errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENODEV)
+		if err != nil && !isDetached {
+			return nil, err
+		}
 		names = append(names, name)
 	}
-	return names
+	return names, nil
 }
 
 // readMountTables returns the mountinfo of one process for each mount namespace and root directory.
