@@ -44,6 +44,7 @@ SOURCE is one of:
 	}
 	command.Flags().String("platform", "", "push only this platform, such as linux/arm64; for rootfs, the platform to record (default: all; for rootfs, this machine's)")
 	command.Flags().Bool("force", false, forceUsage)
+	command.Flags().Bool("allow-large-xattrs", false, "accept files with over 3,700 bytes of xattrs, which robots with ext4 may omit")
 	return addJSONFlag(addPlainHTTPFlag(command))
 }
 
@@ -82,6 +83,7 @@ func runPush(command *cobra.Command, arguments []string) error {
 		return newProgressMeter(command.ErrOrStderr(), name, totalSize)
 	}}
 	options.IsForced = command.Flag("force").Value.String() == "true"
+	options.AllowsLargeXattrs = command.Flag("allow-large-xattrs").Value.String() == "true"
 	if options.Cache, err = openListingCache(config.Token); err != nil {
 		slog.Warn("the layer cache is unavailable, so every layer is scanned", "error", err)
 	}

@@ -32,6 +32,8 @@ type Importer struct {
 	Cache ListingCache
 	// Meter receives the progress of the scan, up to a total of MeasureLayers.
 	Meter Meter
+	// RefusesLargeXattrs applies CheckXattrSizes.
+	RefusesLargeXattrs bool
 }
 
 // Result is an imported version. Its layers must stay readable for ReadFiles.
@@ -91,6 +93,11 @@ func (i Importer) Import(ctx context.Context, images []Image, pages object.Sink)
 		flattened, err := Flatten(image.Config, listings)
 		if err != nil {
 			return nil, fmt.Errorf("platform %s: %w", image.Platform, err)
+		}
+		if i.RefusesLargeXattrs {
+			if err := CheckXattrSizes(flattened); err != nil {
+				return nil, newInvalidError("platform %s: %w", image.Platform, err)
+			}
 		}
 		root, err := manifest.Store(ctx, pages, flattened)
 		if err != nil {

@@ -52,6 +52,8 @@ type CommitRequest struct {
 	IsForced bool `cbor:"5,keyasint,omitempty"`
 	// Members are those of a release. A token with repository patterns may use their files without uploading them.
 	Members []Reference `cbor:"6,keyasint,omitempty"`
+	// AllowsLargeXattrs accepts a version with xattrs that robots may omit.
+	AllowsLargeXattrs bool `cbor:"7,keyasint,omitempty"`
 }
 
 // CommitResponse answers a CommitRequest. The version is committed if Missing is empty.

@@ -1,4 +1,4 @@
-# A mount on ext4 omits an xattr above 4 KB (open for writable layers)
+# A mount on ext4 omits an xattr above 4 KB
 
 **Found by** a model that compared the documented limits with the promises.
 
@@ -19,7 +19,14 @@ any start on a full disk. The layer has only the affected entries and their ance
 
 **Cost.** The memory of those attributes for each such mount. Other images are unaffected.
 
-**Open.** A writable layer on such a filesystem cannot hold the attribute, and neither can the layers of Docker and podman. Before Linux 6.6, tmpfs cannot either.
+**Inherent.** A writable layer on such a filesystem cannot hold the attribute, and neither can the layers of Docker and podman. Before Linux 6.6, tmpfs cannot either.
 With `ea_inode`, the attribute is present and both writes succeed.
 
-**Tests.** `TestReadOnlyMountOnExt4HasLargeXattrs`, `TestKnownIssueMountOnExt4OmitsALargeXattr`, `TestMountOnExt4WithXattrInodesHasALargeXattr`.
+**No silent omission.** The registry now refuses such an image, from every client, unless `wisp push --allow-large-xattrs` accepts the omission. `--force` does not, because a pipeline
+that always passed it would lose the platform guard. Each mount also reads the affected attributes back, and one of each namespace, and warns if one is absent. Before, only the process that
+wrote the layer did, usually the agent, long before the start.
+
+Refusing the start instead would stop a version that release 3 has stored and runs, at the first boot after the upgrade and perhaps offline. Such versions still start, with that warning.
+Fleet status does not show it.
+
+**Tests.** `TestReadOnlyMountOnExt4HasLargeXattrs`, `TestMountOnExt4WithXattrInodesHasALargeXattr`, `TestEveryStartNamesAnOmittedXattr`, `TestLargeXattrsNeedAnOptionWithEveryClient`.

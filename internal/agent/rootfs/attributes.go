@@ -14,11 +14,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage"
 )
 
-// portableXattrsSize is the space for the xattrs of one file that ext4, the most limited filesystem, always has.
-const portableXattrsSize = 3700
-
-const xattrOverhead = 24
-
 // aclHeader is the version of every ACL. Linux reports another one as unsupported.
 const aclHeader = "\x02\x00\x00\x00"
 
@@ -59,10 +54,10 @@ func applyXattrs(path string, entry *manifest.Entry) (kept []manifest.Xattr, fai
 		if !ociimage.IsPortableXattr(xattr.Name, entry.Type) {
 			continue
 		}
-		totalSize += xattrOverhead + len(xattr.Name) + len(xattr.Value)
+		totalSize += ociimage.MeasureXattrs([]manifest.Xattr{xattr})
 
 		err := unix.Lsetxattr(path, xattr.Name, []byte(xattr.Value), 0)
-		isTooLarge := totalSize > portableXattrsSize && slices.Contains([]error{unix.ENOSPC, unix.E2BIG, unix.ERANGE}, err)
+		isTooLarge := totalSize > ociimage.PortableXattrsSize && slices.Contains([]error{unix.ENOSPC, unix.E2BIG, unix.ERANGE}, err)
 		isMalformed := errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EOPNOTSUPP) && !strings.HasPrefix(xattr.Value, aclHeader)
 		if isMalformed || (isTooLarge || errors.Is(err, unix.EOPNOTSUPP)) && !strings.HasPrefix(xattr.Name, "system.") {
 			slog.Warn("omitting an xattr that the filesystem cannot store", "path", entry.Path, "name", xattr.Name, "size", len(xattr.Value))
@@ -75,17 +70,9 @@ func applyXattrs(path string, entry *manifest.Entry) (kept []manifest.Xattr, fai
 	return kept, failure
 }
 
-func hasLargeXattrs(entry *manifest.Entry) bool {
-	totalSize := 0
-	for _, xattr := range entry.Xattrs {
-		totalSize += xattrOverhead + len(xattr.Name) + len(xattr.Value)
-	}
-	return totalSize > portableXattrsSize
-}
-
 // SelectStorableXattrs returns the xattrs of entry, without those that are too large for the filesystem of directory.
 func SelectStorableXattrs(directory string, entry *manifest.Entry) []manifest.Xattr {
-	if !hasLargeXattrs(entry) {
+	if !ociimage.HasLargeXattrs(entry) {
 		return entry.Xattrs
 	}
 

@@ -15,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/ociimage"
 )
 
 const (
@@ -45,6 +46,8 @@ type instance struct {
 	pinLayer string
 	// largeXattrEntries is the layer of the entries that a disk may not store exactly. It is usually empty.
 	largeXattrEntries []manifest.Entry
+	// xattrProbes are read after the mount.
+	xattrProbes []xattrProbe
 	// hasStarted means that the container may have run, so its start must not be repeated.
 	hasStarted bool
 }
@@ -63,17 +66,21 @@ func (m *Manager) useInstance(ctx context.Context, reference string, allowsMemor
 		return err
 	}
 	defer pinned.Close()
-	entries := layerdiff.SelectLayer(pinned.Manifest.Entries, hasLargeXattrs)
+	entries := layerdiff.SelectLayer(pinned.Manifest.Entries, ociimage.HasLargeXattrs)
+	template := instance{manager: m, image: pinned.Image, largeXattrEntries: entries, xattrProbes: listXattrProbes(pinned.Manifest.Entries)}
 	pinned.Manifest = nil // This process may live as long as a container.
 
 	onDisk, inMemory := m.store.InstanceDirectories()
 	if (!allowsMemory || len(entries) == 0) && canHoldLayer(filepath.Dir(onDisk), minWritableInodeCount, 0) {
-		created := &instance{manager: m, image: pinned.Image, largeXattrEntries: entries}
+		created := template
 		if err := created.useDirectory(onDisk, use); created.hasStarted || !isWriteFailure(err) {
 			return err
 		}
 	}
-	return (&instance{manager: m, image: pinned.Image, largeXattrEntries: entries, pin: pinned.GetPinFile(), isInMemory: true}).useDirectory(inMemory, use)
+	created := template
+	created.pin = pinned.GetPinFile()
+	created.isInMemory = true
+	return created.useDirectory(inMemory, use)
 }
 
 var writeFailures = []error{unix.EROFS, unix.ENOSPC, unix.EDQUOT, unix.EIO}

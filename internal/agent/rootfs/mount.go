@@ -86,7 +86,12 @@ func (m *Manager) Unmount(directory string) error {
 }
 
 // mountTree mounts the image's layers from the disk or, if the disk cannot hold them, from memory.
-func (i *instance) mountTree(ctx context.Context, mountPoint string, options MountOptions) error {
+func (i *instance) mountTree(ctx context.Context, mountPoint string, options MountOptions) (err error) {
+	defer func() {
+		if err == nil {
+			reportOmittedXattrs(mountPoint, i.xattrProbes)
+		}
+	}()
 	layers, diskErr := i.manager.openLayers(ctx, layerRequest{root: i.image.Manifest})
 	if diskErr == nil {
 		defer layers.Close()

@@ -114,10 +114,19 @@ func TestReadOnlyMountOnExt4HasLargeXattrs(t *testing.T) {
 	require.ErrorIs(t, err, unix.ENODATA, "an overlay on this disk could not copy the file up")
 }
 
-func TestKnownIssueMountOnExt4OmitsALargeXattr(t *testing.T) {
+func TestEveryStartNamesAnOmittedXattr(t *testing.T) {
 	t.Parallel()
-	size, err := getLargeXattrSize(t, "^ea_inode")
-	testenv.ExpectFailure(t, size == largeXattrSize, "getxattr:", err)
+	image := buildBusyboxImage(t, `{}`)
+	image.AddFile(manifest.Entry{Path: "a", Mode: 0o644, Xattrs: buildXattrs("user.small", "value")}, "")
+	image.AddFile(manifest.Entry{Path: "file", Mode: 0o644, Xattrs: buildXattrs("user.large", strings.Repeat("x", largeXattrSize))}, "")
+	for feature, isOmitted := range map[string]bool{"^ea_inode": true, "ea_inode": false} {
+		f := newFixtureAt(t, testenv.CreateLoopFilesystem(t, "32M", "-O", feature).MountPoint, image)
+		for range 2 { // The second start reuses the layers.
+			output, err := f.newRunCommand(t, "--", "echo").CombinedOutput()
+			require.NoError(t, err, string(output))
+			require.Equal(t, isOmitted, strings.Contains(string(output), "first_path=file first_name=user.large min_count=1"), "%s: %s", feature, output)
+		}
+	}
 }
 
 func TestKnownIssueWriteSeparatesAHardlinkBeforeLinux511(t *testing.T) {

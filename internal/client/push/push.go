@@ -24,8 +24,8 @@ const maxCommitAttempts = 50
 type Options struct {
 	// Cache saves scanning the layers of earlier pushes.
 	Cache ociimage.ListingCache
-	// IsForced is as in protocol.CommitRequest.
-	IsForced bool
+	// IsForced and AllowsLargeXattrs are as in protocol.CommitRequest.
+	IsForced, AllowsLargeXattrs bool
 	// BeginPhase is called when "scan" or "upload" starts, and returns the receiver of that phase's progress.
 	// totalSize is zero if it is unknown. Upload sizes are uncompressed.
 	BeginPhase func(name string, totalSize int64) ociimage.Meter
@@ -53,6 +53,7 @@ func PublishImages(ctx context.Context, registry *client.Client, images []ociima
 	}
 	session := &session{registry: registry, options: options}
 	importer := ociimage.Importer{Cache: options.Cache, Meter: options.BeginPhase("scan", ociimage.MeasureLayers(images))}
+	importer.RefusesLargeXattrs = !options.AllowsLargeXattrs // The registry would refuse them only after the upload, and release 3 not at all.
 	var err error
 	if session.imported, err = importer.Import(ctx, images, &session.pages); err != nil {
 		return Result{}, err
@@ -62,7 +63,7 @@ func PublishImages(ctx context.Context, registry *client.Client, images []ociima
 	}
 	return session.uploadAndCommit(ctx, protocol.CommitRequest{
 		RequestID: protocol.GenerateRequestID(), Target: target, Version: session.imported.Version, Layers: images[0].ListLayerSizes(),
-		IsForced: options.IsForced,
+		IsForced: options.IsForced, AllowsLargeXattrs: options.AllowsLargeXattrs,
 	})
 }
 

@@ -81,7 +81,7 @@ func (i *importSession) importImages(ctx context.Context) (*manifest.Version, er
 			}
 		}
 	}
-	imported, err := ociimage.Importer{Files: i.sink, Cache: i}.Import(ctx, images, &i.pages)
+	imported, err := ociimage.Importer{Files: i.sink, Cache: i, RefusesLargeXattrs: true}.Import(ctx, images, &i.pages)
 	if err != nil {
 		return nil, err
 	}

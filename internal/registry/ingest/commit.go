@@ -8,6 +8,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -104,9 +105,14 @@ func (s *Service) loadVersion(ctx context.Context, request protocol.CommitReques
 	if len(version.Attachments) > 0 {
 		return nil, fmt.Errorf("%w: it has the attachment %.100q, and can be pushed only with an OCI client", manifest.ErrInvalid, version.Attachments[0].Name)
 	}
+	allowsLargeXattrs := request.AllowsLargeXattrs || len(request.Members) > 0 // The members of a release have been accepted.
 	for _, platform := range version.Platforms {
-		if _, err := manifest.Load(ctx, pages, platform.Manifest); err != nil {
+		image, err := manifest.Load(ctx, pages, platform.Manifest)
+		if err != nil {
 			return nil, fmt.Errorf("platform %s: %w", platform.Platform, err)
+		}
+		if err := ociimage.CheckXattrSizes(image); err != nil && !allowsLargeXattrs {
+			return nil, protocol.Errorf(protocol.CodeInvalid, "platform %s: %w", platform.Platform, err)
 		}
 	}
 	valid.content, err = object.ReadAll(ctx, pages, request.Version, manifest.MaxVersionSize)
