@@ -53,8 +53,12 @@ func startReleaseCluster(t *testing.T, previous string, nodeCount int) *clusterP
 }
 
 func (c *clusterProcess) upgradeNode(node *localcluster.Node) {
+	c.restartNodeWith(node, testenv.BuildWisp(c.t))
+}
+
+func (c *clusterProcess) restartNodeWith(node *localcluster.Node, executable string) {
 	c.stopNode(node)
-	node.Command[0] = testenv.BuildWisp(c.t)
+	node.Command[0] = executable
 	c.startNode(node)
 	c.waitUntilHealthy()
 }
