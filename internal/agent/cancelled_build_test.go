@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // budgetInterval exceeds the inventory interval, in which an agent enforces --disk-budget once.
@@ -204,8 +202,7 @@ func TestDiskBudgetKeepsAnInterruptedPullOfRelease2(t *testing.T) {
 	follower, currentExecutable := s.newRobot().startAgent("--follow", followedTag), s.executable
 	s.rollBackDownload(follower, generateLargeBuild("model", 32*mebibyte), 3*mebibyte)
 
-	s.executable = testenv.BuildRelease2(t)
-	robot := s.newRobot().startAgent(follower.formatPeersFlag())
+	robot := s.newRelease2Robot().startAgent(follower.formatPeersFlag())
 	s.isUplinkSlow.Store(true)
 	pull := s.buildCommand(t.Context(), robot.endpoint, robot.token, "pull", "app:next", "--data-dir", robot.directory)
 	require.NoError(t, pull.Start())
@@ -228,8 +225,7 @@ func TestDiskBudgetDeletesAnUpdateOfRelease2ThatIsAbandonedAfterTheUpgrade(t *te
 	s := startSite(t)
 	currentExecutable, baseFiles := s.executable, fileSizes{"base": 1}
 	base := s.pushImage(followedTag, baseFiles)
-	s.executable = testenv.BuildRelease2(t)
-	robot := s.newRobot().startAgent("--follow", followedTag)
+	robot := s.newRelease2Robot().startAgent("--follow", followedTag)
 	s.executable = currentExecutable
 	s.waitUntil("the base is ready", func() bool { return robot.hasImage(base) })
 	s.isUplinkSlow.Store(true)

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 const agentTag = "wisp/agent:stable"
@@ -23,6 +25,15 @@ func (r *testRobot) pushAgent(content []byte) object.Digest {
 	require.NoError(s, os.WriteFile(filepath.Join(directory, "wisp"), content, 0o755))
 	s.runAdmin("adopt", "rootfs:"+directory, "--data-dir", r.directory)
 	return s.pushSource("rootfs:"+directory, agentTag)
+}
+
+// newRelease2Robot makes release 2 the site's executable. The registry refuses its enrollment, so release 3 enrolls the robot.
+func (s *testSite) newRelease2Robot() *testRobot {
+	s.executable = testenv.BuildRelease3(s)
+	robot := s.newRobot().startAgent()
+	robot.stopAgent(syscall.SIGTERM)
+	s.executable = testenv.BuildRelease2(s)
+	return robot
 }
 
 // isRunningBinary reports whether the launcher of r has a child whose executable is content.
@@ -107,4 +118,24 @@ func TestPullOutlastsTheRestartsOfASelfUpdate(t *testing.T) {
 	s.waitUntil("the trial has ended", func() bool { return robot.getStatus().Images[0].HealthFailure != "" })
 	robot.isRadioWeak.Store(false)
 	require.NoError(t, <-result)
+}
+
+func TestLauncherOfRelease3StartsThisRelease(t *testing.T) {
+	s := startSite(t)
+	current, err := os.ReadFile(s.executable)
+	require.NoError(t, err)
+	s.executable = testenv.BuildRelease3(t)
+	robot := s.newRobot().startAgent("--self-update", agentTag)
+	require.Empty(t, robot.waitForActivationResult(robot.pushAgent(current)))
+	require.True(t, robot.isRunningBinary(current))
+}
+
+func TestLauncherOfRelease2IsRefusedAndKeepsItsAgent(t *testing.T) {
+	s := startSite(t)
+	current, currentErr := os.ReadFile(s.executable)
+	installed, installedErr := os.ReadFile(testenv.BuildRelease2(t))
+	require.NoError(t, errors.Join(currentErr, installedErr))
+	robot := s.newRelease2Robot().startAgent("--self-update", agentTag)
+	require.Contains(t, robot.waitForActivationResult(robot.pushAgent(current)), "the installed binary is of release 2")
+	require.True(t, robot.isRunningBinary(installed))
 }

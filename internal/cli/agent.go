@@ -75,7 +75,11 @@ func runSelfUpdatingAgent(ctx context.Context, config agent.Config, reference st
 	if config.SelfUpdate, err = protocol.ParseReference(reference); err != nil {
 		return err
 	}
-	if !selfupdate.ClaimLaunch() {
+	isLaunched, err := selfupdate.ClaimLaunch(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	if !isLaunched {
 		err := selfupdate.Launcher{DataDirectory: config.DataDirectory, TrialTimeout: config.Activation.Timeout, WaitForCommands: agent.WaitForCommands, Logger: config.Logger}.Run(ctx)
 		if exit, found := errors.AsType[*exec.ExitError](err); found && exit.Exited() {
 			return exitCodeError(exit.ExitCode())

@@ -137,6 +137,9 @@ func checkClusterHealth(status protocol.ClusterStatus) error {
 		if node.State != protocol.NodeVoter {
 			problems = append(problems, fmt.Sprintf("%s has state %s", node.Name, node.State))
 		}
+		if node.IsUnsupported() {
+			problems = append(problems, fmt.Sprintf("node %s: %s", node.Name, protocol.ErrUnsupportedNode))
+		}
 		if node.Metadata.IsSeparate {
 			problems = append(problems, node.Name+" serves a separate copy of the metadata")
 		}

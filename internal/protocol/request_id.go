@@ -14,7 +14,7 @@ const (
 	requestTimeLength    = 10
 )
 
-// RequestIDHeader carries the request ID of a route with HasRequestIDHeader. It is optional.
+// RequestIDHeader carries the request ID of a route with HasRequestIDHeader. Only clients other than Wisp may omit it.
 const RequestIDHeader = "Wisp-Request-Id"
 
 type outgoingRequestIDKey struct{}

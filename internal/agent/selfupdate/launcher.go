@@ -28,10 +28,28 @@ const (
 	minUptime = 10 * time.Second
 )
 
+var errUnsupportedLauncher = errors.New("the installed binary is of release 2, whose launcher and commands cannot run beside this release: " +
+	"install the current package on the robot")
+
 // ClaimLaunch reports whether a Launcher has started this process. The programs that it starts do not inherit that.
-func ClaimLaunch() bool {
+// It refuses a launcher of release 2, and stores the reason, which the previous agent then reports.
+func ClaimLaunch(dataDirectory string) (isLaunched bool, err error) {
 	defer os.Unsetenv(childVariable)
-	return os.Getenv(childVariable) != ""
+	launcherVersion := os.Getenv(childVariable)
+	if launcherVersion != firstLauncherVersion {
+		return launcherVersion != "", nil
+	}
+	if IsLauncherRunning(dataDirectory) { // Release 3 states the same version, but holds the lock.
+		return true, nil
+	}
+
+	directory := newBinaryDirectory(dataDirectory)
+	current, _ := directory.readSelection() // A lost selection has no trial.
+	if current.Trial.isRunning() {
+		current.Trial.Failure = errUnsupportedLauncher.Error()
+		err = directory.writeSelection(current)
+	}
+	return true, errors.Join(errUnsupportedLauncher, err)
 }
 
 // newLauncherLock returns the lock that each Launcher holds in shared mode.
@@ -146,7 +164,7 @@ func runAgent(ctx context.Context, directory binaryDirectory, binary object.Dige
 	}
 
 	command := exec.CommandContext(ctx, path, os.Args[1:]...)
-	command.Args[0], command.Env, command.Stdout, command.Stderr = os.Args[0], append(os.Environ(), childVariable+"=1"), os.Stdout, os.Stderr
+	command.Args[0], command.Env, command.Stdout, command.Stderr = os.Args[0], append(os.Environ(), childVariable+"="+currentLauncherVersion), os.Stdout, os.Stderr
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, stopTimeout
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return osthread.RunDedicated(command.Run) // The signal follows the end of the thread that started the child.

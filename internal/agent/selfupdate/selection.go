@@ -19,8 +19,11 @@ import (
 // The interface between a launcher and the agents of all later releases consists of these constants and of selection.
 // It is independent of the store, whose format may change.
 const (
-	// childVariable is set in the environment of an agent that has a launcher.
+	// childVariable has the launcher's version in the environment of an agent that has one.
 	childVariable = "WISP_LAUNCHED"
+	// firstLauncherVersion is that of releases 2 and 3, whose agents accept any value.
+	firstLauncherVersion   = "1"
+	currentLauncherVersion = "2"
 	// RestartExitCode makes the launcher select a binary again.
 	RestartExitCode = 75
 

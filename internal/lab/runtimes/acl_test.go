@@ -13,7 +13,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/manifest"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // user::rwx,user:1000:rwx,group::r-x,mask::rwx,other::r-x
@@ -42,7 +41,7 @@ func (e *engine) importACLsWithRelease2(t *testing.T) {
 		require.NoError(t, unix.Setxattr(e.directory+"/"+directory, name, []byte(acl), 0))
 	}
 	e.runProgram("ln", "tree/a/shared/directory/key", "tree/a/unshared-link")
-	agent := e.startDaemon(testenv.BuildRelease2(t), "agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "warn", "--"+e.name+"-address", e.socketPath)
+	agent := e.startDaemon(e.prepareRelease2(), "agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "warn", "--"+e.name+"-address", e.socketPath)
 	arguments := []string{"--pull=never", containerdName, "/bin/busybox", "cat", "/version"}
 	e.pushTree(reference, "first")
 	e.waitForOutput("first", e.name+" run", arguments...)

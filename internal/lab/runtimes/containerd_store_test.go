@@ -193,7 +193,7 @@ func updateContainerdStoreWithRelease2(t *testing.T) *engine {
 	e.writeFile("tree/opt/model", strings.Repeat("m", 4<<20))
 	e.writeFile("tree/shared/key", "key")
 	require.NoError(t, unix.Setxattr(e.directory+"/tree/shared", "system.posix_acl_default", []byte(acl), 0))
-	agent := e.startDaemon(testenv.BuildRelease2(t), "agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "warn", "--docker-address", e.socketPath)
+	agent := e.startDaemon(e.prepareRelease2(), "agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "warn", "--docker-address", e.socketPath)
 	e.pushTree(reference, "first")
 	e.waitForOutput(containerdName, "docker ctr", "images", "list")
 	e.writeFile("tree/version", "second")

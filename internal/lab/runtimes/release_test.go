@@ -207,13 +207,21 @@ func TestDamagedManifestKeepsOnlyItsOwnNames(t *testing.T) {
 	require.Len(t, e.listDiffIDs("tool:stable"), 1)
 }
 
+// prepareRelease2 returns the binary of release 2, which writes the data of a robot before its upgrade. The registry refuses
+// its enrollment, so release 3 enrolls the robot.
+func (f *fixture) prepareRelease2() string {
+	defer killDaemon(f.startDaemon(testenv.BuildRelease3(f.t), "agent", "--listen", "127.0.0.1:0", "--log-level", "warn"))
+	f.waitForOutput(`"site":"depot"`, testenv.BuildRelease3(f.t), "status", "--json")
+	return testenv.BuildRelease2(f.t)
+}
+
 func TestContainersOfRelease2StartAfterTheirImagesAreRegisteredAgain(t *testing.T) {
 	t.Parallel()
 	f, names := newFixture(t), map[string]string{"image": containerdName, "member": "localhost/stack/arm:stable"}
 	f.startDaemon("containerd")
 	f.pushTree(reference, "image")
 	f.createRelease("member", "arm")
-	f.prefixes["wisp"][0] = testenv.BuildRelease2(t)
+	f.prefixes["wisp"][0] = f.prepareRelease2()
 	agent := f.startAgent("--follow", "stack:stable")
 	for containerID, name := range names {
 		f.waitForOutput(name, "ctr", "images", "list")

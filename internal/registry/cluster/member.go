@@ -142,6 +142,9 @@ func (m *Member) Start(ctx context.Context) error {
 
 	select {
 	case <-starting.lifetime.Done():
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.saveState() // This adds the checksum that release 1 did not write.
 		return nil
 	case <-ctx.Done():
 		reason := m.GetWaitReason()

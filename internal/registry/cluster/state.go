@@ -149,10 +149,8 @@ func (m *Member) loadState() error {
 	}
 	if err != nil || len(m.stored.Nodes) == 0 {
 		m.stored = storedState{Nodes: append([]metadata.Node{m.config.Self}, m.config.Peers...)}
-		m.publishedState.Store(new(m.stored))
-	} else {
-		m.saveState() // A file of release 1 has no checksum.
 	}
+	m.publishedState.Store(new(m.stored))
 	return nil
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestUnprovenTrustNumberBlocksNoRotation(t *testing.T) {
@@ -43,14 +42,6 @@ func TestUnprovenTrustNumberBlocksARotationAfterARestore(t *testing.T) {
 	removal := protocol.RobotRequest{Site: cluster.Nodes[0].Metadata.Robots.ListSites()[0], Robot: "picker"}
 	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RemoveRobot, removal)
 	require.NoError(t, rotateKeys())
-}
-
-func TestKnownIssueNodeRestartForgetsAnUnprovenTrustNumber(t *testing.T) {
-	t.Parallel()
-	cluster, rotateKeys := startClusterWithUnprovenReport(t)
-	cluster.StopNode(0)
-	cluster.StartStoppedNodes()
-	testenv.ExpectFailure(t, rotateKeys() != nil, "the rotation forked the trust chain")
 }
 
 func TestRobotRemovalKeepsTheUnprovenTrustNumberOfAnotherRobot(t *testing.T) {

@@ -28,31 +28,38 @@ func (n *Node) lockDataDirectory() error {
 	}
 	n.deferClose(lock.Close)
 
-	return n.checkIdentity(filepath.Join(n.dataDirectory, "node-identity"))
+	return n.checkIdentity()
 }
 
 // checkIdentity writes the file again unless it is intact. It only guards against an operator's mistake, so its
 // damage must not stop the node.
-func (n *Node) checkIdentity(path string) error {
+func (n *Node) checkIdentity() error {
 	var actual string
-	err := durable.ReadChecksummed(path, func(content []byte) error {
+	err := durable.ReadChecksummed(n.getIdentityPath(), func(content []byte) error {
 		if actual = string(content); !identityPattern.MatchString(actual) {
 			return fmt.Errorf("invalid identity %.100q", actual)
 		}
 		return nil
 	})
 
-	expected := fmt.Sprintf("format 1, cluster %s, node %s", n.config.ClusterID, n.config.Name)
-	if err == nil && actual != expected {
+	if expected := n.formatIdentity(); err == nil && actual != expected {
 		return fmt.Errorf("data directory %s: expected identity %q, actual identity %q", n.dataDirectory, expected, actual)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
+		return nil
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
 		n.logger.Warn("replacing the identity file", "error", err)
 	}
+	return n.writeIdentity()
+}
 
-	// Rewriting an intact file adds the checksum that release 1 did not write. A full disk must not delay the start for that.
-	if writeErr := durable.WriteChecksummed(path, []byte(expected), 0o644); err != nil {
-		return writeErr
-	}
-	return nil
+func (n *Node) getIdentityPath() string { return filepath.Join(n.dataDirectory, "node-identity") }
+
+func (n *Node) formatIdentity() string {
+	return fmt.Sprintf("format 1, cluster %s, node %s", n.config.ClusterID, n.config.Name)
+}
+
+func (n *Node) writeIdentity() error {
+	return durable.WriteChecksummed(n.getIdentityPath(), []byte(n.formatIdentity()), 0o644)
 }

@@ -126,7 +126,7 @@ func (n *Node) startComponents(ctx context.Context) (err error) {
 	}
 	access.Register(startupRouter, getNodeStatus, n.getNodeStatus)
 	n.registerHealthRoutes(startupRouter)
-	startupRouter.Handle("/", protocol.ScopePublic, http.HandlerFunc(n.dispatchToServices))
+	startupRouter.Handle("/", protocol.ScopePublic, refuseUnsupportedClients(http.HandlerFunc(n.dispatchToServices)))
 	n.server = transport.NewServer(startupRouter, n.handshakes.throttleHandshakes(n.credentials.NewServerTLSConfig()))
 	go func() { n.serveErrors <- n.server.ServeTLS(listener, "", "") }()
 	n.deferStop(func() { _ = listener.Close() }) // The server closes it first, unless ServeTLS has not begun.
@@ -136,6 +136,8 @@ func (n *Node) startComponents(ctx context.Context) (err error) {
 		return err
 	}
 	n.deferStop(n.member.Close)
+	// This adds the checksum that release 1 did not write. A node that is refused before this point can still return to that release.
+	_ = n.writeIdentity() // A full disk must not delay the start.
 	return n.startServices(ctx)
 }
 
