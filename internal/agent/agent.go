@@ -47,6 +47,8 @@ type Config struct {
 	// Name is the requested robot name. Empty selects the enrolled name, or else the host name.
 	Name          string
 	ListenAddress string
+	// HardwareIDFile, unless empty, replaces the usual sources of the machine's ID.
+	HardwareIDFile string
 	// MetricsAddress, unless empty, is where the daemon serves metrics and health endpoints.
 	MetricsAddress string
 	// Runtimes, Activation and DiskLimits apply only to the daemon.

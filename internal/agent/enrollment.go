@@ -52,7 +52,7 @@ func openIdentity(config Config) (*identity, error) {
 	}
 
 	loaded := *current
-	if installed, err := inspectInstallation(config.DataDirectory); err == nil { // Otherwise the previous one applies.
+	if installed, err := inspectInstallation(config); err == nil { // Otherwise the previous one applies.
 		current.updateInstallation(installed)
 	}
 	if current.isDuplicate() {
@@ -111,6 +111,9 @@ func (i *identity) enrollRobot(ctx context.Context, config Config) (*identity, e
 
 	hasProcessEnrolled.Store(true)
 	next.Enrollment, next.SettingsDigest, next.StoreLocation = enrollment, computeSettingsDigest(config), request.StoreLocation
+	if next.Machine = (protocol.Machine{}); enrollment.HasStoredMachine {
+		next.Machine = request.Machine
+	}
 	next.Enrollment.Update.Revocations = i.Enrollment.Update.Revocations
 	next.applyUpdate(enrollment.Update, true)
 	if !i.isEnrolled() {
@@ -122,7 +125,7 @@ func (i *identity) enrollRobot(ctx context.Context, config Config) (*identity, e
 func (i *identity) buildEnrollRequest(config Config, name string) protocol.EnrollRequest {
 	request := protocol.EnrollRequest{
 		Robot: name, StoreLocation: computeStoreLocation(config), IsNewStore: !i.isEnrolled(), FollowedTags: listFollowedTags(config),
-		TokenSeed: object.ComputeDigest(append([]byte("wisp.token-seed.v1"), i.KeySeed...)),
+		TokenSeed: object.ComputeDigest(append([]byte("wisp.token-seed.v1"), i.KeySeed...)), Machine: describeMachine(config),
 	}
 	if address, err := netip.ParseAddrPort(config.ListenAddress); err == nil && address.Port() != 0 && !address.Addr().IsUnspecified() {
 		request.Address = address.String()

@@ -74,6 +74,7 @@ func startSite(t *testing.T) *testSite {
 func (s *testSite) buildCommand(ctx context.Context, endpoint, token string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, s.executable, arguments...)
 	command.Env = append(os.Environ(), "WISP_REGISTRY="+endpoint, "WISP_TOKEN="+token, "WISP_CA_FILE="+s.cluster.CAFile)
+	command.Env = append(command.Env, "WISP_HARDWARE_ID_FILE="+os.DevNull) // The robots stand for different machines.
 	return command
 }
 

@@ -50,6 +50,8 @@ type identity struct {
 	// IsKeyChangeOptional reports that the other robot with KeySeed knows that it is a copy. NextKeySeed is then
 	// discarded if the site token is refused.
 	IsKeyChangeOptional bool `cbor:"21,keyasint,omitempty"`
+	// Machine is the latest that the registry has stored for the robot.
+	Machine protocol.Machine `cbor:"22,keyasint,omitzero"`
 
 	// isUnsaved reports that the identity has changed since it was read.
 	isUnsaved bool

@@ -29,17 +29,17 @@ func TestIdentityIsADuplicateOnlyOnAnotherMachine(t *testing.T) {
 	robot := identity{Enrollment: protocol.Enrollment{Robot: "robot"}}
 	directory := t.TempDir()
 	for _, addresses := range [][]string{{"ethernet"}, {"ethernet", "wifi"}, nil, {"wifi"}, {"ethernet"}} {
-		robot.updateInstallation(installation{directory, addresses})
+		robot.updateInstallation(installation{Directory: directory, HardwareAddresses: addresses})
 		require.False(t, robot.isDuplicate(), addresses)
 	}
 
-	robot.updateInstallation(installation{t.TempDir(), []string{"wifi"}})
+	robot.updateInstallation(installation{Directory: t.TempDir(), HardwareAddresses: []string{"wifi"}})
 	require.False(t, robot.isDuplicate(), "the data directory has moved")
 
-	robot.updateInstallation(installation{directory, []string{"second machine"}})
+	robot.updateInstallation(installation{Directory: directory, HardwareAddresses: []string{"second machine"}})
 	require.True(t, robot.isDuplicate())
 	secondKey := robot.NextKeySeed
-	robot.updateInstallation(installation{directory, []string{"third machine"}})
+	robot.updateInstallation(installation{Directory: directory, HardwareAddresses: []string{"third machine"}})
 	require.NotEqual(t, secondKey, robot.NextKeySeed, "a copy of a copy needs a third key")
 }
 

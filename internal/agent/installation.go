@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,14 +17,16 @@ import (
 const maxHardwareAddressCount = 32
 
 // installation is the machine and the data directory of an identity. Cloned system images share host names and
-// machine IDs, so the machine is identified by its globally unique MAC addresses.
+// /etc/machine-id, so the machine is identified by its hardware ID and its globally unique MAC addresses.
 type installation struct {
 	Directory         string   `cbor:"1,keyasint"`
 	HardwareAddresses []string `cbor:"2,keyasint,omitempty"`
+	// HardwareIDs has the nonzero results of readHardwareID, by source.
+	HardwareIDs map[string]protocol.HardwareID `cbor:"3,keyasint,omitempty"`
 }
 
-func inspectInstallation(dataDirectory string) (installation, error) {
-	directory, pathError := filepath.Abs(dataDirectory)
+func inspectInstallation(config Config) (installation, error) {
+	directory, pathError := filepath.Abs(config.DataDirectory)
 	interfaces, listError := net.Interfaces()
 
 	const macSize, locallyAdministeredBit = 6, 2
@@ -34,6 +37,9 @@ func inspectInstallation(dataDirectory string) (installation, error) {
 		}
 	}
 	slices.Sort(current.HardwareAddresses)
+	if id, source := readHardwareID(config); id != 0 {
+		current.HardwareIDs = map[string]protocol.HardwareID{source: id}
+	}
 	return current, cmp.Or(pathError, listError)
 }
 
@@ -43,7 +49,11 @@ func (i *identity) updateInstallation(current installation) {
 	if !i.isCopiedTo(current) {
 		// Adapters come and go, and drivers load late, so earlier addresses still identify the machine.
 		addresses := slices.Concat(previous.HardwareAddresses, slices.DeleteFunc(slices.Clone(current.HardwareAddresses), previous.hasAddress))
-		i.Installation = installation{current.Directory, addresses[max(0, len(addresses)-maxHardwareAddressCount):]}
+		i.Installation.Directory, i.Installation.HardwareAddresses = current.Directory, addresses[max(0, len(addresses)-maxHardwareAddressCount):]
+		if len(current.HardwareIDs) > 0 { // Only root can read some sources, so the others stay too.
+			i.Installation.HardwareIDs = maps.Clone(current.HardwareIDs)
+			maps.Copy(i.Installation.HardwareIDs, previous.HardwareIDs)
+		}
 		return
 	}
 
@@ -62,6 +72,11 @@ func (n installation) hasAddress(address string) bool {
 // isCopiedTo reports whether current is another machine, or another directory while the previous one still has the key.
 func (i *identity) isCopiedTo(current installation) bool {
 	previous := i.Installation
+	for source, id := range current.HardwareIDs {
+		if id.Contradicts(previous.HardwareIDs[source]) {
+			return true
+		}
+	}
 	if len(previous.HardwareAddresses) > 0 && len(current.HardwareAddresses) > 0 && !slices.ContainsFunc(current.HardwareAddresses, previous.hasAddress) {
 		return true
 	}
@@ -82,7 +97,7 @@ func isSameFile(leftPath, rightPath string) bool {
 // computeStoreLocation returns protocol.EnrollRequest.StoreLocation, or zero if it is unknown. A machine without a
 // globally unique MAC address is identified by its boot ID.
 func computeStoreLocation(config Config) object.Digest {
-	current, inspectError := inspectInstallation(config.DataDirectory)
+	current, inspectError := inspectInstallation(config)
 	bootID, readError := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if cmp.Or(inspectError, readError) != nil {
 		return object.Digest{}
@@ -90,6 +105,26 @@ func computeStoreLocation(config Config) object.Digest {
 
 	machine := cmp.Or(strings.Join(current.HardwareAddresses, ","), string(bootID))
 	return object.ComputeDigest(protocol.Marshal([]string{machine, getDefaultName(), config.Name, current.Directory}))
+}
+
+// describeMachine returns protocol.EnrollRequest.Machine, without the parts that cannot be read.
+func describeMachine(config Config) (machine protocol.Machine) {
+	current, _ := inspectInstallation(config) // After an error, it has the other parts.
+	for _, id := range current.HardwareIDs {
+		machine.HardwareID = id
+	}
+	for _, address := range slices.Compact(current.HardwareAddresses) {
+		if parsed, err := net.ParseMAC(address); err == nil && len(machine.Adapters) < protocol.MaxAdapterCount {
+			machine.Adapters = append(machine.Adapters, [6]byte(parsed))
+		}
+	}
+	return machine
+}
+
+// isDescriptionOutdated reports whether the registry lacks the robot's present store location or machine.
+func (i *identity) isDescriptionOutdated(config Config) bool {
+	machine := describeMachine(config)
+	return i.StoreLocation != computeStoreLocation(config) || (!machine.IsZero() && !machine.Equal(i.Machine))
 }
 
 // getDefaultName returns the host name. The registry appends a suffix to a name that another robot holds.

@@ -60,7 +60,7 @@ func TestKnownIssueFileOfAnotherRepositoryOnAbsentRobotCrossesAgain(t *testing.T
 	robot.expectExpensivePull()
 }
 
-func TestKnownIssueCloneWithEqualAddressesSharesTheEntryOfItsOriginal(t *testing.T) {
+func TestKnownIssueCloneWithoutAnyDistinctHardwareSharesTheEntryOfItsOriginal(t *testing.T) {
 	s := startSite(t)
 	original := s.newRobot()
 	s.pushImage(followedTag, firstBuild)

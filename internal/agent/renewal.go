@@ -186,6 +186,8 @@ func (k *trustStore) renewIdentity(ctx context.Context) error {
 	request.AcceptsChanges, request.ConfirmedFloor, request.IsFirstOfProcess = true, current.ConfirmedFloor, !hasProcessEnrolled.Load()
 	if current.isDuplicate() {
 		request.StoreLocation = current.StoreLocation // The enrollment describes the other robot.
+	} else {
+		request.Machine = describeMachine(k.config)
 	}
 	signer := protocol.Signer{ClusterID: current.Enrollment.Trust.ClusterID, Key: current.getKey()}
 	config := k.config
@@ -203,6 +205,7 @@ func (k *trustStore) renewIdentity(ctx context.Context) error {
 func (k *trustStore) applyRenewal(request protocol.RenewalRequest, renewal protocol.Renewal) error {
 	hasProcessEnrolled.Store(true)
 	k.refusal.Store(nil)
+	k.config.Logger.Debug("renewed the robot's identity", "name", renewal.Robot, "has_stored_machine", renewal.HasStoredMachine)
 	if renewal.CounterFloor > request.ConfirmedFloor { // An unfinished restore may have refused the site token.
 		k.isSiteTokenRefused.Store(false)
 	}
@@ -221,8 +224,9 @@ func (i *identity) recordRenewal(request protocol.RenewalRequest, renewal protoc
 	if i.ConfirmedFloor >= i.getRevocationList().CounterFloor {
 		i.EarlierRevocations = nil
 	}
-	if renewal.Robot != "" {
-		i.Enrollment.Robot, i.StoreLocation = renewal.Robot, request.StoreLocation
+	i.Enrollment.Robot, i.StoreLocation = renewal.Robot, request.StoreLocation
+	if i.Machine = (protocol.Machine{}); renewal.HasStoredMachine {
+		i.Machine = request.Machine
 	}
 }
 

@@ -161,3 +161,44 @@ func TestKnownCopyNeverMakesTheOriginalADuplicate(t *testing.T) {
 	clone.stopAgent(syscall.SIGTERM)
 	s.requireRollout("second", original)
 }
+
+// writeHardwareID returns the flag of a machine with the given serial number.
+func (s *testSite) writeHardwareID(serialNumber string) string {
+	path := filepath.Join(s.TempDir(), "serial-number")
+	require.NoError(s, os.WriteFile(path, []byte(serialNumber), 0o600))
+	return "--hardware-id-file=" + path
+}
+
+func TestCloneWithEqualAddressesAndAnotherHardwareIDGetsItsOwnKey(t *testing.T) {
+	s := startSite(t)
+	original, originalFlag := s.newRobot(), s.writeHardwareID("1424219001")
+	s.pushImage(followedTag, firstBuild)
+	original.pullImage(followedTag, originalFlag)
+	clone := original.cloneRobot()
+	original.moveDataDirectory() // As on another machine, the clone does not see the original's directory.
+
+	clone.pullImage(followedTag, s.writeHardwareID("1424219002"))
+	original.pullImage(followedTag, originalFlag)
+	require.Len(t, s.getFleetStatus().Robots, 2)
+}
+
+func TestRevocationCoversAnEarlierDiskThatReportedItsHardwareIDAfterEnrolling(t *testing.T) {
+	s := startSite(t)
+	hardwareFlag, earlier := s.writeHardwareID("1424219001"), s.newRobot()
+	s.pushImage(followedTag, firstBuild)
+	earlier.startAgent("--follow", followedTag, "--name", "old").stopAgent(syscall.SIGTERM)
+	earlier.startAgent("--follow", followedTag, "--name", "old", hardwareFlag)
+	s.waitUntil("the registry has the hardware ID", func() bool {
+		log, _ := os.ReadFile(earlier.logPath)
+		return strings.Contains(string(log), "has_stored_machine=true")
+	})
+	earlier.stopAgent(syscall.SIGTERM)
+
+	s.newRobot().startAgent("--follow", followedTag, "--name", "new", hardwareFlag)
+	s.waitUntil("only the new disk is online", func() bool {
+		robots := s.getFleetStatus().Robots
+		return len(robots) == 2 && !robots[0].IsOffline && robots[1].IsOffline
+	})
+	require.Regexp(t, `(?m)^[0-9a-f]{16} .* old .*`, s.runAdmin("robot", "revoke", "new", "--site", "depot"))
+	require.Empty(t, s.getFleetStatus().Robots)
+}

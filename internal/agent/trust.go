@@ -48,7 +48,7 @@ type trustStore struct {
 func newTrustStore(config Config, enrolled *identity) *trustStore {
 	k := &trustStore{config: config}
 	k.current.Store(enrolled)
-	k.isUnconfirmed.Store(!enrolled.isDuplicate() && enrolled.StoreLocation != computeStoreLocation(config))
+	k.isUnconfirmed.Store(!enrolled.isDuplicate() && enrolled.isDescriptionOutdated(config))
 	k.config.Registry.GetClusterRoots = func() (current, all *x509.CertPool) { return k.current.Load().getClusterRoots() }
 	return k
 }

@@ -101,6 +101,7 @@ func addRobotFlags(command *cobra.Command, listenAddress string, logLevel slog.L
 	config := agent.Config{Version: releaseVersion}
 	flags := command.Flags()
 	flags.StringVar(&config.Name, "name", "", "robot name (default: the host name); the registry adds a suffix to a name that is taken")
+	flags.String("hardware-id-file", "", "file with the machine's serial number (default $WISP_HARDWARE_ID_FILE, or the firmware's UUID or the SoC's serial number)")
 	flags.StringVar(&config.ListenAddress, "listen", listenAddress, "HOST:PORT at which peers reach this robot")
 	flags.StringSliceVar(&config.Peers, "peers", nil, "comma-separated HOST:PORT addresses of robots of this site")
 	flags.StringVar(&config.Platform, "platform", "linux/"+runtime.GOARCH, "platform to select from a multi-platform image")
@@ -112,6 +113,7 @@ func addRobotFlags(command *cobra.Command, listenAddress string, logLevel slog.L
 		if err := verifyRobotFlags(config); err != nil {
 			return config, err
 		}
+		config.HardwareIDFile = getSetting(command, "hardware-id-file")
 		if config.Logger, err = installLogger(); err != nil {
 			return config, err
 		}

@@ -18,9 +18,10 @@ import (
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
-// variablesByFlag names the environment variable that each global flag overrides.
+// variablesByFlag names the environment variable that a flag overrides.
 var variablesByFlag = map[string]string{
 	"config-file": "WISP_CONFIG_FILE", "registry": "WISP_REGISTRY", "token-file": "WISP_TOKEN", "ca-file": "WISP_CA_FILE", "data-dir": "WISP_DATA_DIR",
+	"hardware-id-file": "WISP_HARDWARE_ID_FILE",
 }
 
 func addGlobalFlags(root *cobra.Command) {

@@ -121,4 +121,6 @@ type TokenInfo struct {
 	ExpiryTime int64 `cbor:"9,keyasint,omitempty" json:"expiry_unix_time,omitempty"`
 	// IsSuspended disables a restored token until ConfirmTokens, because it may have been revoked after the snapshot.
 	IsSuspended bool `cbor:"15,keyasint,omitempty" json:"is_suspended,omitempty"`
+	// RobotKey is the digest of the robot's public key. Only RevokeRobot sets it.
+	RobotKey object.Digest `cbor:"16,keyasint,omitzero" json:"robot_key,omitzero"`
 }

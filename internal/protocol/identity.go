@@ -63,11 +63,13 @@ type EnrollRequest struct {
 	TokenSeed object.Digest `cbor:"4,keyasint,omitzero"`
 	// StoreLocation identifies the machine and the data directory, and outlives the directory's content.
 	StoreLocation object.Digest `cbor:"5,keyasint,omitzero"`
-	// IsNewStore reports that the data directory has never been enrolled, so that the store of another robot with
-	// the same StoreLocation no longer exists.
+	// IsNewStore reports that the data directory has never been enrolled, so that it supersedes the other robots with
+	// the same StoreLocation.
 	IsNewStore bool `cbor:"6,keyasint,omitempty"`
 	// FollowedTags count the robot in rollouts until its first status report.
 	FollowedTags []Reference `cbor:"7,keyasint,omitempty"`
+	// Machine is zero in a request of release 3.
+	Machine Machine `cbor:"9,keyasint,omitzero"`
 	// Signature proves that the sender holds the private key. Sign sets it.
 	Signature []byte `cbor:"8,keyasint,omitempty"`
 	// Holdings is set by a robot that is enrolled already.
@@ -131,4 +133,6 @@ type Enrollment struct {
 	Update TrustUpdate `cbor:"7,keyasint,omitzero"`
 	// FormerNames are the other names at this site whose enrollments this one has replaced.
 	FormerNames []string `cbor:"8,keyasint,omitempty"`
+	// HasStoredMachine reports that the registry has stored EnrollRequest.Machine, as it does once all nodes are upgraded.
+	HasStoredMachine bool `cbor:"9,keyasint,omitempty"`
 }

@@ -12,7 +12,11 @@ var (
 	// RenewIdentity gives an enrolled robot a certificate from the newest robot CA. It also registers a robot that
 	// was removed, or that a restored backup lacks. The robot's key authenticates it, and the response holds no secret.
 	RenewIdentity = NewRoute[Signed[RenewalRequest], Renewal]("identity/renew", ScopePublic).WithRequestLimit(128 << 10).WithRequestIDHeader()
-	// RevokeRobot revokes a robot, and the site tokens of its site, because its disk holds one. It returns them all.
+	// ListRelatedRobots returns the unrevoked enrollments that have a name, an address or hardware in common with a robot.
+	// The likeliest disks of its machine come first.
+	ListRelatedRobots = NewRoute[RobotRequest, []RelatedRobot]("robots/related", ScopeAdmin)
+	// RevokeRobot revokes a robot, the earlier disks of its machine, and the site tokens of its site, because its disk holds
+	// one. It returns all of their tokens.
 	RevokeRobot = NewRoute[RobotRequest, []TokenInfo]("robots/revoke", ScopeAdmin).WithRequestIDHeader()
 	// RemoveRobot excludes a robot from fleet status and rollouts until it returns.
 	RemoveRobot = NewRoute[RobotRequest, Empty]("robots/remove", ScopeAdmin).WithRequestIDHeader()
@@ -124,13 +128,15 @@ type RenewalRequest struct {
 	FollowedTags  []Reference   `cbor:"4,keyasint,omitempty"`
 	// Revocations are the lists that the robot holds.
 	Revocations []Signed[RevocationList] `cbor:"5,keyasint,omitempty"`
-	// AcceptsChanges reports that the robot acts on Renewal.Robot and Renewal.IsEnrolledElsewhere, which release 2 ignores.
+	// AcceptsChanges is always set, because a node of release 3 otherwise takes the robot for one of release 2.
 	AcceptsChanges bool `cbor:"10,keyasint,omitempty"`
 	// ConfirmedFloor is the CounterFloor of the robot's latest enrollment or renewal.
 	ConfirmedFloor uint64 `cbor:"11,keyasint,omitempty"`
 	// IsFirstOfProcess is false once the process has enrolled or renewed. A robot that has replaced it since then runs at
 	// the same time, so it is not the same machine with another disk.
 	IsFirstOfProcess bool `cbor:"12,keyasint,omitempty"`
+	// Machine is as in EnrollRequest. Zero keeps the stored one.
+	Machine Machine `cbor:"13,keyasint,omitzero"`
 }
 
 // SignatureDomain implements Signable.
@@ -141,11 +147,12 @@ type Renewal struct {
 	Certificate []byte `cbor:"1,keyasint"`
 	// CounterFloor is the RevocationList.CounterFloor at which the registry has confirmed the robot.
 	CounterFloor uint64 `cbor:"2,keyasint,omitempty"`
-	// Robot is the name in Certificate, which changes if another robot has taken it. A node of release 2 omits it, and
-	// does not store RenewalRequest.StoreLocation.
+	// Robot is the name in Certificate, which changes if another robot has taken it.
 	Robot string `cbor:"10,keyasint,omitempty"`
 	// IsEnrolledElsewhere replaces Certificate if a later enrollment has given the key another site or name.
 	IsEnrolledElsewhere bool `cbor:"11,keyasint,omitempty"`
+	// HasStoredMachine is as in Enrollment.
+	HasStoredMachine bool `cbor:"12,keyasint,omitempty"`
 }
 
 // RobotRequest names a robot.

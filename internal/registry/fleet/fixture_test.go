@@ -24,7 +24,9 @@ type testFleet struct {
 }
 
 func newTestFleet(t testing.TB) *testFleet {
-	return openTestFleet(t, metadatatest.NewStore(t), "node")
+	store := metadatatest.NewStore(t)
+	require.NoError(t, store.Format.CompleteUpgrade(t.Context()))
+	return openTestFleet(t, store, "node")
 }
 
 func openTestFleet(t testing.TB, store *metadata.Store, nodeName string) *testFleet {

@@ -76,12 +76,14 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 	return s, store.Nodes.FollowNodes(ctx, s.activity.setNodes)
 }
 
-// RegisterRoutes serves status, rollouts and uplink settings.
+// RegisterRoutes serves status, rollouts, revocations of robots and uplink settings.
 func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.GetFleetStatus, s.GetStatus)
 	access.Register(router, protocol.GetRolloutStatus, s.getRolloutStatus)
 	access.Register(router, protocol.ChangeRollout, s.changeRollout)
 	access.Register(router, protocol.ChangeUplinkSettings, s.changeUplinkSettings)
+	access.Register(router, protocol.RevokeRobot, s.revokeRobot)
+	access.Register(router, protocol.ListRelatedRobots, s.listRelatedRobots)
 	access.Register(router, activityRoute, s.activity.listChanges)
 	router.Handle(telemetry.MetricsPattern, protocol.ScopeFleet, telemetry.NewMetricsHandler(s.readGauges))
 	router.ObserveRequests(s.meter.observeRequest)

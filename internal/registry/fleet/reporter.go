@@ -44,6 +44,7 @@ func (o grantOrder) compare(other grantOrder) int {
 type Reporter struct {
 	service        *Service
 	site, leaseKey string
+	leader         access.Principal
 
 	mutex   sync.Mutex
 	session sessionActivity
@@ -56,7 +57,7 @@ type Reporter struct {
 
 // OpenReporter starts the reports of the session that ctx belongs to. The caller closes the result.
 func (s *Service) OpenReporter(ctx context.Context, caller access.Principal, grant Grant, request protocol.LeaseRequest) *Reporter {
-	r := &Reporter{service: s, site: caller.Site, leaseKey: grant.Key, agents: agentCache{}}
+	r := &Reporter{service: s, site: caller.Site, leaseKey: grant.Key, leader: caller, agents: agentCache{}}
 	r.session.Order = grantOrder{Epoch: grant.Epoch, SessionCount: grant.SessionCount}
 	s.meter.getTraffic(ctx, caller).reporter.Store(r)
 	if request.IsDuplicate {
@@ -68,7 +69,11 @@ func (s *Service) OpenReporter(ctx context.Context, caller access.Principal, gra
 
 // CheckInstance fails with protocol.CodeConflict if a later process has had a lease with the token of caller. A data
 // directory has one process at a time, so the two processes run on copies of it. The lower instance keeps the key.
+// It also has the errors of checkSupersession.
 func (s *Service) CheckInstance(ctx context.Context, caller access.Principal, request protocol.LeaseRequest) error {
+	if err := s.checkSupersession(ctx, caller); err != nil {
+		return err
+	}
 	if request.Instance == 0 || request.IsDuplicate {
 		return nil
 	}
@@ -88,6 +93,19 @@ func (s *Service) CheckInstance(ctx context.Context, caller access.Principal, re
 		}
 	}
 	return nil
+}
+
+// checkSupersession fails with protocol.CodeUnauthenticated, which makes a robot renew its identity, if another key has taken
+// over the entry of caller. Leases and reports name robots, so a session needs a name of its own.
+func (s *Service) checkSupersession(ctx context.Context, caller access.Principal) error {
+	isSuperseded := func() bool { return s.store.Robots.IsTokenSuperseded(caller.Site, caller.Robot, caller.TokenID) }
+	if !isSuperseded() {
+		return nil
+	}
+	if err := s.store.Robots.SyncRobots(ctx); err != nil || !isSuperseded() { // Another node may have renewed it.
+		return err
+	}
+	return protocol.Errorf(protocol.CodeUnauthenticated, "another key has taken over the entry of robot %s of site %s: the robot must renew its identity", caller.Robot, caller.Site)
 }
 
 // ReportRefusal records the robots of a request that was refused the lease.
@@ -126,12 +144,15 @@ func (r *Reporter) HandleMessage(message protocol.LeaderMessage) {
 	r.publishSessionLocked()
 }
 
-// FollowUnlistedKeys sends protocol.RegistryMessage.UnlistedKeys whenever it changes, until ctx ends or send fails. A
-// follower makes no request of its own, so no refusal tells it that another robot has replaced its enrollment.
+// FollowUnlistedKeys sends protocol.RegistryMessage.UnlistedKeys whenever it changes, until ctx ends, send fails or the
+// leader is superseded. A follower makes no request of its own, so no refusal tells it that another robot has superseded it.
 func (r *Reporter) FollowUnlistedKeys(ctx context.Context, send func(context.Context, protocol.RegistryMessage) error) error {
 	var sent []protocol.KeyID
 	for {
 		keysChanged, robotsChanged := r.keysChanged.Wait(), r.service.store.Robots.RobotsChanged(r.site)
+		if err := r.service.checkSupersession(ctx, r.leader); err != nil {
+			return err
+		}
 		if keys := r.listUnlistedKeys(); !slices.Equal(keys, sent) {
 			if err := send(ctx, protocol.RegistryMessage{UnlistedKeys: &keys}); err != nil {
 				return err
@@ -153,7 +174,7 @@ func (r *Reporter) listUnlistedKeys() []protocol.KeyID {
 	defer r.mutex.Unlock()
 	keys, enrolled := []protocol.KeyID{}, r.service.store.Robots.ListRobots(r.site)
 	for name, report := range r.agents {
-		if robot, _ := findRobot(enrolled, name); report.keyID != 0 && (robot.KeyID != report.keyID || robot.IsRemoved && robot.IsDisplaced) {
+		if robot, _ := findRobot(enrolled, name); report.keyID != 0 && (robot.KeyID != report.keyID || robot.IsSuperseded) {
 			keys = append(keys, report.keyID)
 		}
 	}
@@ -220,7 +241,7 @@ func (s *Service) expandGroups(site string, groups []protocol.StatusGroup, agent
 			record, _ := findRobot(enrolled, name)
 			report.keyID = cmp.Or(report.keyID, record.KeyID) // Release 1 reports no key.
 			report.state, report.contactTime = state, now-int64(group.AbsentSeconds)
-			report.hasReturned = record.IsRemoved && record.KeyID == report.keyID && !state.IsOffline
+			report.hasReturned = record.IsRemoved && !record.IsSuperseded && record.KeyID == report.keyID && !state.IsOffline
 			reports[name] = report
 		}
 	}

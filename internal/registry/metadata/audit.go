@@ -94,6 +94,9 @@ func (s *AuditLog) buildAuditWrites(ctx context.Context, transaction kv.Transact
 func (s *AuditLog) describeOperation(operation kv.Operation) protocol.AuditChange {
 	table, name, _ := strings.Cut(operation.RecordKey(), "/")
 	change := protocol.AuditChange{Kind: auditedKinds[table], Name: name}
+	if robot, isRobot := operation.Value().(Robot); isRobot { // It is stored under its key.
+		change.Name = formatRobotName(robot.Site, robot.Name)
+	}
 	describer, isDescriber := operation.Value().(auditDescriber)
 	switch {
 	case change.Kind == "" || operation.IsRaw():
@@ -141,7 +144,7 @@ func (Version) describeWrite() string { return "" }
 func (t tokenState) describeWrite() string {
 	switch info := t.Info; {
 	case info.IsRevoked && info.Robot != "":
-		return "revoked, with robot " + formatRobotKey(info.Site, info.Robot)
+		return "revoked, with robot " + formatRobotName(info.Site, info.Robot)
 	case info.IsRevoked:
 		return "revoked"
 	case t.HasDeferredRevocation:

@@ -29,6 +29,7 @@ type conversion struct {
 func listConversions(s *Store) []conversion {
 	return []conversion{
 		{name: "site-access", convert: s.Sites.convertAccess},
+		{name: "robots", convert: s.Robots.convertRobots},
 	}
 }
 

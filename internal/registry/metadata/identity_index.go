@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -47,12 +46,8 @@ type identityIndex struct {
 	// revocationPushes has an element for each further session that should receive the latest revocation.
 	revocationPushes chan struct{}
 
-	mutex sync.RWMutex
-	// robots is keyed like the table, and the multimaps hold its keys.
-	robots           map[string]kv.Record[Robot]
-	robotsBySite     multimap[string, string]
-	robotsByKeyID    multimap[protocol.KeyID, string]
-	robotsByLocation multimap[object.Digest, string]
+	mutex  sync.RWMutex
+	robots robotIndex
 	// siteTokens maps the IDs of the unrevoked tokens that enroll robots to their sites.
 	siteTokens map[string]string
 	// revokedTokens maps token IDs to the revisions of their revocations. latestRevoked has the latest IDs, oldest first.
@@ -68,8 +63,7 @@ type identityIndex struct {
 
 func (s *RobotStore) openIdentityIndex(ctx context.Context) (err error) {
 	s.identities = &identityIndex{
-		robots: map[string]kv.Record[Robot]{}, robotsBySite: multimap[string, string]{}, robotsByKeyID: multimap[protocol.KeyID, string]{},
-		robotsByLocation: multimap[object.Digest, string]{}, siteTokens: map[string]string{}, revokedTokens: map[string]int64{},
+		robots: newRobotIndex(), siteTokens: map[string]string{}, revokedTokens: map[string]int64{},
 		revokedKeys: map[object.Digest]int64{}, revokedKeysBySite: multimap[string, object.Digest]{},
 		revokedNames: map[string]map[string]kv.Record[nameRevocation]{}, revocationPushes: make(chan struct{}, revocationPushCount),
 	}
@@ -95,26 +89,8 @@ func (s *RobotStore) openIdentityIndex(ctx context.Context) (err error) {
 func (x *identityIndex) observeRobot(record kv.Record[Robot]) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-
-	if previous, found := x.robots[record.Key]; found {
-		x.indexRobotLocked(previous, false)
-		delete(x.robots, record.Key)
-		x.siteChanged.Get(previous.Value.Site).Broadcast()
-	}
-	if record.Exists() {
-		record.Value.KeyID = protocol.ComputeKeyID(record.Value.PublicKey)
-		x.indexRobotLocked(record, true)
-		x.robots[record.Key] = record
-		x.siteChanged.Get(record.Value.Site).Broadcast()
-	}
-}
-
-func (x *identityIndex) indexRobotLocked(record kv.Record[Robot], isMember bool) {
-	robot := record.Value
-	x.robotsBySite.setMember(robot.Site, record.Key, isMember)
-	x.robotsByKeyID.setMember(robot.KeyID, record.Key, isMember)
-	if !robot.StoreLocation.IsZero() {
-		x.robotsByLocation.setMember(robot.StoreLocation, record.Key, isMember)
+	for _, site := range x.robots.applyChange(record) {
+		x.siteChanged.Get(site).Broadcast()
 	}
 }
 
@@ -195,113 +171,12 @@ func (x *identityIndex) buildRevocationList(site string) protocol.RevocationList
 // isKeyRevoked reports whether the site of robot must refuse its key. Release 1 revoked a key for one site, so the
 // revocation of a former enrollment does not affect other sites while the key's later enrollment is valid.
 func (s *RobotStore) isKeyRevoked(robot Robot) bool {
-	x, key := s.identities, object.ComputeDigest(robot.PublicKey)
-	token := s.store.Tokens.tokenMirror.Get(findLatestEnrollment(x.listPredecessors(robot, false), robot).Value.TokenID)
+	x, key := s.identities, robot.KeyDigest()
+	token := s.store.Tokens.tokenMirror.Get(x.findRecord(robot.PublicKey).Value.TokenID)
 
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	revokedCreationTime, isRevoked := x.revokedKeys[key]
 	hasLaterEnrollment := token.Exists() && !token.Value.Info.IsRevoked && token.Value.Info.UnixTime >= revokedCreationTime
 	return isRevoked && (!hasLaterEnrollment || slices.Contains(x.revokedKeysBySite[robot.Site], key))
-}
-
-// listByKeyLocked returns the enrollments of the key of robot. Release 1 left one for each of a key's names.
-func (x *identityIndex) listByKeyLocked(robot Robot) (records []kv.Record[Robot]) {
-	for _, key := range x.robotsByKeyID[robot.KeyID] {
-		if record := x.robots[key]; record.Value.hasKeyOf(robot) {
-			records = append(records, record)
-		}
-	}
-	return records
-}
-
-// listPredecessors returns the enrollments with the key of robot and, if isNewStore, the unremoved ones with its store location.
-// A removed disk that returns with another site or store location counts as a new store.
-func (x *identityIndex) listPredecessors(robot Robot, isNewStore bool) []kv.Record[Robot] {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-
-	robot.KeyID = protocol.ComputeKeyID(robot.PublicKey)
-	records := x.listByKeyLocked(robot)
-	// Without a move or rename, two running robots with one store location would displace each other indefinitely.
-	if latest := findLatestEnrollment(records, robot).Value; latest.IsRemoved && (latest.Site != robot.Site || latest.StoreLocation != robot.StoreLocation) {
-		isNewStore = true
-	}
-	for _, key := range x.robotsByLocation[robot.StoreLocation] {
-		if record := x.robots[key]; isNewStore && !record.Value.hasKeyOf(robot) && !record.Value.IsRemoved {
-			records = append(records, record)
-		}
-	}
-	return records
-}
-
-// listRobots returns the enrollments of site, sorted by name, that are the latest of their keys.
-func (x *identityIndex) listRobots(site string) []Robot {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-
-	robots := make([]Robot, 0, len(x.robotsBySite[site]))
-	for _, key := range x.robotsBySite[site] {
-		record := x.robots[key]
-		isNewer := func(other kv.Record[Robot]) bool { return other.Revision > record.Revision }
-		if len(x.robotsByKeyID[record.Value.KeyID]) == 1 || !slices.ContainsFunc(x.listByKeyLocked(record.Value), isNewer) {
-			_, record.Value.IsRevoked = x.revokedTokens[record.Value.TokenID]
-			robots = append(robots, record.Value)
-		}
-	}
-	slices.SortFunc(robots, func(left, right Robot) int { return cmp.Compare(left.Name, right.Name) })
-	return robots
-}
-
-// SyncRobots makes ListSites, ListRobots and IsKeyEnrolled reflect every change that completed before the call.
-func (s *RobotStore) SyncRobots(ctx context.Context) error {
-	if err := s.robotMirror.Sync(ctx); err != nil {
-		return err
-	}
-	return s.store.Tokens.tokenMirror.Sync(ctx)
-}
-
-// ListRobots returns the latest enrollments at site, sorted by name, including removed and revoked ones.
-func (s *RobotStore) ListRobots(site string) []Robot { return s.identities.listRobots(site) }
-
-// RobotsChanged returns a channel that is closed when the result of ListRobots may have changed.
-func (s *RobotStore) RobotsChanged(site string) <-chan struct{} {
-	return s.identities.siteChanged.Get(site).Wait()
-}
-
-// IsKeyEnrolled reports whether any site has an enrollment, in any state, of a key with the given ID.
-func (s *RobotStore) IsKeyEnrolled(id protocol.KeyID) bool {
-	s.identities.mutex.RLock()
-	defer s.identities.mutex.RUnlock()
-	return len(s.identities.robotsByKeyID[id]) > 0
-}
-
-// ListSites returns the sorted names of the sites that have an active robot or an unrevoked site token.
-func (s *RobotStore) ListSites() []string {
-	x := s.identities
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-
-	sites := slices.Collect(maps.Values(x.siteTokens))
-	for site, keys := range x.robotsBySite {
-		if slices.ContainsFunc(keys, x.isActiveLocked) {
-			sites = append(sites, site)
-		}
-	}
-	slices.Sort(sites)
-	return slices.Compact(sites)
-}
-
-// IsRobotActive reports whether site has a robot with the given name that is neither removed nor revoked.
-func (s *RobotStore) IsRobotActive(site, name string) bool {
-	s.identities.mutex.RLock()
-	defer s.identities.mutex.RUnlock()
-	key := formatRobotKey(site, name)
-	return s.identities.robots[key].Exists() && s.identities.isActiveLocked(key)
-}
-
-func (x *identityIndex) isActiveLocked(key string) bool {
-	robot := x.robots[key].Value
-	_, robot.IsRevoked = x.revokedTokens[robot.TokenID]
-	return robot.IsActive()
 }

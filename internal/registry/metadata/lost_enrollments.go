@@ -11,18 +11,12 @@ import (
 
 // This file handles robots whose latest enrollment the cluster has lost, through a restore or a forced quorum.
 
-// derivePatternsVersion sets the PatternsVersion of robot, an enrollment that replaces predecessors.
-func (s *RobotStore) derivePatternsVersion(ctx context.Context, robot *Robot, predecessors []kv.Record[Robot]) error {
+// derivePatternsVersion sets the PatternsVersion of robot, which follows previous, the record of the same key.
+func (s *RobotStore) derivePatternsVersion(ctx context.Context, robot *Robot, previous kv.Record[Robot]) error {
 	floor, err := s.store.Counters.GetCounterFloor(ctx)
-	robot.PatternsVersion = floor
-	for _, predecessor := range predecessors {
-		if !robot.hasKeyOf(predecessor.Value) {
-			continue
-		}
-		robot.PatternsVersion = max(robot.PatternsVersion, predecessor.Value.PatternsVersion)
-		if !slices.Equal(robot.Repositories, predecessor.Value.Repositories) {
-			robot.PatternsVersion++
-		}
+	robot.PatternsVersion = max(floor, previous.Value.PatternsVersion)
+	if previous.Exists() && !slices.Equal(robot.Repositories, previous.Value.Repositories) {
+		robot.PatternsVersion++
 	}
 	return err
 }
@@ -43,8 +37,8 @@ type nameRevocation struct {
 	// CounterFloor is the one at the revocation. It exceeds the Robot.PatternsVersion of each enrollment that was lost by
 	// then, but not that of a replacement.
 	CounterFloor uint64 `cbor:"1,keyasint"`
-	// PeerFloor is the value in protocol.RevocationList.Names. It is the latest CounterFloor at which all nodes were
-	// upgraded, because the certificate that release 2 gives a replacement has no version.
+	// PeerFloor is the value in protocol.RevocationList.Names. It is below CounterFloor if the name was revoked while a
+	// node of release 2 ran, because the certificate that such a node gave a replacement has no version.
 	PeerFloor uint64 `cbor:"2,keyasint,omitempty"`
 }
 
@@ -70,15 +64,11 @@ func (s *RobotStore) prepareNameRevocation(ctx context.Context, transaction *kv.
 	if err := cmp.Or(protocol.ValidateName("site", request.Site), protocol.ValidateName("robot", request.Robot)); err != nil {
 		return false, false, err
 	}
-	table, key := s.getNameRevocationTable(), formatRobotKey(request.Site, request.Robot)
-	stored, storedErr := kv.GetForUpdate(ctx, transaction, table, key)
-	version, versionErr := s.store.Format.GetCommonFormatVersion(ctx)
-	revocation := nameRevocation{CounterFloor: floor}
-	if version >= Release3FormatVersion {
-		revocation.PeerFloor = floor
-	}
+	table, key := s.getNameRevocationTable(), formatRobotName(request.Site, request.Robot)
+	stored, err := kv.GetForUpdate(ctx, transaction, table, key)
+	revocation := nameRevocation{CounterFloor: floor, PeerFloor: floor}
 	transaction.Then = append(transaction.Then, table.Put(key, revocation.mergeWith(stored.Value)))
-	return true, stored.Value.CounterFloor < floor, cmp.Or(storedErr, versionErr)
+	return true, stored.Value.CounterFloor < floor, err
 }
 
 // recoverNameRevocations repeats those of list that the cluster has lost.
@@ -88,7 +78,7 @@ func (s *RobotStore) recoverNameRevocations(ctx context.Context, list protocol.R
 		if floor <= known[name] {
 			continue
 		}
-		if _, err := s.getNameRevocationTable().Update(ctx, formatRobotKey(list.Site, name), nameRevocation{CounterFloor: floor, PeerFloor: floor}.mergeWith); err != nil {
+		if _, err := s.getNameRevocationTable().Update(ctx, formatRobotName(list.Site, name), nameRevocation{CounterFloor: floor, PeerFloor: floor}.mergeWith); err != nil {
 			return err
 		}
 	}
@@ -108,7 +98,7 @@ func mergeNameRevocations(restored, other []protocol.MetadataRecord) []protocol.
 // checkNameRevocation fails if the name of robot, whose key is not registered under it, is revoked. It then revokes token
 // and thereby the key, so that peers refuse it too. Otherwise it makes that a condition of transaction.
 func (s *RobotStore) checkNameRevocation(ctx context.Context, transaction *kv.Transaction, robot Robot, token kv.Record[tokenState]) error {
-	revocation, err := kv.GetForUpdate(ctx, transaction, s.getNameRevocationTable(), formatRobotKey(robot.Site, robot.Name))
+	revocation, err := kv.GetForUpdate(ctx, transaction, s.getNameRevocationTable(), formatRobotName(robot.Site, robot.Name))
 	if err != nil || robot.PatternsVersion >= revocation.Value.CounterFloor {
 		return err
 	}

@@ -12,33 +12,30 @@ import (
 // ErrEnrolledElsewhere refuses the renewal of an enrollment that a later one of the same key has replaced.
 var ErrEnrolledElsewhere = protocol.Errorf(protocol.CodeUnauthenticated, "its key has another name or site")
 
-// renewal is what ConfirmRobot has read.
+// renewal is an enrollment that a robot's key authorizes. Its robot starts with the site, name and patterns of the certificate.
 type renewal struct {
-	protocol.RenewalRequest
-	transaction kv.Transaction
-	// robot has the site, name and patterns of the certificate.
-	robot Robot
-	token kv.Record[tokenState]
-	// holder has the name of robot. latest is the last written of predecessors, which have its key.
-	holder, latest kv.Record[Robot]
-	predecessors   []kv.Record[Robot]
+	enrollment
+	request protocol.RenewalRequest
 	// lossFloor is the counter floor if the cluster has lost writes and the certificate is trusted, and otherwise 0.
 	lossFloor uint64
 }
 
-// findEnrollment returns the record that the robot's token belongs to. A displaced robot has another name in it.
-func (r *renewal) findEnrollment() (_ Robot, isRegistered bool) {
-	if r.token.Exists() && r.latest.Value.TokenID == r.token.Value.Info.ID {
-		return r.latest.Value, true
+// isRegistered reports whether the robot's token belongs to the current record of its key: as its latest token, or as an
+// earlier one for the same site and name.
+func (r *renewal) isRegistered() bool {
+	if !r.token.Exists() || !r.previous.Exists() {
+		return false
 	}
-	return r.holder.Value, r.token.Exists() && r.holder.Value.hasKeyOf(r.robot) && r.token.Value.Info.Robot == r.robot.Name
+	stored, token := r.previous.Value, r.token.Value.Info
+	hasSameName := stored.Site == r.robot.Site && stored.Name == r.robot.Name && token.Robot == r.robot.Name
+	return stored.TokenID == token.ID || hasSameName
 }
 
 // ConfirmRobot makes robot and the token of request the only enrollment of its key, and returns that. The token must be
 // enrolled already, unless the cluster has lost writes and isCertified, meaning that a trusted robot CA has certified robot.
 func (s *RobotStore) ConfirmRobot(ctx context.Context, robot Robot, request protocol.RenewalRequest, isCertified bool) (Robot, error) {
 	return kv.RetryOnConflict(func() (Robot, error) {
-		r := &renewal{RenewalRequest: request, robot: robot}
+		r := &renewal{enrollment: enrollment{robot: robot}, request: request}
 		if err := s.loadRenewal(ctx, r, isCertified); err != nil {
 			return Robot{}, err
 		}
@@ -58,23 +55,21 @@ func (s *RobotStore) loadRenewal(ctx context.Context, r *renewal, isCertified bo
 	if err != nil {
 		return err
 	}
-	if r.predecessors, err = s.listPredecessors(ctx, r.robot, false); err != nil {
+	if err := s.beginEnrollment(ctx, &r.enrollment); err != nil {
 		return err
 	}
-	if r.token, err = s.getRobotToken(ctx, &r.transaction, r.robot, r.TokenHash); err != nil {
-		return err
-	}
-	r.latest = findLatestEnrollment(r.predecessors, r.robot)
-	r.holder, err = kv.GetForUpdate(ctx, &r.transaction, s.robots, formatRobotKey(r.robot.Site, r.robot.Name))
+	r.token, err = s.getRobotToken(ctx, &r.transaction, r.robot, r.request.TokenHash)
 	return err
 }
 
 func (s *RobotStore) authorizeRenewal(ctx context.Context, r *renewal) error {
 	refusal := fmt.Sprintf("robot %s of site %s is not enrolled in this registry", r.robot.Name, r.robot.Site)
-	switch _, isRegistered := r.findEnrollment(); {
-	case isRegistered:
+	switch {
+	case r.isRegistered():
 		return nil
-	case r.token.Exists() && r.latest.Exists() && r.ConfirmedFloor >= r.lossFloor:
+	case r.token.Revision > r.indexRevision:
+		return kv.ErrConflict // The index may lack the record that was written with the token.
+	case r.token.Exists() && r.previous.Exists() && r.request.ConfirmedFloor >= r.lossFloor:
 		return fmt.Errorf("%s: %w", refusal, ErrEnrolledElsewhere)
 	case r.lossFloor == 0:
 		return protocol.Errorf(protocol.CodeUnauthenticated, "%s", refusal)
@@ -82,41 +77,35 @@ func (s *RobotStore) authorizeRenewal(ctx context.Context, r *renewal) error {
 	return s.checkNameRevocation(ctx, &r.transaction, r.robot, r.token)
 }
 
-func (s *RobotStore) commitRenewal(ctx context.Context, r *renewal) (confirmed Robot, err error) {
-	confirmed = r.robot
-	stored, isRegistered := r.findEnrollment()
+func (s *RobotStore) commitRenewal(ctx context.Context, r *renewal) (Robot, error) {
+	stored, isRegistered := r.previous.Value, r.isRegistered()
 	hasLaterPatterns := r.lossFloor != 0 && r.robot.hasLaterPatterns(stored)
-	if stored.hasKeyOf(r.robot) && !hasLaterPatterns { // An earlier certificate must not widen the patterns.
-		confirmed.Repositories, confirmed.PatternsVersion = stored.Repositories, stored.PatternsVersion
+	isSameSite := r.previous.Exists() && stored.Site == r.robot.Site
+	if isSameSite && !hasLaterPatterns { // An earlier certificate must not widen the patterns.
+		r.robot.Repositories, r.robot.PatternsVersion = stored.Repositories, stored.PatternsVersion
+	}
+
+	isListed := isRegistered && stored.IsActive()
+	if !isListed {
+		// The robot has its earlier disk again, or was wiped after the backup.
+		holder := s.identities.findNameHolder(r.robot.Site, r.robot.Name).Value
+		r.replacesStore = holder.hasStoreOf(r.robot) && !holder.hasKeyOf(r.robot) && (r.request.IsFirstOfProcess || !isRegistered)
 	}
 	if isRegistered {
-		confirmed.Address, confirmed.StoreLocation = stored.Address, cmp.Or(confirmed.StoreLocation, stored.StoreLocation)
+		r.robot.Address, r.robot.StoreLocation = stored.Address, cmp.Or(r.robot.StoreLocation, stored.StoreLocation)
 	}
-	if confirmed.Name, err = s.chooseRenewedName(ctx, r); err != nil {
-		return confirmed, err
-	}
-	if confirmed.Name != r.robot.Name && !r.AcceptsChanges {
-		return confirmed, protocol.Errorf(protocol.CodeConflict, "another robot of site %s has the name %s", r.robot.Site, r.robot.Name)
+	if isListed {
+		r.robot.Name = stored.Name
+	} else {
+		r.robot.Name = s.chooseRobotName(&r.enrollment)
 	}
 
-	if isRegistered && !hasLaterPatterns && !r.token.Value.IsRetired && !stored.IsRemoved && len(r.predecessors) == 1 && confirmed.StoreLocation == stored.StoreLocation {
-		r.transaction.IgnoresRestore = true
-		_, err = s.commitRobotRequest(ctx, r.transaction, stored)
+	isCurrent := isListed && !hasLaterPatterns && !r.token.Value.IsRetired && len(r.records) == 1
+	if isCurrent && r.robot.StoreLocation == stored.StoreLocation && r.robot.Machine.Equal(stored.Machine) {
+		r.transaction.If, r.transaction.IgnoresRestore = append(r.transaction.If, s.robots.IfUnchanged(r.previous)), true
+		_, err := s.commitRobotRequest(ctx, r.transaction, stored)
 		return stored, err
 	}
-	_, err = s.commitEnrollment(ctx, r.transaction, &confirmed, r.token.Value, r.predecessors)
-	return confirmed, err
-}
-
-func (s *RobotStore) chooseRenewedName(ctx context.Context, r *renewal) (string, error) {
-	stored, isRegistered := r.findEnrollment()
-	isSameMachine := r.holder.Value.StoreLocation == r.robot.StoreLocation && !r.robot.StoreLocation.IsZero()
-	switch {
-	case isRegistered && !stored.IsRemoved:
-		return stored.Name, nil
-	// The robot has its earlier disk again, or was wiped after the backup.
-	case isSameMachine && (r.IsFirstOfProcess || !isRegistered):
-		return r.robot.Name, nil
-	}
-	return s.chooseRobotName(ctx, &r.transaction, r.robot, r.predecessors)
+	_, err := s.commitEnrollment(ctx, &r.enrollment)
+	return r.robot, err
 }

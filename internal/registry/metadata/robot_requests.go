@@ -19,7 +19,7 @@ type requestIDHash [8]byte
 func (s *RobotStore) commitRobotRequest(ctx context.Context, transaction kv.Transaction, robot Robot) (isDuplicate bool, err error) {
 	if requestID := access.GetRequestID(ctx); requestID != "" {
 		table, digest := kv.NewTable[[]requestIDHash](s.db, "robot-requests"), object.ComputeDigest([]byte(requestID))
-		recorded, err := kv.GetForUpdate(ctx, &transaction, table, object.ComputeDigest(robot.PublicKey).Hex())
+		recorded, err := kv.GetForUpdate(ctx, &transaction, table, robot.KeyDigest().Hex())
 		if err != nil || slices.Contains(recorded.Value, requestIDHash(digest[:])) {
 			return err == nil, err
 		}

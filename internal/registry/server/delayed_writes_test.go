@@ -27,6 +27,7 @@ var routesWithoutRequestID = []string{
 	"ping", "node/readiness", "resolve", "trust", "trust/chain", "tags/list", "tags/history", "tags/describe", "images/list", "diff", "tokens/list", "audit",
 	"cluster/status", "cluster/check-metadata", "fsck", "retention/list", "fleet/status", "rollout/status", "backup/metadata", "backup/objects",
 	"backup/confirm", "backup/pin", "plan", "plan/compare", "plan/get", "descriptor", "page", "manifest-diff", "segments", "lease/check", "standby", "push/missing",
+	"robots/related",
 	// They store content that nothing references.
 	"push/upload", "push/release",
 	// Epochs and step numbers order their writes, and a collection may run at any time.

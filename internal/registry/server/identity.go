@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/x509"
@@ -45,6 +46,7 @@ func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) 
 		return enrollment, err
 	}
 	enrollment = protocol.Enrollment{Site: robot.Site, Robot: robot.Name, Token: token, FormerNames: robot.FormerNames, Update: n.Metadata.Trust.GetTrustUpdate(robot.Site)}
+	enrollment.HasStoredMachine = !robot.Machine.IsZero()
 	enrollment.Trust = n.credentials.Trust.ApplyChain(enrollment.Update.Chain)
 	for _, peer := range n.Metadata.Robots.ListRobots(robot.Site) {
 		if peer.IsActive() && peer.Address != "" && peer.Name != robot.Name && !slices.Contains(robot.FormerNames, peer.Name) {
@@ -67,7 +69,7 @@ func validateEnrollRequest(caller access.Principal, request protocol.EnrollReque
 	if err := validateFollowedTags(request.FollowedTags); err != nil {
 		return err
 	}
-	return protocol.ValidateName("robot", request.Robot)
+	return cmp.Or(request.Machine.Validate(), protocol.ValidateName("robot", request.Robot))
 }
 
 func validateFollowedTags(tags []protocol.Reference) error {
@@ -99,18 +101,22 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 	isCertified := transport.VerifyChain([]*x509.Certificate{leaf}, roots) == nil
 	robot := metadata.NewRobot(leaf.Subject.OrganizationalUnit[0], protocol.EnrollRequest{
 		Robot: leaf.Subject.CommonName, PublicKey: leaf.RawSubjectPublicKeyInfo, StoreLocation: request.StoreLocation, FollowedTags: request.FollowedTags,
+		Machine: request.Machine,
 	})
 	robot.Repositories = leaf.Subject.Organization
 	robot.PatternsVersion, _ = strconv.ParseUint(leaf.Subject.SerialNumber, 10, 64) // It is absent for 0.
+	if !request.AcceptsChanges {                                                    // It would ignore another name, and store an absent certificate.
+		return renewal, protocol.Errorf(protocol.CodeInvalid, "robot %s runs release 2, which this registry does not serve: upgrade its agent", robot.Name)
+	}
 	robot, err = n.Metadata.Robots.ConfirmRobot(ctx, robot, request, isCertified)
-	if errors.Is(err, metadata.ErrEnrolledElsewhere) && request.AcceptsChanges {
+	if errors.Is(err, metadata.ErrEnrolledElsewhere) {
 		return protocol.Renewal{IsEnrolledElsewhere: true}, nil
 	}
 	if err != nil {
 		return renewal, err
 	}
 
-	renewal.Robot = robot.Name
+	renewal.Robot, renewal.HasStoredMachine = robot.Name, !robot.Machine.IsZero()
 	renewal.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, robot.Repositories, robot.PatternsVersion, leaf.PublicKey)
 	return renewal, err
 }
@@ -142,5 +148,5 @@ func verifyRenewalRequest(signed protocol.Signed[protocol.RenewalRequest], clust
 	if len(request.Revocations) > protocol.MaxRevocationListCount {
 		return request, nil, protocol.Errorf(protocol.CodeInvalid, "%d revocation lists exceed the limit of %d", len(request.Revocations), protocol.MaxRevocationListCount)
 	}
-	return request, leaf, validateFollowedTags(request.FollowedTags)
+	return request, leaf, cmp.Or(request.Machine.Validate(), validateFollowedTags(request.FollowedTags))
 }

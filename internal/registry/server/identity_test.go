@@ -12,7 +12,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func generateKey(t *testing.T) ed25519.PrivateKey {
@@ -39,9 +38,12 @@ func (e enroller) enrollRobot(key ed25519.PrivateKey, request protocol.EnrollReq
 }
 
 func renewIdentity(t *testing.T, cluster *servertest.Cluster, key ed25519.PrivateKey, enrollment protocol.Enrollment, lists ...protocol.Signed[protocol.RevocationList]) error {
-	request := protocol.RenewalRequest{Certificate: enrollment.Certificate, TokenHash: protocol.HashToken(enrollment.Token), Revocations: lists}
+	request := protocol.RenewalRequest{Certificate: enrollment.Certificate, TokenHash: protocol.HashToken(enrollment.Token), Revocations: lists, AcceptsChanges: true}
 	signer := protocol.Signer{ClusterID: cluster.Configs[0].ClusterID, Key: key}
-	_, err := client.Call(t.Context(), cluster.NewClient(""), protocol.RenewIdentity, protocol.Sign(signer, request))
+	renewal, err := client.Call(t.Context(), cluster.NewClient(""), protocol.RenewIdentity, protocol.Sign(signer, request))
+	if renewal.IsEnrolledElsewhere {
+		return metadata.ErrEnrolledElsewhere
+	}
 	return err
 }
 
@@ -118,12 +120,13 @@ func TestRenamedMovedAndWipedRobotsKeepOneEnrollment(t *testing.T) {
 
 	moved := harbor.enrollRobot(key, request)
 	require.Equal(t, []string{"harbor/new"}, listActiveRobots(t, cluster))
-	require.ErrorContains(t, renewIdentity(t, cluster, key, original), "is not enrolled")
+	require.ErrorIs(t, renewIdentity(t, cluster, key, original), metadata.ErrEnrolledElsewhere)
 
 	request.IsNewStore = true
 	require.Equal(t, "new", harbor.enrollRobot(generateKey(t), request).Robot)
 	require.Equal(t, []string{"harbor/new"}, listActiveRobots(t, cluster))
-	require.Error(t, checkToken(t, cluster, moved.Token))
+	_, err = cluster.NewClient(moved.Token).OpenSession(t.Context(), protocol.LeaseRequest{})
+	requireCode(t, protocol.CodeUnauthenticated, err)
 
 	// The store that was taken for wiped still exists, and must not replace its successor in turn.
 	request.IsNewStore = false
@@ -187,8 +190,8 @@ func TestRenewalNeedsKeyAndCertificate(t *testing.T) {
 	require.Empty(t, servertest.CallRoute(t, admin, protocol.RevokeRobot, revocation))
 }
 
-// renewAcceptingChanges renews as a current agent does, and returns the robot's name.
-func renewAcceptingChanges(t *testing.T, cluster *servertest.Cluster, key ed25519.PrivateKey, enrollment protocol.Enrollment) string {
+// renewName renews a robot's identity, and returns the robot's name.
+func renewName(t *testing.T, cluster *servertest.Cluster, key ed25519.PrivateKey, enrollment protocol.Enrollment) string {
 	request := protocol.RenewalRequest{Certificate: enrollment.Certificate, TokenHash: protocol.HashToken(enrollment.Token), AcceptsChanges: true}
 	signer := protocol.Signer{ClusterID: cluster.Configs[0].ClusterID, Key: key}
 	return servertest.CallRoute(t, cluster.NewClient(""), protocol.RenewIdentity, protocol.Sign(signer, request)).Robot
@@ -205,7 +208,9 @@ func TestDisplacedRobotReturnsWithItsKeyUnlessRevoked(t *testing.T) {
 	require.Equal(t, []string{"depot/robot", "harbor/robot"}, listActiveRobots(t, cluster))
 
 	depot.enrollRobot(generateKey(t), request)
-	requireCode(t, protocol.CodeConflict, renewIdentity(t, cluster, key, first)) // An agent of release 2 takes no other name.
+	release2Request := protocol.Sign(protocol.Signer{ClusterID: cluster.Configs[0].ClusterID, Key: key}, protocol.RenewalRequest{Certificate: first.Certificate, TokenHash: protocol.HashToken(first.Token)})
+	_, err := client.Call(t.Context(), cluster.NewClient(""), protocol.RenewIdentity, release2Request)
+	require.ErrorContains(t, err, "upgrade its agent")
 	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: "depot", Robot: "robot"})
 	require.ErrorContains(t, renewIdentity(t, cluster, key, first), "is revoked")
 }
@@ -215,13 +220,13 @@ func TestRobotWhoseNameARestoreHasReturnedGetsASuffix(t *testing.T) {
 	cluster, key := servertest.Start(t, 1), generateKey(t)
 	depot, store := newEnroller(t, cluster, "depot"), cluster.Nodes[0].Metadata
 	replacement := depot.enrollRobot(key, protocol.EnrollRequest{Robot: "picker"})
-	_, err := store.KV.Commit(t.Context(), kv.Transaction{Then: []kv.Operation{kv.NewTable[metadata.Robot](store.KV, "robots").Delete("depot/picker")}})
+	_, err := store.KV.Commit(t.Context(), kv.Transaction{Then: []kv.Operation{kv.NewTable[metadata.Robot](store.KV, "robots").DeleteAll()}})
 	require.NoError(t, err)
 	depot.enrollRobot(generateKey(t), protocol.EnrollRequest{Robot: "picker"})
 	require.NoError(t, store.Counters.AdvanceCounters(t.Context(), 1000))
 
-	name := renewAcceptingChanges(t, cluster, key, replacement)
-	require.Equal(t, name, renewAcceptingChanges(t, cluster, key, replacement), "the first answer was lost")
+	name := renewName(t, cluster, key, replacement)
+	require.Equal(t, name, renewName(t, cluster, key, replacement), "the first answer was lost")
 	require.Equal(t, []string{"depot/picker", "depot/" + name}, listActiveRobots(t, cluster))
 	require.NoError(t, checkToken(t, cluster, replacement.Token))
 }
@@ -240,115 +245,4 @@ func TestRevokedEnrollmentAtAFormerSiteAffectsOnlyThatSite(t *testing.T) {
 	harbor := newEnroller(t, cluster, "harbor")
 	_, err = client.Call(t.Context(), harbor.registry, protocol.Enroll, request.Sign(key, harbor.token))
 	require.ErrorContains(t, err, "is revoked")
-}
-
-func TestRevocationCoversEarlierDisksUnderAnyNameAndSite(t *testing.T) {
-	t.Parallel()
-	cluster, namesakeKey := servertest.Start(t, 1), generateKey(t)
-	depot, harbor := newEnroller(t, cluster, "depot"), newEnroller(t, cluster, "harbor")
-	buildRequest := func(name string, location byte, isNewStore bool) protocol.EnrollRequest {
-		return protocol.EnrollRequest{Robot: name, StoreLocation: object.Digest{location}, IsNewStore: isNewStore}
-	}
-	namesake := depot.enrollRobot(namesakeKey, buildRequest("robot", 9, true))
-
-	firstKey, secondKey, thirdKey := generateKey(t), generateKey(t), generateKey(t)
-	first := depot.enrollRobot(firstKey, buildRequest("robot", 1, true))
-	depot.enrollRobot(secondKey, buildRequest("robot", 1, true))
-	second := depot.enrollRobot(secondKey, buildRequest("renamed", 2, false))
-	harbor.enrollRobot(thirdKey, buildRequest("renamed", 2, true))
-	harbor.enrollRobot(thirdKey, buildRequest("moved", 3, false))
-
-	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: "harbor", Robot: "moved"})
-	require.ErrorContains(t, renewIdentity(t, cluster, firstKey, first), "is revoked")
-	require.ErrorContains(t, renewIdentity(t, cluster, secondKey, second), "is revoked")
-	require.NoError(t, renewIdentity(t, cluster, namesakeKey, namesake))
-}
-
-func TestRevocationCoversDisksThatWereRemovedBeforeTheirReplacement(t *testing.T) {
-	t.Parallel()
-	require.ErrorContains(t, renewAfterRevokingReplacement(t, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{1}, IsNewStore: true}), "is revoked")
-}
-
-// renewAfterRevokingReplacement removes a robot with store location 1. It enrolls replacement at another site, renames
-// and revokes that, and returns the error of the removed robot's renewal.
-func renewAfterRevokingReplacement(t *testing.T, replacement protocol.EnrollRequest) error {
-	cluster := servertest.Start(t, 1)
-	depot, harbor, admin := newEnroller(t, cluster, "depot"), newEnroller(t, cluster, "harbor"), cluster.NewClient(cluster.AdminToken)
-	earlierKey, laterKey, unrelatedKey := generateKey(t), generateKey(t), generateKey(t)
-	earlier := depot.enrollRobot(earlierKey, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{1}, IsNewStore: true})
-	unrelated := depot.enrollRobot(unrelatedKey, protocol.EnrollRequest{Robot: "unrelated", StoreLocation: object.Digest{9}, IsNewStore: true})
-	for _, name := range []string{"robot", "unrelated"} {
-		servertest.CallRoute(t, admin, protocol.RemoveRobot, protocol.RobotRequest{Site: "depot", Robot: name})
-	}
-	harbor.enrollRobot(laterKey, replacement)
-	harbor.enrollRobot(laterKey, protocol.EnrollRequest{Robot: "renamed", StoreLocation: object.Digest{2}})
-
-	servertest.CallRoute(t, admin, protocol.RevokeRobot, protocol.RobotRequest{Site: "harbor", Robot: "renamed"})
-	require.NoError(t, renewIdentity(t, cluster, unrelatedKey, unrelated))
-	return renewIdentity(t, cluster, earlierKey, earlier)
-}
-
-func TestRevocationCoversDisksThatWereReplacedWithAnAdapter(t *testing.T) {
-	t.Parallel()
-	cluster := servertest.Start(t, 1)
-	depot, admin := newEnroller(t, cluster, "depot"), cluster.NewClient(cluster.AdminToken)
-	enrollAndRemove := func(location byte) (renew func() error) {
-		key := generateKey(t)
-		enrollment := depot.enrollRobot(key, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{location}, IsNewStore: true})
-		servertest.CallRoute(t, admin, protocol.RemoveRobot, protocol.RobotRequest{Site: "depot", Robot: "robot"})
-		return func() error { return renewIdentity(t, cluster, key, enrollment) }
-	}
-	renewFirst, renewSecond, key := enrollAndRemove(1), enrollAndRemove(2), generateKey(t)
-	depot.enrollRobot(key, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{3}, IsNewStore: true})
-	depot.enrollRobot(key, protocol.EnrollRequest{Robot: "renamed", StoreLocation: object.Digest{4}})
-	renewLaterNamesake := enrollAndRemove(5)
-
-	servertest.CallRoute(t, admin, protocol.RevokeRobot, protocol.RobotRequest{Site: "depot", Robot: "renamed"})
-	require.ErrorContains(t, renewFirst(), "is revoked")
-	require.ErrorContains(t, renewSecond(), "is revoked")
-	require.NoError(t, renewLaterNamesake())
-}
-
-func TestRevocationCoversDisksThatTheirReplacementDidNotLink(t *testing.T) {
-	t.Parallel()
-	// Without IsNewStore, an enrollment links no disk, like one through a node of release 2.
-	require.ErrorContains(t, renewAfterRevokingReplacement(t, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{1}}), "is revoked")
-}
-
-func TestKnownIssueRevocationMissesADiskWithAnotherSiteAndAdapter(t *testing.T) {
-	t.Parallel()
-	err := renewAfterRevokingReplacement(t, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{3}, IsNewStore: true})
-	testenv.ExpectFailure(t, err != nil, "the earlier disk renewed its identity")
-}
-
-func TestEarlierDiskTakesItsEntryBackAfterAMoveOrRename(t *testing.T) {
-	t.Parallel()
-	for site, request := range map[string]protocol.EnrollRequest{
-		"harbor": {Robot: "robot", StoreLocation: object.Digest{1}}, "depot": {Robot: "renamed", StoreLocation: object.Digest{2}},
-	} {
-		cluster, firstKey, secondKey := servertest.Start(t, 1), generateKey(t), generateKey(t)
-		original, current := newEnroller(t, cluster, "depot"), newEnroller(t, cluster, site)
-		for _, key := range []ed25519.PrivateKey{firstKey, secondKey} {
-			original.enrollRobot(key, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{1}, IsNewStore: true})
-		}
-		second := current.enrollRobot(secondKey, request)
-		current.enrollRobot(firstKey, request)
-		require.Equal(t, []string{site + "/" + request.Robot}, listActiveRobots(t, cluster))
-
-		servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: site, Robot: request.Robot})
-		require.ErrorContains(t, renewIdentity(t, cluster, secondKey, second), "is revoked")
-	}
-}
-
-func TestRevocationOmitsAFormerNamesakeAtAnotherSite(t *testing.T) {
-	t.Parallel()
-	cluster, originalKey, spareKey := servertest.Start(t, 1), generateKey(t), generateKey(t)
-	depot, admin := newEnroller(t, cluster, "depot"), cluster.NewClient(cluster.AdminToken)
-	original := depot.enrollRobot(originalKey, protocol.EnrollRequest{Robot: "picker", StoreLocation: object.Digest{1}, IsNewStore: true})
-	servertest.CallRoute(t, admin, protocol.RemoveRobot, protocol.RobotRequest{Site: "depot", Robot: "picker"})
-	depot.enrollRobot(spareKey, protocol.EnrollRequest{Robot: "picker", StoreLocation: object.Digest{2}, IsNewStore: true})
-	newEnroller(t, cluster, "harbor").enrollRobot(spareKey, protocol.EnrollRequest{Robot: "packer", StoreLocation: object.Digest{3}})
-
-	servertest.CallRoute(t, admin, protocol.RevokeRobot, protocol.RobotRequest{Site: "harbor", Robot: "packer"})
-	require.NoError(t, renewIdentity(t, cluster, originalKey, original))
 }

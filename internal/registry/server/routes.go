@@ -36,7 +36,6 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.GetTrust, n.getTrust)
 	access.Register(router, protocol.GetTrustChain, n.getTrustChain)
 	access.Register(router, protocol.RenewIdentity, n.renewIdentity)
-	access.Register(router, protocol.RevokeRobot, store.Robots.RevokeRobot)
 	access.Register(router, protocol.RemoveRobot, withEmptyResponse(store.Robots.RemoveRobot))
 	access.Register(router, protocol.AddNode, withEmptyResponse(n.addNode))
 	access.Register(router, protocol.DrainNode, withEmptyResponse(n.drainNode))

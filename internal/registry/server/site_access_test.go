@@ -21,7 +21,7 @@ func TestLatestPatternsOfASiteSurviveLostWrites(t *testing.T) {
 			return store.Trust.GetTrustUpdate("depot").Revocations
 		}
 		requireAccess := func(returned protocol.Signed[protocol.RevocationList], expected []string) {
-			request := protocol.RenewalRequest{Certificate: enrollment.Certificate, TokenHash: protocol.HashToken(enrollment.Token), Revocations: []protocol.Signed[protocol.RevocationList]{returned}}
+			request := protocol.RenewalRequest{Certificate: enrollment.Certificate, TokenHash: protocol.HashToken(enrollment.Token), Revocations: []protocol.Signed[protocol.RevocationList]{returned}, AcceptsChanges: true}
 			servertest.CallRoute(t, cluster.NewClient(""), protocol.RenewIdentity, protocol.Sign(protocol.Signer{ClusterID: cluster.Configs[0].ClusterID, Key: key}, request))
 			require.Equal(t, expected, servertest.CallRoute(t, admin, protocol.ChangeSiteAccess, protocol.SiteAccessChange{Site: "depot"}).Repositories.List())
 		}

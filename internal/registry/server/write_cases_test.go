@@ -95,7 +95,7 @@ var writeCases = map[string]func(*writeFixture) testWrite{
 		key := generateKey(f.t)
 		enrollment := f.enrollKey(key)
 		signer := protocol.Signer{ClusterID: f.Configs[0].ClusterID, Key: key}
-		renewal := protocol.Sign(signer, protocol.RenewalRequest{Certificate: enrollment.Certificate, TokenHash: protocol.HashToken(enrollment.Token)})
+		renewal := protocol.Sign(signer, protocol.RenewalRequest{Certificate: enrollment.Certificate, TokenHash: protocol.HashToken(enrollment.Token), AcceptsChanges: true})
 		return testWrite{send: bindWrite(f, protocol.RenewIdentity, renewal), supersede: bindChange(f, protocol.RemoveRobot, f.getRobot())}
 	},
 	"robots/remove": func(f *writeFixture) testWrite {

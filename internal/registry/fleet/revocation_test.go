@@ -1,0 +1,83 @@
+package fleet
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// buildDisk describes an offline key that was in use from creationTime to lastUseTime. Adapter 0 stands for none.
+func buildDisk(name string, adapter byte, creationTime, lastUseTime int64) observedRobot {
+	robot := metadata.Robot{Name: name, CreationTime: creationTime, Machine: protocol.Machine{HardwareID: 1}}
+	if adapter != 0 {
+		robot.Machine.Adapters = [][6]byte{{0, adapter}}
+	}
+	return observedRobot{Robot: robot, lastUseTime: lastUseTime}
+}
+
+func TestHardwareIDSelectsEarlierDisksUnlessSeveralMachinesHaveIt(t *testing.T) {
+	t.Parallel()
+	robot, earlier := buildDisk("robot", 1, 100, 200), buildDisk("earlier", 1, 10, 50)
+	online, lostInRestore := buildDisk("online", 1, 10, 300), buildDisk("lost", 2, 10, 10)
+	online.isOnline, lostInRestore.isUseUnknown = true, true
+	withoutAdapter := buildDisk("none", 0, 10, 20)
+
+	for name, test := range map[string]struct {
+		others   []observedRobot
+		expected []string
+	}{
+		"the same adapter":              {[]observedRobot{earlier}, []string{"earlier"}},
+		"another adapter":               {[]observedRobot{earlier, buildDisk("first", 2, 1, 9)}, []string{"earlier", "first"}},
+		"a spare disk in between":       {[]observedRobot{buildDisk("spare", 1, 120, 130)}, []string{"spare"}},
+		"a later disk":                  {[]observedRobot{earlier, buildDisk("later", 1, 210, 300)}, []string{"earlier"}},
+		"a robot that is online":        {[]observedRobot{earlier, online}, nil},
+		"a robot that ran concurrently": {[]observedRobot{buildDisk("peer", 2, 10, 150)}, nil},
+		"contacts that a restore lost":  {[]observedRobot{lostInRestore}, nil},
+		"a series enrolled one by one":  {[]observedRobot{buildDisk("first", 2, 10, 20), buildDisk("second", 3, 30, 40)}, nil},
+		"a series without adapters":     {[]observedRobot{withoutAdapter, withoutAdapter, withoutAdapter, withoutAdapter, withoutAdapter}, nil},
+	} {
+		var actual []string
+		for _, disk := range selectEarlierDisks(robot, test.others) {
+			actual = append(actual, disk.Name)
+		}
+		require.Equal(t, test.expected, actual, name)
+	}
+}
+
+func TestRevocationListsButSparesAnOnlineRobotWithTheSameHardwareID(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	peer, stolen := newTestRobot("depot", "peer"), newTestRobot("depot", "stolen")
+	for _, robot := range []testRobot{peer, stolen} {
+		request := protocol.EnrollRequest{Robot: robot.Robot, Machine: protocol.Machine{HardwareID: 1}}
+		_, _, err := f.store.Robots.EnrollRobot(t.Context(), protocol.TokenInfo{Site: "depot"}, request.Sign(robot.key, ""))
+		require.NoError(t, err)
+	}
+	f.openSession(peer, 1).HandleMessage(buildReport(buildState(1), peer))
+	f.flushReports()
+
+	request := protocol.RobotRequest{Site: "depot", Robot: "stolen"}
+	revoked, err := f.revokeRobot(t.Context(), request)
+	require.NoError(t, err)
+	require.Len(t, revoked, 1)
+	related, err := f.listRelatedRobots(t.Context(), request)
+	require.NoError(t, err)
+	require.Len(t, related, 1)
+	require.Equal(t, []any{"peer", true, []string{"hardware ID"}}, []any{related[0].Name, related[0].IsOnline, related[0].SharedFacts})
+}
+
+func TestSessionOfASupersededLeaderEnds(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	leader := f.addRobot("leader")
+	session, result := f.openSession(leader, 1), make(chan error)
+	go func() {
+		result <- session.FollowUnlistedKeys(t.Context(), func(context.Context, protocol.RegistryMessage) error { return nil })
+	}()
+	f.addRobot("leader")
+	require.True(t, protocol.HasCode(<-result, protocol.CodeUnauthenticated))
+}
