@@ -52,7 +52,7 @@ A clone with the same disk, name and hardware identifiers sends what its origina
 If a clone then enrolls at another site, the registry sees what it would see of a moved robot. A moved robot must not regain its former site without a site
 token, so the original needs one too.
 
-Not inherent: clones that differ in an identifier which the agent does not compare, such as the firmware's UUID, or whose MAC addresses release 1 did not record.
+Clones with different hardware IDs separate at their first start. [robot-identity.md](robot-identity.md#what-is-inherent) has the full argument, and the limits of a revocation.
 
 ## Tokens of release 1 reach every repository
 

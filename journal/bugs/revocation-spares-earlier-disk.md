@@ -12,7 +12,7 @@
 
 **Test.** `TestRevocationCoversEarlierDisksUnderAnyNameAndSite`.
 
-**Still open** (`TestKnownIssueRevocationMissesADiskWithAnotherSiteAndAdapter`). A new disk with other MAC addresses at another site sends exactly what a new robot
+**Closed** by [hardware IDs](../robot-identity.md) (`TestRevocationCoversADiskWithAnotherSiteAndAdapter`). Release 3 left this remainder: A new disk with other MAC addresses at another site sends exactly what a new robot
 sends, so no rule can link it. A new disk with a new name shares only its MAC addresses. Those do not identify a robot: adapters and spare computers move between robots,
 and a wrong link [locks out a working one for good](revoked-spare-locks-out-repaired-robot.md). The stored digest also covers the name, so existing records could not be
 compared. In both cases the earlier disk keeps its own entry in `fleet status`, under which it can be revoked.

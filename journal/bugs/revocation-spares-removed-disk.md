@@ -10,6 +10,6 @@
 
 **Cost.** One more write in such an enrollment. One more key in a displaced record.
 
-**Not fixable.** A replacement with another key, store location and site shares at most a name with the removed robot, and unrelated sites use the same names. Following the name would revoke their robots for good. A node of release 2 that also handles the rename overwrites the only common value.
+**Closed** by [hardware IDs](../robot-identity.md). It had been called not fixable, for this reason: A replacement with another key, store location and site shares at most a name with the removed robot, and unrelated sites use the same names. Following the name would revoke their robots for good. A node of release 2 that also handles the rename overwrites the only common value.
 
-**Test.** `TestRevocationCoversDisksThatWereRemovedBeforeTheirReplacement`, `TestRevocationCoversDisksThatWereReplacedWithAnAdapter`, `TestRevocationCoversDisksThatTheirReplacementDidNotLink`, `TestKnownIssueRevocationMissesADiskWithAnotherSiteAndAdapter`.
+**Test.** `TestRevocationCoversDisksThatWereRemovedBeforeTheirReplacement`, `TestRevocationCoversDisksThatWereReplacedWithAnAdapter`, `TestRevocationCoversDisksThatTheirReplacementDidNotLink`, `TestRevocationCoversADiskWithAnotherSiteAndAdapter`.

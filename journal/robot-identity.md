@@ -1,0 +1,62 @@
+# Robots are stored by their keys
+
+## The problem
+
+A robot's identity was its key, but its record was stored under `SITE/NAME`. A wiped robot that took its name back therefore had to move the former record,
+retire its token and link it, and one enrollment could write 40 records of other keys. Each wrong guess about which disk replaced which damaged another robot
+([new-robot-evicts-running-robot](bugs/new-robot-evicts-running-robot.md)), and each missing link spared a disk in a revocation
+([revocation-spares-removed-disk](bugs/revocation-spares-removed-disk.md)). The only evidence was a digest of MAC addresses, host name, `--name` and path, so a new
+disk with a new name, or with a new adapter at another site, looked like another robot, and a clone with equal MAC addresses like its original.
+
+## The design
+
+There is one record for each key, and a request that a key signs writes only that record and that key's tokens. The record states what the robot has claimed:
+
+- A name, with a generation above that of every other key that has had the name.
+- A store location, with the highest generation there, or the next one if the store is new.
+- Its earlier claims, but only those that concern another key, and at most eight.
+- Its machine: a hardware ID and up to four MAC addresses. The first hardware ID stays, so a stolen robot cannot detach itself from its other disks.
+
+Listings derive the rest. A key whose name or store has a higher generation elsewhere is superseded: it is not listed, but its record and token are untouched.
+Leases and reports name robots, so its sessions are refused until it renews, which needs only its key and always succeeds. Agents of release 3 already react that way.
+
+A record with a followed tag, a hardware ID and two adapters takes 213 bytes with its key (`TestRecordOfARobotIsSmall`), so 21 MB for 100,000 robots. Tokens and request IDs are separate records, as before.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| Who holds a name? | A table from names to keys; unique names that are never reassigned; generations | Generations. The table costs a second record for each robot, and a robot would again write what belongs to another. Unique names break the promise that a wiped robot keeps its name |
+| What orders two claims? | etcd revisions; clocks; a counter for each name and location | Counters. A restore loses revisions, and no promise may depend on a clock |
+| Two enrollments take one name at once | Let the loser renew; a lock for each site; 1,024 lock records | The last. Thirty robots with one host name would otherwise start with equal names and restart. A lock for each site serializes unrelated names |
+| A superseded key's token | Refuse it everywhere; refuse only sessions | Only sessions, which also covers downloads. A check in each authentication would need a second mirror to be current |
+| Where do converted records go? | A new table; the same table | The same. Two tables have two watches, so a node could see the deletion before the write, and a collection in between would miss the robot's versions |
+| Beside nodes of release 3 | Write both formats; refuse enrollments; write only theirs | Only theirs, in `robot_release3.go`, which still displaces other records. They ignore a second format, so it would be stale |
+
+Hardware IDs are not stored in that phase. Release 3 keeps unknown fields when it rewrites a record, also when it gives the name to another key, so the new robot would inherit the ID.
+The answer says that nothing was stored, and the agent repeats it at its next start. The links that release 3 wrote stay in the converted records, because the claims behind them are lost.
+
+## Hardware IDs in a revocation
+
+Revoking every key with the robot's hardware ID was rejected: firmware often has placeholders, or one value for a whole series, and several agents can run on one machine.
+The agent drops known placeholders, but no list is complete. Listing such keys without revoking any was rejected too, because it leaves the default unsafe.
+
+One machine runs one disk at a time. So the ID selects nothing if the registry has evidence against that (`selectEarlierDisks`), and otherwise selects the keys that were last used before the named one.
+Revoking a stolen former disk therefore spares the present one. Whatever stays valid and shares a fact with the robot is listed, with its command.
+Contact times come from the nodes' clocks. A wrong one can move a key from the revoked to the listed ones or, if the ID is also a duplicate, the other way.
+
+## What is inherent
+
+**Exact copies.** An agent's messages are a function of its disk, its configuration, the identifiers that it can read, and random numbers. A copy for which the first three are equal
+sends, with the same probabilities, what the original would send after a restart. Any rule that gives the copy a new key at its start therefore also gives one to a restarted original.
+A counter that the registry advances at each start would expose the second copy that connects, but equally a robot whose disk was restored from an image, which sends the same requests and must keep its one entry.
+Only running at once distinguishes copies, and both the LAN and the registry detect that. `TestKnownIssueCloneWithoutAnyDistinctHardwareSharesTheEntryOfItsOriginal` shows the limit.
+
+**A disk without a common fact.** If the machine has no hardware ID, or the earlier disk never reported it, a new disk with another adapter and name sends what a new robot sends. No rule can revoke one and spare the other.
+
+**An unknown duplicate ID.** Two machines with one ID, of which the first was last used before the second enrolled, send what one machine with a new disk and adapter sends.
+The revocation then covers both, because a missed disk is the worse error, and prints both keys. The first machine must enroll again with a new key.
+
+## Not changed
+
+A report still lists a removed robot again ([running-removed-robot-is-listed-again](bugs/running-removed-robot-is-listed-again.md)). That concerns the age of reports, not identity.
