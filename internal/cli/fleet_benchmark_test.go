@@ -59,7 +59,7 @@ func startLargeFleet(b *testing.B, tagCount int) *largeFleet {
 	var writes []kv.Operation
 	for index := range benchmarkSiteCount * robotsPerSite {
 		robot := buildRobot(index)
-		writes = append(writes, kv.NewTable[metadata.Robot](store.KV, "robots").Put(robot.Site+"/"+robot.Name, robot))
+		writes = append(writes, kv.NewTable[metadata.Robot](store.KV, "robots").Put(robot.KeyDigest().Hex()[:32], robot))
 	}
 	for batch := range slices.Chunk(writes, kv.MaxTransactionSize) {
 		_, err := store.KV.Commit(b.Context(), kv.Transaction{Then: batch})

@@ -105,9 +105,6 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 	})
 	robot.Repositories = leaf.Subject.Organization
 	robot.PatternsVersion, _ = strconv.ParseUint(leaf.Subject.SerialNumber, 10, 64) // It is absent for 0.
-	if !request.AcceptsChanges {                                                    // It would ignore another name, and store an absent certificate.
-		return renewal, protocol.Errorf(protocol.CodeInvalid, "robot %s runs release 2, which this registry does not serve: upgrade its agent", robot.Name)
-	}
 	robot, err = n.Metadata.Robots.ConfirmRobot(ctx, robot, request, isCertified)
 	if errors.Is(err, metadata.ErrEnrolledElsewhere) {
 		return protocol.Renewal{IsEnrolledElsewhere: true}, nil

@@ -208,9 +208,6 @@ func TestDisplacedRobotReturnsWithItsKeyUnlessRevoked(t *testing.T) {
 	require.Equal(t, []string{"depot/robot", "harbor/robot"}, listActiveRobots(t, cluster))
 
 	depot.enrollRobot(generateKey(t), request)
-	release2Request := protocol.Sign(protocol.Signer{ClusterID: cluster.Configs[0].ClusterID, Key: key}, protocol.RenewalRequest{Certificate: first.Certificate, TokenHash: protocol.HashToken(first.Token)})
-	_, err := client.Call(t.Context(), cluster.NewClient(""), protocol.RenewIdentity, release2Request)
-	require.ErrorContains(t, err, "upgrade its agent")
 	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: "depot", Robot: "robot"})
 	require.ErrorContains(t, renewIdentity(t, cluster, key, first), "is revoked")
 }
