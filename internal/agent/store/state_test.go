@@ -12,7 +12,7 @@ func FuzzDecodeState(f *testing.F) {
 	image := Image{Reference: "robot:stable", Version: [32]byte{1}, Manifest: [32]byte{2}, Sequence: 3}
 	for _, held := range []HeldManifest{image.getHeldManifest(), {[32]byte{4}, [32]byte{5}}, {image.Version, [32]byte{5}}, {[32]byte{4}, image.Manifest}} {
 		valid := newState()
-		valid.setPointer(Image{Reference: image.Reference, Version: held.Version, Manifest: held.Manifest, Sequence: 2})
+		require.NoError(f, valid.setPointer(Image{Reference: image.Reference, Version: held.Version, Manifest: held.Manifest, Sequence: 2}))
 		seed, err := durable.EncodeJSON(valid)
 		require.NoError(f, err)
 		f.Add(seed)
@@ -28,7 +28,10 @@ func FuzzDecodeState(f *testing.F) {
 		if active := decoded.Pointers[image.Reference].Active; !active.Version.IsZero() && active.getHeldManifest() != image.getHeldManifest() {
 			expected = active
 		}
-		decoded.setPointer(image)
+		if err := decoded.setPointer(image); err != nil {
+			require.ErrorIs(t, err, ErrWithdrawn)
+			return
+		}
 		require.Equal(t, image, decoded.Pointers[image.Reference].Current)
 		actual, err := decoded.resolveImage(image.Reference)
 		require.NoError(t, err)
