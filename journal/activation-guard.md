@@ -43,6 +43,9 @@ A pull now ends its download at a rollback, by the same test as a followed tag, 
 version. Such a robot now counts as behind in `wisp_tag_robots_behind` and `up_to_date_count`. It still counts as ready in `rollout wait`,
 because an operator with manual activation waits for that before `wisp activate`; `--active` waits for the activation.
 
+A pause returns a site without a working robot to the tag's version, so its robots stop reporting the failure. The page counted them from the keys
+that the pause stores, but showed them as ready. The same keys now mark their rows. Storing each failure's text too would let the tag's record grow with the fleet.
+
 ## Tests
 
 `TestNoOperationStartsAnIncompleteOrWithdrawnVersion` applies random operations to a real store, and compares each activation and each hook with
