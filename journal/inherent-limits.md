@@ -39,7 +39,7 @@ a program that is still filling the filesystem would take that space too. `TestK
 A robot that has received no message since a retirement is in the same state as one whose keys were never retired, and that one must accept
 images from peers and archives without an uplink. Only an expiry could separate the two. That needs a trusted clock, which robots lack, and would stop offline sites.
 
-`TestKnownIssueRobotWithoutUplinkAndPeersTrustsARetiredKey` shows it. Not inherent: [removing a node does not retire its key](bugs/removed-node-keeps-signing-key.md).
+`TestKnownIssueRobotWithoutUplinkAndPeersTrustsARetiredKey` shows it. The same holds for [the keys of a removed node](node-keys.md#what-is-inherent).
 
 ## The state of a silent site is unknown
 

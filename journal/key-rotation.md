@@ -11,7 +11,7 @@ rotation cannot wait for every robot. The options were judged by reasoning.
 | The previous signing key | Every node holds it, so whoever stole it could announce a successor |
 | An offline update key, replaced by each rotation | Chosen |
 
-A rotation and a retirement add 4,225 bytes to the chain. A lease request states how much of the chain and which revocation list
+A rotation and a retirement add 4,225 bytes to the chain, or more with [a key for each node](node-keys.md). A lease request states how much of the chain and which revocation list
 the robot has, and the decision carries the rest. A change ends the session, and the leader keeps its lease and opens another.
 That needs no further message type, costs nothing while idle, and sends again any tag that arrived before its key.
 

@@ -39,4 +39,4 @@ Node CPU seconds for a one-file push of 180,000 files, on a loaded machine, with
   Checking the bases too would refuse plans with a described base, and would end a running download when retention deletes its base.
 - A robot that was revoked after the newest snapshot [can read after a restore](bugs/restore-readmits-revoked-token.md) until another returns the revocation.
 - A removed node's directory holds the signing key until a rotation. Keys for each node would need a revocation list that reaches every robot,
-  which is what a rotation does. `wisp cluster remove` says so.
+  which is what a rotation does. [They were built later](node-keys.md).

@@ -172,7 +172,8 @@ func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Obj
 		return err
 	}
 	r.trustStore = newTrustStore(config, enrolled)
-	config.Registry.Token, config.Registry.GetClusterRoots = r.enrollment.Token, r.trustStore.config.Registry.GetClusterRoots
+	config.Registry = r.trustStore.config.Registry
+	config.Registry.Token = r.enrollment.Token
 	if r.registry, err = client.New(config.Registry); err != nil {
 		return err
 	}
@@ -180,7 +181,7 @@ func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Obj
 		ListenAddress: config.ListenAddress, Certificate: enrolled.buildCertificate(), Roots: roots, StaticPeers: config.Peers,
 		AddressFile: filepath.Join(getStateDirectory(config.DataDirectory), peerAddressFile), Logger: config.Logger,
 		Objects: objects, HasObject: objects.HasObject, ReportCorrupt: objects.ReportCorrupt,
-		HandleNamesake: r.trustStore.handleNamesake, IsDuplicate: r.trustStore.isDuplicate,
+		HandleNamesake: r.trustStore.handleNamesake, IsDuplicate: r.trustStore.isDuplicate, VerifyIssuer: r.trustStore.verifyPeerIssuer,
 		GetTrustChain: func() protocol.TrustChain { return r.trustStore.GetUpdate().Chain }, HandleTrustChain: r.trustStore.applyChain,
 	})
 	if err == nil {

@@ -91,7 +91,7 @@ func (i *identity) enrollRobot(ctx context.Context, config Config) (*identity, e
 		next.KeySeed, next.NextKeySeed, next.IsKeyChangeOptional, name = i.NextKeySeed, nil, false, cmp.Or(config.Name, getDefaultName())
 	}
 
-	config.Registry.GetClusterRoots = i.getClusterRoots
+	config.Registry.GetClusterRoots, config.Registry.VerifyNode = i.getClusterRoots, i.verifyNode
 	request := next.buildEnrollRequest(config, name)
 	var err error
 	if request.Holdings, err = i.describeHoldings(config.DataDirectory); err != nil {

@@ -52,6 +52,10 @@ type identity struct {
 	IsKeyChangeOptional bool `cbor:"21,keyasint,omitempty"`
 	// Machine is the latest that the registry has stored for the robot.
 	Machine protocol.Machine `cbor:"22,keyasint,omitzero"`
+	// RevokedNodeKeys and EnrolledKeys are the unions of those of all verified revocation lists. Enrollment.Trust has none of
+	// the former as a signing key.
+	RevokedNodeKeys []protocol.NodeKey        `cbor:"60,keyasint,omitempty"`
+	EnrolledKeys    []protocol.RobotKeyPrefix `cbor:"61,keyasint,omitempty"`
 
 	// isUnsaved reports that the identity has changed since it was read.
 	isUnsaved bool
@@ -125,6 +129,7 @@ func decodeIdentity(data []byte) (*identity, error) {
 			return nil, errors.New("the certificate does not match the key")
 		}
 	}
+	decoded.revokeNodeKeys(decoded.getRevocationList()) // An agent of release 3 stores the list, but does not apply this part.
 	return &decoded, nil
 }
 

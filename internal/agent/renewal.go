@@ -104,7 +104,8 @@ func (k *trustStore) needsEnrollment() bool {
 
 func (k *trustStore) needsRenewal() bool {
 	current := k.current.Load()
-	return k.isUnconfirmed.Load() || !current.hasNewestCertificate() || current.ConfirmedFloor < current.getRevocationList().CounterFloor
+	hasCurrentCertificate := current.hasNewestCertificate() && current.hasEndorsedCertificate()
+	return k.isUnconfirmed.Load() || !hasCurrentCertificate || current.ConfirmedFloor < current.getRevocationList().CounterFloor
 }
 
 func (k *trustStore) updateIdentity(ctx context.Context) error {
@@ -284,6 +285,7 @@ func (r *robot) publishAgentOnce() {
 	current := r.trustStore.current.Load()
 	r.coordinator.Publish(func(self *site.Member) {
 		self.Agent = protocol.AgentInfo{Version: r.trustStore.config.Version, Platform: r.trustStore.config.Platform, IsDuplicate: current.isDuplicate()}
+		self.Agent.FeatureLevel = protocol.CurrentFeatureLevel
 		self.KeyID = protocol.ComputeKeyID(protocol.EncodeRobotKey(current.getKey()))
 	})
 }

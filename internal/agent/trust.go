@@ -50,6 +50,7 @@ func newTrustStore(config Config, enrolled *identity) *trustStore {
 	k.current.Store(enrolled)
 	k.isUnconfirmed.Store(!enrolled.isDuplicate() && enrolled.isDescriptionOutdated(config))
 	k.config.Registry.GetClusterRoots = func() (current, all *x509.CertPool) { return k.current.Load().getClusterRoots() }
+	k.config.Registry.VerifyNode = func(leaf *x509.Certificate) error { return k.current.Load().verifyNode(leaf) }
 	return k
 }
 
@@ -95,19 +96,21 @@ func (i *identity) getRevocationList() protocol.RevocationList {
 	return list
 }
 
-// applyUpdate does not modify the slices or maps of i. A list replaces the relayed one only if it is newer, has a newer signing
-// key or is from the registry, so that robots do not pass lists back and forth.
+// applyUpdate does not modify the slices or maps of i. A list replaces the relayed one only if it is from the registry
+// or prefersList holds, so that robots do not pass lists back and forth.
 func (i *identity) applyUpdate(update protocol.TrustUpdate, isFromRegistry bool) {
 	enrollment := &i.Enrollment
 	previousNumber := enrollment.Trust.Number
 	if enrollment.Trust = enrollment.Trust.ApplyChain(update.Chain); enrollment.Trust.Number > previousNumber {
 		enrollment.Update.Chain = slices.Concat(enrollment.Update.Chain, update.Chain[previousNumber:enrollment.Trust.Number])
 	}
+	enrollment.Trust = enrollment.Trust.RetireKeys(i.RevokedNodeKeys)
 	list, err := update.Revocations.Verify(enrollment.Trust)
 	if err != nil || list.Site != enrollment.Site {
 		return
 	}
 
+	i.revokeNodeKeys(list)
 	i.RevokedKeys = slices.Concat(i.RevokedKeys, slices.DeleteFunc(list.Keys, i.isRevoked))
 	for name, floor := range list.Names {
 		merged := map[string]uint64{}
@@ -119,16 +122,26 @@ func (i *identity) applyUpdate(update protocol.TrustUpdate, isFromRegistry bool)
 		earlier := append(slices.Clone(i.EarlierRevocations), enrollment.Update.Revocations)
 		i.EarlierRevocations = earlier[:min(len(earlier), protocol.MaxRevocationListCount-1)]
 	}
-	hasNewerKey := isSignedByNewestKey(update.Revocations, enrollment.Trust) && !isSignedByNewestKey(enrollment.Update.Revocations, enrollment.Trust)
-	if list.IsNewerThan(relayed) || hasNewerKey && !relayed.IsNewerThan(list) || isFromRegistry {
+	if isFromRegistry || i.prefersList(update.Revocations, list) {
 		enrollment.Update.Revocations = update.Revocations
 	}
 }
 
-func isSignedByNewestKey(list protocol.Signed[protocol.RevocationList], trust protocol.Trust) bool {
-	trust.SigningKeys = trust.SigningKeys[:1]
-	_, err := list.Verify(trust)
-	return err == nil
+// prefersList orders all lists, so that the robots of a site agree on one: by their age, then by their keys, of which the
+// newest come first. A list of a revoked node comes last, because that node may have claimed any age.
+func (i *identity) prefersList(signed protocol.Signed[protocol.RevocationList], list protocol.RevocationList) bool {
+	trust, relayed := i.Enrollment.Trust, i.Enrollment.Update.Revocations
+	isRevoked, isRelayedRevoked := i.isSignedByRevokedNode(signed), i.isSignedByRevokedNode(relayed)
+	switch relayedList := i.getRevocationList(); {
+	case isRevoked != isRelayedRevoked:
+		return isRelayedRevoked
+	case list.IsNewerThan(relayedList):
+		return true
+	case relayedList.IsNewerThan(list):
+		return false
+	default:
+		return signed.FindSigningKey(trust) < relayed.FindSigningKey(trust)
+	}
 }
 
 // modifyIdentity persists new keys before they are used, because records that they verify are persisted too.
@@ -154,7 +167,8 @@ func (k *trustStore) modifyIdentity(modify func(*identity)) error {
 func (k *trustStore) logChange(previous, next identity) {
 	previous.Enrollment.Update.Revocations = next.Enrollment.Update.Revocations
 	if !slices.Equal(protocol.Marshal(next), protocol.Marshal(previous)) {
-		k.config.Logger.Info("updated the robot's credentials", "trust_number", next.Enrollment.Trust.Number, "revoked_robot_count", len(next.RevokedKeys))
+		k.config.Logger.Info("updated the robot's credentials", "trust_number", next.Enrollment.Trust.Number, "revoked_robot_count", len(next.RevokedKeys),
+			"revoked_node_key_count", len(next.RevokedNodeKeys))
 	}
 }
 
@@ -172,7 +186,7 @@ func (k *trustStore) followPeers(ctx context.Context) {
 		var retry <-chan time.Time
 		for _, member := range k.mesh.Members() {
 			var update protocol.TrustUpdate
-			if protocol.Unmarshal(member.States[trustTopic], &update) != nil || update.Subtract(k.GetUpdate().Version()) == nil {
+			if protocol.Unmarshal(member.States[trustTopic], &update) != nil || isIncluded(update, k.GetUpdate()) {
 				continue
 			}
 			if err := k.modifyIdentity(func(next *identity) { next.applyUpdate(update, false) }); err != nil {
@@ -186,4 +200,9 @@ func (k *trustStore) followPeers(ctx context.Context) {
 		case <-retry:
 		}
 	}
+}
+
+// isIncluded reports whether known has all of update, with the same signatures.
+func isIncluded(update, known protocol.TrustUpdate) bool {
+	return len(update.Chain) <= len(known.Chain) && slices.Equal(update.Revocations.Signature, known.Revocations.Signature)
 }

@@ -22,7 +22,7 @@ import (
 
 func init() {
 	registerGroup("cluster", "Run a local registry cluster, or inspect any cluster and change its nodes",
-		newClusterUpCommand, newClusterStatusCommand, newAddNodeCommand, newDrainNodeCommand, newRemoveNodeCommand)
+		newClusterUpCommand, newClusterStatusCommand, newAddNodeCommand, newDrainNodeCommand, newRemoveNodeCommand, newReplaceNodeCommand)
 }
 
 func newClusterUpCommand() *cobra.Command {
@@ -117,6 +117,9 @@ func describeNode(node protocol.NodeStatus) string {
 	if node.StorageError != "" {
 		details = append(details, node.StorageError)
 	}
+	if node.KeyError != "" {
+		details = append(details, node.KeyError)
+	}
 	if node.Metadata.LastDamage != "" {
 		details = append(details, "found damaged metadata at "+node.Metadata.LastDamage)
 	}
@@ -145,6 +148,9 @@ func checkClusterHealth(status protocol.ClusterStatus) error {
 		}
 		if node.StorageError != "" {
 			problems = append(problems, node.Name+": "+node.StorageError)
+		}
+		if node.KeyError != "" {
+			problems = append(problems, node.Name+": "+node.KeyError)
 		}
 	}
 	if protocol.HaveDifferentChecksums(copies) {

@@ -49,10 +49,11 @@ func newAddNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := directory.WriteAddedNode(status, node); err != nil {
+		request, err := directory.WriteAddedNode(status, node)
+		if err != nil {
 			return err
 		}
-		if _, err := callRegistry(command, protocol.AddNode, protocol.AddNodeRequest(node)); err != nil {
+		if _, err := callRegistry(command, protocol.AddNode, request); err != nil {
 			return err
 		}
 		return printResult(command, nil, []any{"Node " + node.Name + ":", directory.ConfigPath(node.Name)})
@@ -105,13 +106,47 @@ func newRemoveNodeCommand() *cobra.Command {
 	isLossAccepted := command.Flags().Bool("accept-data-loss", false, "remove the node although some of its packs could not be copied")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		node, err := getNodeStatus(command, arguments[0])
-		if err == nil {
-			_, err = callRegistry(command, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: node.Name, IsDataLossAccepted: *isLossAccepted})
+		if err != nil {
+			return err
 		}
+		revocation, err := callRegistry(command, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: node.Name, IsDataLossAccepted: *isLossAccepted})
 		if err == nil {
-			fmt.Fprintf(command.ErrOrStderr(), "removed node %s. Its directory holds the key that signs tags: erase it, or run \"wisp keys rotate\"\n", node.Name)
+			fmt.Fprintf(command.ErrOrStderr(), "removed node %s. %s\n", node.Name, describeRevocation(revocation))
 		}
 		return err
 	}
 	return command
+}
+
+func newReplaceNodeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replace NAME --cluster-dir DIRECTORY",
+		Short: "Revoke a node's keys, and write the directory for the machine that takes its name and address",
+		Args:  cobra.ExactArgs(1),
+	}
+	return addClusterDirectoryFlag(command, func(directory server.ClusterDirectory, status protocol.ClusterStatus) error {
+		request, err := directory.WriteReplacedNode(status, command.Flags().Arg(0))
+		if err != nil {
+			return err
+		}
+		revocation, err := callRegistry(command, protocol.ReplaceNode, request)
+		if err != nil {
+			return fmt.Errorf("the keys of node %s may not be revoked, so repeat the command before you use its new directory: %w", request.Name, err)
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "replaced node %s. %s\n", request.Name, describeRevocation(revocation))
+		return printResult(command, nil, []any{"Node " + request.Name + ":", directory.ConfigPath(request.Name)})
+	})
+}
+
+// describeRevocation names the rotation unless every robot applies the revocation.
+func describeRevocation(revocation protocol.NodeRevocation) string {
+	const remedy = `erase that machine's directory, or run "wisp keys rotate" and then "wisp keys retire"`
+	switch {
+	case !revocation.HasOwnKeyOnly:
+		return "Robots still accept the signing key that all nodes of release 3 share: " + remedy
+	case revocation.OutdatedRobot != "":
+		return fmt.Sprintf("Agents of release 3 still accept its signatures, and robot %s may run one: %s", revocation.OutdatedRobot, remedy)
+	default:
+		return "Its keys are revoked: each robot refuses them once it has heard of that"
+	}
 }

@@ -32,6 +32,8 @@ type Config struct {
 	// GetClusterRoots, unless nil, returns the cluster's current authorities and all that it has had, or nil if
 	// it has never rotated them. A certificate from one of the latter needs one of the former, whatever Roots holds.
 	GetClusterRoots func() (current, all *x509.CertPool)
+	// VerifyNode, unless nil, refuses the valid certificate of a node that was removed.
+	VerifyNode func(*x509.Certificate) error
 	// SelectProxy is as http.Transport.Proxy. Nil selects by HTTPS_PROXY and NO_PROXY.
 	SelectProxy func(*http.Request) (*url.URL, error)
 	// RetryTimeout is how long a call is retried after its first failure. Zero selects 20 seconds.

@@ -126,6 +126,11 @@ func (o dialOptions) newTransport(dialed dialedSocket) *http.Transport {
 
 // verifyChain accepts the cluster's current authorities, and those of c.Roots that the cluster has not retired.
 func (c Config) verifyChain(chain []*x509.Certificate) error {
+	if c.VerifyNode != nil && len(chain) > 0 {
+		if err := c.VerifyNode(chain[0]); err != nil {
+			return err
+		}
+	}
 	if c.GetClusterRoots != nil && c.Roots != nil {
 		if current, all := c.GetClusterRoots(); current != nil && transport.VerifyChain(chain, all) == nil {
 			return transport.VerifyChain(chain, current)

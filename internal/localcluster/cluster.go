@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 
@@ -90,7 +91,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 		return err
 	}
 	directory := server.ClusterDirectory(filepath.Join(c.options.Directory, "config"))
-	if err := c.initializeIfAbsent(directory); err != nil {
+	if err := c.initializeIfAbsent(ctx, directory); err != nil {
 		return err
 	}
 	if err := errors.Join(c.loadCredentials(directory), c.loadNodes(directory)); err != nil {
@@ -112,7 +113,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 }
 
 // initializeIfAbsent creates directory atomically, so that an interrupted first start can be repeated.
-func (c *Cluster) initializeIfAbsent(directory server.ClusterDirectory) error {
+func (c *Cluster) initializeIfAbsent(ctx context.Context, directory server.ClusterDirectory) error {
 	if _, err := os.Stat(string(directory)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -122,10 +123,26 @@ func (c *Cluster) initializeIfAbsent(directory server.ClusterDirectory) error {
 	}
 	defer os.RemoveAll(temporaryDirectory)
 	staged := filepath.Join(temporaryDirectory, "config")
-	if err := server.ClusterDirectory(staged).InitializeOnLoopback(cmp.Or(c.options.NodeCount, DefaultNodeCount)); err != nil {
+	if err := c.runInitCommand(ctx, staged); err != nil {
 		return err
 	}
 	return errors.Join(os.Rename(staged, string(directory)), durable.SyncDirectory(c.options.Directory))
+}
+
+// runInitCommand lets the executable of the nodes write their directories, because an earlier release cannot read those of this one.
+func (c *Cluster) runInitCommand(ctx context.Context, directory string) error {
+	nodes, err := server.FindLoopbackNodes(cmp.Or(c.options.NodeCount, DefaultNodeCount))
+	if err != nil {
+		return err
+	}
+	arguments := []string{"registry", "init", "--output-dir", directory, "--host", server.LoopbackHostName}
+	for _, node := range nodes {
+		arguments = append(arguments, "--node", node.Name+"="+node.Address+","+node.RaftAddress)
+	}
+	if output, err := exec.CommandContext(ctx, c.options.Executable, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("create the cluster's credentials: %w: %s", err, output)
+	}
+	return nil
 }
 
 func (c *Cluster) loadCredentials(directory server.ClusterDirectory) (err error) {

@@ -14,32 +14,8 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/credentials"
-	"github.com/wisp-registry/wisp/internal/registry/server"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
-
-func TestKnownIssueRemovedNodeCanStillSignTags(t *testing.T) {
-	t.Parallel()
-	root := t.TempDir()
-	cluster, directory := startCluster(t, root), server.ClusterDirectory(filepath.Join(root, "config"))
-	cluster.addNode(directory, "added")
-	cluster.stopNode(cluster.Nodes[0])
-	cluster.Nodes = cluster.Nodes[1:]
-	cluster.requireSuccess("cluster", "drain", "node1")
-	cluster.requireSuccess("cluster", "remove", "node1")
-
-	trust, err := client.Call(t.Context(), cluster.newClient(), protocol.GetTrust, protocol.Empty{})
-	require.NoError(t, err)
-	verifyRecordOf := func(nodeName string) error {
-		node, err := credentials.LoadNode(filepath.Dir(directory.ConfigPath(nodeName)), trust.ClusterID)
-		require.NoError(t, err)
-		_, err = protocol.Sign(node.Signer, protocol.TagRecord{Sequence: 1}).Verify(trust)
-		return err
-	}
-	require.NoError(t, verifyRecordOf("added"))
-	testenv.ExpectFailure(t, verifyRecordOf("node1") != nil, "the keys that robots trust accept a tag record of the removed node")
-}
 
 // expectStall ends the test of a known issue in which r reports reason instead of installing release.
 func (r *robotProcess) expectStall(reason string, release tagResult) {

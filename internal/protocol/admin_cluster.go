@@ -8,7 +8,9 @@ var (
 	AddNode   = NewRoute[AddNodeRequest, Empty]("cluster/add", ScopeAdmin).WithRequestIDHeader()
 	DrainNode = NewRoute[DrainNodeRequest, Empty]("cluster/drain", ScopeAdmin).WithRequestIDHeader()
 	// RemoveNode fails with CodeConflict unless the node is drained and the others have a quorum.
-	RemoveNode = NewRoute[RemoveNodeRequest, Empty]("cluster/remove", ScopeAdmin).WithRequestIDHeader()
+	RemoveNode = NewRoute[RemoveNodeRequest, NodeRevocation]("cluster/remove", ScopeAdmin).WithRequestIDHeader()
+	// ReplaceNode gives a node's name to another machine. It fails with CodeConflict unless the others have a quorum.
+	ReplaceNode = NewRoute[ReplaceNodeRequest, NodeRevocation]("cluster/replace", ScopeAdmin).WithRequestIDHeader()
 )
 
 // AddNodeRequest allows a node to join. Both addresses are host:port.
@@ -16,6 +18,23 @@ type AddNodeRequest struct {
 	Name        string `cbor:"1,keyasint"`
 	Address     string `cbor:"2,keyasint"`
 	RaftAddress string `cbor:"3,keyasint"`
+	// KeyNumber must exceed ClusterStatus.MaxKeyNumber. The command of release 3 sends none.
+	KeyNumber int `cbor:"4,keyasint,omitempty"`
+}
+
+// ReplaceNodeRequest revokes the key of a node, and allows the machine with KeyNumber to join in its place.
+type ReplaceNodeRequest struct {
+	Name string `cbor:"1,keyasint"`
+	// KeyNumber must exceed ClusterStatus.MaxKeyNumber.
+	KeyNumber int `cbor:"2,keyasint"`
+}
+
+// NodeRevocation states which robots accept the signatures of a removed or replaced node until the keys are rotated and retired.
+type NodeRevocation struct {
+	// HasOwnKeyOnly is false if all robots do, because they still trust a key that all nodes have held.
+	HasOwnKeyOnly bool `cbor:"1,keyasint,omitempty"`
+	// OutdatedRobot is SITE/NAME of one robot whose agent is not known to apply the revocation of a node, or empty.
+	OutdatedRobot string `cbor:"2,keyasint,omitempty"`
 }
 
 // DrainNodeRequest starts or cancels the copying of a node's packs to other nodes.
@@ -66,6 +85,10 @@ type NodeStatus struct {
 	RobotTrustSignatures [][]byte `cbor:"35,keyasint,omitempty" json:"-"`
 	// RobotsWithUnprovenKeys has SITE/NAME of each robot that has reported further changes since the node's start.
 	RobotsWithUnprovenKeys []string `cbor:"42,keyasint,omitempty" json:"-"`
+	// KeyNumber is the highest with which the node has started or was added.
+	KeyNumber int `cbor:"60,keyasint,omitempty" json:"key_number"`
+	// KeyError is why robots refuse the node's signatures.
+	KeyError string `cbor:"61,keyasint,omitempty" json:"key_error,omitempty"`
 }
 
 // ReplicationStatus counts live packs by the replicas that reachable nodes confirm.
@@ -89,4 +112,6 @@ type ClusterStatus struct {
 	// AwaitedRobot is SITE/NAME of a robot from before the latest restore or forced quorum that has not reported since,
 	// or else, in such a cluster, one of NodeStatus.RobotsWithUnprovenKeys.
 	AwaitedRobot string `cbor:"41,keyasint,omitempty" json:"-"`
+	// MaxKeyNumber is the highest key number of a current or former node.
+	MaxKeyNumber int `cbor:"60,keyasint,omitempty" json:"-"`
 }

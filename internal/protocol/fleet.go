@@ -126,7 +126,16 @@ type AgentInfo struct {
 	IsDuplicate bool `cbor:"3,keyasint,omitempty"`
 	// Platform selects the robot's image from each version.
 	Platform string `cbor:"4,keyasint,omitempty"`
+	// FeatureLevel is the agent's CurrentFeatureLevel. It is zero for release 3, and if a leader of release 3 relays the report.
+	FeatureLevel int `cbor:"20,keyasint,omitempty"`
 }
+
+// The values of AgentInfo.FeatureLevel. Each includes the lower ones.
+const (
+	// NodeRevocationFeatureLevel agents apply RevocationList.NodeKeys.
+	NodeRevocationFeatureLevel = 1
+	CurrentFeatureLevel        = NodeRevocationFeatureLevel
+)
 
 // DescribeDuplicate returns a warning if IsDuplicate is set.
 func (a AgentInfo) DescribeDuplicate() string {

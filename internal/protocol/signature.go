@@ -23,7 +23,7 @@ type Signed[Record Signable] struct {
 	Signature []byte `cbor:"2,keyasint"`
 }
 
-// Signer holds a cluster's signing key.
+// Signer holds the signing key of one node.
 type Signer struct {
 	ClusterID string
 	Key       ed25519.PrivateKey
@@ -31,7 +31,8 @@ type Signer struct {
 
 // Trust is what a robot needs to verify records. It is obtained over TLS and persisted.
 type Trust struct {
-	ClusterID   string              `cbor:"1,keyasint"`
+	ClusterID string `cbor:"1,keyasint"`
+	// SigningKeys has the keys of the latest rotation first. It includes spare keys, which no node holds yet.
 	SigningKeys []ed25519.PublicKey `cbor:"2,keyasint"`
 	// Authorities holds the PEM certificates of the CAs that issue robot certificates, oldest first.
 	Authorities []byte `cbor:"3,keyasint"`
@@ -42,6 +43,9 @@ type Trust struct {
 	// RegistryAuthorities holds the PEM certificates of the CAs that issue node certificates.
 	RegistryAuthorities []byte              `cbor:"6,keyasint,omitempty"`
 	RetiredSigningKeys  []ed25519.PublicKey `cbor:"7,keyasint,omitempty"`
+	// KeyNumbers has the key number (see node_key.go) of each of SigningKeys, or is empty if all are SharedKeyNumber.
+	// Only the registry reads it: an agent of release 3 stores a Trust without it.
+	KeyNumbers []int `cbor:"8,keyasint,omitempty"`
 }
 
 // Sign signs record.
@@ -54,14 +58,22 @@ func Sign[Record Signable](signer Signer, record Record) Signed[Record] {
 // Verify returns the record if one of the keys of source signed it.
 func (s Signed[Record]) Verify(source TrustSource) (Record, error) {
 	trust := source.GetTrust()
-	message := s.buildMessage(trust.ClusterID)
-	for _, key := range trust.SigningKeys {
-		if len(key) == ed25519.PublicKeySize && ed25519.Verify(key, message, s.Signature) {
-			return s.DecodeUnverified()
-		}
+	if s.FindSigningKey(trust) < len(trust.SigningKeys) {
+		return s.DecodeUnverified()
 	}
 	var record Record
 	return record, fmt.Errorf("verify %s: %w", record.SignatureDomain(), ErrBadSignature)
+}
+
+// FindSigningKey returns the index of the key of trust.SigningKeys that signed s, or their count if none did.
+func (s Signed[Record]) FindSigningKey(trust Trust) int {
+	message := s.buildMessage(trust.ClusterID)
+	for index, key := range trust.SigningKeys {
+		if len(key) == ed25519.PublicKeySize && ed25519.Verify(key, message, s.Signature) {
+			return index
+		}
+	}
+	return len(trust.SigningKeys)
 }
 
 // DecodeUnverified returns the record without checking the signature. Use it only for a record that came

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"slices"
@@ -68,6 +69,13 @@ type RevocationList struct {
 	Names map[string]uint64 `cbor:"6,keyasint,omitempty"`
 	// Access is set once the site's patterns have changed, which a backup may lack.
 	Access SiteAccess `cbor:"12,keyasint,omitzero"`
+	// NodeKeys are the keys of removed and replaced nodes, until they are retired.
+	NodeKeys []NodeKey `cbor:"20,keyasint,omitempty"`
+	// EnrolledKeys comes with NodeKeys. It has the site's robots, whose certificates a removed node may have endorsed.
+	EnrolledKeys []RobotKeyPrefix `cbor:"21,keyasint,omitempty"`
+	// RotationID identifies the rotation that created the signing node's key. With it, a robot's TrustVersion is outdated
+	// exactly when its list needs a newer signature.
+	RotationID [4]byte `cbor:"22,keyasint,omitzero"`
 }
 
 // IsNewerThan reports whether the registry issued l after other.
@@ -86,20 +94,25 @@ type TrustUpdate struct {
 
 // TrustVersion identifies a TrustUpdate in a few bytes. It is zero until the first rotation, revocation or restore.
 type TrustVersion struct {
-	ChainLength         int     `cbor:"1,keyasint,omitempty"`
-	RevocationSignature [8]byte `cbor:"2,keyasint,omitzero"`
+	ChainLength int `cbor:"1,keyasint,omitempty"`
+	// RevocationID is a prefix of the digest of the list, which is the same whichever node has signed it. An agent of
+	// release 3 sends a prefix of the signature.
+	RevocationID [8]byte `cbor:"2,keyasint,omitzero"`
 }
 
 // Version returns the identifier of u.
 func (u TrustUpdate) Version() TrustVersion {
 	version := TrustVersion{ChainLength: len(u.Chain)}
-	copy(version.RevocationSignature[:], u.Revocations.Signature)
+	if !u.Revocations.IsZero() {
+		digest := object.ComputeDigest(u.Revocations.Payload)
+		copy(version.RevocationID[:], digest[:])
+	}
 	return version
 }
 
 // Subtract returns the parts of u that a robot at the known version lacks, or nil if there are none.
 func (u TrustUpdate) Subtract(known TrustVersion) *TrustUpdate {
-	if u.Version().RevocationSignature == known.RevocationSignature {
+	if u.Version().RevocationID == known.RevocationID || bytes.HasPrefix(u.Revocations.Signature, known.RevocationID[:]) {
 		u.Revocations = Signed[RevocationList]{}
 	}
 	if len(u.Chain) <= known.ChainLength {

@@ -6,6 +6,6 @@
 
 **Cause.** Both have valid certificates for the name, so the old machine counts as a node that has moved. [Another fix](removed-node-displaces-its-successor.md) then protects whichever runs.
 
-**Fix.** None. It needs a record of which certificate belongs to a name. That other fix stays, because without it the old machine displaced even a running node.
+**Fix.** [A node's record and certificate have a key number](../node-keys.md), and only the highest of a name is accepted. Before that, the old machine also became a voter and received later images.
 
-**Test.** `TestKnownIssueOldMachineLocksOutARestartingNodeOfItsName`.
+**Test.** `TestOldMachineDoesNotLockOutARestartingNodeOfItsName`, `TestReplacedMachineLosesItsVoteWhileItRuns`.

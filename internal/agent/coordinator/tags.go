@@ -24,8 +24,8 @@ type Release struct {
 	Resolution protocol.Resolution
 	// Record is the content of Resolution.Record.
 	Record protocol.TagRecord
-	// trustNumber identifies the protocol.Trust that verified Resolution.
-	trustNumber int
+	// trustChangeCount identifies the protocol.Trust that verified Resolution.
+	trustChangeCount int
 	// isForSite reports that the registry has applied the pins and rollouts of this robot's site to Record. A record
 	// from an archive, a direct pull or another site may name a version that this site must not have.
 	isForSite bool
@@ -76,7 +76,7 @@ func VerifyResolution(reference protocol.Reference, resolution protocol.Resoluti
 	if actual := object.ComputeDigest(resolution.Version); actual != status.Digest {
 		return Release{}, fmt.Errorf("verify the version of %s: %w: expected digest %s, actual digest %s", reference, object.ErrCorrupt, status.Digest, actual)
 	}
-	return Release{ImageStatus: status, Resolution: resolution, Record: record, trustNumber: trust.Number}, nil
+	return Release{ImageStatus: status, Resolution: resolution, Record: record, trustChangeCount: trust.CountChanges()}, nil
 }
 
 // verifyRelease is VerifyResolution for a record that must apply to this robot's site.

@@ -146,7 +146,7 @@ func (c *Coordinator) requestRetiredRecords(snapshot Snapshot, watches []protoco
 
 // isSignedBy assumes that r was verified with trust or one of its predecessors.
 func (r Release) isSignedBy(trust protocol.Trust) bool {
-	if len(trust.RetiredSigningKeys) == 0 || r.trustNumber == trust.Number {
+	if len(trust.RetiredSigningKeys) == 0 || r.trustChangeCount == trust.CountChanges() {
 		return true
 	}
 	_, err := r.Resolution.Record.Verify(trust)

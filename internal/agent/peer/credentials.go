@@ -19,6 +19,7 @@ type credentials struct {
 	roots        *x509.CertPool
 	revokedKeys  []object.Digest
 	revokedNames map[string]uint64
+	verifyIssuer func(*x509.Certificate) error
 	replaced     chan struct{}
 	// accepted has the digests of the certificates that passed checkCertificate.
 	accepted sync.Map
@@ -29,6 +30,7 @@ type credentials struct {
 // Requests to and from robots that are no longer accepted end at once.
 func (m *Mesh) SetCredentials(certificate tls.Certificate, roots *x509.CertPool, revokedKeys []object.Digest, revokedNames map[string]uint64) {
 	next := &credentials{certificate: certificate, roots: roots, revokedKeys: revokedKeys, revokedNames: revokedNames, replaced: make(chan struct{})}
+	next.verifyIssuer = m.config.VerifyIssuer
 	if previous := m.credentials.Swap(next); previous != nil {
 		close(previous.replaced)
 	}
@@ -51,6 +53,11 @@ func (c *credentials) checkCertificate(leaf *x509.Certificate, site string) erro
 		return fmt.Errorf("robot %q: expected site %q, actual site %q", name, site, actualSite)
 	case slices.Contains(c.revokedKeys, object.ComputeDigest(leaf.RawSubjectPublicKeyInfo)), serialNumber < c.revokedNames[name]:
 		return fmt.Errorf("robot %q is revoked", name)
+	}
+	if c.verifyIssuer != nil {
+		if err := c.verifyIssuer(leaf); err != nil {
+			return err
+		}
 	}
 	c.accepted.Store(digest, true)
 	return nil

@@ -48,6 +48,8 @@ type Config struct {
 	HandleNamesake func(publicKey []byte, isFirst bool)
 	// IsDuplicate, if not nil, reports that this robot is giving up its key. Its namesakes are then first.
 	IsDuplicate func() bool
+	// VerifyIssuer, if not nil, refuses a certificate of Roots that a removed node may have issued. Its result applies until SetCredentials.
+	VerifyIssuer func(*x509.Certificate) error
 	// GetTrustChain, if not nil, returns the chain that any machine on the LAN may read.
 	GetTrustChain func() protocol.TrustChain
 	// HandleTrustChain, if not nil, receives the unverified chain of a machine after a refused certificate.

@@ -11,10 +11,10 @@ import (
 // markRetiredLocked finds the stored descriptors whose key trust has retired. This robot still uses them, but no peer
 // accepts them, so they count as missing until the registry has signed them again.
 func (s *Store) markRetiredLocked(trust protocol.Trust) {
-	if trust.Number == s.trustNumber {
+	if trust.CountChanges() == s.trustChangeCount {
 		return
 	}
-	s.trustNumber = trust.Number
+	s.trustChangeCount = trust.CountChanges()
 	for _, t := range s.transfers {
 		for _, described := range t.parts {
 			_, err := described.signed.Verify(trust)

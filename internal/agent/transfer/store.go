@@ -67,8 +67,8 @@ type Store struct {
 	unsynced syncBatch
 	// orphans has the paths of the parts that may belong to a log which could not be read whole. logMutex guards it.
 	orphans map[object.Digest]string
-	// trustNumber identifies the keys for which markRetiredLocked has run.
-	trustNumber int
+	// trustChangeCount identifies the keys for which markRetiredLocked has run.
+	trustChangeCount int
 	reliability
 	// storageRetryDelay is the pause after the latest failed write or sync, and syncedSegmentCount counts from that failure.
 	storageRetryDelay  time.Duration

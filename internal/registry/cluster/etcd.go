@@ -83,7 +83,7 @@ func (i *etcdInstance) beginLifetime() {
 func getRaftURL(n metadata.Node) *url.URL { return &url.URL{Scheme: "https", Host: n.RaftAddress} }
 
 // startEtcd runs the member that package raftlog installed in path.
-func startEtcd(config Config, path string, staged raftlog.StagedMember, authorizeNode func(name string) error) (*etcdInstance, error) {
+func startEtcd(config Config, path string, staged raftlog.StagedMember, authorizeNode nodeAuthorizer) (*etcdInstance, error) {
 	instance := &etcdInstance{logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel), path: path, closeListener: func() {}, scrubRequests: make(chan struct{}, 1)}
 	settings := buildEtcdConfig(config, path)
 	logger := newEtcdLogger(config.Logger, instance.logLevel).WithOptions(zap.WrapCore(func(core zapcore.Core) zapcore.Core {

@@ -31,3 +31,21 @@ func (m *Member) WaitForEviction(ctx context.Context, nodeName string) error {
 		}
 	}
 }
+
+// EvictMember removes the Raft member of another node, if it has one. A replaced machine would otherwise keep its vote and
+// receive the log until its successor joins. That is safe at any time: a node that is wrongly evicted joins again.
+func (m *Member) EvictMember(ctx context.Context, nodeName string) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, evictionTimeout, kv.ErrUnavailable)
+	defer cancel()
+	for {
+		instance := m.instance.Load()
+		if memberIDs, err := instance.readMemberIDs(ctx); err == nil {
+			if memberIDs[nodeName] == 0 || changeMembership(ctx, instance, instance.RemoveMember, memberIDs[nodeName]) == nil {
+				return nil
+			}
+		}
+		if err := notify.Sleep(ctx, stepInterval); err != nil {
+			return fmt.Errorf("remove member %s: %w", nodeName, err)
+		}
+	}
+}

@@ -71,6 +71,7 @@ func startTestCluster(t *testing.T, memberCount int, options ...func(*Config)) *
 	for index, node := range nodes {
 		directory := t.TempDir()
 		host, _, _ := net.SplitHostPort(node.RaftAddress)
+		keys.AssignKeyNumber(node.Name)
 		require.NoError(t, keys.WriteNode(directory, node.Name, []string{host}))
 		c.configs = append(c.configs, Config{
 			Directory: t.TempDir(), Self: node, Peers: slices.Delete(slices.Clone(nodes), index, index+1), ListenAddress: node.RaftAddress,

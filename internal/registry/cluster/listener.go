@@ -17,12 +17,16 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 )
 
+// nodeAuthorizer is Member.authorizeForInstance.
+type nodeAuthorizer func(instance *etcdInstance, name string, keyNumber int) error
+
 // listenForRaft serves Raft traffic until the returned function is called. etcd's own listener is not used: it stops
 // accepting for good after a temporary error such as EMFILE, and it installs snapshots without verifying them.
-func (i *etcdInstance) listenForRaft(config Config, authorizeNode func(name string) error) (closeListener func(), err error) {
+func (i *etcdInstance) listenForRaft(config Config, authorizeNode nodeAuthorizer) (closeListener func(), err error) {
 	tlsConfig, err := buildRaftTLSInfo(config.TLS).ServerConfig()
 	if err != nil {
 		return nil, err
@@ -49,11 +53,10 @@ func (i *etcdInstance) hasMember(name string) bool {
 }
 
 // authorizeMembers accepts the instance's members also before Member has stored it.
-func (i *etcdInstance) authorizeMembers(next http.Handler, authorizeNode func(name string) error) http.Handler {
+func (i *etcdInstance) authorizeMembers(next http.Handler, authorizeNode nodeAuthorizer) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		name := request.TLS.PeerCertificates[0].Subject.CommonName
-		err := authorizeNode(name)
-		if err != nil && !i.hasMember(name) {
+		certificate := request.TLS.PeerCertificates[0]
+		if err := authorizeNode(i, certificate.Subject.CommonName, protocol.ParseKeyNumber(certificate)); err != nil {
 			// A Raft member stops for good at status 403, also if this node's list is merely outdated.
 			http.Error(writer, err.Error(), http.StatusUnauthorized)
 			return

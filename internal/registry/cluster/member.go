@@ -233,7 +233,7 @@ func (m *Member) startStagedInstance(staged raftlog.StagedMember, isEstablished 
 	if err != nil {
 		return err
 	}
-	instance, err := startEtcd(m.config, path, staged, m.AuthorizeNode)
+	instance, err := startEtcd(m.config, path, staged, m.authorizeForInstance)
 	if err != nil {
 		return fmt.Errorf("%w: start etcd member in %s: %w", errStaging, path, err)
 	}

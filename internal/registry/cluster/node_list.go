@@ -11,22 +11,6 @@ import (
 // ListNodes returns the last known nodes of the cluster. It needs no quorum.
 func (m *Member) ListNodes() []metadata.Node { return slices.Clone(m.publishedState.Load().Nodes) }
 
-// AuthorizeNode refuses the certificate of a node that was removed from the cluster. Without a quorum, the list of nodes
-// may lack one that was added, so only the nodes whose removal this one has seen are refused. A removed node is accepted while
-// it is a Raft member, running or in the log from which this one recovers: its eviction needs its vote, and a recovery its report.
-func (m *Member) AuthorizeNode(name string) error {
-	if names := m.loggedNames.Load(); names != nil && slices.Contains(*names, name) {
-		return nil
-	}
-	state := m.publishedState.Load()
-	_, isListed := metadata.FindNode(state.Nodes, name)
-	instance := m.instance.Load()
-	if (slices.Contains(state.RemovedNames, name) || !isListed && instance.isServing()) && !instance.hasMember(name) {
-		return metadata.NewUnknownNodeError(name)
-	}
-	return nil
-}
-
 // SetNodes records the current nodes of the cluster. Only the started ones are admitted, and a recovery waits for them.
 func (m *Member) SetNodes(nodes []metadata.Node) {
 	m.mutex.Lock()
@@ -41,6 +25,7 @@ func selectStartedNodes(nodes []metadata.Node) []metadata.Node {
 
 // storeNodes records the current list, so each known node that it lacks was removed. It needs m.mutex.
 func (m *Member) storeNodes(nodes []metadata.Node) {
+	m.raiseMinKeyNumbers(nodes)
 	started := selectStartedNodes(nodes)
 	unstartedNames := selectUnlistedNames(started, metadata.ListNodeNames(nodes))
 	if !slices.Equal(started, m.stored.Nodes) || !slices.Equal(unstartedNames, m.stored.OmittedNames) {
@@ -74,7 +59,7 @@ func (m *Member) listAddresses() []metadata.Node {
 		}
 	}
 	for _, caller := range m.callers.Range {
-		if node := caller.(metadata.Node); m.AuthorizeNode(node.Name) == nil {
+		if node := caller.(metadata.Node); m.AuthorizeNode(node.Name, node.KeyNumber) == nil {
 			addAddress(node)
 		}
 	}
@@ -94,6 +79,7 @@ func (m *Member) adoptLoggedNodes(log raftlog.Log) {
 			return
 		}
 	}
+	m.raiseMinKeyNumbers(nodes)
 	m.adoptNodes(selectStartedNodes(nodes))
 }
 

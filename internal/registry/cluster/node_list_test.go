@@ -70,7 +70,7 @@ func TestReportOfAFormerNodeRemovesNoNode(t *testing.T) {
 	require.NoError(t, err)
 	former := memberState{Node: formerPeers[0], Nodes: formerPeers, Position: raftlog.Position{Generation: 1}, HasLineage: true}
 	require.Error(t, empty.recoverQuorum(t.Context(), []memberState{former}, &stallTimer{}))
-	require.NoError(t, empty.AuthorizeNode("b"))
+	require.NoError(t, empty.AuthorizeNode("b", 0))
 }
 
 func TestRemovedNodeIsAcceptedUntilItsEviction(t *testing.T) {
@@ -81,7 +81,7 @@ func TestRemovedNodeIsAcceptedUntilItsEviction(t *testing.T) {
 	member.stop()
 	member.background.Wait()
 	member.SetNodes(c.configs[0].Peers)
-	require.NoError(t, member.AuthorizeNode("a"))
+	require.NoError(t, member.AuthorizeNode("a", 0))
 }
 
 func TestNodeThatMissedARemovalRefusesTheRemovedNode(t *testing.T) {
@@ -91,13 +91,13 @@ func TestNodeThatMissedARemovalRefusesTheRemovedNode(t *testing.T) {
 	member, err := NewMember(config)
 	require.NoError(t, err)
 	member.adoptNodes(current)
-	require.NoError(t, member.AuthorizeNode("y"))
+	require.NoError(t, member.AuthorizeNode("y", 0))
 
 	member, err = NewMember(config)
 	require.NoError(t, err)
 	member.SetNodes(current)
-	require.NoError(t, member.AuthorizeNode("x"))
-	require.Error(t, member.AuthorizeNode("y"))
+	require.NoError(t, member.AuthorizeNode("x", 0))
+	require.Error(t, member.AuthorizeNode("y", 0))
 }
 
 func TestRecoveryNeedsNoNodesThatNeverStarted(t *testing.T) {
@@ -137,10 +137,10 @@ func TestNodeThatIsRemovedBeforeItsFirstStartIsRefused(t *testing.T) {
 	member, err := NewMember(Config{Directory: t.TempDir(), Self: self})
 	require.NoError(t, err)
 	member.SetNodes([]metadata.Node{self, {Name: "x", IsUnstarted: true}})
-	require.NoError(t, member.AuthorizeNode("x"))
+	require.NoError(t, member.AuthorizeNode("x", 0))
 
 	member.SetNodes([]metadata.Node{self})
-	require.Error(t, member.AuthorizeNode("x"))
+	require.Error(t, member.AuthorizeNode("x", 0))
 }
 
 func TestRunningNodeWithTheNewestLogNeedsNoNodesThatNeverStarted(t *testing.T) {

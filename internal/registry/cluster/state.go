@@ -58,6 +58,9 @@ type storedState struct {
 	FencedLineage  raftlog.Lineage `cbor:"7,keyasint,omitzero"`
 	// OmittedNames are the unstarted nodes, and those that only adoptNodes has dropped. The next current list decides whether they were removed.
 	OmittedNames []string `cbor:"8,keyasint,omitempty"`
+	// MinKeyNumbers and RevokedKeyNumbers only grow, also if the cluster loses writes. See authorization.go.
+	MinKeyNumbers     map[string]int `cbor:"9,keyasint,omitempty"`
+	RevokedKeyNumbers []int          `cbor:"10,keyasint,omitempty"`
 }
 
 // memberState is a node's report to another node.

@@ -2,7 +2,7 @@
 //
 // There are two unrelated certificate authorities. The registry CA, which clients and nodes trust, signs
 // only nodes. The robot CA signs only robots. A robot certificate therefore never passes as a node. No node
-// holds the key of the registry CA, or the update key, which announces new keys to robots.
+// holds the key of the registry CA, the update key, which announces new keys to robots, or another node's signing key.
 package credentials
 
 import (
@@ -15,6 +15,8 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
+	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -39,13 +41,24 @@ const clusterIDLength = 16
 // Cluster holds the current secrets of a cluster. It is stored in CBOR form.
 type Cluster struct {
 	TrustHistory `cbor:"1,keyasint"`
-	RegistryCA   encodedKeyPair         `cbor:"2,keyasint"`
-	RobotCA      encodedKeyPair         `cbor:"3,keyasint"`
-	SigningSeed  [ed25519.SeedSize]byte `cbor:"4,keyasint"`
-	UpdateSeed   [ed25519.SeedSize]byte `cbor:"5,keyasint"`
+	RegistryCA   encodedKeyPair `cbor:"2,keyasint"`
+	RobotCA      encodedKeyPair `cbor:"3,keyasint"`
+	// SigningSeed yields the signing key of each key number. If release 3 generated it, it is itself the key of all nodes.
+	SigningSeed [ed25519.SeedSize]byte `cbor:"4,keyasint"`
+	UpdateSeed  [ed25519.SeedSize]byte `cbor:"5,keyasint"`
 	// CrossCertificates has, in PEM form and newest first, each registry CA as signed by its predecessor. Nodes
 	// present them, so a client that trusts any earlier CA still connects.
 	CrossCertificates []byte `cbor:"6,keyasint,omitempty"`
+	// KeyNumbers maps the names of nodes to the key numbers of their directories. None exceeds MaxKeyNumber.
+	KeyNumbers map[string]int `cbor:"7,keyasint,omitempty"`
+	// MaxKeyNumber is the highest key number that is known to be used.
+	MaxKeyNumber int `cbor:"8,keyasint,omitempty"`
+}
+
+// nodeTrust is the content of trustFileName.
+type nodeTrust struct {
+	TrustHistory
+	KeyNumbers map[string]int `cbor:"3,keyasint,omitempty"`
 }
 
 // TrustHistory is the current Trust, and the chain that leads to it from the first one.
@@ -66,12 +79,14 @@ func (p encodedKeyPair) decodeKeyPair() (tls.Certificate, error) {
 
 // GenerateCluster returns the secrets of a cluster with a new ID.
 func GenerateCluster() (*Cluster, error) {
-	return generateKeys(protocol.Trust{ClusterID: strings.ToLower(rand.Text()[:clusterIDLength])})
+	c := &Cluster{TrustHistory: TrustHistory{Trust: protocol.Trust{ClusterID: strings.ToLower(rand.Text()[:clusterIDLength])}}}
+	return generateKeys(c)
 }
 
-// generateKeys returns a Cluster with new keys, whose Trust also has those of previous.
-func generateKeys(previous protocol.Trust) (*Cluster, error) {
-	c := &Cluster{TrustHistory: TrustHistory{Trust: previous}}
+// generateKeys returns a Cluster with the key numbers of current and new keys. Its Trust also has the keys of current.
+func generateKeys(current *Cluster) (*Cluster, error) {
+	previous := current.Trust
+	c := &Cluster{TrustHistory: TrustHistory{Trust: previous}, KeyNumbers: current.KeyNumbers, MaxKeyNumber: current.MaxKeyNumber}
 	rand.Read(c.SigningSeed[:])
 	rand.Read(c.UpdateSeed[:])
 	// Distinct subjects let every verifier build a path through the cross-certificates.
@@ -80,7 +95,9 @@ func generateKeys(previous protocol.Trust) (*Cluster, error) {
 	c.RegistryCA, registryErr = generateKeyPair(newAuthorityTemplate("Wisp registry "+suffix), nil)
 	c.RobotCA, robotErr = generateKeyPair(newAuthorityTemplate("Wisp robots "+suffix), nil)
 	c.Trust.UpdateKey = derivePublicKey(c.UpdateSeed)
-	c.Trust.SigningKeys = append([]ed25519.PublicKey{derivePublicKey(c.SigningSeed)}, previous.SigningKeys...)
+	// A verifier tries the keys in order, so those in use come first.
+	numbers := append(slices.Sorted(maps.Values(c.KeyNumbers)), listSpareNumbers(c.MaxKeyNumber+1)...)
+	c.Trust = c.Trust.WithNodeKeys(append(c.deriveNodeKeys(numbers), previous.ListNodeKeys()...))
 	c.Trust.Authorities = slices.Concat(previous.Authorities, c.RobotCA.Certificate)
 	c.Trust.RegistryAuthorities = slices.Concat(previous.RegistryAuthorities, c.RegistryCA.Certificate)
 	return c, errors.Join(registryErr, robotErr)
@@ -90,9 +107,16 @@ func derivePublicKey(seed [ed25519.SeedSize]byte) ed25519.PublicKey {
 	return ed25519.NewKeyFromSeed(seed[:]).Public().(ed25519.PublicKey)
 }
 
-// RotateKeys replaces every key. The previous public keys stay trusted until RetireKeys.
+// RotateKeys replaces every key, and gives each node of KeyNumbers its own signing key. The previous public keys stay trusted
+// until RetireKeys.
 func (c *Cluster) RotateKeys() error {
-	next, err := generateKeys(c.Trust)
+	for _, name := range slices.Sorted(maps.Keys(c.KeyNumbers)) {
+		if c.KeyNumbers[name] == protocol.SharedKeyNumber {
+			c.MaxKeyNumber++
+			c.KeyNumbers[name] = c.MaxKeyNumber
+		}
+	}
+	next, err := generateKeys(c)
 	if err != nil {
 		return err
 	}
@@ -111,13 +135,18 @@ func (c *Cluster) RotateKeys() error {
 	return nil
 }
 
-// RetireKeys ends the trust in all keys but the current ones. It does nothing if there are no others.
+// HasPreviousKeys reports whether the keys from before a rotation are still trusted.
+func (c *Cluster) HasPreviousKeys() bool {
+	return !bytes.Equal(c.Trust.Authorities, c.RobotCA.Certificate)
+}
+
+// RetireKeys ends the trust in all keys but the current ones. It does nothing if there are no others. The result does not
+// depend on the nodes, so a retirement can be repeated in an outdated copy of c.
 func (c *Cluster) RetireKeys() {
-	next := c.Trust
-	if bytes.Equal(next.Authorities, c.RobotCA.Certificate) {
+	if !c.HasPreviousKeys() {
 		return
 	}
-	next.SigningKeys, next.RetiredSigningKeys = next.SigningKeys[:1], slices.Concat(next.SigningKeys[1:], next.RetiredSigningKeys)
+	next := c.Trust.RetireKeys(slices.DeleteFunc(c.Trust.ListNodeKeys(), c.isCurrentKey))
 	next.Authorities, next.RegistryAuthorities = c.RobotCA.Certificate, c.RegistryCA.Certificate
 	c.appendTrust(next)
 }
@@ -134,14 +163,18 @@ func (c *Cluster) WriteAuthority(directory string) error {
 }
 
 // WriteNode durably writes what LoadNode reads to an existing directory, with a new certificate for hosts,
-// which are DNS names or IP addresses.
+// which are DNS names or IP addresses. The node must have an entry in KeyNumbers.
 func (c *Cluster) WriteNode(directory, name string, hosts []string) error {
 	issuer, err := c.RegistryCA.decodeKeyPair()
 	if err != nil {
 		return err
 	}
-	node, nodeErr := generateKeyPair(newLeafTemplate(pkix.Name{CommonName: name}, hosts), &issuer)
-	signingKey, signingErr := encodeKey(ed25519.NewKeyFromSeed(c.SigningSeed[:]))
+	number := c.KeyNumbers[name]
+	if !c.hasSigningKey(number) {
+		return fmt.Errorf("node %s: the keys of trust number %d do not include key number %d: rotate the keys first", name, c.Trust.Number, number)
+	}
+	node, nodeErr := generateKeyPair(newLeafTemplate(pkix.Name{CommonName: name, SerialNumber: protocol.FormatKeyNumber(number)}, hosts), &issuer)
+	signingKey, signingErr := encodeKey(c.getSigningKey(number))
 	if err := errors.Join(nodeErr, signingErr); err != nil {
 		return err
 	}
@@ -152,7 +185,7 @@ func (c *Cluster) WriteNode(directory, name string, hosts []string) error {
 		durable.WriteFile(filepath.Join(directory, robotCAFileName), c.RobotCA.Certificate, 0o644),
 		durable.WriteFile(filepath.Join(directory, robotCAKeyFileName), c.RobotCA.Key, 0o600),
 		durable.WriteFile(filepath.Join(directory, signingKeyFileName), signingKey, 0o600),
-		durable.WriteFile(filepath.Join(directory, trustFileName), protocol.Marshal(c.TrustHistory), 0o644))
+		durable.WriteFile(filepath.Join(directory, trustFileName), protocol.Marshal(nodeTrust{c.TrustHistory, c.KeyNumbers}), 0o644))
 }
 
 func encodeKey(key crypto.PrivateKey) ([]byte, error) {

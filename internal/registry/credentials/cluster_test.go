@@ -14,6 +14,9 @@ import (
 
 func writeNode(t *testing.T, cluster *credentials.Cluster) (string, *credentials.Node) {
 	directory := t.TempDir()
+	if len(cluster.KeyNumbers) == 0 {
+		cluster.AssignKeyNumber("node")
+	}
 	require.NoError(t, cluster.WriteNode(directory, "node", []string{"localhost"}))
 	node, err := credentials.LoadNode(directory, cluster.Trust.ClusterID)
 	require.NoError(t, err)

@@ -6,10 +6,14 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/asn1"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -20,6 +24,10 @@ import (
 type Node struct {
 	Signer protocol.Signer
 	TrustHistory
+	// KeyNumber is that of the node's certificate.
+	KeyNumber int
+	// InitialKeyNumbers maps the names of the nodes whose directories were written with this one to their key numbers.
+	InitialKeyNumbers map[string]int
 	// Roots holds only the registry CA.
 	Roots       *x509.CertPool
 	certificate tls.Certificate
@@ -56,21 +64,41 @@ func (n *Node) loadFiles(directory string) error {
 	if err != nil {
 		return err
 	}
-	if err := protocol.Unmarshal(history, &n.TrustHistory); err != nil {
+	var stored nodeTrust
+	if err := protocol.Unmarshal(history, &stored); err != nil {
 		return fmt.Errorf("%s: %w", trustFileName, err)
 	}
+	n.TrustHistory, n.InitialKeyNumbers, n.KeyNumber = stored.TrustHistory, stored.KeyNumbers, protocol.ParseKeyNumber(n.certificate.Leaf)
 	return n.checkConsistency()
 }
 
 // checkConsistency detects a directory that was copied only in part after a rotation.
 func (n *Node) checkConsistency() error {
 	expectedRoots, _ := transport.ParseAuthorities(n.Trust.RegistryAuthorities) // On failure, the pools differ.
-	if len(n.Trust.SigningKeys) == 0 || !n.Trust.SigningKeys[0].Equal(n.Signer.Key.Public()) || !n.Roots.Equal(expectedRoots) ||
-		!bytes.HasSuffix(n.Trust.Authorities, encodeCertificate(n.robotCA.Leaf.Raw)) ||
-		transport.VerifyChain([]*x509.Certificate{n.certificate.Leaf}, n.Roots) != nil {
+	hasNewestRobotCA := bytes.HasSuffix(n.Trust.Authorities, encodeCertificate(n.robotCA.Leaf.Raw))
+	hasValidCertificate := transport.VerifyChain([]*x509.Certificate{n.certificate.Leaf}, n.Roots) == nil
+	if !n.hasNewestSigningKey() || !n.Roots.Equal(expectedRoots) || !hasNewestRobotCA || !hasValidCertificate {
 		return fmt.Errorf("the keys do not match %s: copy all files of the node's directory", trustFileName)
 	}
 	return nil
+}
+
+func (n *Node) hasNewestSigningKey() bool {
+	keys := n.Trust.ListNodeKeys()
+	index := slices.IndexFunc(keys, func(key protocol.NodeKey) bool { return n.hasSharedKey() || key.Number == n.KeyNumber })
+	return index >= 0 && keys[index].Key.Equal(n.Signer.Key.Public())
+}
+
+// hasSharedKey reports whether the node signs with a key that release 3 generated.
+func (n *Node) hasSharedKey() bool { return len(n.Trust.KeyNumbers) == 0 }
+
+// GetRobotTokenKey returns a secret that all nodes of one rotation share, also with nodes of release 3.
+func (n *Node) GetRobotTokenKey() []byte {
+	if n.hasSharedKey() {
+		return n.Signer.Key.Seed()
+	}
+	encoded, _ := x509.MarshalPKCS8PrivateKey(n.robotCA.PrivateKey) // It was parsed from that form.
+	return encoded
 }
 
 func loadKeyPair(directory, certificateFileName, keyFileName string) (tls.Certificate, error) {
@@ -117,5 +145,12 @@ func (n *Node) IssueRobotCertificate(site, robot string, repositories protocol.R
 	if patternsVersion != 0 {
 		subject.SerialNumber = strconv.FormatUint(patternsVersion, 10)
 	}
-	return issueCertificate(newLeafTemplate(subject, nil), publicKey, &n.robotCA)
+	encodedSubject, subjectErr := asn1.Marshal(subject.ToRDNSequence())
+	encodedKey, keyErr := x509.MarshalPKIXPublicKey(publicKey)
+	if err := errors.Join(subjectErr, keyErr); err != nil {
+		return nil, fmt.Errorf("issue certificate for %s: %w", subject, err)
+	}
+	template := newLeafTemplate(subject, nil)
+	template.RawSubject, template.URIs = encodedSubject, []*url.URL{protocol.Endorsement{Subject: encodedSubject, PublicKey: encodedKey}.Sign(n.Signer)}
+	return issueCertificate(template, publicKey, &n.robotCA)
 }

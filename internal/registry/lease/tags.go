@@ -33,7 +33,7 @@ func (s *session) watchTag(ctx context.Context, watch protocol.TagWatch) error {
 // record again: that may be an old version, and only an operator can tell.
 func (s *session) handleLostWrites(ctx context.Context, proof protocol.Signed[protocol.TagRecord], conflict protocol.TagConflict) error {
 	config := s.service.config
-	trust := config.InitialTrust.ApplyChain(config.Metadata.Trust.GetTrustUpdate("").Chain)
+	trust := config.Metadata.Trust.GetTrust()
 
 	if known, err := proof.Verify(trust); err == nil && known.Reference() == conflict.Reference {
 		config.Logger.Error("a robot has a later tag record than the registry", "site", s.caller.Site, "reason", conflict.Reason)

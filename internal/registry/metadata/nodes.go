@@ -14,7 +14,7 @@ const MaxNodeCount = 9
 
 // Node is a member of the registry cluster, whether or not it is running.
 type Node struct {
-	// Name identifies the node permanently.
+	// Name is unique among the current nodes. A later node may have the same one, with a higher KeyNumber.
 	Name string `cbor:"1,keyasint"`
 	// Endpoint is the https://host:port at which other nodes reach it.
 	Endpoint string `cbor:"2,keyasint"`
@@ -26,6 +26,8 @@ type Node struct {
 	FormatVersion int `cbor:"5,keyasint,omitempty"`
 	// IsUnstarted is set from a node's addition until it first answers. Until then, Raft does not admit it and no recovery counts it.
 	IsUnstarted bool `cbor:"6,keyasint,omitempty"`
+	// KeyNumber (see protocol.NodeKey) never falls. A certificate with Name and a lower number is that of a former machine.
+	KeyNumber int `cbor:"7,keyasint,omitempty"`
 }
 
 // FindNode returns the node with the given name.
@@ -43,6 +45,12 @@ func NewUnknownNodeError(name string) error {
 	return protocol.Errorf(protocol.CodeForbidden, "node %q is not a node of this cluster: it was removed, or never added", name)
 }
 
+// NewReplacedNodeError refuses a machine whose name belongs to one with another key.
+func NewReplacedNodeError(name string, expectedKeyNumber, actualKeyNumber int) error {
+	return protocol.Errorf(protocol.CodeForbidden, "this directory of node %s was removed or replaced: expected key number %d, actual key number %d: start the node with its latest directory",
+		name, expectedKeyNumber, actualKeyNumber)
+}
+
 // ListNodeNames returns the sorted names of nodes.
 func ListNodeNames(nodes []Node) (names []string) {
 	for _, node := range nodes {
@@ -52,10 +60,12 @@ func ListNodeNames(nodes []Node) (names []string) {
 	return names
 }
 
-// NodeStore holds the list of nodes.
+// NodeStore holds the list of nodes, and the key numbers that they no longer use.
 type NodeStore struct {
 	subject
-	nodes *kv.Table[Node]
+	nodes           *kv.Table[Node]
+	formerKeys      *kv.Table[formerKey]
+	formerKeyMirror *kv.Mirror[formerKey]
 }
 
 // Table returns the table of nodes, keyed by name.
@@ -67,16 +77,21 @@ func (s *NodeStore) ListNodes(ctx context.Context) ([]Node, error) {
 }
 
 // UpdateNodes atomically replaces the list of nodes with the result of modify, which may be called several times.
-// It calls ApplyRequest.
+// It calls ApplyRequest, and revokes the keys of the nodes that the result lacks.
 func (s *NodeStore) UpdateNodes(ctx context.Context, modify func([]Node) ([]Node, error)) error {
+	return s.ReplaceNode(ctx, "", modify)
+}
+
+// ReplaceNode is UpdateNodes, and also revokes the earlier keys of the node replacedName if modify raises its key number.
+func (s *NodeStore) ReplaceNode(ctx context.Context, replacedName string, modify func([]Node) ([]Node, error)) error {
 	_, err := kv.ApplyRequest(ctx, s.db, func(transaction *kv.Transaction) (protocol.Empty, error) {
 		transaction.IgnoresRestore = true // An unfinished restore must not keep a node from starting.
-		return protocol.Empty{}, s.prepareNodeUpdate(ctx, transaction, modify)
+		return protocol.Empty{}, s.prepareNodeUpdate(ctx, transaction, replacedName, modify)
 	})
 	return err
 }
 
-func (s *NodeStore) prepareNodeUpdate(ctx context.Context, transaction *kv.Transaction, modify func([]Node) ([]Node, error)) error {
+func (s *NodeStore) prepareNodeUpdate(ctx context.Context, transaction *kv.Transaction, replacedName string, modify func([]Node) ([]Node, error)) error {
 	const changeCountKey = "node-changes"
 	changeCount, countErr := kv.GetForUpdate(ctx, transaction, s.store.Counters.counters, changeCountKey)
 	previous, listErr := s.ListNodes(ctx)
@@ -97,8 +112,14 @@ func (s *NodeStore) prepareNodeUpdate(ctx context.Context, transaction *kv.Trans
 		}
 	}
 	for _, node := range previous {
-		if _, isKept := FindNode(nodes, node.Name); !isKept {
+		next, isKept := FindNode(nodes, node.Name)
+		if !isKept {
 			transaction.Then = append(transaction.Then, s.nodes.Delete(node.Name))
+		}
+		if next.KeyNumber != node.KeyNumber {
+			if err := s.prepareFormerKey(ctx, transaction, node, !isKept || node.Name == replacedName); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

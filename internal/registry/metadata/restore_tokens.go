@@ -26,7 +26,7 @@ func MergeRevocations(restored, other []protocol.MetadataRecord) []protocol.Meta
 			restored = append(restored, record)
 		}
 	}
-	return mergeNameRevocations(restored, other)
+	return mergeKeyRevocations(mergeNameRevocations(restored, other), other)
 }
 
 // CheckRestoringToken fails if records revoke the token that restores them.

@@ -50,6 +50,9 @@ func (s *RobotStore) recoverRevocationList(ctx context.Context, list protocol.Re
 			return err
 		}
 	}
+	if err := s.store.Nodes.recoverRevokedKeys(ctx, list); err != nil {
+		return err
+	}
 	if err := s.store.Sites.recoverAccess(ctx, list); err != nil {
 		return err
 	}

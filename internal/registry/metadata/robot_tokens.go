@@ -13,7 +13,7 @@ import (
 
 // deriveRobotToken is deterministic, so that a repeated enrollment returns a token that is not stored.
 func (s *RobotStore) deriveRobotToken(robot Robot, seed object.Digest) string {
-	mac := hmac.New(sha256.New, s.signer.Key.Seed())
+	mac := hmac.New(sha256.New, s.tokenKey)
 	mac.Write(protocol.Marshal([]any{"wisp.robot-token.v1", robot.Site, robot.Name, robot.PublicKey, seed}))
 	return protocol.TokenPrefix + hex.EncodeToString(mac.Sum(nil)[:16])
 }

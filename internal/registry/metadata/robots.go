@@ -97,6 +97,7 @@ func formatRobotName(site, name string) string { return site + "/" + name }
 // RobotStore holds the enrollments of robots and their revocations.
 type RobotStore struct {
 	subject
+	tokenKey    []byte
 	robots      *kv.Table[Robot]
 	robotMirror *kv.Mirror[Robot]
 	identities  *identityIndex

@@ -14,6 +14,10 @@ import (
 type Options struct {
 	// Signer signs tag records. Its ClusterID is part of every key.
 	Signer protocol.Signer
+	// InitialTrust is the Trust with which the node was started.
+	InitialTrust protocol.Trust
+	// RobotTokenKey derives the tokens of robots. A repeated enrollment returns the same token on all nodes that have the same key.
+	RobotTokenKey []byte
 	// NodeName must be unique among the open stores of a cluster.
 	NodeName string
 	Logger   *slog.Logger
@@ -58,13 +62,13 @@ func Open(ctx context.Context, backend kv.Backend, options Options) (*Store, err
 	s.Clock = &Clock{subject: shared}
 	s.Counters = &CounterStore{subject: shared, counters: kv.NewTable[uint64](db, "counters")}
 	s.Format = &FormatStore{subject: shared, finishedConversions: kv.NewTable[bool](db, "conversions")}
-	s.Nodes = &NodeStore{subject: shared, nodes: kv.NewTable[Node](db, "nodes")}
-	s.Robots = &RobotStore{subject: shared, robots: kv.NewTable[Robot](db, "robots")}
+	s.Nodes = &NodeStore{subject: shared, nodes: kv.NewTable[Node](db, "nodes"), formerKeys: kv.NewTable[formerKey](db, formerKeyTableName)}
+	s.Robots = &RobotStore{subject: shared, tokenKey: options.RobotTokenKey, robots: kv.NewTable[Robot](db, "robots")}
 	s.Sites = &SiteStore{subject: shared, access: kv.NewTable[siteAccess](db, "site-access"), siteTokens: newSiteTokenIndex()}
 	s.Tags = &TagStore{subject: shared, tags: kv.NewTable[tagState](db, "tags"), history: kv.NewTable[protocol.TagEvent](db, "tag-history")}
 	s.Tags.resolutions = batch.NewReader(s.Tags.readResolution)
 	s.Tokens = &TokenStore{subject: shared, tokens: kv.NewTable[tokenState](db, "tokens")}
-	s.Trust = &TrustStore{subject: shared, chains: kv.NewTable[protocol.TrustChain](db, "trust")}
+	s.Trust = &TrustStore{subject: shared, initialTrust: options.InitialTrust, chains: kv.NewTable[protocol.TrustChain](db, "trust")}
 	s.Versions = &VersionStore{subject: shared, versions: kv.NewTable[Version](db, "versions"), generation: kv.NewTable[uint64](db, "collection")}
 	s.Format.conversions = listConversions(s)
 
@@ -89,7 +93,10 @@ func (s *Store) openMirrors(ctx context.Context) (err error) {
 		return err
 	}
 	s.Tokens.tokenMirror.Observe(s.Sites.siteTokens.observeToken)
-	return s.Robots.openIdentityIndex(ctx)
+	if err := s.Robots.openIdentityIndex(ctx); err != nil {
+		return err
+	}
+	return s.Nodes.openFormerKeyMirror(ctx)
 }
 
 // Close stops all mirrors and tasks of the store.

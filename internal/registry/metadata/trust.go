@@ -2,6 +2,8 @@ package metadata
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/x509"
 	"fmt"
 	"slices"
 
@@ -17,7 +19,8 @@ const (
 // TrustStore holds the chain of key rotations.
 type TrustStore struct {
 	subject
-	chains *kv.Table[protocol.TrustChain]
+	initialTrust protocol.Trust
+	chains       *kv.Table[protocol.TrustChain]
 	// trustMirror is nil until PublishTrustChain.
 	trustMirror *kv.Mirror[protocol.TrustChain]
 }
@@ -49,14 +52,68 @@ func haveCommonHistory(left, right protocol.TrustChain) bool {
 	return length == 0 || slices.Equal(left[length-1].Signature, right[length-1].Signature)
 }
 
-// GetTrustUpdate returns this node's possibly stale view of the trust chain and of the revocations that site holds.
-func (s *TrustStore) GetTrustUpdate(site string) (update protocol.TrustUpdate) {
-	if s.trustMirror != nil {
-		update.Chain = s.trustMirror.Get(trustChainKey).Value
+func (s *TrustStore) getChain() protocol.TrustChain {
+	if s.trustMirror == nil {
+		return nil
 	}
+	return s.trustMirror.Get(trustChainKey).Value
+}
+
+// getAnnouncedTrust includes rotations with which only other nodes have been restarted.
+func (s *TrustStore) getAnnouncedTrust() protocol.Trust {
+	return s.initialTrust.ApplyChain(s.getChain())
+}
+
+// GetTrust returns this node's possibly stale view of the keys that robots trust. Those of revoked nodes are retired in it.
+func (s *TrustStore) GetTrust() protocol.Trust {
+	keys, _ := s.listRevokedKeys()
+	return s.getAnnouncedTrust().RetireKeys(keys)
+}
+
+// listRevokedKeys returns the signing keys that no retirement has ended and whose numbers are revoked.
+func (s *TrustStore) listRevokedKeys() (keys []protocol.NodeKey, revision int64) {
+	numbers, revision := s.store.Nodes.listRevokedNumbers()
+	if len(numbers) == 0 {
+		return nil, 0
+	}
+	return slices.DeleteFunc(s.getAnnouncedTrust().ListNodeKeys(), func(key protocol.NodeKey) bool { return !slices.Contains(numbers, key.Number) }), revision
+}
+
+// IsOwnKeyRevoked reports whether robots refuse this node's signatures.
+func (s *TrustStore) IsOwnKeyRevoked() bool {
+	keys, _ := s.listRevokedKeys()
+	return len(keys) > 0 && protocol.ContainsKey(keys, s.signer.Key.Public().(ed25519.PublicKey))
+}
+
+// VerifyEndorsement refuses a robot's certificate that a revoked node may have issued. It accepts any certificate while
+// no key is revoked, because those of release 3 have no endorsement.
+func (s *TrustStore) VerifyEndorsement(certificate *x509.Certificate) error {
+	if keys, _ := s.listRevokedKeys(); len(keys) == 0 {
+		return nil
+	}
+	return protocol.VerifyEndorsement(certificate, s.GetTrust())
+}
+
+// GetTrustUpdate returns this node's possibly stale view of the trust chain and of the revocations that site holds.
+func (s *TrustStore) GetTrustUpdate(site string) protocol.TrustUpdate {
+	update := protocol.TrustUpdate{Chain: s.getChain()}
 	list := s.store.Robots.identities.buildRevocationList(site)
 	s.store.Sites.addAccess(&list)
-	if list.Revision != 0 || list.CounterFloor != 0 {
+	keys, revision := s.listRevokedKeys()
+	list.NodeKeys, list.Revision = keys, list.Revision+revision // A sum rises with each of the mirrors.
+	if len(keys) > 0 {
+		for _, robot := range s.store.Robots.ListRobots(site) {
+			if robot.IsActive() {
+				list.EnrolledKeys = append(list.EnrolledKeys, protocol.ComputeRobotKeyPrefix(robot.PublicKey))
+			}
+		}
+	}
+	if s.initialTrust.Number > 0 {
+		copy(list.RotationID[:], s.initialTrust.UpdateKey)
+	}
+
+	// A robot would keep a list with a revoked signature, because its TrustVersion is that of the other nodes' list.
+	if isEmpty := list.Revision == 0 && list.CounterFloor == 0; !isEmpty && !s.IsOwnKeyRevoked() {
 		update.Revocations = protocol.Sign(s.signer, list)
 	}
 	return update

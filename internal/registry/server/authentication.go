@@ -26,7 +26,8 @@ func (n *Node) authenticateRequest(request *http.Request) (access.Principal, err
 		if cluster.IsOpenToRemovedNodes(request.URL.Path) {
 			return access.Principal{Scope: protocol.ScopeNode}, nil
 		}
-		return access.Principal{Scope: protocol.ScopeNode}, n.member.AuthorizeNode(request.TLS.PeerCertificates[0].Subject.CommonName)
+		certificate := request.TLS.PeerCertificates[0]
+		return access.Principal{Scope: protocol.ScopeNode}, n.member.AuthorizeNode(certificate.Subject.CommonName, protocol.ParseKeyNumber(certificate))
 	}
 	token := getToken(request)
 	if token == "" {
@@ -46,6 +47,9 @@ func (n *Node) authenticateRequest(request *http.Request) (access.Principal, err
 	if errors.Is(err, kv.ErrUnavailable) && request.URL.Path == protocol.GetClusterStatus.Path {
 		// The status must be able to report a lost quorum.
 		info, err = n.Metadata.Tokens.AuthenticateCachedToken(token)
+	}
+	if err == nil && info.Scope != protocol.ScopeAdmin {
+		err = n.checkOwnKey()
 	}
 	if protocol.HasCode(err, protocol.CodeUnauthenticated) && refusalLogLimiter.Allow() {
 		n.logger.Warn("refused a token", "address", request.RemoteAddr, "path", protocol.TruncateText(request.URL.Path, maxLoggedPathLength), "error", err)

@@ -18,9 +18,9 @@ import (
 
 const maxRobotAddressLength = 300
 
-// getTrust includes rotations with which only other nodes have been restarted.
-func (n *Node) getTrust(context.Context, protocol.Empty) (protocol.Trust, error) {
-	return n.credentials.Trust.ApplyChain(n.Metadata.Trust.GetTrustUpdate("").Chain), nil
+func (n *Node) getTrust(ctx context.Context, _ protocol.Empty) (protocol.Trust, error) {
+	err := n.Metadata.Nodes.SyncRevokedKeys(ctx)
+	return n.Metadata.Trust.GetTrust(), err
 }
 
 func (n *Node) getTrustChain(context.Context, protocol.Empty) (protocol.TrustChain, error) {
@@ -85,7 +85,10 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 	if err != nil {
 		return renewal, err
 	}
-	trust, _ := n.getTrust(ctx, protocol.Empty{})
+	trust, err := n.getTrust(ctx, protocol.Empty{})
+	if err != nil {
+		return renewal, err
+	}
 	if !trust.UpdateKey.Equal(n.credentials.Trust.UpdateKey) {
 		return renewal, protocol.Errorf(protocol.CodeUnavailable, "node %s has not been restarted with the newest keys", n.config.Name)
 	}
@@ -93,12 +96,19 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 		return renewal, err
 	}
 
+	if err := n.Metadata.Nodes.SyncRevokedKeys(ctx); err != nil { // The lists may have revoked further keys.
+		return renewal, err
+	}
+	if err := n.checkOwnKey(); err != nil {
+		return renewal, err
+	}
+
 	roots, err := transport.ParseAuthorities(trust.Authorities)
 	if err != nil {
 		return renewal, err
 	}
-	// A registered robot needs no valid certificate: its CA may have been retired while it was powered off.
-	isCertified := transport.VerifyChain([]*x509.Certificate{leaf}, roots) == nil
+	// A registered robot needs no valid certificate: its CA may have been retired, or its node removed, while it was powered off.
+	isCertified := transport.VerifyChain([]*x509.Certificate{leaf}, roots) == nil && n.Metadata.Trust.VerifyEndorsement(leaf) == nil
 	robot := metadata.NewRobot(leaf.Subject.OrganizationalUnit[0], protocol.EnrollRequest{
 		Robot: leaf.Subject.CommonName, PublicKey: leaf.RawSubjectPublicKeyInfo, StoreLocation: request.StoreLocation, FollowedTags: request.FollowedTags,
 		Machine: request.Machine,

@@ -32,6 +32,15 @@ type clusterSecrets struct {
 
 	// keepsOriginalLayers is not stored, but read from the nodes' configurations.
 	keepsOriginalLayers bool
+	// storedChainLength is the length of Keys.Chain when the secrets were read.
+	storedChainLength int
+}
+
+// secretsFile is an array, and release 3 stores clusterSecrets alone. So the commands of that release refuse the file, instead
+// of writing directories without key numbers.
+type secretsFile struct {
+	_       struct{} `cbor:",toarray"`
+	Secrets clusterSecrets
 }
 
 // ClusterDirectory is a directory with the credentials and node configurations of one cluster.
@@ -66,8 +75,8 @@ func (d ClusterDirectory) Initialize(nodes []NodeAddress, extraHosts []string) e
 	return d.initializeWithKeys(clusterSecrets{Keys: *keys, ExtraHosts: extraHosts}, nodes)
 }
 
-// InitializeFrom is Initialize for a cluster that replaces the one of source: it has the same ID and keys, so
-// it accepts that cluster's backups and robots.
+// InitializeFrom is Initialize for a cluster that replaces the one of source: it has the same ID and authorities, so
+// it accepts that cluster's backups and robots. Each node gets a new key number.
 func (d ClusterDirectory) InitializeFrom(source ClusterDirectory, nodes []NodeAddress, extraHosts []string) error {
 	secrets, err := source.readSecrets()
 	if err != nil {
@@ -88,6 +97,11 @@ func (d ClusterDirectory) initializeWithKeys(secrets clusterSecrets, nodes []Nod
 	if err := d.createEmptyDirectory(); err != nil {
 		return err
 	}
+	var names []string
+	for _, node := range nodes {
+		names = append(names, node.Name)
+	}
+	secrets.Keys.ReplaceNodes(names)
 	adminToken := protocol.GenerateToken()
 	secrets.AdminTokenHash = protocol.HashToken(adminToken)
 	if err := d.writeFiles(secrets, nodes); err != nil {
@@ -100,7 +114,7 @@ func (d ClusterDirectory) readSecrets() (secrets clusterSecrets, err error) {
 	path := filepath.Join(string(d), secretsFileName)
 	content, err := os.ReadFile(path)
 	if err == nil {
-		err = protocol.Unmarshal(content, &secrets)
+		secrets, err = decodeSecrets(content)
 	}
 	if err != nil {
 		return secrets, fmt.Errorf("read the cluster's secrets from %s: %w", path, err)
@@ -113,9 +127,23 @@ func (d ClusterDirectory) readSecrets() (secrets clusterSecrets, err error) {
 	return secrets, err
 }
 
+func decodeSecrets(content []byte) (clusterSecrets, error) {
+	var file secretsFile
+	err := protocol.Unmarshal(content, &file)
+	if err != nil {
+		err = protocol.Unmarshal(content, &file.Secrets)
+	}
+	file.Secrets.storedChainLength = len(file.Secrets.Keys.Chain)
+	return file.Secrets, err
+}
+
+func (d ClusterDirectory) writeSecrets(secrets clusterSecrets) error {
+	return durable.WriteFile(filepath.Join(string(d), secretsFileName), protocol.Marshal(secretsFile{Secrets: secrets}), 0o600)
+}
+
 // writeFiles stores secrets first, so that no node's directory has keys that could be lost.
 func (d ClusterDirectory) writeFiles(secrets clusterSecrets, nodes []NodeAddress) error {
-	if err := durable.WriteFile(filepath.Join(string(d), secretsFileName), protocol.Marshal(secrets), 0o600); err != nil {
+	if err := d.writeSecrets(secrets); err != nil {
 		return err
 	}
 	for _, node := range nodes {

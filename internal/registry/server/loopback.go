@@ -16,23 +16,35 @@ const (
 	loopbackPortCount = 20_000
 )
 
-// InitializeOnLoopback is Initialize for nodes named node1, node2 and so on, with free ports of 127.0.0.1.
+// LoopbackHostName is the extra host of the certificates of nodes on loopback.
+const LoopbackHostName = "localhost"
+
+// InitializeOnLoopback is Initialize for the nodes of FindLoopbackNodes.
 func (d ClusterDirectory) InitializeOnLoopback(nodeCount int) error {
-	if err := ValidateNodeCount(nodeCount); err != nil {
+	nodes, err := FindLoopbackNodes(nodeCount)
+	if err != nil {
 		return err
+	}
+	return d.Initialize(nodes, []string{LoopbackHostName})
+}
+
+// FindLoopbackNodes returns nodes named node1, node2 and so on, with free ports of 127.0.0.1.
+func FindLoopbackNodes(nodeCount int) ([]NodeAddress, error) {
+	if err := ValidateNodeCount(nodeCount); err != nil {
+		return nil, err
 	}
 	addresses, err := FindFreeAddresses(2 * nodeCount)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	nodes := make([]NodeAddress, nodeCount)
 	for index := range nodes {
 		nodes[index] = NodeAddress{Name: "node" + strconv.Itoa(index+1), Address: addresses[2*index], RaftAddress: addresses[2*index+1]}
 	}
-	return d.Initialize(nodes, []string{"localhost"})
+	return nodes, nil
 }
 
-// ListLoopbackNodes returns the nodes that InitializeOnLoopback created.
+// ListLoopbackNodes returns the nodes of a directory that was initialized with FindLoopbackNodes.
 func (d ClusterDirectory) ListLoopbackNodes() ([]NodeAddress, error) {
 	config, err := LoadConfig(d.ConfigPath("node1"))
 	return config.Nodes, err

@@ -24,22 +24,6 @@ func toAddress(node metadata.Node) NodeAddress {
 	return NodeAddress{Name: node.Name, Address: strings.TrimPrefix(node.Endpoint, "https://"), RaftAddress: node.RaftAddress}
 }
 
-// WriteAddedNode writes the directory of a node that is to join the cluster of status.
-func (d ClusterDirectory) WriteAddedNode(status protocol.ClusterStatus, added NodeAddress) error {
-	secrets, err := d.readCurrentSecrets(status)
-	if err != nil {
-		return err
-	}
-	nodes := listAddresses(status)
-	if !slices.Contains(nodes, added) {
-		nodes = append(nodes, added)
-	}
-	if err := validateNodes(nodes); err != nil {
-		return err
-	}
-	return d.writeNode(secrets, nodes, added)
-}
-
 // registerNode records this node's address and release, and follows the list of nodes from then on.
 func (n *Node) registerNode(ctx context.Context) error {
 	if err := n.Metadata.Format.CheckFormatVersion(ctx); err != nil {
@@ -50,6 +34,7 @@ func (n *Node) registerNode(ctx context.Context) error {
 	}
 	n.deferStop(n.pollAddedNodes())
 
+	n.Metadata.Nodes.FollowRevokedNumbers(n.member.SetRevokedKeyNumbers)
 	return n.Metadata.Nodes.FollowNodes(ctx, func(nodes []metadata.Node) {
 		n.nodes.Store(&nodes)
 		n.member.SetNodes(nodes)
@@ -58,7 +43,10 @@ func (n *Node) registerNode(ctx context.Context) error {
 
 func (n *Node) recordNode(ctx context.Context) error {
 	if err := n.Metadata.Nodes.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
-		nodes = n.recordOwnAddress(nodes)
+		nodes, err := n.recordOwnAddress(nodes)
+		if err != nil {
+			return nil, err
+		}
 		return nodes, n.excludeUnsupportedReleases(ctx, nodes)
 	}); err != nil {
 		return err
@@ -98,18 +86,31 @@ func (n *Node) recordStartedNodes(ctx context.Context) {
 	}
 }
 
-// recordOwnAddress makes this node's configuration the source of its address. The first start records all configured nodes.
-func (n *Node) recordOwnAddress(nodes []metadata.Node) []metadata.Node {
+// getOwnRecord returns this node as its directory describes it.
+func (n *Node) getOwnRecord() metadata.Node {
+	self, _ := metadata.FindNode(n.config.listNodes(), n.config.Name)
+	self.KeyNumber = n.credentials.KeyNumber
+	return self
+}
+
+// recordOwnAddress makes this node's directory the source of its address and key number. The first start records all configured nodes.
+func (n *Node) recordOwnAddress(nodes []metadata.Node) ([]metadata.Node, error) {
 	if len(nodes) == 0 {
-		return n.config.listNodes()
+		nodes = n.config.listNodes()
+		for index, node := range nodes {
+			nodes[index].KeyNumber = n.credentials.InitialKeyNumbers[node.Name]
+		}
 	}
 
-	self, _ := metadata.FindNode(n.config.listNodes(), n.config.Name)
+	self := n.getOwnRecord()
 	if index := slices.IndexFunc(nodes, func(node metadata.Node) bool { return node.Name == self.Name }); index >= 0 {
+		if self.KeyNumber < nodes[index].KeyNumber {
+			return nil, metadata.NewReplacedNodeError(self.Name, nodes[index].KeyNumber, self.KeyNumber)
+		}
 		self.IsDraining = nodes[index].IsDraining
 		nodes[index] = self
 	}
-	return nodes
+	return nodes, nil
 }
 
 // updateNodes refuses a result that is not a valid cluster.
@@ -131,15 +132,18 @@ func (n *Node) updateNodes(ctx context.Context, modify func([]metadata.Node) ([]
 }
 
 func (n *Node) addNode(ctx context.Context, request protocol.AddNodeRequest) error {
-	added := NodeAddress(request)
+	added := NodeAddress{Name: request.Name, Address: request.Address, RaftAddress: request.RaftAddress}
 	return n.updateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
 		if existing, _ := metadata.FindNode(nodes, added.Name); existing.Name != "" && toAddress(existing) == added {
 			return nodes, nil
 		}
+		if err := n.checkNewKeyNumber(ctx, nodes, request.KeyNumber); err != nil {
+			return nil, err
+		}
 		// The node may run any release that accepts the metadata, until it records its own.
 		version, err := n.Metadata.Format.GetMinFormatVersion(ctx)
 		node := added.toNode()
-		node.FormatVersion, node.IsUnstarted = version, true
+		node.FormatVersion, node.KeyNumber, node.IsUnstarted = version, request.KeyNumber, true
 		return append(nodes, node), err
 	})
 }
@@ -163,49 +167,4 @@ func (n *Node) drainNode(ctx context.Context, request protocol.DrainNodeRequest)
 		}
 		return nodes, nil
 	})
-}
-
-// removeNode deletes the node's record and waits until the Raft leader has removed its member.
-func (n *Node) removeNode(ctx context.Context, request protocol.RemoveNodeRequest) error {
-	if err := n.deleteNodeRecord(ctx, request); err != nil {
-		return err
-	}
-	// This node's own eviction may interrupt CompleteUpgrade. The next start of a node repeats it.
-	if err := n.Metadata.Format.CompleteUpgrade(ctx); err != nil && request.Name != n.config.Name {
-		return err
-	}
-	return n.member.WaitForEviction(ctx, request.Name)
-}
-
-func (n *Node) deleteNodeRecord(ctx context.Context, request protocol.RemoveNodeRequest) error {
-	return n.updateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
-		if _, isFound := metadata.FindNode(nodes, request.Name); !isFound {
-			return nodes, nil
-		}
-		status, err := n.getClusterStatus(ctx, protocol.Empty{})
-		if err == nil {
-			err = checkRemoval(status, request)
-		}
-		return slices.DeleteFunc(nodes, func(node metadata.Node) bool { return node.Name == request.Name }), err
-	})
-}
-
-func checkRemoval(status protocol.ClusterStatus, request protocol.RemoveNodeRequest) error {
-	voterCount, remainingCount := 0, len(status.Nodes)-1
-	for _, node := range status.Nodes {
-		switch {
-		case node.Name != request.Name:
-			if node.State == protocol.NodeVoter {
-				voterCount++
-			}
-		case !node.IsDraining:
-			return protocol.Errorf(protocol.CodeConflict, "node %s is not draining: run \"wisp cluster drain %s\" first", node.Name, node.Name)
-		case node.NeededPackCount > 0 && !request.IsDataLossAccepted:
-			return protocol.Errorf(protocol.CodeConflict, "%d packs of node %s are not yet fully replicated on other nodes", node.NeededPackCount, node.Name)
-		}
-	}
-	if voterCount <= remainingCount/2 {
-		return protocol.Errorf(protocol.CodeConflict, "only %d of the %d remaining nodes vote, which is no quorum", voterCount, remainingCount)
-	}
-	return nil
 }

@@ -28,6 +28,10 @@ func moveNode(t *testing.T, cluster *servertest.Cluster, index int, informedInde
 	}
 }
 
+func newAddRequest(node server.NodeAddress, keyNumber int) protocol.AddNodeRequest {
+	return protocol.AddNodeRequest{Name: node.Name, Address: node.Address, RaftAddress: node.RaftAddress, KeyNumber: keyNumber}
+}
+
 func TestNodesMoveToNewAddresses(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 3)
@@ -156,8 +160,8 @@ func TestAddedNodeCountsFromItsFirstStart(t *testing.T) {
 	cluster.Endpoints = cluster.Endpoints[:3]
 	cluster.LaunchNodes(0, 1, 2)()
 	registry := createTag(t, cluster)
-	for _, address := range addresses[3:] {
-		servertest.CallRoute(t, registry, protocol.AddNode, protocol.AddNodeRequest(address))
+	for index, address := range addresses[3:] {
+		servertest.CallRoute(t, registry, protocol.AddNode, newAddRequest(address, 4+index))
 	}
 
 	for round, indexes := range [][]int{{0, 1, 2}, {1, 2}} {
@@ -188,7 +192,7 @@ func TestAddedNodeJoinsWithOutdatedAddresses(t *testing.T) {
 		moveNode(t, cluster, index, 0, 1, 2)
 	}
 	cluster.LaunchNodes(0, 1, 2)()
-	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.AddNode, protocol.AddNodeRequest(added))
+	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.AddNode, newAddRequest(added, 4))
 
 	cluster.StartStoppedNodes()
 	_, err := cluster.Nodes[3].Metadata.KV.ReadRevision(t.Context())

@@ -97,7 +97,7 @@ func Start(ctx context.Context, config Config, dataDirectory string, logger *slo
 
 // newNodePool detects a dead connection in seconds, because traffic between nodes is not metered.
 func newNodePool(nodeCredentials *credentials.Node) *transport.PeerPool {
-	return &transport.PeerPool{IsBulk: replica.IsTransferRequest, NewTransport: func() *http.Transport {
+	return &transport.PeerPool{IsBulk: replica.IsTransferRequest, ParseKeyNumber: protocol.ParseKeyNumber, NewTransport: func() *http.Transport {
 		created := transport.NewTransport(nodeCredentials.NewClientTLSConfig())
 		created.HTTP2.SendPingTimeout, created.HTTP2.PingTimeout = nodePingInterval, nodePingTimeout
 		return created
@@ -157,12 +157,13 @@ func (n *Node) createMember(router *access.Router) (err error) {
 	}
 	for _, node := range n.config.Nodes {
 		if node.Name == n.config.Name {
-			config.Self = node.toNode()
+			config.Self = n.getOwnRecord()
 		} else {
 			config.Peers = append(config.Peers, node.toNode())
 		}
 	}
 	if n.member, err = cluster.NewMember(config); err == nil {
+		n.transport.GetMinKeyNumber = n.member.GetMinKeyNumber
 		n.member.RegisterRoutes(router)
 		access.Register(router, forceQuorum, n.forceQuorum)
 	}

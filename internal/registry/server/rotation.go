@@ -5,11 +5,17 @@ import (
 	"fmt"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // RotateKeys replaces all keys in d and rewrites the directories of the nodes in status. Each node uses the new
 // keys from its next start, and works with nodes that have not been restarted.
 func (d ClusterDirectory) RotateKeys(status protocol.ClusterStatus) error {
+	for _, node := range status.Nodes {
+		if node.State != protocol.NodeUnreachable && node.FormatVersion < metadata.Release4FormatVersion {
+			return fmt.Errorf("node %s runs an earlier release, which cannot start with a signing key of its own: upgrade it first", node.Name)
+		}
+	}
 	return d.modifySecrets(status, func(secrets *clusterSecrets) error { return secrets.Keys.RotateKeys() })
 }
 
@@ -19,7 +25,7 @@ func (d ClusterDirectory) RetireKeys(status protocol.ClusterStatus) error {
 	return d.modifySecrets(status, func(secrets *clusterSecrets) error {
 		trust := secrets.Keys.Trust
 		for _, node := range status.Nodes {
-			if len(trust.SigningKeys) > 1 && node.TrustNumber != trust.Number {
+			if secrets.Keys.HasPreviousKeys() && node.TrustNumber != trust.Number {
 				return fmt.Errorf("node %s does not run with the keys of trust number %d: copy its directory and restart it first", node.Name, trust.Number)
 			}
 		}
@@ -33,11 +39,18 @@ func (d ClusterDirectory) modifySecrets(status protocol.ClusterStatus, modify fu
 	if err != nil {
 		return err
 	}
-	knownCount := len(secrets.Keys.Chain)
 	if err := modify(&secrets); err != nil {
 		return err
 	}
-	chain := secrets.Keys.Chain
+	if err := d.checkKeyChange(secrets, status); err != nil {
+		return err
+	}
+	return d.writeFiles(secrets, listAddresses(status))
+}
+
+// checkKeyChange refuses modified secrets if a robot may have received another change in their place.
+func (d ClusterDirectory) checkKeyChange(secrets clusterSecrets, status protocol.ClusterStatus) error {
+	chain, knownCount := secrets.Keys.Chain, secrets.storedChainLength
 	for _, node := range status.Nodes { // A repeated retirement has the same signature.
 		if index := min(len(chain), len(node.RobotTrustSignatures)) - 1; index >= 0 && !bytes.Equal(chain[index].Signature, node.RobotTrustSignatures[index]) {
 			return fmt.Errorf("directory %s is outdated: a robot has reported %d key changes to node %s and would not follow this one: "+
@@ -49,10 +62,10 @@ func (d ClusterDirectory) modifySecrets(status protocol.ClusterStatus, modify fu
 		return fmt.Errorf("robot %s has not connected since the restore or forced quorum, or reports newer keys without a proof, and might not follow this change: "+
 			"wait for it, upgrade its agent, or pass --accept-outdated-keys if directory %s has the latest key change", status.AwaitedRobot, d)
 	}
-	return d.writeFiles(secrets, listAddresses(status))
+	return nil
 }
 
-// readCurrentSecrets refuses a directory of another cluster, or an outdated copy.
+// readCurrentSecrets returns the secrets with the key numbers of the nodes in status. It refuses a directory of another cluster, or an outdated copy.
 func (d ClusterDirectory) readCurrentSecrets(status protocol.ClusterStatus) (clusterSecrets, error) {
 	secrets, err := d.readSecrets()
 	if err != nil {
@@ -67,5 +80,6 @@ func (d ClusterDirectory) readCurrentSecrets(status protocol.ClusterStatus) (clu
 			return secrets, fmt.Errorf("directory %s is outdated: it has trust number %d, but node %s has %d", d, trust.Number, node.Name, node.TrustNumber)
 		}
 	}
+	secrets.Keys.RecordClusterNodes(status)
 	return secrets, validateNodes(listAddresses(status))
 }

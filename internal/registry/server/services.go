@@ -130,7 +130,7 @@ func (n *Node) listEndpoints(ctx context.Context) (endpoints []string, err error
 
 // openMetadata opens the store and records the configured nodes and admin token, unless they are recorded.
 func (n *Node) openMetadata(ctx context.Context) (err error) {
-	options := metadata.Options{Signer: n.credentials.Signer, NodeName: n.config.Name, Logger: n.logger}
+	options := metadata.Options{InitialTrust: n.credentials.Trust, RobotTokenKey: n.credentials.GetRobotTokenKey(), Signer: n.credentials.Signer, NodeName: n.config.Name, Logger: n.logger}
 	n.Metadata, err = metadata.Open(ctx, n.member, options)
 	if err != nil {
 		return err

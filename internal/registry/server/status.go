@@ -46,6 +46,9 @@ func (n *Node) getNodeStatus(ctx context.Context, _ protocol.Empty) (protocol.No
 		if err := n.Packs.CheckHealth(); err != nil {
 			status.StorageError = err.Error()
 		}
+		if err := n.checkOwnKey(); err != nil {
+			status.KeyError = err.Error()
+		}
 		return nil
 	})
 	status.TrustNumber, status.FormatVersion = n.credentials.Trust.Number, metadata.FormatVersion
@@ -128,6 +131,9 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 	if status.AwaitedRobot, err = n.fleet.FindAwaitedRobot(ctx, status.Nodes); err != nil {
 		return status, err
 	}
+	if status.MaxKeyNumber, err = n.Metadata.Nodes.GetMaxKeyNumber(ctx, nodes); err != nil {
+		return status, err
+	}
 	summary, err := n.Packs.SummarizeReplication(ctx)
 	if err == nil && summary.UnderReplicatedCount > 0 && len(summary.UnreachableNodes) == 0 && notify.Sleep(ctx, replicationRecheckDelay) == nil {
 		// A push is acknowledged while its third replicas are still being written.
@@ -163,5 +169,6 @@ func (n *Node) queryNodeStatus(ctx context.Context, node metadata.Node) (status 
 		status = protocol.NodeStatus{State: protocol.NodeUnreachable, Error: err.Error()}
 	}
 	status.Name, status.Endpoint, status.RaftAddress, status.IsDraining = node.Name, node.Endpoint, node.RaftAddress, node.IsDraining
+	status.KeyNumber = node.KeyNumber
 	return status
 }

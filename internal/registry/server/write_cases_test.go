@@ -118,13 +118,19 @@ var writeCases = map[string]func(*writeFixture) testWrite{
 		return bindPair(f, protocol.DrainNode, protocol.DrainNodeRequest{Name: f.getName(), IsDraining: true}, protocol.DrainNodeRequest{Name: f.getName()})
 	},
 	"cluster/remove": func(f *writeFixture) testWrite {
-		addNode := bindChange(f, protocol.AddNode, f.reserveNode())
+		addNode := func() { bindChange(f, protocol.AddNode, f.reserveNode())() }
 		addNode()
 		f.drainNode()
 		return testWrite{send: bindWrite(f, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: f.getName()}), supersede: func() {
 			addNode()
 			f.drainNode()
 		}}
+	},
+	"cluster/replace": func(f *writeFixture) testWrite {
+		added := f.reserveNode()
+		bindChange(f, protocol.AddNode, added)()
+		return bindPair(f, protocol.ReplaceNode, protocol.ReplaceNodeRequest{Name: added.Name, KeyNumber: added.KeyNumber + 1},
+			protocol.ReplaceNodeRequest{Name: added.Name, KeyNumber: added.KeyNumber + 2})
 	},
 }
 
@@ -195,6 +201,7 @@ func (f *writeFixture) reserveNode() protocol.AddNodeRequest {
 		return placeholder.Listener.Addr().String()
 	}
 	request := protocol.AddNodeRequest{Name: f.getName(), Address: reserveAddress(), RaftAddress: reserveAddress()}
+	request.KeyNumber = getClusterStatus(f.t, f.Cluster).MaxKeyNumber + 1
 	f.t.Cleanup(func() {
 		require.NoError(f.t, f.Nodes[0].Metadata.Nodes.UpdateNodes(context.Background(), func(nodes []metadata.Node) ([]metadata.Node, error) {
 			return slices.DeleteFunc(nodes, func(node metadata.Node) bool { return node.Name == request.Name }), nil

@@ -1,0 +1,65 @@
+package agent
+
+// What a robot refuses once it has learned that a node was removed: that node's signatures, its TLS certificate, and the
+// robot certificates that it could still issue.
+
+import (
+	"crypto/x509"
+	"fmt"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// revokeNodeKeys applies the revoked nodes of a verified list. Their keys count as retired, so the records that the robot has
+// stored stay usable, and its leader has the registry sign them again. It does not modify the slices of i.
+func (i *identity) revokeNodeKeys(list protocol.RevocationList) {
+	for _, key := range list.NodeKeys {
+		if !protocol.ContainsKey(i.RevokedNodeKeys, key.Key) {
+			i.RevokedNodeKeys = append(slices.Clip(i.RevokedNodeKeys), key)
+		}
+	}
+	for _, key := range list.EnrolledKeys {
+		if !slices.Contains(i.EnrolledKeys, key) {
+			i.EnrolledKeys = append(slices.Clip(i.EnrolledKeys), key)
+		}
+	}
+	i.Enrollment.Trust = i.Enrollment.Trust.RetireKeys(i.RevokedNodeKeys)
+}
+
+func (i *identity) isSignedByRevokedNode(list protocol.Signed[protocol.RevocationList]) bool {
+	_, err := list.Verify(i.Enrollment.Trust.WithNodeKeys(i.RevokedNodeKeys))
+	return err == nil
+}
+
+// verifyNode implements client.Config.VerifyNode. A removed machine at one of the robot's endpoints would otherwise receive
+// its tokens, and could enroll it with other keys.
+func (i *identity) verifyNode(leaf *x509.Certificate) error {
+	number := protocol.ParseKeyNumber(leaf)
+	if slices.ContainsFunc(i.RevokedNodeKeys, func(key protocol.NodeKey) bool { return key.Number == number }) {
+		return fmt.Errorf("node %q with key number %d was removed from the registry", leaf.Subject.CommonName, number)
+	}
+	return nil
+}
+
+// verifyEndorsement accepts any certificate until a node is revoked, because those of release 3 have no endorsement.
+func (i *identity) verifyEndorsement(leaf *x509.Certificate) error {
+	if len(i.RevokedNodeKeys) == 0 {
+		return nil
+	}
+	return protocol.VerifyEndorsement(leaf, i.Enrollment.Trust)
+}
+
+func (i *identity) hasEndorsedCertificate() bool {
+	leaf, err := x509.ParseCertificate(i.Enrollment.Certificate)
+	return err == nil && i.verifyEndorsement(leaf) == nil
+}
+
+// verifyPeerIssuer implements peer.Config.VerifyIssuer. A robot that the registry has listed needs no new certificate.
+func (k *trustStore) verifyPeerIssuer(leaf *x509.Certificate) error {
+	current := k.current.Load()
+	if slices.Contains(current.EnrolledKeys, protocol.ComputeRobotKeyPrefix(leaf.RawSubjectPublicKeyInfo)) {
+		return nil
+	}
+	return current.verifyEndorsement(leaf)
+}

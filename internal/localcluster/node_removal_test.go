@@ -1,0 +1,166 @@
+package localcluster_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/localcluster"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/credentials"
+	"github.com/wisp-registry/wisp/internal/registry/server"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+// removeFirstNode returns the message of "cluster remove".
+func (c *clusterProcess) removeFirstNode() string {
+	removed := c.Nodes[0]
+	c.stopNode(removed)
+	c.Nodes = c.Nodes[1:]
+	c.requireSuccess("cluster", "drain", removed.Name)
+	command := exec.CommandContext(c.t.Context(), testenv.BuildWisp(c.t), "cluster", "remove", removed.Name, "--registry", c.joinEndpoints(), "--ca-file", c.CAFile)
+	command.Env = append(os.Environ(), "WISP_TOKEN="+c.AdminToken)
+	output, err := command.CombinedOutput()
+	require.NoError(c.t, err, "%s", output)
+	return string(output)
+}
+
+// canSignTags reports whether the keys that the registry gives to robots accept a record of the node's directory.
+func (c *clusterProcess) canSignTags(directory server.ClusterDirectory, nodeName string) bool {
+	trust, err := client.Call(c.t.Context(), c.newClient(), protocol.GetTrust, protocol.Empty{})
+	require.NoError(c.t, err)
+	node, err := credentials.LoadNode(filepath.Dir(directory.ConfigPath(nodeName)), trust.ClusterID)
+	require.NoError(c.t, err)
+	_, err = protocol.Sign(node.Signer, protocol.TagRecord{Sequence: 1}).Verify(trust)
+	return err == nil
+}
+
+func (r *robotProcess) setEndpoints(nodes ...*localcluster.Node) {
+	cluster := clusterProcess{Description: localcluster.Description{Nodes: nodes}}
+	r.arguments[slices.Index(r.arguments, "--registry")+1] = cluster.joinEndpoints()
+}
+
+// startSiteOnFirstNode starts a robot for each of executables, whose certificates and records all come from the first node.
+// The first robot leads, and reaches all nodes afterwards.
+func (c *clusterProcess) startSiteOnFirstNode(executables ...string) (robots []*robotProcess) {
+	siteToken, release := c.requireSuccess("token", "create", "--site", "depot"), c.pushFile("one", "app:stable")
+	for index, executable := range executables {
+		robot := c.newRobot("robot-"+string(rune('a'+index)), siteToken, c.Nodes[0].Endpoint)
+		robot.arguments[0] = executable
+		robot.startAgent(robots...)
+		waitForImage(release, robot)
+		robots = append(robots, robot)
+	}
+	for _, robot := range slices.Backward(robots) {
+		stopProcess(c.t, robot.command)
+	}
+	for index, robot := range robots {
+		robot.setEndpoints(c.Nodes...)
+		robot.startAgent(robots[:index]...)
+		robot.waitForStatus(func(status robotStatus) bool { return status.IsSiteLeader == (index == 0) })
+	}
+	waitForPeerCount(len(robots)-1, robots...)
+	return robots
+}
+
+func TestRemovedNodeCannotSignTags(t *testing.T) {
+	t.Parallel()
+	root, wisp := t.TempDir(), testenv.BuildWisp(t)
+	cluster, directory := startCluster(t, root), server.ClusterDirectory(filepath.Join(root, "config"))
+	robots := cluster.startSiteOnFirstNode(wisp, wisp, wisp)
+	leader, follower, poweredOff := robots[0], robots[1], robots[2]
+	cluster.requireSuccess("rollout", "wait", "app:stable")
+	stopProcess(t, poweredOff.command)
+	backupDirectory := t.TempDir()
+	cluster.requireSuccess("backup", "create", backupDirectory)
+
+	release := cluster.pushFile("two", "app:stable")
+	archives := []string{t.TempDir(), t.TempDir()}
+	for index, archive := range archives {
+		cluster.requireSuccess("archive", "save", "app:stable", archive, "--registry", cluster.Nodes[index].Endpoint)
+	}
+	cluster.addNode(directory, "added")
+	removed := cluster.Nodes[0]
+	require.NotContains(t, cluster.removeFirstNode(), "keys rotate")
+	require.True(t, cluster.canSignTags(directory, "added"))
+	require.False(t, cluster.canSignTags(directory, "node1"))
+
+	// This robot reaches no node, so it learns of the removal from its peers.
+	cluster.waitForFailure("signature does not match", "archive", "load", archives[0], "--data-dir", follower.dataDirectory)
+	poweredOff.setEndpoints(removed)
+	poweredOff.startAgent(leader, follower)
+	waitForImage(release, robots...)
+	for _, robot := range robots {
+		cluster.waitForFailure("signature does not match", "archive", "load", archives[0], "--data-dir", robot.dataDirectory)
+		cluster.requireSuccess("archive", "load", archives[1], "--data-dir", robot.dataDirectory)
+	}
+	waitForImage(cluster.pushFile("three", "app:stable"), robots...)
+
+	// The backup precedes the removal, and the new node has the name and address of a former one.
+	address := cluster.Nodes[0].Endpoint
+	cluster.stopAllNodes()
+	restored := server.ClusterDirectory(t.TempDir())
+	cluster.requireSuccess("registry", "init", "--output-dir", string(restored), "--keys-from", string(directory), "--node", "node1="+strings.TrimPrefix(address, "https://")+","+servertest.FindFreeAddress(t))
+	cluster.Nodes = cluster.Nodes[:1]
+	cluster.Nodes[0].Command = []string{wisp, "registry", "serve", "--config", restored.ConfigPath("node1"), "--data-dir", t.TempDir()}
+	var err error
+	cluster.AdminToken, err = restored.ReadAdminToken()
+	require.NoError(t, err)
+	cluster.startAllNodes()
+	cluster.requireSuccess("backup", "restore", backupDirectory)
+	testenv.WaitUntil(t, func() bool { return !cluster.canSignTags(directory, "node1") })
+	waitForImage(cluster.pushFile("four", "app:stable"), robots...)
+}
+
+func TestAgentOfRelease3GetsUpdatesAfterARemoval(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	cluster, directory := startCluster(t, root), server.ClusterDirectory(filepath.Join(root, "config"))
+	robots := cluster.startSiteOnFirstNode(testenv.BuildRelease3(t), testenv.BuildWisp(t))
+	cluster.addNode(directory, "added")
+	require.Contains(t, cluster.removeFirstNode(), `robot depot/robot-a may run one: erase that machine's directory, or run "wisp keys rotate"`)
+
+	// The certificate of the leader stays that of the removed node.
+	waitForImage(cluster.pushFile("two", "app:stable"), robots...)
+	stopProcess(t, robots[1].command)
+	robots[1].startAgent(robots[0])
+	waitForPeerCount(1, robots...)
+	waitForImage(cluster.pushFile("three", "app:stable"), robots...)
+}
+
+func TestClusterOfRelease3GetsOwnKeysWithItsFirstRotation(t *testing.T) {
+	t.Parallel()
+	cluster := startReleaseCluster(t, testenv.BuildRelease3(t), 3)
+	directory := server.ClusterDirectory(filepath.Dir(cluster.CAFile))
+	keysFlag := "--cluster-dir=" + string(directory)
+	robots := cluster.startSiteOnFirstNode(testenv.BuildRelease3(t), testenv.BuildWisp(t))
+	cluster.executable = ""
+	cluster.addNode(directory, "added")
+	cluster.requireFailure("upgrade it first", "keys", "rotate", keysFlag)
+	for _, node := range cluster.Nodes[:3] {
+		cluster.upgradeNode(node)
+	}
+	require.Contains(t, cluster.removeFirstNode(), "the signing key that all nodes of release 3 share")
+	require.True(t, cluster.canSignTags(directory, "node1"))
+
+	for _, change := range []string{"rotate", "retire"} {
+		cluster.requireSuccess("keys", change, keysFlag)
+		cluster.restartEachNode()
+		waitForImage(cluster.pushFile(change, "app:stable"), robots...)
+	}
+	require.False(t, cluster.canSignTags(directory, "node1"))
+	cluster.addNode(directory, "last")
+	require.NotContains(t, cluster.removeFirstNode(), "share")
+	require.False(t, cluster.canSignTags(directory, "node2"))
+	waitForImage(cluster.pushFile("last", "app:stable"), robots...)
+
+	cluster.executable = testenv.BuildRelease3(t)
+	cluster.requireFailure("read the cluster's secrets", "keys", "rotate", keysFlag)
+}

@@ -1,0 +1,133 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// removeNode deletes the node's record, which revokes its keys, and waits until the Raft leader has removed its member.
+func (n *Node) removeNode(ctx context.Context, request protocol.RemoveNodeRequest) (protocol.NodeRevocation, error) {
+	revocation, err := n.describeRevocation(ctx) // A node that has removed itself can read nothing.
+	if err != nil {
+		return revocation, err
+	}
+	if err := n.deleteNodeRecord(ctx, request); err != nil {
+		return revocation, err
+	}
+	// This node's own eviction may interrupt CompleteUpgrade. The next start of a node repeats it.
+	if err := n.Metadata.Format.CompleteUpgrade(ctx); err != nil && request.Name != n.config.Name {
+		return revocation, err
+	}
+	return revocation, n.member.WaitForEviction(ctx, request.Name)
+}
+
+func (n *Node) deleteNodeRecord(ctx context.Context, request protocol.RemoveNodeRequest) error {
+	return n.updateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
+		if _, isFound := metadata.FindNode(nodes, request.Name); !isFound {
+			return nodes, nil
+		}
+		status, err := n.getClusterStatus(ctx, protocol.Empty{})
+		if err == nil {
+			err = checkRemoval(status, request)
+		}
+		return slices.DeleteFunc(nodes, func(node metadata.Node) bool { return node.Name == request.Name }), err
+	})
+}
+
+func checkRemoval(status protocol.ClusterStatus, request protocol.RemoveNodeRequest) error {
+	for _, node := range status.Nodes {
+		switch {
+		case node.Name != request.Name:
+		case !node.IsDraining:
+			return protocol.Errorf(protocol.CodeConflict, "node %s is not draining: run \"wisp cluster drain %s\" first", node.Name, node.Name)
+		case node.NeededPackCount > 0 && !request.IsDataLossAccepted:
+			return protocol.Errorf(protocol.CodeConflict, "%d packs of node %s are not yet fully replicated on other nodes", node.NeededPackCount, node.Name)
+		}
+	}
+	if voterCount, remainingCount := countOtherVoters(status, request.Name), len(status.Nodes)-1; voterCount <= remainingCount/2 {
+		return protocol.Errorf(protocol.CodeConflict, "only %d of the %d remaining nodes vote, which is no quorum", voterCount, remainingCount)
+	}
+	return nil
+}
+
+func countOtherVoters(status protocol.ClusterStatus, name string) (voterCount int) {
+	for _, node := range status.Nodes {
+		if node.Name != name && node.State == protocol.NodeVoter {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+// replaceNode raises the node's key number, which revokes its earlier keys, and removes its Raft member.
+func (n *Node) replaceNode(ctx context.Context, request protocol.ReplaceNodeRequest) (protocol.NodeRevocation, error) {
+	revocation, err := n.describeRevocation(ctx)
+	if err != nil {
+		return revocation, err
+	}
+	err = n.Metadata.Nodes.ReplaceNode(ctx, request.Name, func(nodes []metadata.Node) ([]metadata.Node, error) {
+		index := slices.IndexFunc(nodes, func(node metadata.Node) bool { return node.Name == request.Name })
+		if index < 0 {
+			return nil, protocol.Errorf(protocol.CodeNotFound, "node %q not found", request.Name)
+		}
+		if err := n.checkReplacement(ctx, nodes, request); err != nil {
+			return nil, err
+		}
+		nodes[index].KeyNumber = request.KeyNumber
+		return nodes, nil
+	})
+	if err != nil || request.Name == n.config.Name {
+		return revocation, err
+	}
+	return revocation, n.member.EvictMember(ctx, request.Name)
+}
+
+// checkReplacement lets the only node of a cluster replace its own key.
+func (n *Node) checkReplacement(ctx context.Context, nodes []metadata.Node, request protocol.ReplaceNodeRequest) error {
+	if err := n.checkNewKeyNumber(ctx, nodes, request.KeyNumber); err != nil || len(nodes) == 1 {
+		return err
+	}
+	if request.Name == n.config.Name {
+		return protocol.Errorf(protocol.CodeUnavailable, "node %s cannot replace itself: stop it, or use the endpoint of another node", request.Name)
+	}
+	status := n.queryNodeStatuses(ctx, nodes)
+	if voterCount := countOtherVoters(status, request.Name); voterCount <= len(nodes)/2 {
+		return protocol.Errorf(protocol.CodeConflict, "only %d of the %d nodes vote without node %s, which is no quorum", voterCount, len(nodes), request.Name)
+	}
+	for _, node := range nodes {
+		if node.Name != request.Name && node.FormatVersion < metadata.Release4FormatVersion {
+			return protocol.Errorf(protocol.CodeConflict, "node %s runs release 3, which would still accept the replaced machine: upgrade it first", node.Name)
+		}
+	}
+	return nil
+}
+
+// checkNewKeyNumber refuses a number that another machine may have. The command of release 3 sends protocol.SharedKeyNumber,
+// with which a node can join only a cluster that has never had another.
+func (n *Node) checkNewKeyNumber(ctx context.Context, nodes []metadata.Node, number int) error {
+	maxNumber, err := n.Metadata.Nodes.GetMaxKeyNumber(ctx, nodes)
+	if err == nil && number <= maxNumber && maxNumber != protocol.SharedKeyNumber {
+		return protocol.Errorf(protocol.CodeConflict, "expected a key number above %d, actual key number %d: repeat the command, with the current release", maxNumber, number)
+	}
+	return err
+}
+
+// describeRevocation returns which robots a revocation at this time does not reach.
+func (n *Node) describeRevocation(ctx context.Context) (protocol.NodeRevocation, error) {
+	trust, trustErr := n.getTrust(ctx, protocol.Empty{})
+	outdatedRobot, fleetErr := n.fleet.FindOutdatedRobot(ctx, protocol.NodeRevocationFeatureLevel)
+	return protocol.NodeRevocation{HasOwnKeyOnly: !trust.HasSharedKey(), OutdatedRobot: outdatedRobot}, errors.Join(trustErr, fleetErr)
+}
+
+// checkOwnKey sends clients to another node if robots refuse this one's signatures. A listed node gets a revoked key number
+// if it is restored from a copy of the cluster directory that lacks added nodes, or if a forced quorum loses its removal.
+func (n *Node) checkOwnKey() error {
+	if !n.Metadata.Trust.IsOwnKeyRevoked() {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeUnavailable, `key number %d is revoked: run "wisp cluster replace %s", and restart the node with its new directory`, n.credentials.KeyNumber, n.config.Name)
+}

@@ -1,0 +1,82 @@
+# Node keys
+
+## The problem
+
+Nodes authorized a name, and all of them held one signing key and one robot CA. A removed machine
+[voted again](bugs/removed-node-locks-out-restarted-successor.md) once its name was reused, and [could sign tags](bugs/removed-node-keeps-signing-key.md)
+until two rolling restarts. Listing what its disk holds showed two more ways in. With the robot CA it could create a robot that peers accept, and that a restored
+registry enrolls. With its TLS certificate it could answer at one of a robot's endpoints, and enroll that robot again with keys of its own.
+
+The constraints: `cluster remove` runs without the offline secrets, `init --keys-from` runs without a cluster, an update's bytes must not grow, and agents of
+release 3 verify only the keys of `Trust.SigningKeys` and only certificates that the robot CA has signed directly.
+
+## Who may sign
+
+The options were judged by reasoning. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A removal starts a rotation | It needs the offline key and two restarts of each node. With the update key on the nodes, the removed one could announce a successor too |
+| The remaining nodes generate a new shared key | The same: each node needs its own key to announce it. The shared one would be in etcd and in backups |
+| An offline root delegates to each node's key | The usual design. In each record, a delegation adds about 100 bytes; sent separately, it must reach enrollments, peers and archives. Agents of release 3 cannot verify it, so the nodes would keep the shared key, and choose a key for each site |
+| Each added node is a change of the trust chain | Release 3 follows that. But a restore would change the chain offline, so a restore drill and a later restore would fork it, and robots follow only one branch |
+| `Trust.SigningKeys` lists one key for each node, and 24 spare ones | Chosen |
+
+The keys derive from the offline seed and a **key number**. Adding, moving or restoring a node takes the next number and changes no trust. Records are as large
+as before, `Sign` and `Verify` are unchanged, and agents of release 3 verify every node. When the spare keys run out, the command announces more, with the guards of a rotation.
+An edge node can take a number for its certificate and get no signing key.
+
+A removal stores the number as revoked, in the transaction that deletes the node. Any remaining node signs that into the sites' revocation lists, which already
+reach followers and return after a restore. A robot treats the key as retired, so the code for retirements keeps its stored records and has them signed again.
+The registry revokes numbers and robots revoke keys: a rotation that was copied to the machine but not yet announced is covered once it is announced, and an
+agent of release 3 drops the numbers from the trust that it stores.
+
+## Who is a node
+
+| Option | Verdict |
+|---|---|
+| A random ID that rotations and `--keys-from` keep | The first design. The secrets do not know of removals, so restoring with a removed node's name would reuse its ID and its revoked key |
+| Only a list of revoked certificates | It admits the machines of the old cluster to a restored one |
+| The key number is in the certificate, and only the highest of a name is accepted | Chosen |
+
+`--keys-from` always takes new numbers, and skips four, for nodes that were added after that copy of the secrets was made. If it still takes a revoked one, the node
+keeps its vote, serves only admin tokens and names `cluster replace`. Refusing its vote could end the quorum in the middle of a restore.
+
+Both ends check the number, because a node also sends packs to an address. Connections are pooled by the required number, so none outlives a replacement. etcd's own
+outgoing connections check only the host, so `cluster replace` also removes the Raft member. Each node stores the highest numbers beside its log, and needs no quorum to refuse.
+
+## Robot certificates
+
+A CA for each node would make agents of release 3 renew forever, because they expect the last CA. The CA therefore stays shared, and the node signs the subject and key
+into the certificate. Robots and the registry require that endorsement once any key is revoked.
+
+That alone would cut off every honest robot whose certificate came from the removed node: those that were powered off, and for good those of release 3, which see no
+reason to renew. So the list also names the site's enrolled keys while it has a revoked key.
+
+## Costs
+
+| What | Cost |
+|---|---|
+| An ordinary update, and idle traffic | None. A robot's description has 2 more bytes |
+| An enrollment | About 0.9 KB for the spare keys, and 110 bytes for the endorsement |
+| A rotation and a retirement | 7,517 bytes instead of 4,225, once for each site |
+| A verification | One attempt for each earlier key in the list. Keys in use come first |
+| A removal | One new session for each site, 16 bytes for each of its robots in the list, and a renewal for each robot that the node had certified |
+
+Two things depended on equal signatures from all nodes. A robot's token was derived from the signing key, and now from the robot CA's. A robot named its list by its
+signature, and now by its digest. An agent of release 3 still receives the list again when it changes nodes.
+
+## What is inherent
+
+A robot that has received no message since the removal is in the same state as one whose registry never removed that node, and that one must accept the node's
+records from peers and archives without an uplink. Only an expiry could separate the two, and robots have no trusted clock. Until it hears, the removed machine
+can make it run anything, and so also revoke the other nodes on it. For the same reason an archive of the removed node is refused: a robot cannot tell whether it was signed before the removal.
+
+A node with an empty disk is in that state too until it has joined, and a copy of a current node's directory is that node.
+
+## What remains by choice
+
+- Lease grants are verified with retired and revoked keys, because a lease outlives both. A forged one needs an enrolled robot to present it, and only delays the site.
+- Commands and OCI clients keep no state, so they accept a removed node's certificate at an address that they were given, until a rotation and a new `ca.pem`.
+- A directory from `--keys-from` with which the node never started has a number that the cluster does not know, so the node's removal does not revoke it.
+- Machines that release 3 removed under a reused name have number 0, like their successors, until a rotation or `cluster replace`.
