@@ -20,7 +20,11 @@ There is one record for each key, and a request that a key signs writes only tha
 Listings derive the rest. A key whose name or store has a higher generation elsewhere is superseded: it is not listed, but its record and token are untouched.
 Leases and reports name robots, so its sessions are refused until it renews, which needs only its key and always succeeds. Agents of release 3 already react that way.
 
+A location that more than four active robots have identifies no machine, so a new store there supersedes nobody. The first version lacked that limit: with 3,000 robots at one
+location, one enrollment unlisted them all, and a rewrite of its record took 2.7 s in the index.
+
 A record with a followed tag, a hardware ID and two adapters takes 213 bytes with its key (`TestRecordOfARobotIsSmall`), so 21 MB for 100,000 robots. Tokens and request IDs are separate records, as before.
+Converting 100,000 records took 15 s in one run on a heavily loaded machine, and 25 s when each batch first waited for the mirror.
 
 ## Options
 

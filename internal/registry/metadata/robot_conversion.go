@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -65,7 +66,10 @@ func (s *RobotStore) convertRobots(ctx context.Context) error {
 
 		slices.Sort(publicKeys)
 		for remaining := slices.Compact(publicKeys); len(remaining) > 0; {
-			count, err := kv.RetryOnConflict(func() (int, error) { return s.convertRobotBatch(ctx, remaining) })
+			count, err := s.convertRobotBatch(ctx, remaining)
+			if errors.Is(err, kv.ErrConflict) { // Another node converts too, or a robot has written its record.
+				count, err = 0, s.robotMirror.Sync(ctx)
+			}
 			if err != nil {
 				return err
 			}
@@ -76,9 +80,6 @@ func (s *RobotStore) convertRobots(ctx context.Context) error {
 
 // convertRobotBatch converts as many of the first publicKeys as fit one transaction, and returns their number.
 func (s *RobotStore) convertRobotBatch(ctx context.Context, publicKeys []string) (count int, err error) {
-	if err := s.robotMirror.Sync(ctx); err != nil {
-		return 0, err
-	}
 	var transaction kv.Transaction
 	for ; count < len(publicKeys) && len(transaction.Then)+maxKeyRecordCount < kv.MaxTransactionSize; count++ {
 		records := s.identities.listRecords([]byte(publicKeys[count]))

@@ -17,6 +17,8 @@ const (
 	nameLockCount = 1024
 	// maxKeyRecordCount limits the records of one key that a transaction replaces.
 	maxKeyRecordCount = 16
+	// maxSupersededCount limits the active robots that one new store supersedes.
+	maxSupersededCount = 4
 	// maxFormerNameCount limits Robot.FormerNames.
 	maxFormerNameCount = 32
 )
@@ -49,7 +51,7 @@ func (s *RobotStore) EnrollRobot(ctx context.Context, siteToken protocol.TokenIn
 		previous := e.previous.Value
 		hasNewSettings := previous.Site != e.robot.Site || previous.StoreLocation != e.robot.StoreLocation
 		isReturningDisk := e.previous.Exists() && !previous.IsActive() && hasNewSettings
-		e.replacesStore = request.IsNewStore || isReturningDisk
+		e.replacesStore = (request.IsNewStore || isReturningDisk) && !s.isLocationShared(e.robot)
 		e.robot.Name = s.chooseRobotName(e)
 		if err := s.derivePatternsVersion(ctx, &e.robot, e.previous); err != nil {
 			return "", err
@@ -68,6 +70,15 @@ func (s *RobotStore) EnrollRobot(ctx context.Context, siteToken protocol.TokenIn
 		return token, err
 	})
 	return robot, token, err
+}
+
+// isLocationShared reports whether so many active robots have the store location of robot that it identifies no machine.
+func (s *RobotStore) isLocationShared(robot Robot) bool {
+	return len(s.listActiveRecordsAtStore(robot)) > maxSupersededCount
+}
+
+func (s *RobotStore) listActiveRecordsAtStore(robot Robot) []kv.Record[Robot] {
+	return slices.DeleteFunc(s.identities.listRecordsAtStore(robot), func(record kv.Record[Robot]) bool { return !record.Value.IsActive() })
 }
 
 // beginEnrollment reads the records of the key of e.robot. It fails if that key is revoked.
@@ -190,8 +201,7 @@ func (s *RobotStore) prepareReplacement(transaction *kv.Transaction, records []k
 func (s *RobotStore) listFormerNames(e *enrollment) (names []string) {
 	replaced := e.records
 	if e.replacesStore {
-		isInactive := func(record kv.Record[Robot]) bool { return !record.Value.IsActive() }
-		replaced = slices.Concat(replaced, slices.DeleteFunc(s.identities.listRecordsAtStore(e.robot), isInactive))
+		replaced = slices.Concat(replaced, s.listActiveRecordsAtStore(e.robot))
 	}
 	for _, record := range replaced {
 		switch previous := record.Value; {

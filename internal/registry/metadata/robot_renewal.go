@@ -89,7 +89,8 @@ func (s *RobotStore) commitRenewal(ctx context.Context, r *renewal) (Robot, erro
 	if !isListed {
 		// The robot has its earlier disk again, or was wiped after the backup.
 		holder := s.identities.findNameHolder(r.robot.Site, r.robot.Name).Value
-		r.replacesStore = holder.hasStoreOf(r.robot) && !holder.hasKeyOf(r.robot) && (r.request.IsFirstOfProcess || !isRegistered)
+		isOtherDisk := holder.hasStoreOf(r.robot) && !holder.hasKeyOf(r.robot) && !s.isLocationShared(r.robot)
+		r.replacesStore = isOtherDisk && (r.request.IsFirstOfProcess || !isRegistered)
 	}
 	if isRegistered {
 		r.robot.Address, r.robot.StoreLocation = stored.Address, cmp.Or(r.robot.StoreLocation, stored.StoreLocation)

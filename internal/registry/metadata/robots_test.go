@@ -292,3 +292,17 @@ func TestRecordOfARobotIsSmall(t *testing.T) {
 	t.Log("bytes:", size)
 	require.Less(t, size, 240)
 }
+
+func TestNewStoreSupersedesNobodyAtALocationThatManyRobotsHave(t *testing.T) {
+	t.Parallel()
+	const robotCount = 6
+	store := newUpgradedStore(t)
+	for index := range robotCount {
+		request := protocol.EnrollRequest{Robot: "robot", PublicKey: buildRobotKey(index), StoreLocation: object.Digest{1}, IsNewStore: index == robotCount-1}
+		_, _, err := store.Robots.EnrollRobot(t.Context(), protocol.TokenInfo{Site: fmt.Sprint("site", index)}, request)
+		require.NoError(t, err)
+	}
+	for _, robot := range listAllRobots(t, store) {
+		require.True(t, robot.IsActive(), robot.Site)
+	}
+}
