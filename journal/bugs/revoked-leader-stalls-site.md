@@ -13,3 +13,7 @@ and release 2 reads the count in the same way.
 **Cost.** None.
 
 **Tests.** `TestFailedRobotRanksAfterAPeerWithManyEarlierFailures`.
+
+**Verified on real processes.** The first scenario assumed that the later robot wins the election after the outage. With the fix, either can, so its set-up sometimes failed.
+An adapted one gives each robot its own relay, and restores the earlier robot's once the other leads; the outage of 120 s and the limit of 60 s are unchanged.
+The next release arrived within 2 s in 6 of 6 runs. It did not arrive in 3 of 3 runs of release 2, nor in 3 of 3 with only this fix reverted, which passes without the outage.

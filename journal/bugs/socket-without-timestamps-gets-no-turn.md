@@ -5,6 +5,6 @@
 **Cause.** The pacer gave no turn to a socket whose `tcpi_backoff` was set. Linux resets that counter when it measures a round trip, and without
 timestamps the acknowledgment of a retransmission is no measurement. Only new data could reset it, and the socket was allowed none.
 
-**Fix.** A socket is unresponsive only while it also has unacknowledged packets. All 15 sites then finished in 33 to 64 s. No other code reads that counter.
+**Fix.** A socket is unresponsive only while it also has unacknowledged packets. All 15 sites then finished in 33 to 64 s. On another emulator at 10% loss, 2 of 3 runs stalled before, and 3 of 3 finished within 60 s after.
 
 **Test.** `TestSocketGetsATurnOnceItsRetransmissionsAreAcknowledged`.

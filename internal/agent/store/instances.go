@@ -54,16 +54,10 @@ func (s *Store) ListInstances() ([]string, error) {
 // MarkMemoryInstance shows the existing instance at path to processes that have another /run, or another path of the
 // data directory. The marker is a hardlink, because that needs no inode and no block.
 func (s *Store) MarkMemoryInstance(path string) error {
-	if err := checkBootID(); err != nil {
+	if _, err := readKernelBootID(); err != nil {
 		return err // Other processes would take the marker for one of an earlier boot.
 	}
 	return os.Link(s.getPath(updateLockFile), s.getPath(s.formatMemoryMarkerPrefix()+filepath.Base(path)))
-}
-
-// checkBootID fails if readBootID is not the kernel's, as under systemd's ProcSubset=pid.
-func checkBootID() error {
-	_, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return err
 }
 
 // formatMemoryMarkerPrefix identifies this boot, and the directory of instances in memory that this process sees.
@@ -74,9 +68,10 @@ func (s *Store) formatMemoryMarkerPrefix() string {
 
 // PruneMemoryMarkers removes the markers of instances that are known to have ended, and returns the other instances' names.
 func (s *Store) PruneMemoryMarkers() (instanceNames []string, err error) {
+	_, bootIDErr := readKernelBootID()
 	names, err := s.listNames(".")
 	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, memoryMarkerPrefix) }) {
-		hasEnded := checkBootID() == nil && !strings.HasPrefix(name, memoryMarkerPrefix+readBootID())
+		hasEnded := bootIDErr == nil && !strings.HasPrefix(name, memoryMarkerPrefix+readBootID())
 		if instanceName, isVisible := strings.CutPrefix(name, s.formatMemoryMarkerPrefix()); isVisible {
 			_, inMemory := s.InstanceDirectories()
 			_, err := os.Lstat(filepath.Join(inMemory, instanceName))

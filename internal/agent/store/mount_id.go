@@ -13,13 +13,19 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
+// readKernelBootID fails if /proc/sys is hidden, as under systemd's ProcSubset=pid.
+var readKernelBootID = sync.OnceValues(func() (string, error) {
+	content, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.TrimSpace(string(content)), err
+})
+
 // readBootID identifies this boot. If the kernel's ID is unreadable, the result matches that of no other process.
 var readBootID = sync.OnceValue(func() string {
-	content, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	bootID, err := readKernelBootID()
 	if err != nil {
 		return rand.Text()
 	}
-	return strings.TrimSpace(string(content))
+	return bootID
 })
 
 // formatInodeID returns the device and inode numbers of path, which are zero if it is absent.

@@ -18,7 +18,7 @@ func TestLargeXattrsNeedAnOptionWithEveryClient(t *testing.T) {
 	const remedy = "--allow-large-xattrs"
 	f, file := newFixture(t, 1), ocitest.NewFile("file", "content")
 	value := strings.Repeat("x", ociimage.PortableXattrsSize/2)
-	file.Header.PAXRecords = map[string]string{"SCHILY.xattr.user.first": value, "SCHILY.xattr.user.second": value}
+	file.PAXRecords = map[string]string{"SCHILY.xattr.user.first": value, "SCHILY.xattr.user.second": value}
 	layer := ocitest.BuildLayer(t, file)
 
 	image := f.buildImage("amd64", layer)
