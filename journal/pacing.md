@@ -90,6 +90,6 @@ Headers and 1% loss take 1.05 floors, so 10 MB (16 s) cannot meet 1.3; plain TCP
 only two round trips. Stripes hide that only behind a deep queue.
 
 **A full upstream.** The round trip does not tell which direction queues, so the pacer yields until the queue has stood for 16 s. BBR then pauses for half of the time to measure the delay. Credits are lost there
-too, where plain TCP loses only acknowledgments. One-way delays would need timestamps that `TCP_INFO` lacks.
+too, where plain TCP loses only acknowledgments. One-way delays would need timestamps that `TCP_INFO` lacks. BBR can also [end its startup early](bugs/early-startup-exit-slows-download.md) there.
 
 **A short queue whose rate varies.** The pause between probes misses faster periods (1.76-1.97 floors; plain TCP 2.27).

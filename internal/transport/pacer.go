@@ -235,6 +235,11 @@ func (p *pacer) applySocketRate(now time.Time) {
 		if p.needsRestart(socket, now) {
 			socket.restartBBR(connection, p.controller.baseRoundTrip)
 		}
+		if p.controller.isUnpaced() {
+			socket.resumeStartup(connection)
+		} else {
+			socket.startupExitRate = 0
+		}
 	}
 }
 

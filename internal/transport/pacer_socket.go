@@ -13,6 +13,10 @@ const (
 	maxSocketRate = math.MaxInt32
 	// rateResolution is the least relative change of a socket's rate that is worth a system call.
 	rateResolution = 0.002
+	// steadyWindowGain is TCPBBRInfo.Cwnd_gain after BBR's startup phase, except while it measures the round trip.
+	steadyWindowGain = 2 << 8
+	// minResumptionGain is the growth of BBR's rate in one further startup phase that justifies another.
+	minResumptionGain = 1.5
 )
 
 type pacedSocket struct {
@@ -28,6 +32,8 @@ type pacedSocket struct {
 	firstAckTime time.Time
 	// maxRoundTrip is the round trip that the socket's retransmission interval allows for.
 	maxRoundTrip time.Duration
+	// startupExitRate is BBR's estimate at the latest resumeStartup behind the present queue of other traffic, or zero.
+	startupExitRate float64
 }
 
 // followRoundTrip keeps a long queue from causing retransmissions.
@@ -84,6 +90,38 @@ func (s *pacedSocket) restartBBR(connection *net.TCPConn, baseRoundTrip time.Dur
 	if baseRoundTrip > 5*convertMicroseconds(info.Min_rtt)/2 {
 		return
 	}
+	s.resetCongestionControl(connection)
+}
+
+// resumeStartup restarts BBR if its startup phase has ended too early behind a queue of other traffic. At a round trip of
+// seconds, BBR measures the delay for half of the time. It can take those rounds for a full link, and then needs
+// minutes to double its rate. A restart keeps a window of two round trips, so it doubles the rate unless the link is full.
+func (s *pacedSocket) resumeStartup(connection *net.TCPConn) {
+	var state *unix.TCPBBRInfo
+	err := controlSocket(connection, func(descriptor int) (err error) {
+		state, err = unix.GetsockoptTCPCCBBRInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CC_INFO)
+		return err
+	})
+	if err == nil && s.needsAnotherStartup(state) && hasBBR(connection) {
+		s.startupExitRate = getBBRRate(state)
+		s.resetCongestionControl(connection)
+	}
+}
+
+func (s *pacedSocket) needsAnotherStartup(state *unix.TCPBBRInfo) bool {
+	isLimitedByBBR := s.info != nil && s.info.Notsent_bytes > 0
+	hasLeftStartup := state.Cwnd_gain == steadyWindowGain
+	rate := getBBRRate(state)
+	hasGrown := rate > minResumptionGain*s.startupExitRate
+	return isLimitedByBBR && hasLeftStartup && hasGrown && rate < minLinkRate
+}
+
+// getBBRRate returns BBR's estimate of the link, in bytes per second.
+func getBBRRate(state *unix.TCPBBRInfo) float64 {
+	return float64(uint64(state.Bw_hi)<<32 | uint64(state.Bw_lo))
+}
+
+func (s *pacedSocket) resetCongestionControl(connection *net.TCPConn) {
 	s.restartTime = time.Now()
 	_ = controlSocket(connection, func(descriptor int) error { // A failure costs only throughput.
 		return errors.Join(

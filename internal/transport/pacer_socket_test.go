@@ -29,3 +29,24 @@ func TestSocketInfoIsReusedOnlyWhileItCannotChange(t *testing.T) {
 		require.Equal(t, test.expected, socket.isInfoCurrent(writeTime.Add(test.elapsed)), name)
 	}
 }
+
+func TestStartupIsResumedWhileThatRaisesARateBelowEveryLink(t *testing.T) {
+	t.Parallel()
+	const startupWindowGain, probeWindowGain = 739, 1 << 8
+	for name, test := range map[string]struct {
+		rate, windowGain, unsentBytes uint32
+		startupExitRate               float64
+		expected                      bool
+	}{
+		"early exit":           {14e3, steadyWindowGain, 60e3, 0, true},
+		"second early exit":    {50e3, steadyWindowGain, 60e3, 14e3, true},
+		"full link":            {16e3, steadyWindowGain, 60e3, 14e3, false},
+		"rate of a real link":  {minLinkRate, steadyWindowGain, 60e3, 0, false},
+		"nothing to send":      {14e3, steadyWindowGain, 0, 0, false},
+		"in startup":           {14e3, startupWindowGain, 60e3, 0, false},
+		"measuring round trip": {14e3, probeWindowGain, 60e3, 0, false},
+	} {
+		socket := pacedSocket{info: &unix.TCPInfo{Notsent_bytes: test.unsentBytes}, startupExitRate: test.startupExitRate}
+		require.Equal(t, test.expected, socket.needsAnotherStartup(&unix.TCPBBRInfo{Bw_lo: test.rate, Cwnd_gain: test.windowGain}), name)
+	}
+}
