@@ -21,3 +21,5 @@ nodes and their own.
 
 **Review of the narrowed node test.** Pulls left its continuous load when the routes changed. Pushes, tag moves and each release's pulls through
 its own nodes remain, but tag reads had no load either, and are back. "No loss of availability" therefore holds for everything except downloads by release 1.
+
+The hold and the separate lease are [removed](removals.md): agents of release 1 are now refused.

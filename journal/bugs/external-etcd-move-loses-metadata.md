@@ -17,3 +17,5 @@ that follow the manual append it and would get a duplicate table, and a node wit
 packs then refuse to start until `init` is repeated.
 
 **Test.** `TestExternalEtcdKeepsMetadataForAMoveButNotForARestore`, `TestEmptyNodeWithANewInstanceIDJoinsItsRunningPeers`, `TestNewConfigurationsKeepOriginalLayersIfANodeDoes`.
+
+**Closed.** External etcd is [removed](../removals.md).

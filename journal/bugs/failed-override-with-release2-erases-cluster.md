@@ -26,3 +26,5 @@ and both epochs then have acknowledged writes, so no rule of this release can ke
 
 **Test.** `TestOverrideWithANodeOfAnEarlierReleaseIsRefused`, `TestFailedOverrideOfRelease2ReplacesNothing`, the other tests of `inferred_epoch_test.go`, and a scenario of the lineage model.
 `TestKnownIssueAbandonedOverrideOfRelease2FormsItsQuorum` shows the remainder. Failed and finished overrides were also run with the binary of release 2.
+
+**Closed.** Nodes of release 1 and 2 now [count as unreachable](../removals.md), which `TestAbandonedOverrideOfRelease2ReplacesNoMetadata` checks. That page has what remains in their stored data.

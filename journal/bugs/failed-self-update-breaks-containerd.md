@@ -21,3 +21,5 @@ Only an invented version for each platform would avoid that, and it would reach 
 
 **Tests.** `TestRelease2StartsContainersAfterADowngrade`, `TestRelease2RestartsAContainerOfASecondPlatform`, `TestRelease2DoesNotGiveASecondPlatformTheFilesOfAThird`,
 `TestKnownIssueRelease2MountsOnlyTheNewestPlatform`.
+
+**Closed.** Release 2 [no longer runs beside the current release](../removals.md). The code and tests for that are removed.

@@ -11,3 +11,5 @@
 **Cost.** Release 2 still drops the list of images that passed, so a robot may keep a failing image where it could have returned to one that passed before the withdrawn one.
 
 **Test.** `TestActivationInvariantsHoldForRandomHistories`, in which only the signed record has the list.
+
+**Closed.** Release 2 [no longer runs beside the current release](../removals.md). The code and tests for that are removed.

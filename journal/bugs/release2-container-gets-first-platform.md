@@ -1,4 +1,4 @@
-# A container of release 2 gets the first platform after an upgrade (open)
+# A container of release 2 gets the first platform after an upgrade
 
 **Found by** an independent tester (a model), testing the fixes of the container runtimes.
 
@@ -11,3 +11,5 @@ had the first platform's files after the next upgrade.
 snapshots, because nothing shows which release created them.
 
 **Test.** `TestKnownIssueContainerOfRelease2GetsTheFirstPlatformAfterAnUpgrade`.
+
+**Closed.** Release 2 [no longer runs beside the current release](../removals.md). The code and tests for that are removed.

@@ -14,3 +14,5 @@ way back to an earlier release. The command then says that the tokens can write.
 **Cost.** An upgrade must be finished before a restore.
 
 **Test.** `TestEveryNodeOfMixedClusterRefusesRestore`, `TestRestoreRefusesNodeThatIgnoresSuspensions`.
+
+**Closed.** Release 2 [no longer runs beside the current release](../removals.md). The code and tests for that are removed.

@@ -28,3 +28,5 @@ another tag (follower-never-learns-holes, `TestKnownIssueFollowerDoesNotLearnThe
 
 **Tests.** `TestPlanOfRelease2NeedsNoSpaceForHolesAfterTheUpgrade`, `TestHolesNeedNoDiskSpace`, `TestDirectPullNeedsNoSpaceForHoles`, `TestCountedHolesEqualWrittenHolesForAnyWriteSize`,
 `TestUpdateOfASparseExecutableNeedsNoSpaceForHoles`, `TestConcurrentUnitsNeedNoSpaceForHoles`.
+
+**Closed.** The route for plans of release 2 is [removed](../removals.md), with its tests.

@@ -26,3 +26,5 @@ promises behind; a tester (a model) suspected that. It now reports the end of it
 **Cost.** One field in reports and one in node records. The first rule is off while a reporter runs release 2.
 
 **Test.** `TestAddedNodeCountsFromItsFirstStart`, `TestRecoveryNeedsNoNodesThatNeverStarted`, `TestRunningNodeWithTheNewestLogNeedsNoNodesThatNeverStarted`, the model's `unstarted` scenarios, and `TestKnownIssueRecoveryWhenHalfOfTheNodesNeverStarted`.
+
+**Closed.** Release 2 [no longer runs beside the current release](../removals.md). The code and tests for that are removed.

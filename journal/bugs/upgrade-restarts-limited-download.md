@@ -22,3 +22,5 @@ and the site may read the others for as long as it pins them.
 
 **Test.** `TestPlanWithDescribedBaseAndNoReadersNeedsOnlyItsBaseFiles`, `TestRecreatedPlanRecordGetsItsReaderAgain`, `TestSiteFinishesAPlanOfRelease2WhoseBaseWasDeleted`,
 `TestKnownIssuePlanOfRelease2WithDeletedBaseIsRefused`.
+
+**Closed.** Release 2 [no longer runs beside the current release](../removals.md). The code and tests for that are removed.
