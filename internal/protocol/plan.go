@@ -105,7 +105,7 @@ type SharedParts struct {
 	BaseParts SegmentSet `cbor:"3,keyasint,omitempty"`
 	// PossibleBases has the parts of each file that resembles one of those only in size.
 	PossibleBases []SegmentSet `cbor:"4,keyasint,omitempty"`
-	// Files divides Parts by file, and BaseFiles divides BaseParts. A node of release 2 omits them and StartedFiles.
+	// Files divides Parts by file, and BaseFiles divides BaseParts.
 	Files     FileParts `cbor:"5,keyasint,omitzero"`
 	BaseFiles FileParts `cbor:"6,keyasint,omitzero"`
 	// StartedFiles has parts of the compared plan: those of its files in ComparisonRequest.Started for which Plan has no

@@ -18,7 +18,7 @@ import (
 var OpenSession = NewRoute[Stream, Stream]("session", ScopeSite)
 
 // CheckLeaseService succeeds if the registry could answer a LeaseRequest. It stores nothing, and returns what a robot at
-// the given version lacks. A node of release 2 returns nothing.
+// the given version lacks.
 var CheckLeaseService = NewRoute[LeaseCheckRequest, TrustUpdate]("lease/check", ScopeSite)
 
 // LeaseCheckRequest states which rotations and revocations a robot knows.

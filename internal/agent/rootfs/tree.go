@@ -23,7 +23,7 @@ const (
 	stubsDirectory = "stubs"
 	// recordFile appears after all other entries are synced. A tree without it is not used.
 	recordFile = "record"
-	// checksumFile has the sum of appendStubState over all paths. It is separate from recordFile, which release 2 reads.
+	// checksumFile has the sum of appendStubState over all paths.
 	checksumFile = "checksum"
 	// verifiedFile states that all stubs of a tree have been written or compared since the filesystem was mounted.
 	verifiedFile = "verified"
@@ -48,7 +48,7 @@ type tree struct {
 type treeRecord struct {
 	// checkedPaths has all paths of a thin layer, and the directories of a base.
 	checkedPaths []string
-	// checksum is the sum of appendInodeState over checkedPaths. totalChecksum, which only release 2 compares, is that over all paths.
+	// checksum is the sum of appendInodeState over checkedPaths. totalChecksum is that over all paths, and only fills its field of the format.
 	checksum, totalChecksum uint64
 }
 

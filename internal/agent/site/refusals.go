@@ -77,7 +77,7 @@ func (v View) GetRequestID(manifest object.Digest) uint64 {
 }
 
 // FindStallAfter is FindStall, but omits a refusal unless it answers a request of view[0] after the one with earlierRequestID.
-// A leader of release 2 does not state which requests it answers.
+// A stall that is not permanent answers no particular request.
 func (v View) FindStallAfter(manifest object.Digest, earlierRequestID uint64) (Stall, bool) {
 	stall, found := v.FindStall(manifest)
 	requestID := v.GetRequestID(manifest)

@@ -110,7 +110,7 @@ func (d *download) describeByOutline(ctx context.Context, request protocol.PlanR
 }
 
 // describeByDiff describes the roots with the smallest diffs, up to maxSize in total, and names knownBases beside them. The last
-// variant has only the nearest root, which a node of release 2 accepts too.
+// variant has only the nearest root, in case the registry refuses the larger request.
 func (d *download) describeByDiff(ctx context.Context, request protocol.PlanRequest, roots, knownBases []object.Digest, maxSize int64) ([]protocol.PlanRequest, error) {
 	diffs, err := d.encodeBaseDiffs(ctx, roots, maxSize)
 	if err != nil || len(diffs) == 0 {

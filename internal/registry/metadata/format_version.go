@@ -14,7 +14,6 @@ import (
 
 // The versions of the records that each release writes. A release also reads those of all earlier ones.
 const (
-	Release2FormatVersion = 2
 	Release3FormatVersion = 3
 	Release4FormatVersion = 4
 	// FormatVersion is that of this release.
@@ -81,7 +80,7 @@ func (s *FormatStore) GetCommonFormatVersion(ctx context.Context) (int, error) {
 // If that is FormatVersion, it also converts the records.
 func (s *FormatStore) CompleteUpgrade(ctx context.Context) error {
 	version, err := s.GetCommonFormatVersion(ctx)
-	if err != nil || version < Release2FormatVersion {
+	if err != nil || version < Release3FormatVersion {
 		return err
 	}
 	_, err = s.getFormatTable().Update(ctx, formatVersionKey, func(previous int) int { return max(previous, version) })

@@ -87,7 +87,7 @@ func TestRestoreRefusesSnapshotThatANodeWouldMisread(t *testing.T) {
 
 func TestRestoreRefusesNodeThatIgnoresSuspensions(t *testing.T) {
 	t.Parallel()
-	for _, version := range []int{0, metadata.Release2FormatVersion} {
+	for _, version := range []int{0, 2} {
 		store := metadatatest.NewStore(t)
 		putRecord(t, store, "nodes", "old", metadata.Node{Name: "old", FormatVersion: version})
 		require.ErrorContains(t, applyRestoreStep(t, store, protocol.RestoreStep{RestoreID: "id"}), "upgrade or remove old")

@@ -71,11 +71,6 @@ func (s *TokenStore) prepareTokenCreation(ctx context.Context, transaction *kv.T
 	if existing, err := kv.GetForUpdate(ctx, transaction, s.tokens, getTokenID(request.Hash)); err != nil || existing.Exists() {
 		return existing.Value.Info, err
 	}
-	if len(request.Repositories) > 0 || request.Lifetime != 0 {
-		if err := s.store.Format.RequireUpgradedNodes(ctx, Release2FormatVersion); err != nil {
-			return protocol.TokenInfo{}, err
-		}
-	}
 
 	state := newTokenState(request.Hash, protocol.TokenInfo{Scope: request.Scope, Site: request.Site, Description: request.Description, Repositories: request.Repositories})
 	if request.Site != "" {

@@ -27,7 +27,7 @@ func (s *Service) loadManifest(ctx context.Context, root object.Digest) (*manife
 }
 
 // buildPlanFromChunks builds the usual plan: a complete one from bases that the registry holds. For any other, it fails
-// with errNeedsWholeManifests. So it does for an agent of release 1, which lacks both that codec and subsets.
+// with errNeedsWholeManifests. So it does for a request without bundle.CodecExecutable, whose agent also lacks subsets.
 func (s *Service) buildPlanFromChunks(ctx context.Context, request protocol.PlanRequest, codecs []bundle.Codec, isLost map[object.Digest]bool) (jobOutput, error) {
 	if request.Mode != protocol.PlanComplete || request.Base != nil || !slices.Contains(request.Codecs, uint8(bundle.CodecExecutable)) {
 		return jobOutput{}, errNeedsWholeManifests
