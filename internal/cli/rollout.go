@@ -91,6 +91,9 @@ func printRolloutStatus(command *cobra.Command, status protocol.RolloutStatus) e
 	if rollout.PauseReason != "" {
 		rows = append(rows, []any{"Reason:", rollout.PauseReason})
 	}
+	if status.PauseFailure != "" {
+		rows = append(rows, []any{"Pause failed:", status.PauseFailure})
+	}
 	for _, site := range slices.Sorted(maps.Keys(rollout.Pins)) {
 		rows = append(rows, []any{"Pinned:", fmt.Sprint(site, " at ", rollout.Pins[site])})
 	}

@@ -85,6 +85,8 @@ func waitForRollout(command *cobra.Command, tag protocol.Reference, goal rollout
 			return &status, fmt.Errorf("version %s of %s was replaced by %s", previous.Tag.GetNewestVersion(), tag, status.Tag.GetNewestVersion())
 		case status.Tag.Rollout.PauseReason != "":
 			return &status, fmt.Errorf("the rollout of %s was %s", tag, status.Tag.Rollout.PauseReason)
+		case status.PauseFailure != "":
+			return &status, fmt.Errorf("the rollout of %s is still running: %s", tag, status.PauseFailure)
 		case status.RobotCount > 0 && !status.Tag.Rollout.IsPaused && goal.isMetBy(count, status):
 			return &status, nil
 		case !goal.isMetBy(status.RobotCount-status.FailedCount+status.Tag.Rollout.CountWithheldFailures(status.Tag.Rollout.Sites...), status):

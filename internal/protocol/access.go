@@ -77,6 +77,9 @@ func (r SetTagRequest) ListRepositories() []string {
 }
 
 // ListRepositories implements RepositoryRequest.
+func (q WithdrawalQuery) ListRepositories() []string { return []string{q.Tag.Repository} }
+
+// ListRepositories implements RepositoryRequest.
 func (r DeleteRequest) ListRepositories() []string { return []string{r.Reference.Repository} }
 
 // ListRepositories implements RepositoryRequest.

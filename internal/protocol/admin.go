@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/rand"
+	"math"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -11,8 +12,8 @@ import (
 var (
 	SetTag        = NewRoute[SetTagRequest, TagRecord]("tags/set", ScopePush)
 	DeleteTag     = NewRoute[DeleteRequest, Empty]("tags/delete", ScopePush)
-	ListTags      = NewRoute[ListRequest, []TagEvent]("tags/list", ScopeInspect)
-	GetTagHistory = NewRoute[Reference, []TagEvent]("tags/history", ScopeInspect)
+	ListTags      = NewRoute[ListRequest, []TagEvent]("tags/list", ScopeInspect).WithResponseLimit(math.MaxInt32)
+	GetTagHistory = NewRoute[Reference, []TagEvent]("tags/history", ScopeInspect).WithResponseLimit(math.MaxInt32)
 	ListImages    = NewRoute[ListRequest, []ImageInfo]("images/list", ScopeInspect)
 	// DeleteImage fails with CodeConflict while a tag names the version.
 	DeleteImage = NewRoute[DeleteRequest, Empty]("images/delete", ScopePush)
@@ -74,11 +75,11 @@ type TagEvent struct {
 	// ReleaseTime is the UnixTime of that change, or zero if release 1 made it.
 	ReleaseTime int64 `cbor:"20,keyasint,omitempty" json:"release_unix_time,omitempty"`
 	Actor       Actor `cbor:"21,keyasint,omitzero" json:"actor,omitzero"`
-	// IsExplicitMove marks a push, a SetTag or the completion of a rollout. It is reliable only in a tag's history, and
-	// releases 1 and 2 did not set it.
+	// IsExplicitMove marks a push, a SetTag or the completion of a rollout. Only the histories in the format
+	// of release 3 have it.
 	IsExplicitMove bool `cbor:"23,keyasint,omitempty" json:"-"`
-	// SiteSequences is set only within a node, for a tag's latest event.
-	SiteSequences *SiteSequenceTable `cbor:"-" json:"-"`
+	// SiteRecords is set only within a node, for a tag's latest event.
+	SiteRecords SiteRecordSource `cbor:"-" json:"-"`
 }
 
 // ImageInfo describes a committed version.

@@ -30,8 +30,9 @@ type FleetStatus struct {
 type TagStatus struct {
 	Tag Reference `cbor:"11,keyasint" json:"tag"`
 	// IsMissing reports that the tag was deleted or never set. Event and the digests are then zero.
-	IsMissing    bool          `cbor:"12,keyasint,omitempty" json:"is_missing"`
-	Event        TagEvent      `cbor:"13,keyasint,omitzero" json:"-"`
+	IsMissing bool `cbor:"12,keyasint,omitempty" json:"is_missing"`
+	// Event is set only within a node, because it has every site of a rollout.
+	Event        TagEvent      `cbor:"-" json:"-"`
 	Digest       object.Digest `cbor:"14,keyasint,omitzero" json:"digest,omitzero"`
 	NewestDigest object.Digest `cbor:"15,keyasint,omitzero" json:"newest_digest,omitzero"`
 	RolloutCounts

@@ -12,9 +12,12 @@ import (
 var (
 	// ChangeRollout is linearizable with all other writes of the tag. Pins, and changes of a rollout that
 	// IsProtected, need ScopeAdmin.
-	ChangeRollout    = NewRoute[RolloutChange, TagRecord]("rollout/change", ScopePush)
+	ChangeRollout    = NewRoute[RolloutChange, TagRecord]("rollout/change", ScopePush).WithRequestLimit(maxRolloutChangeSize)
 	GetRolloutStatus = NewRoute[Reference, RolloutStatus]("rollout/status", ScopeInspect)
 )
+
+// maxRolloutChangeSize allows for 100,000 sites with the longest names.
+const maxRolloutChangeSize = 8 << 20
 
 // RolloutAction is one kind of RolloutChange.
 type RolloutAction string
@@ -67,8 +70,7 @@ type Rollout struct {
 	// FailedKeys has, by site, the robots on which Candidate had failed at a pause or resume. A robot whose site has
 	// returned to the tag's version does not report that failure, and may never report again.
 	FailedKeys map[string][]KeyID `cbor:"10,keyasint,omitempty" json:"-"`
-	// FailedReleaseSequence is the TagEvent.ReleaseSequence that FailedKeys describes, because a node of release 2 keeps
-	// both while it starts another rollout.
+	// FailedReleaseSequence is the TagEvent.ReleaseSequence that FailedKeys describes. Only the format of release 3 has it.
 	FailedReleaseSequence uint64 `cbor:"11,keyasint,omitempty" json:"-"`
 }
 
@@ -124,12 +126,11 @@ func (r Rollout) ListVersions() []object.Digest {
 // IsZero reports whether all sites get the tag's version.
 func (r Rollout) IsZero() bool { return r.Candidate.IsZero() && len(r.Pins) == 0 }
 
-// GetSiteRecord returns the record that site sees. An override takes the sequence after e's, which no later
+// GetSiteRecord returns the record that site sees, without its withdrawals. An override takes the sequence after e's, which no later
 // event uses, so every site sees increasing sequences and the tag's own record cannot displace the override.
 func (e TagEvent) GetSiteRecord(site string) TagRecord {
 	record, sequences := e.TagRecord, e.GetSiteSequences(site)
 	record.RollbackSequence, record.RetrySequence = sequences.Rollback, sequences.Retry
-	record.Withdrawn, record.UnlistedWithdrawalSequence = sequences.Withdrawn, sequences.UnlistedWithdrawal
 	if version, found := e.Rollout.FindOverride(site); found {
 		record.Sequence, record.Version, record.Site, record.RetrySequence = e.GetLastSequence(), version, site, sequences.OverrideRetry
 	}
@@ -149,7 +150,9 @@ func (e TagEvent) GetLastSequence() uint64 {
 
 // ListVersions returns references by digest to the distinct versions that e gives to any site.
 func (e TagEvent) ListVersions() (references []Reference) {
-	for _, version := range slices.Compact(slices.SortedFunc(slices.Values(append(e.Rollout.ListVersions(), e.Version)), object.Digest.Compare)) {
+	versions := append(e.Rollout.ListVersions(), e.Version)
+	slices.SortFunc(versions, object.Digest.Compare)
+	for _, version := range slices.Compact(versions) {
 		references = append(references, Reference{Repository: e.Repository, Digest: version})
 	}
 	return references
@@ -161,6 +164,8 @@ type RolloutStatus struct {
 	RolloutCounts
 	// Behind has the first of the counted robots on which the version is not active, those that are not ready first.
 	Behind []BehindRobot `cbor:"10,keyasint,omitempty" json:"behind"`
+	// PauseFailure states why the rollout must pause by itself, and why the answering node could not write that.
+	PauseFailure string `cbor:"11,keyasint,omitempty" json:"pause_failure,omitempty"`
 }
 
 // RolloutCounts counts the enrolled robots, online or not, that follow a tag at the sites that get its newest version.

@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/wisp-registry/wisp/internal/object"
+import (
+	"cmp"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
 
 // Routes that read tags and versions. Reads are linearizable; without quorum they fail with CodeUnavailable.
 var (
@@ -24,8 +28,10 @@ type TagRecord struct {
 	RetrySequence uint64 `cbor:"9,keyasint,omitempty" json:"-"`
 	// Withdrawn has the versions of the latest withdrawals from the site, unless it got them since. Its robots do not start them.
 	Withdrawn VersionPrefixes `cbor:"23,keyasint,omitempty" json:"-"`
-	// UnlistedWithdrawalSequence is the latest sequence that may have withdrawn a version which Withdrawn lacks.
+	// UnlistedWithdrawalSequence is zero if Withdrawn is complete, and otherwise that of the latest withdrawal.
 	UnlistedWithdrawalSequence uint64 `cbor:"24,keyasint,omitempty" json:"-"`
+	// OmittedWithdrawalSequence is a closer bound for GetOmittedWithdrawalSequence. It is zero in a record of release 3.
+	OmittedWithdrawalSequence uint64 `cbor:"25,keyasint,omitempty" json:"-"`
 	// Recipient is the site for which the registry read a record without Site. It proves that this site has no override.
 	// It is never stored in the registry.
 	Recipient string `cbor:"22,keyasint,omitempty" json:"-"`
@@ -39,11 +45,16 @@ func (r TagRecord) GetEventSequence() uint64 {
 	return r.Sequence
 }
 
+// GetOmittedWithdrawalSequence returns the latest sequence that may have withdrawn a version which Withdrawn lacks, or zero.
+func (r TagRecord) GetOmittedWithdrawalSequence() uint64 {
+	return cmp.Or(r.OmittedWithdrawalSequence, r.UnlistedWithdrawalSequence)
+}
+
 // MayWithdraw reports whether a change up to r may have withdrawn the version of earlier. A record without Recipient
-// may be from a node of release 2, which omits Withdrawn.
+// lacks the withdrawals from single sites.
 func (r TagRecord) MayWithdraw(earlier TagRecord) bool {
-	isListIncomplete := r.Recipient == "" || r.UnlistedWithdrawalSequence > earlier.Sequence
-	return r.Withdrawn.HasVersion(earlier.Version) || isListIncomplete && r.RollbackSequence > earlier.Sequence
+	isListIncomplete := r.Recipient == "" || r.GetOmittedWithdrawalSequence() > earlier.Sequence
+	return r.Withdrawn.HasVersion(earlier.Version) || (isListIncomplete && r.RollbackSequence > earlier.Sequence)
 }
 
 // SignatureDomain implements Signable.
@@ -55,7 +66,7 @@ func (r TagRecord) Reference() Reference { return Reference{Repository: r.Reposi
 // CheckFollows fails if r, which a linearizable read returned after known was issued, contradicts known. The
 // registry has then lost writes, as when the disks of all its nodes return to an older copy.
 func (r TagRecord) CheckFollows(known TagRecord) error {
-	if r.Sequence > known.Sequence || r.Sequence == known.Sequence && r.Version == known.Version {
+	if r.Sequence > known.Sequence || (r.Sequence == known.Sequence && r.Version == known.Version) {
 		return nil
 	}
 	return Errorf(CodeConflict, "the registry has lost moves of %s: it has version %s at sequence %d, but signed version %s at sequence %d earlier; push or set the tag again",

@@ -120,6 +120,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { c.watchTransfers(ctx) })
+	group.Go(func() { c.confirmWithdrawals(ctx) })
 	if c.config.Mesh != nil {
 		group.Go(func() { c.watchConnection(ctx) })
 		group.Go(func() { c.watchPeers(ctx) })

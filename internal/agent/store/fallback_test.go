@@ -12,7 +12,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 const modelReference = "app:stable"
@@ -24,7 +23,10 @@ type activationModel struct {
 	*testing.T
 	random *rand.Rand
 	state  *state
+	site   string
 	record protocol.TagRecord
+	// withdrawn is what the registry knows, of which record has the end.
+	withdrawn []protocol.WithdrawnVersion
 	// releases are the site's versions that no rollback has undone, oldest first.
 	releases  []object.Digest
 	hasPassed map[object.Digest]bool
@@ -43,12 +45,17 @@ func (m *activationModel) isWithdrawn(image Image) bool {
 // recordRelease gives the robot the record of the last of m.releases.
 func (m *activationModel) recordRelease(isRetry bool) {
 	m.record.Sequence, m.record.Version = m.record.Sequence+1, m.releases[len(m.releases)-1]
-	m.record.Withdrawn = m.record.Withdrawn.RemovePrefixes(protocol.FormatVersionPrefix(m.record.Version[:]))
+	m.removeWithdrawal(m.record.Version)
+	m.record = m.record.WithWithdrawals(protocol.NewWithdrawalList(m.withdrawn))
 	if isRetry {
 		m.record.RetrySequence = m.record.Sequence
 	}
+	m.storeRecord()
+}
+
+func (m *activationModel) storeRecord() {
 	m.state.setTag(modelReference, TagRecord{
-		Sequence: m.record.Sequence, Version: m.record.Version, RetrySequence: m.record.RetrySequence,
+		Site: m.site, Sequence: m.record.Sequence, Version: m.record.Version, RetrySequence: m.record.RetrySequence,
 		Signed: protocol.Marshal(protocol.Resolution{Record: protocol.Sign(modelSigner, m.record)}),
 	})
 }
@@ -62,17 +69,32 @@ func (m *activationModel) releaseVersion() {
 // withdrawVersion is the rollback of a push, which is a retry, or of a rollout, which is not.
 func (m *activationModel) withdrawVersion() {
 	if len(m.releases) > 1 {
-		m.appendWithdrawal(protocol.FormatVersionPrefix(m.record.Version[:]))
+		m.appendWithdrawal(m.record.Version)
 		m.releases = m.releases[:len(m.releases)-1]
 		m.recordRelease(m.random.IntN(2) == 0)
 	}
 }
 
 // appendWithdrawal lists versions in the next record.
-func (m *activationModel) appendWithdrawal(versions protocol.VersionPrefixes) {
-	var isTruncated bool
-	if m.record.Withdrawn, isTruncated = m.record.Withdrawn.AppendPrefixes(versions); isTruncated {
-		m.record.UnlistedWithdrawalSequence = m.record.Sequence + 1
+func (m *activationModel) appendWithdrawal(versions ...object.Digest) {
+	for _, version := range versions {
+		m.removeWithdrawal(version)
+		m.withdrawn = append(m.withdrawn, protocol.WithdrawnVersion{Version: version, Sequence: m.record.Sequence + 1})
+	}
+}
+
+func (m *activationModel) removeWithdrawal(version object.Digest) {
+	m.withdrawn = slices.DeleteFunc(m.withdrawn, func(entry protocol.WithdrawnVersion) bool { return entry.Version == version })
+}
+
+// answerQuery gives the robot the registry's answer, if it has unconfirmed withdrawals.
+func (m *activationModel) answerQuery() {
+	stored, result := m.state.Tags[modelReference], protocol.WithdrawalResult{Site: m.site, Sequence: m.record.Sequence}
+	for _, entry := range m.withdrawn {
+		result.Withdrawn = append(result.Withdrawn, entry.Version)
+	}
+	if len(stored.UnconfirmedWithdrawals) > 0 {
+		m.state.confirmWithdrawals(modelReference, stored.UnlistedWithdrawals, result)
 	}
 }
 
@@ -239,13 +261,10 @@ func TestHealthyImageStaysUntilTheUntriedTargetOfARollbackIsReady(t *testing.T) 
 // passed and been withdrawn.
 func rollBackCandidates(t *testing.T, count byte, isRetry bool) object.Digest {
 	m := newModelWithHistory(t, 2+count, 2)
-	var withdrawn protocol.VersionPrefixes
-	for _, version := range m.releases[2:] {
-		withdrawn = withdrawn.ExtendGroup(protocol.FormatVersionPrefix(version[:]))
-	}
-	m.appendWithdrawal(withdrawn)
+	m.appendWithdrawal(m.releases[2:]...)
 	m.releases, m.record.RetrySequence = m.releases[:2], 2
 	m.recordRelease(isRetry)
+	m.answerQuery()
 	return m.failRelease()
 }
 
@@ -295,48 +314,4 @@ func TestWithdrawalIsRememberedAfterItLeavesTheRecord(t *testing.T) {
 		m.recordRelease(true)
 	}
 	require.False(t, m.state.isWithdrawn(Image{Reference: modelReference, Version: object.Digest{3}}))
-}
-
-func TestWithdrawalIsRememberedAfterANodeOfRelease2HasMovedTheTag(t *testing.T) {
-	t.Parallel()
-	for _, isSignedByRelease2 := range []bool{false, true} {
-		m := newModelWithHistory(t, 2, 0)
-		m.record.Recipient, m.record.RollbackSequence = "lab", m.record.Sequence+1
-		m.withdrawVersion()
-		m.releases = append(m.releases, object.Digest{3})
-		m.recordRelease(true)
-
-		m.releases, m.record.Withdrawn = append(m.releases, object.Digest{4}), ""
-		if m.record.UnlistedWithdrawalSequence = m.record.RollbackSequence; isSignedByRelease2 {
-			m.record.Recipient, m.record.UnlistedWithdrawalSequence = "", 0
-		}
-		m.recordRelease(true)
-		m.lastPassed = object.Digest{1} // The model knows only the withdrawals in the record.
-		require.Equal(t, object.Digest{1}, m.failRelease(), isSignedByRelease2)
-	}
-}
-
-// failAfterMissedWithdrawals returns the active version after versions 1 and 2 have passed, count versions from 2 on were
-// withdrawn while the robot was offline, and the next release has failed.
-func failAfterMissedWithdrawals(t *testing.T, count byte) object.Digest {
-	m := newModelWithHistory(t, 2, 0)
-	for version := range count {
-		m.appendWithdrawal(protocol.FormatVersionPrefix([]byte{2 + version, 5: 0}))
-	}
-	m.releases = []object.Digest{{1}, {200}}
-	m.recordRelease(true)
-	return m.failRelease()
-}
-
-func TestRobotThatMissedManyWithdrawalsReturnsToNoneOfThem(t *testing.T) {
-	t.Parallel()
-	for _, count := range []byte{9, 128} {
-		require.Equal(t, object.Digest{1}, failAfterMissedWithdrawals(t, count), count)
-	}
-}
-
-func TestKnownIssueRobotThatMissed129WithdrawalsReturnsToTheFirst(t *testing.T) {
-	t.Parallel()
-	active := failAfterMissedWithdrawals(t, 129)
-	testenv.ExpectFailure(t, active == object.Digest{1}, "active version:", active[0])
 }

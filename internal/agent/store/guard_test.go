@@ -85,7 +85,7 @@ func (r *guardedRobot) recordLatestRelease() {
 	record := protocol.TagRecord{Sequence: sequence, RetrySequence: sequence, Version: r.getVersion(name)}
 	for version, knownName := range r.names {
 		if r.isWithdrawn[knownName] {
-			record.Withdrawn, _ = record.Withdrawn.AppendPrefixes(protocol.FormatVersionPrefix(version[:]))
+			record.Withdrawn += protocol.FormatVersionPrefix(version) + " "
 		}
 	}
 	r.records = append(r.records, record)

@@ -18,9 +18,12 @@ type TagRecord struct {
 	Signed []byte `json:"signed"`
 	// SignedProof is an earlier record that shows the site to have no override, if Signed does not.
 	SignedProof []byte `json:"signed_proof,omitempty"`
-	// UnlistedWithdrawals are the versions of the robot's images that earlier records withdrew, and that Signed no longer has
+	// UnlistedWithdrawals are the versions of the robot's images that are or may be withdrawn, and that Signed has no
 	// room for. The store sets it.
 	UnlistedWithdrawals []object.Digest `json:"unlisted_withdrawals,omitempty"`
+	// UnconfirmedWithdrawals are those of UnlistedWithdrawals for which that is unknown. A command of release 3 drops this
+	// field, so they then count as withdrawn.
+	UnconfirmedWithdrawals []object.Digest `json:"unconfirmed_withdrawals,omitempty"`
 }
 
 // RecordTag durably stores record unless reference has a record of the same site with a higher sequence.
@@ -41,9 +44,11 @@ func (s *Store) RecordTag(reference string, record TagRecord) (TagRecord, error)
 }
 
 func (s *state) setTag(reference string, record TagRecord) {
-	if record.Site == s.Tags[reference].Site {
-		record.UnlistedWithdrawals = s.listUnlistedWithdrawals(reference, record.decodeSigned())
-	}
+	s.setUnlistedWithdrawals(reference, &record)
+	s.storeTag(reference, record)
+}
+
+func (s *state) storeTag(reference string, record TagRecord) {
 	s.Tags[reference] = record
 	if p, found := s.Pointers[reference]; found {
 		s.updateFallback(&p)

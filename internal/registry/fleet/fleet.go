@@ -49,6 +49,8 @@ type Service struct {
 	releases    releaseMeter
 	// failingTags is the set of the protocol.Reference values that pauseFailingRollouts must check.
 	failingTags sync.Map
+	// pauseFailures maps a protocol.Reference to its pauseFailure.
+	pauseFailures sync.Map
 }
 
 type mirroredTable[Value any] struct {

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -28,38 +27,6 @@ func TestMonthlyUsageExcludesEarlierMonths(t *testing.T) {
 	require.Equal(t, siteActivity{Month: "2027-02", MonthBytes: 1, TotalBytes: 71}, actual)
 }
 
-func TestExpansionKeepsSitesAndPauseWithholdsTheCandidate(t *testing.T) {
-	t.Parallel()
-	change := rolloutChange{listMembers: newMemberLister(nil)}
-	for index := range 300 {
-		change.allSites = append(change.allSites, fmt.Sprint("site-", index))
-	}
-	event, candidate := protocol.TagEvent{TagRecord: protocol.TagRecord{Version: object.Digest{1}}}, object.Digest{2}
-	applyAction := func(action protocol.RolloutAction, percent int) []string {
-		change.Action, change.Percent = action, percent
-		require.NoError(t, change.applyChange(&event, candidate))
-		return event.Rollout.Sites
-	}
-	first := applyAction(protocol.RolloutStart, 1)
-	require.Len(t, first, 3)
-	second := applyAction(protocol.RolloutExpand, 25)
-	require.Len(t, second, 75)
-	require.Subset(t, second, first)
-
-	state := protocol.RobotState{Images: []protocol.ImageStatus{{Digest: candidate}}}
-	change.listMembers = newMemberLister(map[string]protocol.RobotState{first[0]: state})
-	applyAction(protocol.RolloutPause, 0)
-	require.Equal(t, candidate, event.GetSiteRecord(first[0]).Version)
-	require.Equal(t, event.Version, event.GetSiteRecord(first[1]).Version)
-}
-
-// newMemberLister gives each site one robot, with its state in states.
-func newMemberLister(states map[string]protocol.RobotState) func(string) []member {
-	return func(site string) []member {
-		return []member{{record: robotRecord{State: states[site], IsReported: true}}}
-	}
-}
-
 func TestLayerPullCostExcludesHeldLayers(t *testing.T) {
 	t.Parallel()
 	findLayers := func(version protocol.Reference) []object.Info {
@@ -71,44 +38,4 @@ func TestLayerPullCostExcludesHeldLayers(t *testing.T) {
 		robot = robot.applyState(protocol.RobotState{Images: []protocol.ImageStatus{{Digest: version}}}, 0, findLayers)
 	}
 	require.EqualValues(t, 10, robot.LayerPullBytes)
-}
-
-func TestPercentSelectsOnlySitesThatFollowTheTag(t *testing.T) {
-	t.Parallel()
-	change := rolloutChange{RolloutChange: protocol.RolloutChange{Action: protocol.RolloutStart, Percent: 5}}
-	for index := range 300 {
-		change.allSites = append(change.allSites, fmt.Sprint("site-", index))
-	}
-	change.listMembers = newMemberLister(map[string]protocol.RobotState{"site-1": {}, "site-7": {AwaitedTags: []protocol.Reference{change.Tag}}})
-	var event protocol.TagEvent
-	require.NoError(t, change.applyChange(&event, object.Digest{1}))
-	require.Equal(t, []string{"site-7"}, event.Rollout.Sites)
-}
-
-func TestRepeatedRollbackNeverReleasesAWithdrawnVersion(t *testing.T) {
-	t.Parallel()
-	var history []protocol.TagEvent
-	var event protocol.TagEvent
-	for _, event.Version = range []object.Digest{{1}, {2}, {2}, {3}} {
-		history = append(history, event)
-	}
-	change := rolloutChange{getHistory: func() ([]protocol.TagEvent, error) { return history, nil }}
-	for _, expected := range []object.Digest{{2}, {1}} {
-		require.NoError(t, change.rollBack(&event))
-		require.Equal(t, expected, event.Version)
-		history = append(history, event)
-	}
-	require.ErrorContains(t, change.rollBack(&event), "no earlier version")
-}
-
-func TestRollbackDoesNotUndoARollbackOfRelease2(t *testing.T) {
-	t.Parallel()
-	var history []protocol.TagEvent
-	var event protocol.TagEvent
-	for _, event.Version = range []object.Digest{{1}, {2}, {3}, {1}, {3}, {2}, {3}} { // Only the last is a rollback.
-		history = append(history, event)
-	}
-	history[3].IsExplicitMove = true // Nodes of release 2 made the other changes.
-	change := rolloutChange{getHistory: func() ([]protocol.TagEvent, error) { return history, nil }}
-	require.ErrorContains(t, change.rollBack(&event), object.Digest{2}.String()+" was rolled back")
 }

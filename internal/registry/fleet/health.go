@@ -1,19 +1,15 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
-
-	"github.com/dustin/go-humanize/english"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
 // errRolloutChanged cancels a pause that was decided for an earlier state of its tag.
@@ -31,89 +27,74 @@ func (s *Service) observeFailures(record kv.Record[siteRecord]) {
 	}
 }
 
-// pauseFailingRollouts pauses each staged rollout whose candidate has failed on more robots than it allows.
+// pauseFailingRollouts pauses each staged rollout whose candidate has failed on more robots than it allows. A failure
+// for one tag delays no other, and is repeated by the next call.
 func (s *Service) pauseFailingRollouts(ctx context.Context) {
+	var tags []protocol.Reference
 	for key := range s.failingTags.Range {
-		tag := key.(protocol.Reference)
+		tags = append(tags, key.(protocol.Reference))
+	}
+	if len(tags) == 0 || s.store.Tags.SyncTags(ctx) != nil { // Without a quorum, no status is served either.
+		return
+	}
+	for _, tag := range tags {
 		s.failingTags.Delete(tag)
 		if err := s.pauseIfFailing(metadata.WithAudit(ctx), tag); err != nil {
 			s.failingTags.Store(tag, true)
-			s.config.Logger.Debug("check the health of a rollout", "tag", tag, "error", err)
-			return
+			s.config.Logger.Debug("repeat the check of a rollout's health", "tag", tag, "error", err)
 		}
 	}
+}
+
+// pauseFailure is the outcome of this node's latest attempt to pause the rollout of a tag at sequence.
+type pauseFailure struct {
+	sequence uint64
+	message  string
 }
 
 func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) error {
 	if err := s.store.Tags.SyncTags(ctx); err != nil {
 		return err
 	}
-	checked, _ := s.store.Tags.GetCachedTag(tag)
-	if checked.Rollout.Candidate.IsZero() || checked.Rollout.IsPaused {
-		return nil
+	checked, _, err := s.store.Tags.GetCachedTag(ctx, tag)
+	if err != nil || checked.Rollout.Candidate.IsZero() || checked.Rollout.IsPaused {
+		return err
 	}
-
-	listMembers, err := s.syncMembers(ctx)
+	fleet, err := s.describeFleet(ctx, tag)
 	if err != nil {
 		return err
 	}
-	change := rolloutChange{RolloutChange: protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutPause, Tag: tag}, listMembers: listMembers}
-	change.getLatestKeyID = s.store.Robots.GetLatestKeyID
-	failures := change.collectFailures(checked)
-	if !failures.exceedsLimit(checked.Rollout.MaxFailureCount) {
+	reason := fleet.FindPauseReason(checked)
+	if reason == "" {
+		s.pauseFailures.Delete(tag)
 		return nil
 	}
 
-	first := failures.reported[0]
-	reason := fmt.Sprintf("paused because the health check failed on %s, first on %s at %s: %s",
-		english.Plural(failures.count, "robot", ""), first.Name, first.Site, first.Reason)
-	_, err = s.store.Tags.ChangeRollout(ctx, change.RolloutChange, func(event *protocol.TagEvent, source object.Digest) error {
+	command := rollout.Command{RolloutChange: protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutPause, Tag: tag}, Fleet: fleet}
+	_, err = s.store.Tags.ChangeRollout(ctx, command.RolloutChange, func(event *protocol.TagEvent, state *rollout.State, source object.Digest) error {
 		if event.Sequence != checked.Sequence {
 			return errRolloutChanged
 		}
 		event.Rollout.PauseReason = reason
-		return change.applyChange(event, source)
+		return command.ModifyEvent(event, state, source)
 	})
-	if err == nil {
+	switch {
+	case err == nil:
+		s.pauseFailures.Delete(tag)
 		s.config.Logger.Warn("staged rollout "+reason, "tag", tag)
+	case !errors.Is(err, errRolloutChanged) && ctx.Err() == nil:
+		failure := pauseFailure{checked.Sequence, fmt.Sprintf("it should be %s; but the pause was not stored: %v", reason, err)}
+		if previous, _ := s.pauseFailures.Swap(tag, failure); previous != failure {
+			s.config.Logger.Error("a failing rollout is not paused", "tag", tag, "reason", reason, "error", err)
+		}
 	}
 	return err
 }
 
-// candidateFailures are the robots on which the candidate of a rollout has failed since their site was selected for it.
-type candidateFailures struct {
-	// keys is the union of protocol.Rollout.FailedKeys and reported, and count its size.
-	keys  map[string][]protocol.KeyID
-	count int
-	// reported has those whose latest report shows the failure.
-	reported []protocol.BehindRobot
-}
-
-func (f candidateFailures) exceedsLimit(maxCount int) bool {
-	return len(f.reported) > 0 && f.count > maxCount
-}
-
-func (c rolloutChange) collectFailures(event protocol.TagEvent) candidateFailures {
-	failures := candidateFailures{keys: map[string][]protocol.KeyID{}}
-	siteByKey := map[protocol.KeyID]string{} // A robot counts once, also after a wipe or a move.
-	for _, site := range event.Rollout.Sites {
-		for _, key := range event.Rollout.FailedKeys[site] {
-			siteByKey[c.getLatestKeyID(key)] = site
-		}
+// getPauseFailure returns protocol.RolloutStatus.PauseFailure.
+func (s *Service) getPauseFailure(event protocol.TagEvent) string {
+	if failure, found := s.pauseFailures.Load(event.Reference()); found && failure.(pauseFailure).sequence == event.Sequence {
+		return failure.(pauseFailure).message
 	}
-	for _, site := range event.Rollout.Sites {
-		minSequence := event.GetSiteSequences(site).OverrideRetry
-		for _, robot := range c.listMembers(site) {
-			if image := robot.getImage(c.Tag); image.Digest == event.Rollout.Candidate && image.HealthFailure != "" && image.Sequence >= minSequence {
-				failures.reported = append(failures.reported, protocol.BehindRobot{Name: robot.enrollment.Name, Site: site, Reason: image.HealthFailure})
-				siteByKey[cmp.Or(robot.enrollment.KeyID, robot.record.KeyID)] = site
-			}
-		}
-	}
-
-	for _, key := range slices.Sorted(maps.Keys(siteByKey)) {
-		failures.keys[siteByKey[key]] = append(failures.keys[siteByKey[key]], key)
-	}
-	failures.count = len(siteByKey)
-	return failures
+	return ""
 }

@@ -15,11 +15,17 @@ const maxBehindCount = 20
 
 type tagLookup func(protocol.Reference) (event protocol.TagEvent, found bool)
 
-// memoizeTags gives concurrent callers the same event of a tag that moves.
-func memoizeTags(getTag tagLookup) tagLookup {
+// memoizeTags gives concurrent callers the same event of a tag that moves. A tag that cannot be read cancels ctx with the error.
+func (s *Service) memoizeTags(ctx context.Context, cancel context.CancelCauseFunc) tagLookup {
 	var lookups sync.Map
 	return func(tag protocol.Reference) (protocol.TagEvent, bool) {
-		lookup, _ := lookups.LoadOrStore(tag, sync.OnceValues(func() (protocol.TagEvent, bool) { return getTag(tag) }))
+		lookup, _ := lookups.LoadOrStore(tag, sync.OnceValues(func() (protocol.TagEvent, bool) {
+			event, found, err := s.store.Tags.GetCachedTag(ctx, tag)
+			if err != nil {
+				cancel(err)
+			}
+			return event, found
+		}))
 		return lookup.(func() (protocol.TagEvent, bool))()
 	}
 }
@@ -104,7 +110,7 @@ func (t *tagTally) assessProgress(robot *protocol.RobotStatus, record robotRecor
 	if index, found := robot.FindImage(tag.Tag); found {
 		image, progress.ReadyTime = robot.Images[index], robot.ReadyTimes[index]
 		progress.ReadyDigest, progress.ActiveDigest = image.Digest, cmp.Or(image.ActiveDigest, image.Digest)
-		progress.IsActiveWithdrawn = target.Withdrawn.HasVersion(progress.ActiveDigest)
+		progress.IsActiveWithdrawn = tag.Event.IsWithdrawn(robot.Site, progress.ActiveDigest)
 	}
 
 	// A report from before a rollback or restore may name the target although the robot has since left it.
@@ -240,6 +246,7 @@ func (s *Service) getRolloutStatus(ctx context.Context, reference protocol.Refer
 			status.Tag, status.RolloutCounts = tag.Event, tag.RolloutCounts
 		}
 	}
+	status.PauseFailure = s.getPauseFailure(status.Tag)
 	return status, nil
 }
 

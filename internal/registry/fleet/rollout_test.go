@@ -24,11 +24,22 @@ type rolloutFleet struct {
 
 func newRolloutFleet(t *testing.T, commands ...string) rolloutFleet {
 	t.Parallel()
+	f := openRolloutFleet(t)
+	f.completeUpgrade()
+	f.runCommands(commands...)
+	return f
+}
+
+// completeUpgrade converts the tags, which have the format of release 3 until then.
+func (f rolloutFleet) completeUpgrade() {
+	require.NoError(f, f.store.Format.CompleteUpgrade(f.Context()))
+}
+
+func openRolloutFleet(t *testing.T) rolloutFleet {
 	f := rolloutFleet{newTestFleet(t), map[string]testRobot{}}
 	for _, site := range []string{"lab", "depot"} {
 		f.robots[site] = f.enrollRobot(newTestRobot(site, "picker"))
 	}
-	f.runCommands(commands...)
 	return f
 }
 
@@ -109,16 +120,26 @@ func (f rolloutFleet) checkRollout() protocol.RolloutStatus {
 }
 
 // runScenarios runs a subtest for each key of scenarios, which has commands before and after " | ". Between them, the
-// robot of "lab" reports its version with healthFailure.
+// robot of "lab" reports its version with healthFailure. Each runs with the tag converted before the commands, between them, and never.
 func runScenarios[Result any](t *testing.T, healthFailure string, scenarios map[string]Result, observe func(f rolloutFleet, reported protocol.TagRecord) Result) {
 	t.Parallel()
 	for scenario, expected := range scenarios {
 		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
 			before, after, _ := strings.Cut(scenario, " | ")
-			f := newRolloutFleet(t, strings.Split(before, ", ")...)
-			reported := f.reportVersion("lab", healthFailure)
-			f.runCommands(strings.Split(after, ", ")...)
-			require.Equal(t, expected, observe(f, reported))
+			for _, conversion := range []string{"before", "between", "never"} {
+				f := openRolloutFleet(t)
+				if conversion == "before" {
+					f.completeUpgrade()
+				}
+				f.runCommands(strings.Split(before, ", ")...)
+				reported := f.reportVersion("lab", healthFailure)
+				if conversion == "between" {
+					f.completeUpgrade()
+				}
+				f.runCommands(strings.Split(after, ", ")...)
+				require.Equal(t, expected, observe(f, reported), "conversion: %s", conversion)
+			}
 		})
 	}
 }
@@ -220,14 +241,29 @@ func TestAcceptedFailureIsNoAllowanceForAnotherRobot(t *testing.T) {
 }
 
 func TestRollbackUndoesTheLatestMoveThatWasNoRollback(t *testing.T) {
-	f := newRolloutFleet(t, "push v1", "push v2", "push v3", "start v4 100%", "push v2", "pin @depot")
+	f := newRolloutFleet(t, "push v1", "push v2", "push v3", "start v4 100%", "push v5", "pin @depot")
 	for _, expected := range []string{"v4", "v3"} {
 		f.runCommands("rollback")
 		require.Equal(t, f.pushVersion(expected, "").Digest, f.resolveTag("lab").Version, expected)
 	}
-	require.ErrorContains(t, f.tryCommand("rollback"), "was rolled back")
 	f.runCommands("push v4", "push v5", "rollback", "start v3 @lab", "rollback")
 	require.ErrorContains(t, f.tryCommand("rollback"), "was rolled back")
+}
+
+func TestRollbackReleasesNoVersionThatAPushHasWithdrawn(t *testing.T) {
+	runScenarios(t, "", map[string]string{
+		"push v1, push v2 | push v1":                    "v2",
+		"push v1, push v2 | push v1, push v3, rollback": "v2",
+		"push v1, push v2 | push v3, push v4, push v2":  "v4",
+	}, func(f rolloutFleet, _ protocol.TagRecord) string {
+		err := f.tryCommand("rollback")
+		for _, name := range []string{"v1", "v2", "v3", "v4"} {
+			if err != nil && strings.Contains(err.Error(), "wisp tag set "+f.pushVersion(name, "").String()) {
+				return name
+			}
+		}
+		return ""
+	})
 }
 
 func TestEveryRolloutChangeExceedsTheCounterFloor(t *testing.T) {
@@ -298,22 +334,4 @@ func TestFailedRobotCountsOnceAfterAWipeOrAMove(t *testing.T) {
 	f.robots["depot"] = f.enrollRobot(moved)
 	f.reportVersion("depot", "failed")
 	require.False(t, f.checkRollout().Tag.Rollout.IsPaused)
-}
-
-func TestRolloutOfRelease2InheritsNoFailures(t *testing.T) {
-	f := newRolloutFleet(t, "push v1", "start v2 @lab @depot")
-	f.reportVersion("lab", "failed")
-	require.True(t, f.checkRollout().Tag.Rollout.IsPaused)
-
-	start := protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutStart, Tag: stableTag, Source: f.pushVersion("v3", "")}
-	_, err := f.store.Tags.ChangeRollout(t.Context(), start, func(event *protocol.TagEvent, source object.Digest) error {
-		rollout := &event.Rollout // A node of release 2 keeps the fields that it lacks.
-		rollout.Candidate, rollout.MaxFailureCount, rollout.IsPaused, rollout.PauseReason = source, 1, false, ""
-		return nil
-	})
-	require.NoError(t, err)
-	f.reportVersion("depot", "failed")
-	require.False(t, f.checkRollout().Tag.Rollout.IsPaused)
-	f.reportVersion("lab", "failed")
-	require.True(t, f.checkRollout().Tag.Rollout.IsPaused)
 }

@@ -114,11 +114,13 @@ func (s *Service) computeStatus(ctx context.Context, query protocol.FleetQuery, 
 		return protocol.FleetStatus{}, err
 	}
 
-	now, getTag := s.Now(), memoizeTags(s.store.Tags.GetCachedTag)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	now, getTag := s.Now(), s.memoizeTags(ctx, cancel)
 	chunks, err := batch.MapChunks(sites, sitesPerChunk, func(names []string) (protocol.FleetStatus, error) {
 		chunk := s.describeSites(names, newTagTally(getTag, counterFloor), now)
 		chunk.Robots = selectRobots(chunk.Robots)
-		return chunk, ctx.Err()
+		return chunk, context.Cause(ctx)
 	})
 	return mergeChunks(chunks, now), err
 }

@@ -135,8 +135,11 @@ func (s *Store) executeOperation(ctx context.Context, operation clientv3.Op) (cl
 			timeoutCount++
 		}
 		cancel()
-		if err == nil || isPermanent(err) {
-			return response, err
+		if err == nil {
+			return response, nil
+		}
+		if refusal := convertRefusal(err); refusal != nil {
+			return response, refusal
 		}
 		if time.Now().After(deadline) || s.lifetime.Err() != nil {
 			// The attempt's context error is not wrapped: it is not the caller's.
@@ -148,12 +151,18 @@ func (s *Store) executeOperation(ctx context.Context, operation clientv3.Op) (cl
 	}
 }
 
-// isPermanent reports whether etcd would refuse the same request again.
-func isPermanent(err error) bool {
+// convertRefusal returns nil unless etcd would refuse the same request again.
+func convertRefusal(err error) error {
 	etcdError, isEtcdError := errors.AsType[rpctypes.EtcdError](err)
 	if !isEtcdError {
-		return false
+		return nil
 	}
-	code := etcdError.Code()
-	return code == codes.InvalidArgument || code == codes.OutOfRange || code == codes.PermissionDenied
+	switch etcdError.Code() {
+	case codes.InvalidArgument, codes.PermissionDenied:
+		return protocol.Errorf(protocol.CodeInvalid, "the metadata database refuses the request: %w", err)
+	case codes.OutOfRange: // The revision is compacted, so the caller's request can succeed if it starts again.
+		return err
+	default:
+		return nil
+	}
 }

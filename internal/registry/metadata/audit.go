@@ -119,8 +119,8 @@ func formatAuditPrefix(change protocol.RolloutChange) string {
 	return strings.TrimSpace(fmt.Sprint(change.Action, " ", sites)) + ": "
 }
 
-func (t tagState) describeWrite() string {
-	event, rollout := t.Event, t.Event.Rollout
+func describeTagEvent(event protocol.TagEvent) string {
+	rollout := event.Rollout
 	if event.IsDeletion {
 		return "deleted"
 	}
@@ -133,7 +133,9 @@ func (t tagState) describeWrite() string {
 		detail += "; " + cmp.Or(rollout.PauseReason, "paused")
 	}
 	for _, version := range slices.Compact(slices.SortedFunc(maps.Values(rollout.Pins), object.Digest.Compare)) {
-		detail += fmt.Sprintf("; %.12s is pinned", version.Hex())
+		if len(detail) <= maxAuditDetailLength {
+			detail += fmt.Sprintf("; %.12s is pinned", version.Hex())
+		}
 	}
 	return detail
 }

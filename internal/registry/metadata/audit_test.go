@@ -10,6 +10,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
+	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
 func TestAuditHasCommittedChangesWithinALimitForEachScope(t *testing.T) {
@@ -46,7 +47,7 @@ func TestAuditNamesEveryChangeOfLargeTransactions(t *testing.T) {
 	}
 	_, err := store.KV.Commit(ctx, deletions)
 	require.NoError(t, err)
-	record, err := store.Tags.ChangeRollout(ctx, pin, func(event *protocol.TagEvent, _ object.Digest) error {
+	record, err := store.Tags.ChangeRollout(ctx, pin, func(event *protocol.TagEvent, _ *rollout.State, _ object.Digest) error {
 		event.Rollout.Pins = map[string]object.Digest{pin.Sites[0]: event.Version}
 		return nil
 	})

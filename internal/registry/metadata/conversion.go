@@ -30,6 +30,7 @@ func listConversions(s *Store) []conversion {
 	return []conversion{
 		{name: "site-access", convert: s.Sites.convertAccess},
 		{name: "robots", convert: s.Robots.convertRobots},
+		{name: "tags", convert: s.Tags.convertTags},
 	}
 }
 

@@ -75,6 +75,6 @@ func (s *CounterStore) advanceTag(ctx context.Context, key string, floor uint64)
 	}
 	tag.Value.Event.Sequence = floor + 1
 	tag.Value.Resolution.Record = protocol.Sign(s.signer, tag.Value.Event.TagRecord)
-	s.store.Tags.appendTagWrites(ctx, &transaction, tag.Value)
+	s.store.Tags.appendTagWrites(ctx, &transaction, tag.Value, "")
 	return s.db.Commit(ctx, transaction)
 }

@@ -8,39 +8,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
+	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
-// ResolveForSite is Resolve with the tag's rollout and pins applied to site, which may be empty.
-func (s *TagStore) ResolveForSite(ctx context.Context, reference protocol.Reference, site string) (protocol.Resolution, error) {
-	state, err := s.resolutions.Read(ctx, reference)
-	return s.selectResolution(state, site), err
-}
-
-func (s *TagStore) selectResolution(state tagState, site string) protocol.Resolution {
-	if !state.isLive() {
-		return state.Resolution
-	}
-	// The stored signature is not used, because its key may be retired.
-	record := state.Event.GetSiteRecord(site)
-	if record.Site == "" {
-		record.Recipient = site
-		return protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: state.Resolution.Version}
-	}
-	return protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: state.OverrideVersions[record.Version.Hex()]}
-}
-
-// GetTag makes a linearizable read of a tag's latest event, which the caller must not modify.
-func (s *TagStore) GetTag(ctx context.Context, reference protocol.Reference) (protocol.TagEvent, error) {
-	if err := requireTag(reference); err != nil {
-		return protocol.TagEvent{}, err
-	}
-	state, err := s.resolutions.Read(ctx, reference)
-	return state.Event, err
-}
-
-// A RolloutModifier sets the version and rollout of event, which is the tag's latest. source is the version that
+// A RolloutModifier sets the version and rollout of event, which is the tag's latest, and describes state. source is the version that
 // protocol.RolloutChange.Source names, or zero. It may be called several times.
-type RolloutModifier func(event *protocol.TagEvent, source object.Digest) error
+type RolloutModifier func(event *protocol.TagEvent, state *rollout.State, source object.Digest) error
 
 // ChangeRollout atomically replaces the version and rollout of change.Tag with those that modify sets, at a new
 // sequence. guards must allow the version that the change gives to further sites.
@@ -49,10 +22,14 @@ func (s *TagStore) ChangeRollout(ctx context.Context, change protocol.RolloutCha
 		return protocol.TagRecord{}, err
 	}
 	return kv.ApplyOnce(ctx, s.db, change.RequestID, func(transaction *kv.Transaction) (record protocol.TagRecord, err error) {
-		current, err := s.getLiveTagForUpdate(ctx, transaction, change.Tag)
+		stored, err := s.getLiveTagForUpdate(ctx, transaction, change.Tag)
 		if err == nil && change.Action != protocol.RolloutPause {
-			err = checkRolloutProtection(ctx, current.Event)
+			err = checkRolloutProtection(ctx, stored.Value.Event)
 		}
+		if err != nil {
+			return record, err
+		}
+		current, err := s.loadTagForUpdate(ctx, stored)
 		if err != nil {
 			return record, err
 		}
@@ -85,7 +62,7 @@ func (s *TagStore) buildRolloutChange(ctx context.Context, transaction *kv.Trans
 	}
 
 	event := current.Event
-	if err := modify(&event, added.record.Version); err != nil {
+	if err := modify(&event, current.rollouts, added.record.Version); err != nil {
 		return tagChange{}, err
 	}
 	if !slices.Contains([]object.Digest{current.Event.Version, current.Event.Rollout.Candidate, added.record.Version}, event.Version) {
@@ -97,18 +74,9 @@ func (s *TagStore) buildRolloutChange(ctx context.Context, transaction *kv.Trans
 	if !change.Action.ChangesPins() && !event.Rollout.Candidate.IsZero() && access.GetPrincipal(ctx).Scope == protocol.ScopeAdmin {
 		event.Rollout.IsProtected = true
 	}
-	next := tagChange{event: event, action: change.Action, addedVersion: added.content}
+	next := tagChange{tag: change.Tag, target: rollout.Target{Action: change.Action, Version: event.Version, Rollout: event.Rollout}, addedVersion: added.content}
 	if change.Action == protocol.RolloutPin && added.content != nil {
-		next.sitesPinnedToSource = change.Sites
+		next.target.ReleasedPins = change.Sites
 	}
 	return next, err
-}
-
-// SyncTags makes GetCachedTag reflect every change that completed before the call.
-func (s *TagStore) SyncTags(ctx context.Context) error { return s.tagMirror.Sync(ctx) }
-
-// GetCachedTag is GetTag on this node's possibly stale state.
-func (s *TagStore) GetCachedTag(reference protocol.Reference) (event protocol.TagEvent, found bool) {
-	state := s.tagMirror.Get(reference.String()).Value
-	return state.Event, state.isLive()
 }

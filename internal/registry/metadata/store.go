@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 
-	"github.com/wisp-registry/wisp/internal/batch"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
@@ -65,8 +64,7 @@ func Open(ctx context.Context, backend kv.Backend, options Options) (*Store, err
 	s.Nodes = &NodeStore{subject: shared, nodes: kv.NewTable[Node](db, "nodes"), formerKeys: kv.NewTable[formerKey](db, formerKeyTableName)}
 	s.Robots = &RobotStore{subject: shared, tokenKey: options.RobotTokenKey, robots: kv.NewTable[Robot](db, "robots")}
 	s.Sites = &SiteStore{subject: shared, access: kv.NewTable[siteAccess](db, "site-access"), siteTokens: newSiteTokenIndex()}
-	s.Tags = &TagStore{subject: shared, tags: kv.NewTable[tagState](db, "tags"), history: kv.NewTable[protocol.TagEvent](db, "tag-history")}
-	s.Tags.resolutions = batch.NewReader(s.Tags.readResolution)
+	s.Tags = newTagStore(shared)
 	s.Tokens = &TokenStore{subject: shared, tokens: kv.NewTable[tokenState](db, "tokens")}
 	s.Trust = &TrustStore{subject: shared, initialTrust: options.InitialTrust, chains: kv.NewTable[protocol.TrustChain](db, "trust")}
 	s.Versions = &VersionStore{subject: shared, versions: kv.NewTable[Version](db, "versions"), generation: kv.NewTable[uint64](db, "collection")}

@@ -3,85 +3,120 @@ package metadata
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
+	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
-
-// actionSetTag is the action of a push or a SetTag.
-const actionSetTag protocol.RolloutAction = ""
 
 // tagChange is a push, a move or a rollout change of a tag.
 type tagChange struct {
-	// event has the tag's next version and rollout. Its sequences are ignored.
-	event  protocol.TagEvent
-	action protocol.RolloutAction
+	tag protocol.Reference
+	// target lacks its Sequence and IsRecreation.
+	target rollout.Target
 	// addedVersion, unless nil, is an encoded version whose record the transaction compares and rewrites. It is the only
-	// version that event may name for the first time.
+	// version that target may name for the first time.
 	addedVersion []byte
-	// sitesPinnedToSource are those of a pin with a source, which they try again if it has failed.
-	sitesPinnedToSource []string
 }
 
-// prepareTagChange adds the writes that replace current to transaction, and returns the new record.
+// prepareTagChange adds the writes that replace current, which is from loadTagForUpdate, to transaction. It returns the new record.
 func (s *TagStore) prepareTagChange(ctx context.Context, transaction *kv.Transaction, current tagState, change tagChange) (protocol.TagRecord, error) {
 	floor, err := kv.GetForUpdate(ctx, transaction, s.store.Counters.counters, counterFloorKey)
 	if err != nil {
 		return protocol.TagRecord{}, err
 	}
-	change.event.Sequence = max(current.Event.GetLastSequence(), floor.Value) + 1
-	change.event.IsExplicitMove = change.action == actionSetTag || change.action != protocol.RolloutRollBack && change.event.Version != current.Event.Version
-	event := current.deriveSequences(change)
-
-	next := tagState{Event: event, EarlierVersions: current.listNamedVersions(), Owner: current.deriveOwner(ctx)}
-	next.Resolution.Record = protocol.Sign(s.signer, event.TagRecord)
-	if err := next.setContents(current, change.addedVersion); err != nil {
+	change.target.Sequence, change.target.IsRecreation = max(current.Event.GetLastSequence(), floor.Value)+1, !current.isLive()
+	next, err := current.buildSuccessor(ctx, change)
+	if err != nil {
 		return protocol.TagRecord{}, err
 	}
-	s.appendTagWrites(ctx, transaction, next)
-	event.RetrySequence = event.SiteSequences.Default.Retry
-	return event.TagRecord, nil
+	if current.keepsRelease3Format {
+		err = next.setRelease3Fields(current, change.target, change.addedVersion)
+	} else {
+		next.Position, next.rollouts, err = s.prepareLogAppend(ctx, transaction, current, change)
+	}
+	if err != nil {
+		return protocol.TagRecord{}, err
+	}
+
+	next.Resolution.Record = protocol.Sign(s.signer, next.Event.TagRecord)
+	s.appendTagWrites(ctx, transaction, next, change.target.Action)
+	record, sequences := next.Event.TagRecord, next.rollouts.GetSiteSequences("")
+	record.RollbackSequence, record.RetrySequence = sequences.Rollback, sequences.Retry
+	return record, nil
 }
 
-// setContents copies the encoded versions that t.Event names from previous and addedVersion.
-func (t *tagState) setContents(previous tagState, addedVersion []byte) error {
-	t.OverrideVersions = map[string][]byte{}
-	added, overrides := object.ComputeDigest(addedVersion), t.Event.Rollout.ListVersions()
-	for _, version := range t.Event.ListVersions() {
-		content := previous.findContent(version.Digest)
-		if version.Digest == added {
-			content = addedVersion
-		} else if content == nil {
-			return fmt.Errorf("tag %s would name version %s without a check of its record", t.Event.Reference(), version)
-		}
-		if version.Digest == t.Event.Version {
-			t.Resolution.Version = content
-		}
-		if slices.Contains(overrides, version.Digest) {
-			t.OverrideVersions[version.Digest.Hex()] = content
-		}
+// buildSuccessor returns the tag after change, without its log and signature.
+func (t tagState) buildSuccessor(ctx context.Context, change tagChange) (tagState, error) {
+	target, previous := change.target, t.Event
+	event := protocol.TagEvent{Rollout: target.Rollout, ReleaseSequence: previous.ReleaseSequence, ReleaseTime: previous.ReleaseTime}
+	event.TagRecord = protocol.TagRecord{Repository: change.tag.Repository, Tag: change.tag.Tag, Sequence: target.Sequence, Version: target.Version}
+	if event.GetNewestVersion() != previous.GetNewestVersion() || target.IsRecreation {
+		event.ReleaseSequence = event.Sequence
 	}
-	return nil
+
+	next := tagState{Event: event, Owner: t.deriveOwner(ctx)}
+	if !target.Rollout.Candidate.IsZero() && target.Action != protocol.RolloutStart {
+		next.StagePlan = t.StagePlan
+	}
+	var err error
+	if next.Resolution.Version, err = t.requireContent(target.Version, change.addedVersion); err == nil && !target.Rollout.Candidate.IsZero() {
+		next.CandidateVersion, err = t.requireContent(target.Rollout.Candidate, change.addedVersion)
+	}
+	return next, err
 }
 
-// findContent returns the encoded version if t gives it to any site, and otherwise nil. An entry of OverrideVersions
-// is not enough: releases 1 and 2 kept those of ended rollouts, whose versions may have been deleted.
-func (t tagState) findContent(version object.Digest) []byte {
-	switch {
-	case version == t.Event.Version:
-		return t.Resolution.Version
-	case slices.Contains(t.Event.Rollout.ListVersions(), version):
-		return t.OverrideVersions[version.Hex()]
-	default:
-		return nil
+// requireContent returns the encoded form of version, which must be addedVersion or one that t has.
+func (t tagState) requireContent(version object.Digest, addedVersion []byte) ([]byte, error) {
+	for _, content := range [][]byte{t.findContent(version), addedVersion} {
+		if object.ComputeDigest(content) == version {
+			return content, nil
+		}
 	}
+	return nil, fmt.Errorf("tag %s would name version %s without a check of its record", t.getName(), version)
+}
+
+// prepareLogAppend adds change to the log of current, and returns the position and the state after it.
+func (s *TagStore) prepareLogAppend(ctx context.Context, transaction *kv.Transaction, current tagState, change tagChange) (position tagPosition, next *rollout.State, err error) {
+	var entry rollout.Change
+	buildChange := func(directory *rollout.Directory) (*rollout.Directory, error) {
+		entry, next = current.rollouts.BuildChange(directory, change.target)
+		return next.GetDirectory(), nil
+	}
+	position = current.Position
+	if change.target.Action == rollout.ActionSet { // It mentions no further site.
+		_, err = buildChange(current.rollouts.GetDirectory())
+	} else {
+		position.Sites, err = s.states.sites.prepareExtension(ctx, transaction, buildChange)
+	}
+	if err == nil {
+		position.Changes, err = s.states.logs.prepareAppend(ctx, transaction, change.tag.String(), position.Changes, []rollout.Change{entry})
+	}
+	return position, next, err
+}
+
+// appendTagWrites adds the writes of state and of its history entry to transaction. action is as in historyEntry.
+func (s *TagStore) appendTagWrites(ctx context.Context, transaction *kv.Transaction, state tagState, action protocol.RolloutAction) {
+	state.Event.UnixTime, state.Event.Actor = s.store.Clock.getTime().Unix(), s.store.Audit.getActor(ctx)
+	if state.Event.ReleaseSequence == state.Event.Sequence {
+		state.Event.ReleaseTime = state.Event.UnixTime
+	}
+	state = state.compact()
+
+	entry, historyKey := historyEntry{TagEvent: state.Event, Action: action}, formatHistoryKey(state.Event.Reference(), state.Event.Sequence)
+	if state.hasOverrides() {
+		entry.Position = state.Position
+	}
+	if state.Event.IsDeletion {
+		historyKey += "/deletion"
+	}
+	transaction.Then = append(transaction.Then, s.tags.Put(state.getName(), state), s.history.Put(historyKey, entry))
 }
 
 // ListDanglingVersions returns the versions that a tag names although they have no record.
 func (s *TagStore) ListDanglingVersions(ctx context.Context) (dangling []protocol.DamagedVersion, err error) {
-	tags, revision, err := s.tags.List(ctx, "")
+	tags, revision, err := s.listLiveTags(ctx, "")
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +130,7 @@ func (s *TagStore) ListDanglingVersions(ctx context.Context) (dangling []protoco
 	}
 	for _, tag := range tags {
 		for _, version := range tag.Value.Event.ListVersions() {
-			if tag.Value.isLive() && !isStored[version.String()] {
+			if !isStored[version.String()] {
 				dangling = append(dangling, protocol.DamagedVersion{Reference: version, Error: fmt.Sprintf("tag %s names this deleted version: push it again, or move the tag", tag.Key)})
 			}
 		}

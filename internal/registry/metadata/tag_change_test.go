@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
+	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
 // nameVersion makes stableTag name the version with content: by action, or by SetTag if action is empty.
@@ -23,7 +24,7 @@ func nameVersion(t *testing.T, store *metadata.Store, action protocol.RolloutAct
 	case protocol.RolloutRollBack:
 		change.Source = protocol.Reference{}
 	}
-	_, err = store.Tags.ChangeRollout(t.Context(), change, func(event *protocol.TagEvent, source object.Digest) error {
+	_, err = store.Tags.ChangeRollout(t.Context(), change, func(event *protocol.TagEvent, _ *rollout.State, source object.Digest) error {
 		switch action {
 		case protocol.RolloutStart:
 			event.Rollout.Candidate = source

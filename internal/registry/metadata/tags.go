@@ -3,62 +3,51 @@ package metadata
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"sync"
-	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/wisp-registry/wisp/internal/batch"
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
+	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
-// watchCheckInterval is how often a node with tag watches confirms that it still has quorum.
-const watchCheckInterval = 2 * time.Second
-
-// tagState is the latest event of a tag. It outlives the tag's deletion, to keep the sequence.
-type tagState struct {
-	Event protocol.TagEvent `cbor:"1,keyasint"`
-	// Resolution is zero after a deletion.
-	Resolution protocol.Resolution `cbor:"2,keyasint"`
-	// OverrideVersions has the encoded versions of Event.Rollout, by hexadecimal digest.
-	OverrideVersions map[string][]byte `cbor:"3,keyasint,omitempty"`
-	// EarlierVersions has digest prefixes of the versions that the tag named before, oldest first.
-	EarlierVersions []versionPrefix `cbor:"4,keyasint,omitempty"`
-	// Owner is the ID of the token that has made every change since the tag's creation, or empty.
-	Owner string `cbor:"20,keyasint,omitempty"`
-	// StoredSiteSequences is the stored form of Event.SiteSequences.
-	StoredSiteSequences storedSiteSequences `cbor:"21,keyasint,omitzero"`
-}
-
-func (t tagState) isLive() bool { return !t.Resolution.Record.IsZero() }
+// maxCachedPinCount limits the pinned versions whose content a node keeps.
+const maxCachedPinCount = 1024
 
 // TagStore holds tags, their histories and their rollouts.
 type TagStore struct {
 	subject
-	tags        *kv.Table[tagState]
-	history     *kv.Table[protocol.TagEvent]
-	tagMirror   *kv.Mirror[tagState]
-	resolutions *batch.Reader[protocol.Reference, tagState]
+	tags           *kv.Table[tagState]
+	history        *kv.Table[historyEntry]
+	states         stateLoader
+	pinnedVersions *lru.Cache[object.Digest, []byte]
+	tagMirror      *kv.Mirror[tagState]
+	resolutions    *batch.Reader[protocol.Reference, tagState]
 
 	startQuorumChecks sync.Once
 	quorumLost        notify.Signal
 }
 
-// Resolve makes a linearizable read of a tag or version, or fails with protocol.CodeNotFound.
-// Concurrent callers share reads and must not modify the result.
-func (s *TagStore) Resolve(ctx context.Context, reference protocol.Reference) (protocol.Resolution, error) {
-	return s.ResolveForSite(ctx, reference, "")
+func newTagStore(shared subject) *TagStore {
+	s := &TagStore{subject: shared, tags: kv.NewTable[tagState](shared.db, "tags"), history: kv.NewTable[historyEntry](shared.db, "tag-history")}
+	s.resolutions = batch.NewReader(s.readResolution)
+	s.states.logs = newLogTable(shared.db)
+	s.states.sites = newSiteDirectoryStore(shared.db, s.states.logs)
+	// Only a count below 1 is an error.
+	s.states.caches, _ = lru.New[string, *tagCache](maxCachedTagCount)
+	s.pinnedVersions, _ = lru.New[object.Digest, []byte](maxCachedPinCount)
+	return s
 }
 
-func (s *TagStore) readResolution(ctx context.Context, reference protocol.Reference) (tagState, error) {
-	return s.resolveForUpdate(ctx, &kv.Transaction{}, reference)
-}
-
-// resolveForUpdate returns a state without an event for a reference by digest.
+// resolveForUpdate returns a tag that is not loaded, or a state without an event for a reference by digest.
 func (s *TagStore) resolveForUpdate(ctx context.Context, transaction *kv.Transaction, reference protocol.Reference) (tagState, error) {
 	if reference.IsTag() {
-		return s.getLiveTagForUpdate(ctx, transaction, reference)
+		tag, err := s.getLiveTagForUpdate(ctx, transaction, reference)
+		return tag.Value, err
 	}
 	version, err := kv.GetForUpdate(ctx, transaction, s.store.Versions.versions, reference.String())
 	if err == nil && !version.Exists() {
@@ -67,47 +56,12 @@ func (s *TagStore) resolveForUpdate(ctx context.Context, transaction *kv.Transac
 	return tagState{Resolution: protocol.Resolution{Version: version.Value.Content}}, err
 }
 
-func (s *TagStore) getLiveTagForUpdate(ctx context.Context, transaction *kv.Transaction, reference protocol.Reference) (tagState, error) {
+func (s *TagStore) getLiveTagForUpdate(ctx context.Context, transaction *kv.Transaction, reference protocol.Reference) (kv.Record[tagState], error) {
 	state, err := kv.GetForUpdate(ctx, transaction, s.tags, reference.String())
 	if err == nil && !state.Value.isLive() {
 		err = protocol.Errorf(protocol.CodeNotFound, "tag %s not found", reference)
 	}
-	return state.Value, err
-}
-
-// WatchTag calls report with the tag's resolution for site, once the tag exists, and then whenever its
-// sequence increases; it may skip intermediate sequences. It opens no etcd watch of its own. It returns
-// when ctx ends, report fails, or the node loses quorum and would therefore miss updates.
-func (s *TagStore) WatchTag(ctx context.Context, reference protocol.Reference, site string, report func(protocol.Resolution) error) error {
-	var reportedSequence uint64
-	s.startQuorumChecks.Do(func() { s.db.StartTask(s.checkQuorum) })
-	quorumLost := s.quorumLost.Wait()
-	err := s.tagMirror.Sync(ctx)
-	for err == nil {
-		changed := s.tagMirror.RecordChanged(reference.String())
-		if state := s.tagMirror.Get(reference.String()).Value; state.isLive() && state.Event.Sequence > reportedSequence {
-			reportedSequence, err = state.Event.Sequence, report(s.selectResolution(state, site))
-			continue
-		}
-		select {
-		case <-ctx.Done():
-			err = context.Cause(ctx)
-		case <-quorumLost:
-			err = fmt.Errorf("watch tag %s: %w", reference, kv.ErrUnavailable)
-		case <-changed:
-		}
-	}
-	return err
-}
-
-// checkQuorum ends all tag watches whenever this node cannot confirm that it receives every change.
-func (s *TagStore) checkQuorum(ctx context.Context) {
-	defer s.quorumLost.Broadcast()
-	for notify.Sleep(ctx, watchCheckInterval) == nil {
-		if s.tagMirror.Sync(ctx) != nil {
-			s.quorumLost.Broadcast()
-		}
-	}
+	return state, err
 }
 
 // SetTag atomically points a tag at the version that another reference names. It needs no generation
@@ -159,26 +113,30 @@ func (s *TagStore) prepareTagUpdate(ctx context.Context, transaction *kv.Transac
 	if err := protocol.ValidateTag(record.Tag); err != nil {
 		return record, err
 	}
-	current, err := kv.GetForUpdate(ctx, transaction, s.tags, record.Reference().String())
+	stored, err := kv.GetForUpdate(ctx, transaction, s.tags, record.Reference().String())
+	if err != nil {
+		return record, err
+	}
+	current, err := s.loadTagForUpdate(ctx, stored)
 	if err != nil {
 		return record, err
 	}
 	var visibleSequence uint64
-	if current.Value.isLive() {
-		visibleSequence = current.Value.Event.Sequence
+	if current.isLive() {
+		visibleSequence = current.Event.Sequence
 	}
 	if commit.IfSequence != nil && *commit.IfSequence != visibleSequence {
 		return record, protocol.Errorf(protocol.CodeConflict, "tag %s: expected sequence %d, actual sequence %d",
 			record.Reference(), *commit.IfSequence, visibleSequence)
 	}
-	if err := checkRolloutProtection(ctx, current.Value.Event); err != nil {
+	if err := checkRolloutProtection(ctx, current.Event); err != nil {
 		return record, err
 	}
-	if err := checkReplacement(ctx, record.Reference(), current.Value, commit.Content, commit.Guards); err != nil {
+	if err := checkReplacement(ctx, record.Reference(), current, commit.Content, commit.Guards); err != nil {
 		return record, err
 	}
-	event := protocol.TagEvent{TagRecord: record, Rollout: protocol.Rollout{Pins: current.Value.Event.Rollout.Pins}}
-	return s.prepareTagChange(ctx, transaction, current.Value, tagChange{event: event, addedVersion: commit.Content})
+	target := rollout.Target{Action: rollout.ActionSet, Version: record.Version, Rollout: protocol.Rollout{Pins: current.Event.Rollout.Pins}}
+	return s.prepareTagChange(ctx, transaction, current, tagChange{tag: record.Reference(), target: target, addedVersion: commit.Content})
 }
 
 // DeleteTag deletes a tag. Its version, its history and its sequence remain.
@@ -187,12 +145,13 @@ func (s *TagStore) DeleteTag(ctx context.Context, request protocol.DeleteRequest
 		return err
 	}
 	_, err := kv.ApplyOnce(ctx, s.db, request.RequestID, func(transaction *kv.Transaction) (protocol.TagRecord, error) {
-		current, err := s.getLiveTagForUpdate(ctx, transaction, request.Reference)
-		if !current.Event.Rollout.IsZero() {
+		stored, err := s.getLiveTagForUpdate(ctx, transaction, request.Reference)
+		current := stored.Value
+		if current.hasOverrides() {
 			err = protocol.Errorf(protocol.CodeConflict, "tag %s has a staged rollout or pinned sites: roll back and unpin first", request.Reference)
 		}
 		if err = cmp.Or(err, checkOwner(ctx, request.Reference, current.Owner)); err == nil {
-			s.appendTagWrites(ctx, transaction, current.buildDeletion())
+			s.appendTagWrites(ctx, transaction, current.buildDeletion(), "")
 		}
 		return protocol.TagRecord{}, err
 	})
@@ -201,34 +160,7 @@ func (s *TagStore) DeleteTag(ctx context.Context, request protocol.DeleteRequest
 
 // buildDeletion returns the state after the deletion of t. Robots keep their images, so its withdrawals remain.
 func (t tagState) buildDeletion() tagState {
-	event := protocol.TagEvent{TagRecord: t.Event.TagRecord, IsDeletion: true, SiteSequences: t.Event.SiteSequences}
-	return tagState{Event: event, EarlierVersions: t.EarlierVersions}
-}
-
-func (s *TagStore) appendTagWrites(ctx context.Context, transaction *kv.Transaction, state tagState) {
-	state.Event.UnixTime, state.Event.Actor = s.store.Clock.getTime().Unix(), s.store.Audit.getActor(ctx)
-	if state.Event.ReleaseSequence == state.Event.Sequence {
-		state.Event.ReleaseTime = state.Event.UnixTime
-	}
-	state.StoredSiteSequences = storedSiteSequences{state.Event.Sequence, state.Event.SiteSequences}
-	key := state.Event.Reference().String()
-	historyKey := fmt.Sprintf("%s/%020d", key, state.Event.Sequence)
-	if state.Event.IsDeletion {
-		historyKey += "/deletion"
-	}
-	transaction.Then = append(transaction.Then, s.tags.Put(key, state), s.history.Put(historyKey, state.Event))
-}
-
-// ListTags returns the tags of repository, or of all repositories if it is empty, in name order.
-func (s *TagStore) ListTags(ctx context.Context, repository string) ([]protocol.TagEvent, error) {
-	states, err := listRepository(ctx, s.tags, repository, ":")
-	events := []protocol.TagEvent{}
-	for _, state := range states {
-		if state.isLive() {
-			events = append(events, state.Event)
-		}
-	}
-	return events, err
+	return tagState{Event: protocol.TagEvent{TagRecord: t.Event.TagRecord, IsDeletion: true}, Position: t.Position, release3Fields: t.release3Fields}
 }
 
 func requireTag(reference protocol.Reference) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
+	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
 var stableTag = protocol.Reference{Repository: "app", Tag: "stable"}
@@ -202,23 +203,25 @@ func TestReplacingACandidateCancelsUpdatesToIt(t *testing.T) {
 	commitVersion(t, store, "one", "stable")
 	startRollout := func(content string) protocol.TagRecord {
 		commitVersion(t, store, content, "")
-		change := protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Tag: stableTag, Source: getVersionReference(content)}
-		record, err := store.Tags.ChangeRollout(t.Context(), change, func(event *protocol.TagEvent, source object.Digest) error {
-			event.Rollout.Candidate = source
+		change := protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutStart, Tag: stableTag, Source: getVersionReference(content)}
+		_, err := store.Tags.ChangeRollout(t.Context(), change, func(event *protocol.TagEvent, _ *rollout.State, source object.Digest) error {
+			event.Rollout.Candidate, event.Rollout.Sites = source, []string{"lab"}
 			return nil
 		})
 		require.NoError(t, err)
-		return record
+		event, err := store.Tags.GetTag(t.Context(), stableTag)
+		require.NoError(t, err)
+		return event.GetSiteRecord("lab")
 	}
 	require.Zero(t, startRollout("two").RollbackSequence)
 	replaced := startRollout("three")
-	require.Equal(t, replaced.Sequence, replaced.RollbackSequence)
+	require.Equal(t, replaced.GetEventSequence(), replaced.RollbackSequence)
 
 	ended, err := store.Tags.SetTag(t.Context(), newSetTagRequest("one", nil))
 	require.NoError(t, err)
 	actual, err := store.Tags.GetTag(t.Context(), stableTag)
 	require.NoError(t, err)
-	require.Equal(t, []uint64{ended.Sequence, ended.Sequence}, []uint64{actual.RollbackSequence, actual.ReleaseSequence})
+	require.Equal(t, []uint64{ended.Sequence, ended.Sequence}, []uint64{actual.GetSiteRecord("lab").RollbackSequence, actual.ReleaseSequence})
 }
 
 func TestPromotionsOfOneVersionToDifferentTagsDoNotConflict(t *testing.T) {

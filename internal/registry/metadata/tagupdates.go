@@ -13,20 +13,24 @@ import (
 const maxPendingTagCount = 32
 
 // SubscribeToTags returns a function that waits for the next tag that is set after this call. A slow caller
-// receives only the latest event of each of the most recently set tags.
+// receives only the latest event of each of the most recently set tags. An event lacks its sites and pins
+// if they cannot be read.
 func (s *TagStore) SubscribeToTags() (waitForUpdate func(context.Context) (protocol.TagEvent, error)) {
-	pending, _ := lru.New[string, protocol.TagEvent](maxPendingTagCount) // Only a count below 1 is an error.
+	pending, _ := lru.New[string, tagState](maxPendingTagCount) // Only a count below 1 is an error.
 	s.tagMirror.Observe(func(record kv.Record[tagState]) {
 		if record.Value.isLive() {
-			pending.Add(record.Key, record.Value.Event)
+			pending.Add(record.Key, record.Value)
 		}
 	})
 	pending.Purge() // Observe starts with the existing tags.
 	return func(ctx context.Context) (protocol.TagEvent, error) {
 		for ctx.Err() == nil {
 			changed := s.tagMirror.Changed()
-			if _, event, found := pending.RemoveOldest(); found {
-				return event, nil
+			if _, tag, found := pending.RemoveOldest(); found {
+				if event, err := s.loadOverrides(ctx, tag); err == nil {
+					return event, nil
+				}
+				return tag.Event, nil
 			}
 			select {
 			case <-changed:

@@ -73,11 +73,11 @@ func (s *VersionStore) prepareVersionDeletions(ctx context.Context, versions []p
 
 // prepareTagDeletions returns the deletion of each tag that names one of versions, which are of one repository.
 func (s *VersionStore) prepareTagDeletions(ctx context.Context, versions []protocol.Reference) (deletions []kv.Transaction, err error) {
-	tags, _, err := s.store.Tags.tags.List(ctx, versions[0].Repository+":")
+	tags, _, err := s.store.Tags.listLiveTags(ctx, versions[0].Repository+":")
 	isDeleted := func(version protocol.Reference) bool { return slices.Contains(versions, version) }
 	for _, tag := range tags {
 		event := tag.Value.Event
-		if !tag.Value.isLive() || !slices.ContainsFunc(event.ListVersions(), isDeleted) {
+		if !slices.ContainsFunc(event.ListVersions(), isDeleted) {
 			continue
 		}
 		if !event.Rollout.IsZero() {
@@ -87,7 +87,7 @@ func (s *VersionStore) prepareTagDeletions(ctx context.Context, versions []proto
 			return nil, err
 		}
 		deletion := kv.Transaction{If: []kv.Condition{s.store.Tags.tags.IfUnchanged(tag)}}
-		s.store.Tags.appendTagWrites(ctx, &deletion, tag.Value.buildDeletion())
+		s.store.Tags.appendTagWrites(ctx, &deletion, tag.Value.buildDeletion(), "")
 		deletions = append(deletions, deletion)
 	}
 	return deletions, err

@@ -1,0 +1,76 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// maxWithdrawalRetryInterval keeps the traffic negligible while only nodes of release 3 answer.
+const maxWithdrawalRetryInterval = 15 * time.Minute
+
+// confirmWithdrawals asks the registry about the images whose withdrawal this robot may have missed, until ctx ends.
+// It sends nothing unless a record omits a withdrawal from after the robot's previous record.
+func (c *Coordinator) confirmWithdrawals(ctx context.Context) {
+	var checked map[protocol.Reference]uint64
+	for retryInterval := tagRetryInterval; ; {
+		snapshot, err := c.WaitUntil(ctx, func(snapshot Snapshot) bool { return !maps.Equal(snapshot.listTruncatedRecords(), checked) })
+		if err != nil {
+			return
+		}
+		checked = snapshot.listTruncatedRecords()
+		if err = c.queryWithdrawals(ctx); err == nil {
+			retryInterval = tagRetryInterval
+			continue
+		}
+
+		// A further record shows that the registry is reachable, so it ends the wait.
+		c.config.Logger.Warn("ask the registry which earlier images are withdrawn; until it answers, none becomes active", "error", err)
+		waiting, cancel := context.WithTimeout(ctx, retryInterval)
+		_, _ = c.WaitUntil(waiting, func(snapshot Snapshot) bool { return !maps.Equal(snapshot.listTruncatedRecords(), checked) })
+		cancel()
+		checked, retryInterval = nil, min(2*retryInterval, maxWithdrawalRetryInterval)
+	}
+}
+
+// listTruncatedRecords returns the sequence of each record that does not list all withdrawals.
+func (s Snapshot) listTruncatedRecords() map[protocol.Reference]uint64 {
+	var sequences map[protocol.Reference]uint64
+	for reference, release := range s.Tags {
+		if release.Record.GetOmittedWithdrawalSequence() == 0 {
+			continue
+		}
+		if sequences == nil {
+			sequences = map[protocol.Reference]uint64{}
+		}
+		sequences[reference] = release.Sequence
+	}
+	return sequences
+}
+
+func (c *Coordinator) queryWithdrawals(ctx context.Context) error {
+	records, err := c.config.Store.ListTags()
+	for name, record := range records {
+		if len(record.UnconfirmedWithdrawals) > 0 {
+			tag, parseErr := protocol.ParseReference(name)
+			err = errors.Join(err, cmp.Or(parseErr, c.queryTagWithdrawals(ctx, protocol.WithdrawalQuery{Tag: tag, Versions: record.UnlistedWithdrawals})))
+		}
+	}
+	return err
+}
+
+func (c *Coordinator) queryTagWithdrawals(ctx context.Context, query protocol.WithdrawalQuery) error {
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	result, err := client.Call(ctx, cmp.Or(c.config.SiteRegistry, c.config.Registry), protocol.FindWithdrawals, query)
+	if err != nil {
+		return fmt.Errorf("read the withdrawals of %s: %w", query.Tag, err)
+	}
+	return c.config.Store.ConfirmWithdrawals(query.Tag.String(), query.Versions, result)
+}

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// A signed record lists only the latest withdrawals. The store therefore remembers those of its own images after they have
+// left the list. If the list has lost a withdrawal that the robot never saw, any of its images may be withdrawn, and none
+// becomes active until the registry has said which are.
+
+// decodeSigned returns the zero record if the reference has none.
+func (r TagRecord) decodeSigned() (record protocol.TagRecord) {
+	var resolution protocol.Resolution
+	if protocol.Unmarshal(r.Signed, &resolution) == nil {
+		record, _ = resolution.Record.DecodeUnverified() // The caller of RecordTag has decoded it.
+	}
+	return record
+}
+
+// isWithdrawn reports whether the version of image is withdrawn, or may be. A doubt does not displace the active version.
+func (s *state) isWithdrawn(image Image) bool {
+	stored := s.Tags[image.Reference]
+	if slices.Contains(stored.UnconfirmedWithdrawals, image.Version) {
+		return image.Version != s.Pointers[image.Reference].Active.Version
+	}
+	return stored.decodeSigned().Withdrawn.HasVersion(image.Version) || slices.Contains(stored.UnlistedWithdrawals, image.Version)
+}
+
+// setUnlistedWithdrawals sets that field and UnconfirmedWithdrawals of next, which is about to replace the record of reference.
+func (s *state) setUnlistedWithdrawals(reference string, next *TagRecord) {
+	stored, signed := s.Tags[reference], next.decodeSigned()
+	if stored.Site != next.Site {
+		stored = TagRecord{} // The withdrawals from another site do not apply.
+	}
+	earlier := stored.decodeSigned()
+	// A record that was not read for the site, such as that of an archive, lacks the withdrawals from that site alone.
+	isForSite := func(record protocol.TagRecord) bool { return cmp.Or(record.Site, record.Recipient) == next.Site }
+	isComplete := isForSite(signed) && signed.GetOmittedWithdrawalSequence() == 0
+	var knownSequence uint64
+	if isForSite(earlier) {
+		knownSequence = earlier.Sequence
+	}
+	hasMissedWithdrawal := signed.GetOmittedWithdrawalSequence() > knownSequence
+
+	next.UnlistedWithdrawals, next.UnconfirmedWithdrawals = nil, nil
+	for _, version := range s.listHeldVersions(reference) {
+		if isComplete || version == next.Version || signed.Withdrawn.HasVersion(version) {
+			continue
+		}
+		wasUnconfirmed := slices.Contains(stored.UnconfirmedWithdrawals, version)
+		wasWithdrawn := earlier.Withdrawn.HasVersion(version) || slices.Contains(stored.UnlistedWithdrawals, version)
+		if wasWithdrawn || hasMissedWithdrawal {
+			next.UnlistedWithdrawals = append(next.UnlistedWithdrawals, version)
+		}
+		if wasUnconfirmed || (hasMissedWithdrawal && !wasWithdrawn) {
+			next.UnconfirmedWithdrawals = append(next.UnconfirmedWithdrawals, version)
+		}
+	}
+}
+
+// listHeldVersions returns the distinct versions that could become active for reference. The robot may still be downloading
+// that of its stored record.
+func (s *state) listHeldVersions(reference string) []object.Digest {
+	p, versions := s.Pointers[reference], []object.Digest{s.Tags[reference].Version}
+	for _, image := range append([]Image{p.Current, p.Previous, p.Active, p.Fallback}, p.PassedImages...) {
+		versions = append(versions, image.Version)
+	}
+	slices.SortFunc(versions, object.Digest.Compare)
+	return slices.DeleteFunc(slices.Compact(versions), object.Digest.IsZero)
+}
+
+// ConfirmWithdrawals records result, which is the registry's answer for versions. It ignores one that is older than the
+// stored record, or for another site.
+func (s *Store) ConfirmWithdrawals(reference string, versions []object.Digest, result protocol.WithdrawalResult) error {
+	return s.updateState(func(current *state) bool { return current.confirmWithdrawals(reference, versions, result) })
+}
+
+func (s *state) confirmWithdrawals(reference string, versions []object.Digest, result protocol.WithdrawalResult) (isModified bool) {
+	record, found := s.Tags[reference]
+	if !found || record.Site != result.Site || record.Sequence > result.Sequence {
+		return false
+	}
+	isAnswered := func(version object.Digest) bool { return slices.Contains(versions, version) }
+	isReleased := func(version object.Digest) bool {
+		return isAnswered(version) && !slices.Contains(result.Withdrawn, version)
+	}
+	record.UnconfirmedWithdrawals = slices.DeleteFunc(slices.Clone(record.UnconfirmedWithdrawals), isAnswered)
+	record.UnlistedWithdrawals = slices.DeleteFunc(slices.Clone(record.UnlistedWithdrawals), isReleased)
+	s.storeTag(reference, record)
+	return true
+}

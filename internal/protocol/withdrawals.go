@@ -1,0 +1,87 @@
+package protocol
+
+import (
+	"strings"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// FindWithdrawals is a linearizable read for the caller's site. A robot needs it if it has missed a withdrawal that
+// TagRecord.Withdrawn no longer lists.
+var FindWithdrawals = NewRoute[WithdrawalQuery, WithdrawalResult]("tags/withdrawals", ScopePull)
+
+// WithdrawalQuery asks which of Versions are withdrawn.
+type WithdrawalQuery struct {
+	Tag      Reference       `cbor:"1,keyasint"`
+	Versions []object.Digest `cbor:"2,keyasint"`
+}
+
+// WithdrawalResult has those versions of a query that are withdrawn from Site, whose record has Sequence.
+type WithdrawalResult struct {
+	Site      string          `cbor:"1,keyasint,omitempty"`
+	Sequence  uint64          `cbor:"2,keyasint"`
+	Withdrawn []object.Digest `cbor:"3,keyasint,omitempty"`
+}
+
+const (
+	versionPrefixLength = 12
+	// MaxListedWithdrawalCount limits TagRecord.Withdrawn.
+	MaxListedWithdrawalCount = 128
+)
+
+// VersionPrefixes is a comparable list: the first hexadecimal digits of some versions. Spaces separate groups, such as
+// the versions of one withdrawal, and commas separate the versions of a group.
+type VersionPrefixes string
+
+// FormatVersionPrefix returns the list of one version.
+func FormatVersionPrefix(version object.Digest) VersionPrefixes {
+	return VersionPrefixes(version.Hex()[:versionPrefixLength])
+}
+
+// HasVersion reports whether p has the prefix of version.
+func (p VersionPrefixes) HasVersion(version object.Digest) bool {
+	return strings.Contains(string(p), string(FormatVersionPrefix(version)))
+}
+
+// KeepLast returns the last count elements of p. count must be positive.
+func (p VersionPrefixes) KeepLast(count int) VersionPrefixes {
+	return p[max(0, len(p)+1-count*(versionPrefixLength+1)):]
+}
+
+// WithdrawnVersion is a version that was withdrawn at Sequence, or before.
+type WithdrawnVersion struct {
+	Version  object.Digest
+	Sequence uint64
+}
+
+// WithdrawalList has the latest withdrawals from a site. Its fields are TagRecord.Withdrawn, UnlistedWithdrawalSequence and
+// OmittedWithdrawalSequence.
+type WithdrawalList struct {
+	Versions                            VersionPrefixes
+	TruncationSequence, OmittedSequence uint64
+}
+
+// NewWithdrawalList takes all versions that are withdrawn from a site, ordered by their sequences.
+func NewWithdrawalList(withdrawn []WithdrawnVersion) (list WithdrawalList) {
+	if omittedCount := len(withdrawn) - MaxListedWithdrawalCount; omittedCount > 0 {
+		list.TruncationSequence, list.OmittedSequence = withdrawn[len(withdrawn)-1].Sequence, withdrawn[omittedCount-1].Sequence
+		withdrawn = withdrawn[omittedCount:]
+	}
+	var text strings.Builder
+	for index, entry := range withdrawn {
+		if index > 0 && entry.Sequence == withdrawn[index-1].Sequence {
+			text.WriteByte(',')
+		} else if index > 0 {
+			text.WriteByte(' ')
+		}
+		text.WriteString(string(FormatVersionPrefix(entry.Version)))
+	}
+	list.Versions = VersionPrefixes(text.String())
+	return list
+}
+
+// WithWithdrawals returns r with list.
+func (r TagRecord) WithWithdrawals(list WithdrawalList) TagRecord {
+	r.Withdrawn, r.UnlistedWithdrawalSequence, r.OmittedWithdrawalSequence = list.Versions, list.TruncationSequence, list.OmittedSequence
+	return r
+}

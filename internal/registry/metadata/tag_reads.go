@@ -1,0 +1,198 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
+)
+
+// watchCheckInterval is how often a node with tag watches confirms that it still has quorum.
+const watchCheckInterval = 2 * time.Second
+
+// errPinnedVersionDeleted usually means that the pin has ended since the tag was read.
+var errPinnedVersionDeleted = errors.New("is pinned at a deleted version")
+
+// Resolve makes a linearizable read of a tag or version, or fails with protocol.CodeNotFound.
+// Concurrent callers share reads and must not modify the result.
+func (s *TagStore) Resolve(ctx context.Context, reference protocol.Reference) (protocol.Resolution, error) {
+	return s.ResolveForSite(ctx, reference, "")
+}
+
+// ResolveForSite is Resolve with the tag's rollout and pins applied to site, which may be empty.
+func (s *TagStore) ResolveForSite(ctx context.Context, reference protocol.Reference, site string) (protocol.Resolution, error) {
+	for previousSequence := uint64(0); ; {
+		state, err := s.resolutions.Read(ctx, reference)
+		if err != nil || !state.isLive() {
+			return state.Resolution, err
+		}
+		resolution, err := s.buildResolution(ctx, state, site)
+		if !errors.Is(err, errPinnedVersionDeleted) || state.Event.Sequence == previousSequence {
+			return resolution, err
+		}
+		previousSequence = state.Event.Sequence
+	}
+}
+
+func (s *TagStore) readResolution(ctx context.Context, reference protocol.Reference) (tagState, error) {
+	state, err := s.resolveForUpdate(ctx, &kv.Transaction{}, reference)
+	if err != nil || !reference.IsTag() {
+		return state, err
+	}
+	return s.loadTag(ctx, state)
+}
+
+// buildResolution takes a live, loaded tag. It does not use the stored signature, whose key may be retired.
+func (s *TagStore) buildResolution(ctx context.Context, state tagState, site string) (_ protocol.Resolution, err error) {
+	record := state.Event.GetSiteRecord(site).WithWithdrawals(state.Event.SiteRecords.ListWithdrawals(site))
+	if record.Site == "" {
+		record.Recipient = site
+	}
+	content := state.findContent(record.Version)
+	if content == nil {
+		if content, err = s.readPinnedVersion(ctx, record); err != nil {
+			return protocol.Resolution{}, err
+		}
+	}
+	return protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: content}, nil
+}
+
+func (s *TagStore) readPinnedVersion(ctx context.Context, record protocol.TagRecord) ([]byte, error) {
+	if content, found := s.pinnedVersions.Get(record.Version); found {
+		return content, nil
+	}
+	reference := protocol.Reference{Repository: record.Repository, Digest: record.Version}
+	state, err := s.resolutions.Read(ctx, reference)
+	if protocol.HasCode(err, protocol.CodeNotFound) {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "site %q %w, %s: push it again, or unpin the site", record.Site, errPinnedVersionDeleted, reference)
+	} else if err != nil {
+		return nil, err
+	}
+	s.pinnedVersions.Add(record.Version, state.Resolution.Version)
+	return state.Resolution.Version, nil
+}
+
+// GetTag makes a linearizable read of a tag's latest event, which the caller must not modify.
+func (s *TagStore) GetTag(ctx context.Context, reference protocol.Reference) (protocol.TagEvent, error) {
+	if err := requireTag(reference); err != nil {
+		return protocol.TagEvent{}, err
+	}
+	state, err := s.resolutions.Read(ctx, reference)
+	return state.Event, err
+}
+
+// FindWithdrawals implements protocol.FindWithdrawals for site.
+func (s *TagStore) FindWithdrawals(ctx context.Context, query protocol.WithdrawalQuery, site string) (result protocol.WithdrawalResult, err error) {
+	if err := requireTag(query.Tag); err != nil {
+		return result, err
+	}
+	state, err := s.resolutions.Read(ctx, query.Tag)
+	if err == nil && !state.hasLog() {
+		state.rollouts, err = s.replayHistory(ctx, state)
+	}
+	if err != nil {
+		return result, err
+	}
+	result = protocol.WithdrawalResult{Site: site, Sequence: state.Event.GetSiteRecord(site).Sequence, Withdrawn: []object.Digest{}}
+	for _, version := range query.Versions {
+		if state.rollouts.IsWithdrawn(site, version) {
+			result.Withdrawn = append(result.Withdrawn, version)
+		}
+	}
+	return result, nil
+}
+
+// SyncTags makes GetCachedTag reflect every change that completed before the call.
+func (s *TagStore) SyncTags(ctx context.Context) error { return s.tagMirror.Sync(ctx) }
+
+// GetCachedTag is GetTag on this node's possibly stale record of the tag.
+func (s *TagStore) GetCachedTag(ctx context.Context, reference protocol.Reference) (_ protocol.TagEvent, found bool, err error) {
+	state := s.tagMirror.Get(reference.String()).Value
+	if state.isLive() {
+		state, err = s.loadTag(ctx, state)
+	}
+	return state.Event, state.isLive(), err
+}
+
+// WatchTag calls report with the tag's resolution for site, once the tag exists, and then whenever its
+// sequence increases; it may skip intermediate sequences. It opens no etcd watch of its own. It returns
+// when ctx ends, report fails, or the node loses quorum and would therefore miss updates.
+func (s *TagStore) WatchTag(ctx context.Context, reference protocol.Reference, site string, report func(protocol.Resolution) error) error {
+	var reportedSequence uint64
+	s.startQuorumChecks.Do(func() { s.db.StartTask(s.checkQuorum) })
+	quorumLost := s.quorumLost.Wait()
+	err := s.tagMirror.Sync(ctx)
+	for err == nil {
+		changed := s.tagMirror.RecordChanged(reference.String())
+		if state := s.tagMirror.Get(reference.String()).Value; state.isLive() && state.Event.Sequence > reportedSequence {
+			reportedSequence, err = state.Event.Sequence, s.reportResolution(ctx, state, site, report)
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		case <-quorumLost:
+			err = fmt.Errorf("watch tag %s: %w", reference, kv.ErrUnavailable)
+		case <-changed:
+		}
+	}
+	return err
+}
+
+func (s *TagStore) reportResolution(ctx context.Context, stored tagState, site string, report func(protocol.Resolution) error) error {
+	state, err := s.loadTag(ctx, stored)
+	if err != nil {
+		return err
+	}
+	resolution, err := s.buildResolution(ctx, state, site)
+	if errors.Is(err, errPinnedVersionDeleted) {
+		return nil // The next change of the tag is reported.
+	} else if err != nil {
+		return err
+	}
+	return report(resolution)
+}
+
+// checkQuorum ends all tag watches whenever this node cannot confirm that it receives every change.
+func (s *TagStore) checkQuorum(ctx context.Context) {
+	defer s.quorumLost.Broadcast()
+	for notify.Sleep(ctx, watchCheckInterval) == nil {
+		if s.tagMirror.Sync(ctx) != nil {
+			s.quorumLost.Broadcast()
+		}
+	}
+}
+
+// ListTags returns the tags of repository, or of all repositories if it is empty, in name order.
+func (s *TagStore) ListTags(ctx context.Context, repository string) ([]protocol.TagEvent, error) {
+	prefix, err := getRepositoryPrefix(repository, ":")
+	if err != nil {
+		return nil, err
+	}
+	tags, _, err := s.listLiveTags(ctx, prefix)
+	events := []protocol.TagEvent{}
+	for _, tag := range tags {
+		events = append(events, tag.Value.Event)
+	}
+	return events, err
+}
+
+// listLiveTags returns the tags whose names start with prefix, with their sites and pins, and the revision of that snapshot.
+func (s *TagStore) listLiveTags(ctx context.Context, prefix string) (live []kv.Record[tagState], revision int64, err error) {
+	tags, revision, err := s.tags.List(ctx, prefix)
+	for _, tag := range tags {
+		if err == nil && tag.Value.isLive() {
+			tag.Value.Event, err = s.loadOverrides(ctx, tag.Value)
+			live = append(live, tag)
+		}
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	return live, revision, nil
+}

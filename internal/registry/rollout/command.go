@@ -1,0 +1,190 @@
+package rollout
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// Robot is what the rules need to know about one robot and one tag.
+type Robot struct {
+	Name       string
+	KeyID      protocol.KeyID
+	FollowsTag bool
+	// Image is the latest reported image of the tag, or zero.
+	Image protocol.ImageStatus
+}
+
+// Fleet describes the robots for one tag.
+type Fleet struct {
+	// Sites has the sorted names of all sites. Only RolloutStart and RolloutExpand read it.
+	Sites      []string
+	ListRobots func(site string) []Robot
+	// GetLatestKeyID returns the ID of the key that has replaced a robot's key, or its argument.
+	GetLatestKeyID func(protocol.KeyID) protocol.KeyID
+}
+
+func (f Fleet) selectSites(sites []string, matches func(Robot) bool) (selected []string) {
+	for _, site := range sites {
+		if slices.ContainsFunc(f.ListRobots(site), matches) {
+			selected = append(selected, site)
+		}
+	}
+	return selected
+}
+
+// Command is a rollout subcommand, with the facts that deciding it needs.
+type Command struct {
+	protocol.RolloutChange
+	Fleet Fleet
+}
+
+// ModifyEvent sets the version and rollout of event, which describes state, to those after c. source is the version that
+// c.Source names, or zero. It modifies no slice or map of event.
+func (c Command) ModifyEvent(event *protocol.TagEvent, state *State, source object.Digest) (err error) {
+	rollout := &event.Rollout
+	switch c.Action {
+	case protocol.RolloutStart:
+		*rollout = protocol.Rollout{Candidate: source, Pins: rollout.Pins}
+	case protocol.RolloutRollBack:
+		if rollout.Candidate.IsZero() {
+			event.Version, err = state.findRollbackTarget(c.Tag)
+		}
+		*rollout = protocol.Rollout{Pins: rollout.Pins}
+		return err
+	case protocol.RolloutPin, protocol.RolloutUnpin:
+		return c.changePins(event, source)
+	}
+	if rollout.Candidate.IsZero() {
+		return protocol.Errorf(protocol.CodeConflict, "tag %s has no staged rollout", c.Tag)
+	}
+	if c.Action != protocol.RolloutPause && c.MaxFailureCount != nil {
+		rollout.MaxFailureCount = *c.MaxFailureCount
+	}
+	if rollout.MaxFailureCount < 0 {
+		return protocol.Errorf(protocol.CodeInvalid, "invalid maximum of %d failures: expected 0 or more", rollout.MaxFailureCount)
+	}
+
+	switch c.Action {
+	case protocol.RolloutStart, protocol.RolloutExpand:
+		return c.expandRollout(event)
+	case protocol.RolloutPause:
+		rollout.ReachedSites, rollout.FailedKeys = c.listReachedSites(*rollout), c.Fleet.collectFailures(*event).keys
+		rollout.IsPaused = true
+	case protocol.RolloutResume:
+		// The failures that the operator has seen must not pause the rollout again.
+		failures := c.Fleet.collectFailures(*event)
+		rollout.FailedKeys, rollout.MaxFailureCount = failures.keys, max(rollout.MaxFailureCount, failures.count)
+		rollout.ReachedSites, rollout.IsPaused, rollout.PauseReason = nil, false, ""
+	default:
+		return protocol.Errorf(protocol.CodeInvalid, "unknown rollout action %q", c.Action)
+	}
+	return nil
+}
+
+// expandRollout adds the named sites, and then others until c.Percent is reached.
+func (c Command) expandRollout(event *protocol.TagEvent) error {
+	rollout := &event.Rollout
+	selectsNothing := c.Percent == 0 && len(c.Sites) == 0
+	switch {
+	case c.Percent < 0, c.Percent > 100, selectsNothing:
+		return protocol.Errorf(protocol.CodeInvalid, "invalid percent %d: expected 1 to 100, or named sites", c.Percent)
+	case rollout.IsPaused:
+		return protocol.Errorf(protocol.CodeConflict, "the rollout of %s is paused: resume it first", c.Tag)
+	case c.Action == protocol.RolloutExpand && c.Fleet.FindPauseReason(*event) != "": // The pause may not be written yet.
+		return protocol.Errorf(protocol.CodeConflict, "the rollout of %s has failed its health check: see 'wisp rollout status', or raise --max-failures", c.Tag)
+	case c.Percent == 100:
+		event.Version, *rollout = rollout.Candidate, protocol.Rollout{Pins: rollout.Pins}
+		return nil
+	}
+	addSites := func(sites []string) {
+		rollout.Sites = slices.Compact(slices.Sorted(slices.Values(slices.Concat(rollout.Sites, sites))))
+	}
+	addSites(c.Sites)
+	addSites(c.selectByPercent(*rollout))
+	return nil
+}
+
+// selectByPercent returns the further sites with which c.Percent of the following ones get the candidate. Their order
+// depends on the candidate, so that not always the same sites go first.
+func (c Command) selectByPercent(rollout protocol.Rollout) (sites []string) {
+	population := c.Fleet.selectSites(c.Fleet.Sites, func(robot Robot) bool { return robot.FollowsTag })
+	if len(population) == 0 {
+		population = c.Fleet.Sites
+	}
+
+	type rankedSite struct {
+		name string
+		rank object.Digest
+	}
+	var others []rankedSite
+	missingCount, candidate := (len(population)*c.Percent+99)/100, rollout.Candidate.Hex()
+	for _, site := range population {
+		if version, hasOverride := rollout.FindOverride(site); !hasOverride {
+			others = append(others, rankedSite{site, object.ComputeDigest([]byte(candidate + site))})
+		} else if version == rollout.Candidate {
+			missingCount--
+		}
+	}
+	slices.SortFunc(others, func(left, right rankedSite) int { return left.rank.Compare(right.rank) })
+	for _, site := range others[:max(0, min(missingCount, len(others)))] {
+		sites = append(sites, site.name)
+	}
+	return sites
+}
+
+// listReachedSites adds no site to a rollout that is already paused.
+func (c Command) listReachedSites(rollout protocol.Rollout) []string {
+	sites := rollout.Sites
+	if rollout.IsPaused {
+		sites = rollout.ReachedSites
+	}
+	return c.Fleet.selectSites(sites, func(robot Robot) bool {
+		return robot.Image.Digest == rollout.Candidate && robot.Image.HealthFailure == "" && !robot.Image.IsHealthCheckPending
+	})
+}
+
+func (c Command) changePins(event *protocol.TagEvent, source object.Digest) error {
+	if len(c.Sites) == 0 {
+		return protocol.Errorf(protocol.CodeInvalid, "%s needs at least one site", c.Action)
+	}
+	if c.Action == protocol.RolloutPin && source.IsZero() {
+		if err := c.CheckSitesAreCurrent(*event); err != nil {
+			return err
+		}
+	}
+	pins := map[string]object.Digest{}
+	maps.Copy(pins, event.Rollout.Pins)
+	for _, site := range c.Sites {
+		switch {
+		case c.Action == protocol.RolloutPin:
+			pins[site] = cmp.Or(source, event.GetSiteRecord(site).Version)
+		case event.Rollout.Pins[site].IsZero():
+			return protocol.Errorf(protocol.CodeNotFound, "site %q is not pinned for %s", site, c.Tag)
+		default:
+			delete(pins, site)
+		}
+	}
+	event.Rollout.Pins = pins
+	return nil
+}
+
+// CheckSitesAreCurrent fails if the robots of one of c.Sites have reported only other versions than event gives it.
+func (c Command) CheckSitesAreCurrent(event protocol.TagEvent) error {
+	for _, site := range c.Sites {
+		var reported []object.Digest
+		for _, robot := range c.Fleet.ListRobots(site) {
+			if !robot.Image.Digest.IsZero() {
+				reported = append(reported, robot.Image.Digest)
+			}
+		}
+		if expected := event.GetSiteRecord(site).Version; len(reported) > 0 && !slices.Contains(reported, expected) {
+			return protocol.Errorf(protocol.CodeConflict, "site %q was not pinned, because it has reported %s@%s and is to get %[2]s@%[4]s: name one of them as the source",
+				site, c.Tag.Repository, reported[0], expected)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package rollout
+
+import (
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// move is the latest push, "tag set" or completed rollout that moved the tag to version.
+type move struct {
+	version VersionIndex
+	// replaced is the version before it. It differs from that of the preceding move if this one was a return.
+	replaced VersionIndex
+}
+
+// recordMove updates what later rollbacks need to know.
+func (t *transition) recordMove() {
+	s, isRollback := t.state, t.change.Action == protocol.RolloutRollBack
+	if isRollback && s.stage.candidate != 0 {
+		s.versions[s.stage.candidate].isRolledBackCandidate = true
+	}
+	s.versions[t.next.version].isRolledBackCandidate = false
+	if !t.movesTag() {
+		return
+	}
+
+	index := -1
+	if t.isReturn() {
+		index = slices.IndexFunc(s.moves, func(earlier move) bool { return earlier.version == t.next.version })
+	}
+	switch added := (move{version: t.next.version, replaced: s.stage.version}); {
+	case index < 0:
+		s.moves = append(s.moves, added)
+	case isRollback:
+		s.moves = s.moves[:index+1]
+	default:
+		s.moves = append(s.moves[:index], added)
+	}
+}
+
+// findRollbackTarget returns the version that the tag named before its latest remaining move. A refusal names tag.
+func (s *State) findRollbackTarget(tag protocol.Reference) (object.Digest, error) {
+	latest := s.moves[len(s.moves)-1]
+	if latest.replaced == 0 {
+		return object.Digest{}, protocol.Errorf(protocol.CodeConflict, "tag %s has no earlier version: select one with 'wisp tag set'", tag)
+	}
+
+	target := s.versions[latest.replaced]
+	wasReturn := len(s.moves) < 2 || s.moves[len(s.moves)-2].version != latest.replaced
+	var reason string
+	switch {
+	case target.isWithdrawn, target.isRolledBackCandidate:
+		reason = "was rolled back"
+	case wasReturn:
+		reason = "is later than its current one"
+	default:
+		return target.digest, nil
+	}
+	return object.Digest{}, protocol.Errorf(protocol.CodeConflict,
+		"tag %s has no earlier version to return to, because its previous version %s: to release that again, run 'wisp tag set %s %[1]s'",
+		tag, reason, protocol.Reference{Repository: tag.Repository, Digest: target.digest})
+}

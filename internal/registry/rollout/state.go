@@ -1,0 +1,216 @@
+package rollout
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// State is the result of a tag's changes. It implements protocol.SiteRecordSource. Only ApplyChange modifies it, so a State
+// that is no longer modified is safe for concurrent use.
+type State struct {
+	directory *Directory
+	stage     stage
+	failures  []SiteFailures
+	pinCount  int
+
+	// versions is indexed by VersionIndex, so its first element is unused.
+	versions       []versionState
+	versionIndexes map[object.Digest]VersionIndex
+	// namedVersions has the versions that the tag itself has named, ordered by the first time.
+	namedVersions []VersionIndex
+	// withdrawnVersions has, among others, every version that is withdrawn from any site.
+	withdrawnVersions IndexSet[VersionIndex]
+	// moves has the moves that no rollback or return has undone, oldest first. Their versions are distinct.
+	moves []move
+
+	// sequences are those of a site that was never selected or pinned.
+	sequences protocol.SiteSequences
+	// sites is indexed by SiteIndex. A site beyond its end has the zero siteState.
+	sites []siteState
+}
+
+// stage is what a tag gives to the sites that have no pin.
+type stage struct {
+	version, candidate VersionIndex
+	isPaused           bool
+	selected, reached  IndexSet[SiteIndex]
+}
+
+type versionState struct {
+	digest object.Digest
+	// rank is the version's position in State.namedVersions, starting at 1, or zero.
+	rank int
+	// The version is withdrawn from a site if exactly one of these holds: isWithdrawn, and that exceptions has the site.
+	isWithdrawn bool
+	exceptions  IndexSet[SiteIndex]
+	// withdrawalSequence is that of its latest withdrawal from any site.
+	withdrawalSequence uint64
+	// isRolledBackCandidate is set if its rollout was rolled back after the tag last named it.
+	isRolledBackCandidate bool
+}
+
+func (v versionState) isWithdrawnFrom(site SiteIndex) bool {
+	return v.isWithdrawn != v.exceptions.hasIndex(site)
+}
+
+type siteState struct {
+	pin VersionIndex
+	// sequences were current at updateSequence. See State.getSequences.
+	sequences      protocol.SiteSequences
+	updateSequence uint64
+	ranks          *siteRanks
+}
+
+// noSite stands for a site that the Directory lacks.
+const noSite = ^SiteIndex(0)
+
+// NewState returns the state of a tag without changes.
+func NewState(directory *Directory) *State {
+	return &State{directory: directory, versions: make([]versionState, 1), versionIndexes: map[object.Digest]VersionIndex{}}
+}
+
+// Clone returns a copy of s that uses directory, which must descend from that of s.
+func (s *State) Clone(directory *Directory) *State {
+	clone := *s
+	clone.directory, clone.versionIndexes = directory, maps.Clone(s.versionIndexes)
+	clone.versions, clone.namedVersions = slices.Clone(s.versions), slices.Clone(s.namedVersions)
+	clone.moves, clone.sites = slices.Clone(s.moves), slices.Clone(s.sites)
+	return &clone
+}
+
+// GetDirectory returns the directory that names the sites of s.
+func (s *State) GetDirectory() *Directory { return s.directory }
+
+func (s *State) findSite(name string) SiteIndex {
+	if site, found := s.directory.indexes[name]; found {
+		return site
+	}
+	return noSite
+}
+
+func (s *State) getSite(site SiteIndex) siteState {
+	if uint64(site) < uint64(len(s.sites)) {
+		return s.sites[site]
+	}
+	return siteState{}
+}
+
+// updateSite returns a pointer that is valid until the next call.
+func (s *State) updateSite(site SiteIndex) *siteState {
+	if missingCount := int(site) + 1 - len(s.sites); missingCount > 0 {
+		s.sites = append(s.sites, make([]siteState, missingCount)...)
+	}
+	return &s.sites[site]
+}
+
+// assignmentSource is why a site gets its version.
+type assignmentSource uint8
+
+const (
+	sourceTag assignmentSource = iota
+	sourceCandidate
+	sourcePin
+)
+
+// assignment is what one site gets.
+type assignment struct {
+	version VersionIndex
+	source  assignmentSource
+	// isSelected is also set while a pin or a pause withholds the candidate.
+	isSelected bool
+}
+
+func (a assignment) getPin() VersionIndex {
+	if a.source == sourcePin {
+		return a.version
+	}
+	return 0
+}
+
+func (s stage) assignVersion(site SiteIndex, pin VersionIndex) assignment {
+	isSelected := s.selected.hasIndex(site)
+	switch {
+	case pin != 0:
+		return assignment{pin, sourcePin, isSelected}
+	case isSelected && (!s.isPaused || s.reached.hasIndex(site)):
+		return assignment{s.candidate, sourceCandidate, isSelected}
+	default:
+		return assignment{s.version, sourceTag, isSelected}
+	}
+}
+
+func (s *State) getAssignment(site SiteIndex) assignment {
+	return s.stage.assignVersion(site, s.getSite(site).pin)
+}
+
+// getSequences adds the tag's later moves to the stored sequences of site, so that a move need not update every site.
+func (s *State) getSequences(site SiteIndex) protocol.SiteSequences {
+	stored := s.getSite(site)
+	selectLater := func(siteSequence, tagSequence uint64) uint64 {
+		if tagSequence > stored.updateSequence {
+			return tagSequence
+		}
+		return siteSequence
+	}
+	sequences := stored.sequences
+	sequences.Retry = selectLater(sequences.Retry, s.sequences.Retry)
+	if s.getAssignment(site).source == sourceTag {
+		sequences.Change = selectLater(sequences.Change, s.sequences.Change)
+		sequences.Rollback = selectLater(sequences.Rollback, s.sequences.Rollback)
+	}
+	return sequences
+}
+
+// GetSiteSequences implements protocol.SiteRecordSource.
+func (s *State) GetSiteSequences(site string) protocol.SiteSequences {
+	return s.getSequences(s.findSite(site))
+}
+
+// IsWithdrawn reports whether version is withdrawn from site, however long ago that happened.
+func (s *State) IsWithdrawn(site string, version object.Digest) bool {
+	return s.versions[s.versionIndexes[version]].isWithdrawnFrom(s.findSite(site))
+}
+
+// ListWithdrawals implements protocol.SiteRecordSource.
+func (s *State) ListWithdrawals(site string) protocol.WithdrawalList {
+	var withdrawn []protocol.WithdrawnVersion
+	siteIndex := s.findSite(site)
+	for index := range s.withdrawnVersions.listIndexes() {
+		if version := &s.versions[index]; version.isWithdrawnFrom(siteIndex) {
+			withdrawn = append(withdrawn, protocol.WithdrawnVersion{Version: version.digest, Sequence: version.withdrawalSequence})
+		}
+	}
+	slices.SortStableFunc(withdrawn, func(left, right protocol.WithdrawnVersion) int { return cmp.Compare(left.Sequence, right.Sequence) })
+	return protocol.NewWithdrawalList(withdrawn)
+}
+
+// ExpandRollout returns summary with the sites, pins and failures of s.
+func (s *State) ExpandRollout(summary protocol.Rollout) protocol.Rollout {
+	expanded := SummarizeRollout(summary)
+	expanded.Sites, expanded.ReachedSites = s.directory.listNames(s.stage.selected), s.directory.listNames(s.stage.reached)
+	if s.pinCount > 0 {
+		expanded.Pins = make(map[string]object.Digest, s.pinCount)
+		for site, state := range s.sites {
+			if state.pin != 0 {
+				expanded.Pins[s.directory.names[site]] = s.versions[state.pin].digest
+			}
+		}
+	}
+	if len(s.failures) > 0 {
+		expanded.FailedKeys = map[string][]protocol.KeyID{}
+		for _, failures := range s.failures {
+			expanded.FailedKeys[s.directory.names[failures.Site]] = failures.Keys
+		}
+	}
+	return expanded
+}
+
+// SummarizeRollout returns the part of rollout that has a bounded size.
+func SummarizeRollout(rollout protocol.Rollout) protocol.Rollout {
+	rollout.Sites, rollout.ReachedSites, rollout.Pins, rollout.FailedKeys = nil, nil, nil, nil
+	return rollout
+}
