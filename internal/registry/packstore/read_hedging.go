@@ -43,21 +43,24 @@ func (c *cluster) readReplicas(ctx context.Context, ranked []catalog.Replica, re
 }
 
 // startRead waits up to readHedgeDelay for an answer. If another read from that node is overdue, only getResult calls read.
+// getResult may be called once.
 func (c *cluster) startRead(ctx context.Context, listed catalog.Replica, read readReplicaFunc) (getResult func() readAttempt, isOverdue bool) {
 	answered := make(chan struct{})
 	markAnswered := sync.OnceFunc(func() { close(answered) })
-	getResult = sync.OnceValue(func() readAttempt {
+	runRead := func() readAttempt {
 		defer markAnswered()
 		stored, err := read(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: markAnswered}), listed)
 		return readAttempt{listed: listed, stored: stored, err: err}
-	})
+	}
 	counter, _ := c.overdueReadCounts.LoadOrStore(listed.Node, new(atomic.Int32))
 	overdueCount := counter.(*atomic.Int32)
 	if overdueCount.Load() > 0 {
-		return getResult, true
+		return runRead, true
 	}
 
-	go getResult()
+	result := make(chan readAttempt, 1)
+	getResult = func() readAttempt { return <-result }
+	go func() { result <- runRead() }()
 	select {
 	case <-answered:
 		return getResult, false
