@@ -43,6 +43,14 @@ func (f *largeFleet) runCommand(arguments ...string) []byte {
 }
 
 func startLargeFleet(b *testing.B, tagCount int) *largeFleet {
+	var robots []metadata.Robot
+	for index := range benchmarkSiteCount * robotsPerSite {
+		robots = append(robots, buildRobot(index))
+	}
+	return startFleet(b, tagCount, robots)
+}
+
+func startFleet(b *testing.B, tagCount int, robots []metadata.Robot) *largeFleet {
 	f := &largeFleet{B: b, cluster: servertest.Start(b, 1)}
 	b.Setenv("WISP_REGISTRY", f.cluster.Endpoints[0])
 	b.Setenv("WISP_TOKEN", f.cluster.AdminToken)
@@ -57,8 +65,7 @@ func startLargeFleet(b *testing.B, tagCount int) *largeFleet {
 	}
 
 	var writes []kv.Operation
-	for index := range benchmarkSiteCount * robotsPerSite {
-		robot := buildRobot(index)
+	for _, robot := range robots {
 		writes = append(writes, kv.NewTable[metadata.Robot](store.KV, "robots").Put(robot.KeyDigest().Hex()[:32], robot))
 	}
 	for batch := range slices.Chunk(writes, kv.MaxTransactionSize) {
