@@ -335,3 +335,17 @@ func TestFailedRobotCountsOnceAfterAWipeOrAMove(t *testing.T) {
 	f.reportVersion("depot", "failed")
 	require.False(t, f.checkRollout().Tag.Rollout.IsPaused)
 }
+
+func TestFailedAutomaticPauseIsShownUntilItSucceeds(t *testing.T) {
+	f := newRolloutFleet(t, "push v1", "start v2 @lab")
+	f.reportVersion("lab", "exit status 1")
+	require.Error(t, f.pauseIfFailing(access.WithPrincipal(t.Context(), access.Principal{TokenID: "cannot write"}), stableTag))
+	status, err := f.getRolloutStatus(t.Context(), stableTag)
+	require.NoError(t, err)
+	require.False(t, status.Tag.Rollout.IsPaused)
+	require.Contains(t, status.PauseFailure, "first on picker at lab: exit status 1")
+
+	status = f.checkRollout()
+	require.True(t, status.Tag.Rollout.IsPaused)
+	require.Empty(t, status.PauseFailure)
+}

@@ -40,11 +40,11 @@ func (s *TagStore) prepareTagChange(ctx context.Context, transaction *kv.Transac
 		return protocol.TagRecord{}, err
 	}
 
+	sequences := next.rollouts.GetSiteSequences("")
+	next.Event.RollbackSequence, next.Event.RetrySequence = sequences.Rollback, sequences.Retry
 	next.Resolution.Record = protocol.Sign(s.signer, next.Event.TagRecord)
 	s.appendTagWrites(ctx, transaction, next, change.target.Action)
-	record, sequences := next.Event.TagRecord, next.rollouts.GetSiteSequences("")
-	record.RollbackSequence, record.RetrySequence = sequences.Rollback, sequences.Retry
-	return record, nil
+	return next.Event.TagRecord, nil
 }
 
 // buildSuccessor returns the tag after change, without its log and signature.

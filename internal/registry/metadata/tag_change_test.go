@@ -43,6 +43,7 @@ func TestEveryWayOfNamingAVersionExcludesItsDeletion(t *testing.T) {
 	for _, action := range []protocol.RolloutAction{"", protocol.RolloutStart, protocol.RolloutPin, protocol.RolloutRollBack} {
 		backend := metadatatest.StartFaultyBackend(t)
 		store := metadatatest.OpenStore(t, backend, "node1")
+		require.NoError(t, store.Format.CompleteUpgrade(t.Context()))
 		commitVersion(t, store, "first", "stable")
 		for _, delayed := range []string{"nothing", "tag change", "deletion"} {
 			t.Run(string(action)+" with delay of "+delayed, func(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
@@ -116,6 +115,5 @@ func (s *TagStore) prepareConversion(ctx context.Context, transaction *kv.Transa
 	tag.Position, tag.CandidateVersion = position, tag.OverrideVersions[tag.Event.Rollout.Candidate.Hex()]
 	tag.release3Fields = release3Fields{}
 	tag.Event.IsExplicitMove, tag.Event.Rollout.FailedReleaseSequence = false, 0
-	tag.Event.TagRecord = protocol.TagRecord{Repository: tag.Event.Repository, Tag: tag.Event.Tag, Sequence: tag.Event.Sequence, Version: tag.Event.Version}
 	return tag, err
 }

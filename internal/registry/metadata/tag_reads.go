@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
@@ -98,7 +97,7 @@ func (s *TagStore) FindWithdrawals(ctx context.Context, query protocol.Withdrawa
 	if err != nil {
 		return result, err
 	}
-	result = protocol.WithdrawalResult{Site: site, Sequence: state.Event.GetSiteRecord(site).Sequence, Withdrawn: []object.Digest{}}
+	result = protocol.WithdrawalResult{Site: site, Sequence: state.Event.GetSiteRecord(site).Sequence}
 	for _, version := range query.Versions {
 		if state.rollouts.IsWithdrawn(site, version) {
 			result.Withdrawn = append(result.Withdrawn, version)

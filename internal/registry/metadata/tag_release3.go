@@ -62,8 +62,7 @@ func (t *tagState) setRelease3Fields(previous tagState, target rollout.Target, a
 	_, t.rollouts = previous.rollouts.BuildChange(previous.rollouts.GetDirectory(), target)
 	t.SiteTable.Table, t.EarlierVersions = t.rollouts.BuildRelease3Table(target.Sequence), t.rollouts.ListRelease3Versions()
 
-	event, sequences := &t.Event, t.rollouts.GetSiteSequences("")
-	event.RollbackSequence, event.RetrySequence = sequences.Rollback, sequences.Retry
+	event := &t.Event
 	isRollback := target.Action == protocol.RolloutRollBack
 	event.IsExplicitMove = target.Action == rollout.ActionSet || (!isRollback && event.Version != previous.Event.Version)
 	if len(event.Rollout.FailedKeys) > 0 {

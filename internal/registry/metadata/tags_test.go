@@ -43,7 +43,7 @@ func requireCode(t *testing.T, expected protocol.Code, err error) {
 
 func TestRepeatedCommitDoesNotMoveTagBack(t *testing.T) {
 	t.Parallel()
-	store := metadatatest.NewStore(t)
+	store := newUpgradedStore(t)
 	first := commitVersion(t, store, "one", "stable")
 	expected := commitVersion(t, store, "two", "stable")
 	require.Equal(t, first, commitVersion(t, store, "one", "stable"))
@@ -59,7 +59,7 @@ func TestRepeatedCommitDoesNotMoveTagBack(t *testing.T) {
 
 func TestCommitRequiresUnchangedGeneration(t *testing.T) {
 	t.Parallel()
-	store := metadatatest.NewStore(t)
+	store := newUpgradedStore(t)
 	earlier := commitVersion(t, store, "earlier", "old")
 	metadatatest.CommitOperations(t, store, store.Versions.IncrementGeneration(metadata.Generation{}))
 	require.Equal(t, earlier, commitVersion(t, store, "earlier", "old"))
@@ -78,7 +78,7 @@ func TestCommitRequiresUnchangedGeneration(t *testing.T) {
 
 func TestSequenceSurvivesDeletion(t *testing.T) {
 	t.Parallel()
-	store := metadatatest.NewStore(t)
+	store := newUpgradedStore(t)
 	commitVersion(t, store, "one", "stable")
 	deletion := newDeleteRequest(stableTag)
 	require.NoError(t, store.Tags.DeleteTag(t.Context(), deletion))
@@ -100,7 +100,7 @@ func TestSequenceSurvivesDeletion(t *testing.T) {
 
 func TestRefusedRequestStaysRefused(t *testing.T) {
 	t.Parallel()
-	store := metadatatest.NewStore(t)
+	store := newUpgradedStore(t)
 	request := newSetTagRequest("one", nil)
 	_, expected := store.Tags.SetTag(t.Context(), request)
 	commitVersion(t, store, "one", "")
@@ -111,7 +111,7 @@ func TestRefusedRequestStaysRefused(t *testing.T) {
 
 func TestExactlyOneConcurrentCompareAndSetSucceeds(t *testing.T) {
 	t.Parallel()
-	store := metadatatest.NewStore(t)
+	store := newUpgradedStore(t)
 	commitVersion(t, store, "one", "stable")
 	results := make(chan error, 16)
 	for range cap(results) {
@@ -133,7 +133,7 @@ func TestExactlyOneConcurrentCompareAndSetSucceeds(t *testing.T) {
 
 func TestVersionDeletionExcludesTagging(t *testing.T) {
 	t.Parallel()
-	store := metadatatest.NewStore(t)
+	store := newUpgradedStore(t)
 	for range 30 {
 		content := protocol.GenerateRequestID()
 		commitVersion(t, store, content, "")
@@ -153,7 +153,7 @@ func TestVersionDeletionExcludesTagging(t *testing.T) {
 
 func TestPromotionCopiesVersionToOtherRepository(t *testing.T) {
 	t.Parallel()
-	store := metadatatest.NewStore(t)
+	store := newUpgradedStore(t)
 	commitVersion(t, store, "one", "")
 	request := newSetTagRequest("one", nil)
 	request.Target.Repository = "app/release"
@@ -199,7 +199,7 @@ func TestWatchTagReportsWritesOfOtherNodes(t *testing.T) {
 
 func TestReplacingACandidateCancelsUpdatesToIt(t *testing.T) {
 	t.Parallel()
-	store := metadatatest.NewStore(t)
+	store := newUpgradedStore(t)
 	commitVersion(t, store, "one", "stable")
 	startRollout := func(content string) protocol.TagRecord {
 		commitVersion(t, store, content, "")
@@ -227,7 +227,7 @@ func TestReplacingACandidateCancelsUpdatesToIt(t *testing.T) {
 func TestPromotionsOfOneVersionToDifferentTagsDoNotConflict(t *testing.T) {
 	t.Parallel()
 	const tagCount = 16
-	store := metadatatest.NewStore(t)
+	store := newUpgradedStore(t)
 	commitVersion(t, store, "one", "")
 	initialRevision, err := store.KV.ReadRevision(t.Context())
 	require.NoError(t, err)

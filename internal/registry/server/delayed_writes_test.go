@@ -24,7 +24,7 @@ import (
 // routesWithoutRequestID are all routes for tokens that writeCases omits.
 var routesWithoutRequestID = []string{
 	// They only read, or fill caches.
-	"ping", "node/readiness", "resolve", "trust", "trust/chain", "tags/list", "tags/history", "tags/describe", "images/list", "diff", "tokens/list", "audit",
+	"ping", "node/readiness", "resolve", "tags/withdrawals", "trust", "trust/chain", "tags/list", "tags/history", "tags/describe", "images/list", "diff", "tokens/list", "audit",
 	"cluster/status", "cluster/check-metadata", "fsck", "retention/list", "fleet/status", "rollout/status", "backup/metadata", "backup/objects",
 	"backup/confirm", "backup/pin", "plan", "plan/compare", "plan/get", "descriptor", "page", "manifest-diff", "segments", "lease/check", "standby", "push/missing",
 	"robots/related",
