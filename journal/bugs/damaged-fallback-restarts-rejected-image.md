@@ -6,7 +6,7 @@
 
 **Cause.** The registration skipped damaged images, and reported success.
 
-**Fix.** The record follows the active image even if that is damaged. The snapshotter refuses its start until the repair, as `wisp run` does.
+**Fix.** The record follows the active image even if that is damaged. The snapshotter refuses its start until the repair, as `wisp run` does. A rollback has since come to [wait for that repair](../activation-guard.md), so only damage after an activation leads here.
 
 **Cost.** None.
 

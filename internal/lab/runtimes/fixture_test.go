@@ -189,7 +189,9 @@ func (f *fixture) collectStore(t require.TestingT) {
 // rejectActiveImage fails the pending step of reference, and returns the resulting status.
 func (f *fixture) rejectActiveImage(reference string) store.ReferenceStatus {
 	statuses, err := f.store.ListReferences()
-	require.NoError(f.t, errors.Join(err, f.store.FinishStep(statuses[reference].Activation, assert.AnError), f.store.ActivatePending(f.t.Context())))
+	require.NoError(f.t, errors.Join(err, f.store.FinishStep(statuses[reference].Activation, assert.AnError)))
+	statuses, err = f.store.ListReferences()
+	require.NoError(f.t, errors.Join(err, f.store.VerifyImage(f.t.Context(), statuses[reference].Selected), f.store.ActivatePending(f.t.Context())))
 	statuses, err = f.store.ListReferences()
 	require.NoError(f.t, err)
 	return statuses[reference]

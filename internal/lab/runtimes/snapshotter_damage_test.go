@@ -114,17 +114,17 @@ func TestContainerdStartsImageWithBareVariable(t *testing.T) {
 func TestContainerdNameLeavesItsVersionForADamagedOne(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	newBusyboxImage(t, storetest.NewImage(), "first").MakeReady(t, f.store, reference, 1)
+	first := newBusyboxImage(t, storetest.NewImage(), "first").MakeReady(t, f.store, reference, 1)
 	f.startDaemon("containerd")
-	f.writeFile("counts", "")
-	f.startAgent("--manual-activation", "--on-activate", strings.Join(f.prefixes["ctr"], " ")+" images list name=="+containerdName+" | grep -c $WISP_DIGEST >> counts")
-	f.waitForOutput("1", "cat", "counts")
+	agent := f.startAgent()
+	f.waitForOutput(first.Version.String(), "ctr", "images", "list", "name=="+containerdName)
+	killDaemon(agent)
 
-	storetest.NewImage("second").MakeReady(t, f.store, reference, 2)
+	// The damage follows the activation, which would otherwise refuse the image.
+	second := storetest.NewImage("second").MakeReady(t, f.store, reference, 2)
 	require.NoError(t, immutable.RemoveAll(f.getObjectPath("second")))
 	_, err := f.store.CheckImages(t.Context())
 	require.NoError(t, err)
-	f.waitForOutput("", "wisp", "activate", reference)
-	f.waitForOutput("", "sh", "-c", "test $(wc -l < counts) -gt 1")
-	require.Equal(t, "1\n1", f.runProgram("cat", "counts"))
+	f.startAgent()
+	f.waitForOutput(second.Version.String(), "ctr", "images", "list", "name=="+containerdName)
 }
