@@ -28,8 +28,8 @@ An edge node can take a number for its certificate and get no signing key.
 
 A removal stores the number as revoked, in the transaction that deletes the node. Any remaining node signs that into the sites' revocation lists, which already
 reach followers and return after a restore. A robot treats the key as retired, so the code for retirements keeps its stored records and has them signed again.
-The registry revokes numbers and robots revoke keys: a rotation that was copied to the machine but not yet announced is covered once it is announced, and an
-agent of release 3 drops the numbers from the trust that it stores.
+The list has keys and numbers. The keys are needed because an agent of release 3 drops the numbers from the trust that it stores. The first version had robots
+revoke only those keys, which was wrong: a machine that was removed during a rotation holds the signed change and its next key, and could announce both itself.
 
 ## Who is a node
 
@@ -79,4 +79,5 @@ A node with an empty disk is in that state too until it has joined, and a copy o
 - Lease grants are verified with retired and revoked keys, because a lease outlives both. A forged one needs an enrolled robot to present it, and only delays the site.
 - Commands and OCI clients keep no state, so they accept a removed node's certificate at an address that they were given, until a rotation and a new `ca.pem`.
 - A directory from `--keys-from` with which the node never started has a number that the cluster does not know, so the node's removal does not revoke it.
+- A leader of release 3 does not have its records signed again. Its upgraded followers refuse those of the removed node, and wait for the next release or the named rotation.
 - Machines that release 3 removed under a reused name have number 0, like their successors, until a rotation or `cluster replace`.

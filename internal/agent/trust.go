@@ -104,7 +104,7 @@ func (i *identity) applyUpdate(update protocol.TrustUpdate, isFromRegistry bool)
 	if enrollment.Trust = enrollment.Trust.ApplyChain(update.Chain); enrollment.Trust.Number > previousNumber {
 		enrollment.Update.Chain = slices.Concat(enrollment.Update.Chain, update.Chain[previousNumber:enrollment.Trust.Number])
 	}
-	enrollment.Trust = enrollment.Trust.RetireKeys(i.RevokedNodeKeys)
+	i.retireRevokedKeys()
 	list, err := update.Revocations.Verify(enrollment.Trust)
 	if err != nil || list.Site != enrollment.Site {
 		return

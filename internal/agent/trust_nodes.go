@@ -24,7 +24,22 @@ func (i *identity) revokeNodeKeys(list protocol.RevocationList) {
 			i.EnrolledKeys = append(slices.Clip(i.EnrolledKeys), key)
 		}
 	}
+	i.retireRevokedKeys()
+}
+
+// retireRevokedKeys also revokes the other keys of a revoked number. The registry does not list the key of a rotation that
+// no node has announced, but the removed machine may have received it, and can announce it.
+func (i *identity) retireRevokedKeys() {
+	for _, key := range i.Enrollment.Trust.ListNodeKeys() {
+		if i.isKeyNumberRevoked(key.Number) && !protocol.ContainsKey(i.RevokedNodeKeys, key.Key) {
+			i.RevokedNodeKeys = append(slices.Clip(i.RevokedNodeKeys), key)
+		}
+	}
 	i.Enrollment.Trust = i.Enrollment.Trust.RetireKeys(i.RevokedNodeKeys)
+}
+
+func (i *identity) isKeyNumberRevoked(number int) bool {
+	return slices.ContainsFunc(i.RevokedNodeKeys, func(key protocol.NodeKey) bool { return key.Number == number })
 }
 
 func (i *identity) isSignedByRevokedNode(list protocol.Signed[protocol.RevocationList]) bool {
@@ -35,8 +50,7 @@ func (i *identity) isSignedByRevokedNode(list protocol.Signed[protocol.Revocatio
 // verifyNode implements client.Config.VerifyNode. A removed machine at one of the robot's endpoints would otherwise receive
 // its tokens, and could enroll it with other keys.
 func (i *identity) verifyNode(leaf *x509.Certificate) error {
-	number := protocol.ParseKeyNumber(leaf)
-	if slices.ContainsFunc(i.RevokedNodeKeys, func(key protocol.NodeKey) bool { return key.Number == number }) {
+	if number := protocol.ParseKeyNumber(leaf); i.isKeyNumberRevoked(number) {
 		return fmt.Errorf("node %q with key number %d was removed from the registry", leaf.Subject.CommonName, number)
 	}
 	return nil

@@ -65,6 +65,17 @@ func TestNothingReadmitsARevokedNode(t *testing.T) {
 	nodes.requireRevocation(t, robot)
 }
 
+func TestRevokedNodeCannotAnnounceARotationThatItHasReceived(t *testing.T) {
+	t.Parallel()
+	nodes, rotated := generateTwoNodes(), generateTwoNodes()
+	updatePublicKey, updateKey, _ := ed25519.GenerateKey(nil)
+	nodes.trust.UpdateKey, rotated.trust.Number = updatePublicKey, 1
+	robot := nodes.newRobot()
+	robot.applyUpdate(nodes.announceRemoval(), false)
+	robot.applyUpdate(protocol.TrustUpdate{Chain: protocol.TrustChain{protocol.Sign(protocol.Signer{Key: updateKey}, rotated.trust)}}, false)
+	rotated.requireRevocation(t, robot)
+}
+
 func TestUpgradedAgentAppliesARemovalThatRelease3HasOnlyStored(t *testing.T) {
 	t.Parallel()
 	nodes := generateTwoNodes()
