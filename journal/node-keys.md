@@ -63,6 +63,8 @@ reason to renew. So the list also names the site's enrolled keys while it has a 
 | A verification | One attempt for each earlier key in the list. Keys in use come first |
 | A removal | One new session for each site, 16 bytes for each of its robots in the list, and a renewal for each robot that the node had certified |
 
+With real processes, three robots had 33 MB of a 40 MiB file when all three nodes were replaced in turn. They restarted, a fourth robot joined, and the download ended at 42.6 MB.
+
 Two things depended on equal signatures from all nodes. A robot's token was derived from the signing key, and now from the robot CA's. A robot named its list by its
 signature, and now by its digest. An agent of release 3 still receives the list again when it changes nodes.
 

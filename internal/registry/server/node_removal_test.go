@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -68,11 +69,28 @@ func useDirectory(t *testing.T, cluster *servertest.Cluster, directory server.Cl
 	}
 }
 
+func listRaftMembers(t *testing.T, cluster *servertest.Cluster) (names []string) {
+	raftClient := copyMachine(t, cluster, 0).newRaftClient()
+	response, err := raftClient.Get("https://" + cluster.Configs[0].RaftListen + "/members")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	var members []struct{ Name string }
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&members))
+	for _, member := range members {
+		names = append(names, member.Name)
+	}
+	return names
+}
+
+func (m machine) newRaftClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: m.credentials.NewClientTLSConfig(), DisableKeepAlives: true}}
+}
+
 // waitUntilRefused waits until both ports of the first node refuse the machine's certificate.
 func (m machine) waitUntilRefused(t *testing.T, cluster *servertest.Cluster) {
 	pool := transport.NewTransport(m.credentials.NewClientTLSConfig())
 	defer pool.CloseIdleConnections()
-	raftClient := http.Client{Transport: &http.Transport{TLSClientConfig: m.credentials.NewClientTLSConfig(), DisableKeepAlives: true}}
+	raftClient := m.newRaftClient()
 	testenv.WaitUntil(t, func() bool {
 		_, err := protocol.NewRoute[protocol.Empty, protocol.NodeStatus]("node/status", protocol.ScopeNode).Invoke(t.Context(), pool, cluster.Endpoints[0], protocol.Empty{})
 		response, raftErr := raftClient.Get("https://" + cluster.Configs[0].RaftListen + "/members")
@@ -143,6 +161,7 @@ func TestReplacedMachineLosesItsVoteWhileItRuns(t *testing.T) {
 	defer cancel()
 	_, err := cluster.Nodes[2].Metadata.KV.ReadRevision(ctx)
 	require.Error(t, err)
+	require.ElementsMatch(t, []string{"node1", "node2"}, listRaftMembers(t, cluster))
 	require.ErrorContains(t, replaceNode(t, cluster, "node2"), "no quorum")
 
 	cluster.StopNode(2)
