@@ -91,8 +91,9 @@ func (s *Service) observeRobots(ctx context.Context, robots []metadata.Robot) ([
 		if !record.matchesRobot(robot) {
 			record = robotRecord{}
 		}
-		activity := s.activity.sumActivity(robot.Site, now)
-		status := describeRobot(robot.Site, member{robot, record}, activity.Sessions[cmp.Or(record.LeaseKey, robot.Site)], now)
+		session := s.activity.sumActivity(robot.Site, now).Sessions[cmp.Or(record.LeaseKey, robot.Site)]
+		session.CloseTime = 0 // Status waits for a reconnection, during which the machine may already run another disk.
+		status := describeRobot(robot.Site, member{robot, record}, session, now)
 		observed[index] = observedRobot{
 			Robot: robot, isOnline: robot.IsActive() && !status.IsOffline, lastUseTime: max(status.ContactTime, robot.CreationTime),
 			isUseUnknown: robot.IsActive() && record.IsOutdated,

@@ -48,16 +48,17 @@ func TestHardwareIDSelectsEarlierDisksUnlessSeveralMachinesHaveIt(t *testing.T) 
 	}
 }
 
-func TestRevocationListsButSparesAnOnlineRobotWithTheSameHardwareID(t *testing.T) {
+func TestRevocationSparesARobotWithTheSameHardwareIDWhileItsSessionIsOpen(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t)
 	peer, stolen := newTestRobot("depot", "peer"), newTestRobot("depot", "stolen")
 	for _, robot := range []testRobot{peer, stolen} {
-		request := protocol.EnrollRequest{Robot: robot.Robot, Machine: protocol.Machine{HardwareID: 1}}
+		request := protocol.EnrollRequest{Robot: robot.Robot, Machine: protocol.Machine{HardwareID: 1, Adapters: [][6]byte{{1}}}}
 		_, _, err := f.store.Robots.EnrollRobot(t.Context(), protocol.TokenInfo{Site: "depot"}, request.Sign(robot.key, ""))
 		require.NoError(t, err)
 	}
-	f.openSession(peer, 1).HandleMessage(buildReport(buildState(1), peer))
+	session := f.openSession(peer, 1)
+	session.HandleMessage(buildReport(buildState(1), peer))
 	f.flushReports()
 
 	request := protocol.RobotRequest{Site: "depot", Robot: "stolen"}
@@ -67,7 +68,12 @@ func TestRevocationListsButSparesAnOnlineRobotWithTheSameHardwareID(t *testing.T
 	related, err := f.listRelatedRobots(t.Context(), request)
 	require.NoError(t, err)
 	require.Len(t, related, 1)
-	require.Equal(t, []any{"peer", true, []string{"hardware ID"}}, []any{related[0].Name, related[0].IsOnline, related[0].SharedFacts})
+	require.Equal(t, []any{"peer", true, []string{"hardware ID", "MAC address"}}, []any{related[0].Name, related[0].IsOnline, related[0].SharedFacts})
+
+	session.Close()
+	observed, err := f.observeRobots(t.Context(), f.store.Robots.ListRobots("depot")[:1])
+	require.NoError(t, err)
+	require.False(t, observed[0].isOnline)
 }
 
 func TestSessionOfASupersededLeaderEnds(t *testing.T) {

@@ -48,7 +48,7 @@ func (s *RobotStore) RevokeRobot(ctx context.Context, request protocol.RobotRequ
 			return !isOfDisk || token.Value.Info.IsRevoked
 		})
 
-		tokens := append(diskTokens, selectTokensToRevoke(allTokens, robot.Value, isNameNew)...)
+		tokens := slices.Concat(diskTokens, selectTokensToRevoke(allTokens, robot.Value, isNameNew))
 		for ; len(tokens) > revocationBatchSize; tokens = tokens[revocationBatchSize:] {
 			batch := kv.Transaction{If: slices.Clone(transaction.If)}
 			revoked := s.appendRobotRevocations(&batch, tokens[:revocationBatchSize], diskConditions, object.Digest{})
