@@ -13,9 +13,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/backup"
 )
 
+const stepsAfterRestore = `The snapshot lacks later rollbacks, pins and revocations. Once robots have reconnected:
+  1. Run 'wisp backup confirm --dry-run' and 'wisp token list', and repeat those changes.
+  2. Run 'wisp backup confirm'. Until then, robots and pull tokens get no tag or download.
+  3. Run 'wisp token confirm --all'. Until then, the snapshot's push, admin and site tokens are suspended.`
+
 func init() {
 	registerGroup("backup", "Back up a running registry, and restore it",
-		newBackupCreateCommand, newBackupListCommand, newBackupVerifyCommand, newBackupRestoreCommand)
+		newBackupCreateCommand, newBackupListCommand, newBackupVerifyCommand, newBackupRestoreCommand, newBackupConfirmCommand)
 }
 
 func newBackupCommand(name, summary string, run func(*cobra.Command, backup.Directory) error) *cobra.Command {
@@ -99,7 +104,7 @@ func newBackupRestoreCommand() *cobra.Command {
 			}
 			report, err := directory.Restore(command.Context(), config, backup.RestoreOptions{Number: number, AcceptsOutdatedKeys: acceptsOutdatedKeys})
 			if err == nil {
-				command.PrintErrln("The snapshot's push, admin and site tokens are suspended. Revoke those that were revoked after it, then run 'wisp token confirm --all'.")
+				command.PrintErrln(stepsAfterRestore)
 			}
 			return report, err
 		})

@@ -9,9 +9,11 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 )
@@ -56,6 +58,7 @@ func TestRobotsContinueAfterRestore(t *testing.T) {
 		waitForImage(lost, early, late, lateFollower)
 		cluster.replaceCluster(server.ClusterDirectory(filepath.Join(root, "config")))
 		cluster.requireSuccess("backup", "restore", directory)
+		cluster.requireSuccess("backup", "confirm")
 		cluster.requireSuccess("fsck")
 		restored := cluster.runTagCommand("tag", "get", "app:stable")
 		require.Equal(t, saved.Digest, restored.Digest)
@@ -65,6 +68,47 @@ func TestRobotsContinueAfterRestore(t *testing.T) {
 	cluster.requireFailure("already been restored", "backup", "restore", directory)
 	stopProcess(t, late.command)
 	waitForImage(cluster.pushFile("two", "app:stable"), early, lateFollower)
+}
+
+func TestRobotsWaitForConfirmationOfRestore(t *testing.T) {
+	t.Parallel()
+	root, directory := t.TempDir(), t.TempDir()
+	cluster := startCluster(t, root, "--nodes", "1")
+	siteToken, good := cluster.requireSuccess("token", "create", "--site", "depot"), cluster.pushFile("good", "app:stable")
+	leader := cluster.startRobot("leader", siteToken)
+	robots := []*robotProcess{leader, cluster.startRobot("follower", siteToken, leader)}
+	waitForImage(good, robots...)
+	bad := cluster.pushFile("bad", "app:stable")
+	cluster.createBackup(directory)
+	rolledBack := cluster.runTagCommand("tag", "set", "app@"+good.Digest, "app:stable")
+	waitForImage(rolledBack, robots...)
+
+	cluster.replaceCluster(server.ClusterDirectory(filepath.Join(root, "config")))
+	cluster.requireSuccess("backup", "restore", directory)
+	for _, robot := range robots {
+		robot.waitForStatus(func(status robotStatus) bool { return status.StallReason == protocol.RestoreHoldReason })
+		cluster.requireFailure("wisp backup confirm", "pull", "app:stable", "--data-dir", robot.dataDirectory)
+	}
+	var review backup.Review
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		output, err := cluster.runWisp("backup", "confirm", "--dry-run", "--json")
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal([]byte(output), &review))
+		require.Equal(t, 2, review.ReportedCount)
+	}, waitTimeout, pollInterval)
+	require.Len(t, review.Differences, 1)
+	difference := review.Differences[0]
+	require.Equal(t, []string{"follower", "leader"}, difference.Robots)
+	require.Equal(t, []string{good.Digest, bad.Digest}, []string{difference.ActiveDigest.String(), difference.TargetDigest.String()})
+
+	corrected := cluster.runTagCommand("tag", "set", "app@"+good.Digest, "app:stable")
+	require.NotContains(t, cluster.requireSuccess("backup", "confirm", "--dry-run"), "follower")
+	waitForImage(rolledBack, robots...)
+	cluster.requireSuccess("backup", "confirm")
+	waitForImage(corrected, robots...)
+	for _, robot := range robots {
+		robot.waitForStatus(func(status robotStatus) bool { return status.StallReason == "" })
+	}
 }
 
 func TestBackupIsConsistentDuringCollection(t *testing.T) {

@@ -264,6 +264,7 @@ func (c *clusterProcess) restoreOnEmptyDisk(backupDirectory string) {
 	require.NoError(c.t, os.RemoveAll(c.Nodes[0].DataDirectory))
 	c.startAllNodes()
 	c.requireSuccess("backup", "restore", backupDirectory)
+	c.requireSuccess("backup", "confirm")
 }
 
 // restoreWithOutdatedKeys returns a cluster that was restored with keysDirectory, and two stopped robots. Only the first has

@@ -14,9 +14,14 @@ var (
 	ConfirmObjects = NewRoute[DigestList, DigestList]("backup/confirm", ScopeAdmin).WithRequestLimit(MaxDigestListSize)
 	// ApplyRestoreStep fails with CodeConflict unless the cluster is empty or has an unfinished restore.
 	ApplyRestoreStep = NewRoute[RestoreStep, RestoreStepResponse]("backup/restore", ScopeAdmin).WithRequestLimit(MaxMessageSize)
+	// ConfirmRestore lets robots and pull tokens have tags and downloads again. It has no effect unless a restore awaits it.
+	ConfirmRestore = NewRoute[ConfirmRestoreRequest, ConfirmRestoreResponse]("backup/confirm-restore", ScopeAdmin)
 	// ConfirmTokens clears TokenInfo.IsSuspended of the tokens with the given IDs, and returns those tokens.
 	ConfirmTokens = NewRoute[ConfirmTokensRequest, []TokenInfo]("tokens/confirm", ScopeAdmin).WithRequestLimit(MaxDigestListSize)
 )
+
+// RestoreHoldReason states why robots and pull tokens get no tag or download between a restore and ConfirmRestore.
+const RestoreHoldReason = `the registry was restored, and releases nothing until an admin runs "wisp backup confirm"`
 
 // ExportRequest asks for a MetadataSnapshot.
 type ExportRequest struct {
@@ -69,6 +74,17 @@ type RestoreStep struct {
 type RestoreStepResponse struct {
 	// MinCounterFloor is the lowest RestoreStep.CounterFloor that the nodes' clocks and records allow.
 	MinCounterFloor uint64 `cbor:"1,keyasint,omitempty"`
+}
+
+// ConfirmRestoreRequest asks to end the hold of a restore.
+type ConfirmRestoreRequest struct {
+	IsDryRun bool `cbor:"1,keyasint,omitempty"`
+}
+
+// ConfirmRestoreResponse answers a ConfirmRestoreRequest.
+type ConfirmRestoreResponse struct {
+	// WasHeld reports that a restore awaited its confirmation before the request.
+	WasHeld bool `cbor:"1,keyasint,omitempty"`
 }
 
 // ConfirmTokensRequest names tokens by TokenInfo.ID.

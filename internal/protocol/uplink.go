@@ -34,4 +34,6 @@ type UplinkPolicy struct {
 	HoldReason string `cbor:"2,keyasint,omitempty"`
 	// RemainingBytes, unless zero, is how much the leader may download until the next UplinkPolicy arrives.
 	RemainingBytes int64 `cbor:"3,keyasint,omitempty"`
+	// AreTagsWithheld reports that the registry sends no tag record either, so HoldReason applies to every robot of the site.
+	AreTagsWithheld bool `cbor:"4,keyasint,omitempty"`
 }

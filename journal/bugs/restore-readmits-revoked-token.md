@@ -17,11 +17,6 @@ the list.
 **Test.** `TestTokenThatIsRevokedAfterTheSnapshotCannotRead`, `TestRestoredTokensAreRefusedUntilTheyAreConfirmed`, `TestRestoredSiteTokenEnrollsNoRobotUntilItIsConfirmed`,
 `TestRevocationListHasEveryRevokedToken`.
 
-**Still open.** A pull token that was revoked after the snapshot can read until a robot reports that (`TestKnownIssuePullTokenThatIsRevokedAfterTheSnapshotCanRead`).
-The backup is the same whether or not it was revoked, so the only fix suspends all pull tokens. Commit 44da6c2 did so and closed the case. That part was reverted,
-because it stops every pull client and monitor after a restore, and the reproduction of [another bug](unfinished-restore-accepts-tokens.md) expects those tokens to work.
-
-A robot that was revoked after the snapshot can read until another robot reports that (`TestKnownIssueRobotThatIsRevokedAfterTheSnapshotCanRead`).
-The backup and that robot's requests are the same whether or not it was revoked, so the registry must admit the first robot in both cases or in neither.
-Neither would break the promise that robots register again unaided. Waiting for a second robot proves nothing either: it may have been off during the revocation.
+**Closed later.** A pull token or robot that was revoked after the snapshot could read until a robot reported that. Both now wait for
+[`wisp backup confirm`](../restore-hold.md) (`TestPullTokenThatIsRevokedAfterTheSnapshotCannotRead`, `TestRobotThatIsRevokedAfterTheSnapshotCannotRead`).
 The admin token in the configuration of the restoring cluster is not suspended, because an empty cluster has no other.

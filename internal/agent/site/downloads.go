@@ -269,6 +269,9 @@ func (l *leader) canProceed(d *download) bool {
 // publishDownloads states which plans this robot downloads, and why it does not download the other manifests.
 func (l *leader) publishDownloads() {
 	l.lease.clearDownloads()
+	if l.policy.AreTagsWithheld {
+		l.lease.TagHoldReason = l.policy.HoldReason
+	}
 	for _, d := range l.downloads {
 		if !d.isActive || d.isDormant() {
 			continue
@@ -300,6 +303,7 @@ func (l *leader) publishDownloads() {
 
 func (s *LeaseState) clearDownloads() {
 	s.Downloads, s.DroppedPlans, s.AcceptedManifests, s.ObsoleteManifests, s.FoundManifests, s.Stalls = nil, nil, nil, nil, nil, nil
+	s.TagHoldReason = ""
 }
 
 func (l *leader) distributePlans() {

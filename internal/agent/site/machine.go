@@ -111,7 +111,7 @@ func (m *Machine) Step(now time.Duration, input Input) Decision {
 		m.stepRequests() // A new download is a source.
 	}
 
-	self.StallReason = cmp.Or(self.TagFailure, findRequestStallReason(m.view), self.DiskFailure, self.ReadFailure, findTagConflict(m.view), m.describeLastAttempt())
+	self.StallReason = cmp.Or(self.TagFailure, findRequestStallReason(m.view), self.DiskFailure, self.ReadFailure, findTagConflict(m.view), m.view.GetTagHoldReason(), m.describeLastAttempt())
 	m.decision.Lease, m.decision.StallReason, m.decision.AttemptCount = m.lease, self.StallReason, m.election.attemptCount
 	m.decision.Actions, m.actions = m.actions, nil
 	return m.decision
@@ -162,6 +162,12 @@ func findRequestStallReason(view View) string {
 		}
 	}
 	return strings.Join(slices.Sorted(maps.Values(view[0].FollowFailures)), "; ")
+}
+
+// GetTagHoldReason returns LeaseState.TagHoldReason of the site's leader.
+func (v View) GetTagHoldReason() string {
+	leader, _ := v.FindLeader()
+	return leader.Lease.TagHoldReason
 }
 
 func findTagConflict(view View) string {

@@ -112,6 +112,8 @@ type LeaseState struct {
 	FoundManifests []object.Digest `cbor:"20,keyasint,omitempty"`
 	// Stalls lists the requested manifests that a leader does not download.
 	Stalls []Stall `cbor:"5,keyasint,omitempty"`
+	// TagHoldReason, unless empty, is why the registry sends a leader no tag record.
+	TagHoldReason string `cbor:"30,keyasint,omitempty"`
 }
 
 // Attempt is a lease request that failed or was refused. Key 5 is reserved.

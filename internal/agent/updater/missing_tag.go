@@ -21,6 +21,9 @@ func (u *Updater) explainMissingTag(ctx context.Context, tag protocol.Reference)
 	var running sync.WaitGroup
 	running.Go(func() {
 		for notify.Sleep(ctx, firstRecordTimeout) == nil {
+			if u.coordinator.Snapshot().View.GetTagHoldReason() != "" {
+				continue // The registry would refuse the read only until the hold ends.
+			}
 			_, err := u.coordinator.Resolve(ctx, tag)
 			if !coordinator.IsRefusal(err) {
 				continue

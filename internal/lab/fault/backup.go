@@ -32,9 +32,12 @@ func (r *run) replaceCluster(ctx context.Context) error {
 	return err
 }
 
-// restoreAndConfirm restores the latest snapshot of directory, and confirms its tokens.
+// restoreAndConfirm restores the latest snapshot of directory, and confirms the restore and its tokens.
 func (r *run) restoreAndConfirm(ctx context.Context, directory string) error {
 	if _, err := r.testbed.Admin.RunCommand(ctx, "backup", "restore", directory); err != nil {
+		return err
+	}
+	if _, err := r.testbed.Admin.RunCommand(ctx, "backup", "confirm"); err != nil {
 		return err
 	}
 	_, err := r.testbed.Admin.RunCommand(ctx, "token", "confirm", "--all")

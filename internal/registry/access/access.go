@@ -17,6 +17,7 @@ type Router struct {
 	mux          http.ServeMux
 	authenticate Authenticator
 	observer     func(http.ResponseWriter, *http.Request) http.ResponseWriter
+	isHeld       func(context.Context) (bool, error)
 	admission    admission
 	patterns     []string
 }
@@ -81,7 +82,7 @@ func (r *Router) ObserveRequests(observe func(http.ResponseWriter, *http.Request
 	r.observer = observe
 }
 
-// Authorize returns the caller of request if its scope includes the given one.
+// Authorize returns the caller of request if its scope includes the given one, and no restore holds it back.
 func (r *Router) Authorize(request *http.Request, scope protocol.Scope) (Principal, error) {
 	if scope == protocol.ScopePublic {
 		return Principal{}, nil
@@ -90,7 +91,10 @@ func (r *Router) Authorize(request *http.Request, scope protocol.Scope) (Princip
 	if err != nil {
 		return Principal{}, err
 	}
-	return principal, principal.CheckScope(scope)
+	if err := principal.CheckScope(scope); err != nil {
+		return principal, err
+	}
+	return principal, r.checkHold(request, principal, scope)
 }
 
 // ServeHTTP implements http.Handler.

@@ -65,6 +65,12 @@ func (f *fixture) replaceCluster() {
 }
 
 func (f *fixture) restoreSnapshot(number int) backup.Report {
+	report := f.restoreWithoutConfirmation(number)
+	f.confirmRestore()
+	return report
+}
+
+func (f *fixture) restoreWithoutConfirmation(number int) backup.Report {
 	report, err := f.directory.Restore(f.t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{Number: number})
 	require.NoError(f.t, err)
 	return report

@@ -37,7 +37,7 @@ type RestoreOptions struct {
 
 // Restore copies a snapshot into an empty cluster with the same ID.
 // Every tag gets a sequence above all that were issued before. The snapshot's tokens become valid only at the end,
-// and those that can write are suspended until protocol.ConfirmTokens.
+// and those that can write are suspended until protocol.ConfirmTokens. Robots and pull tokens wait for protocol.ConfirmRestore.
 // An interrupted restore can be repeated, also with another snapshot.
 //
 // Damage is part of the report. A damaged version is left out unless it is in use, as by a tag.
@@ -70,15 +70,18 @@ func (d Directory) Restore(ctx context.Context, config client.Config, options Re
 	return Report{Snapshot: snapshot, Damage: damage}, err
 }
 
-// requireSupportedNodes refuses nodes that would accept the tokens which a restore suspends.
+// requireSupportedNodes refuses nodes that would release the snapshot before its confirmation.
 func requireSupportedNodes(ctx context.Context, registry *client.Client) error {
 	status, err := client.Call(ctx, registry, protocol.GetClusterStatus, protocol.Empty{})
 	if err != nil {
 		return err
 	}
 	for _, node := range status.Nodes {
-		if node.IsUnsupported() {
+		switch {
+		case node.IsUnsupported():
 			return fmt.Errorf("node %s: %w", node.Name, protocol.ErrUnsupportedNode)
+		case node.State == protocol.NodeVoter && node.FormatVersion < metadata.Release4FormatVersion:
+			return fmt.Errorf(`node %s runs release 3, which does not wait for "wisp backup confirm": upgrade all nodes first`, node.Name)
 		}
 	}
 	return nil

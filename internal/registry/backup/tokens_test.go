@@ -15,7 +15,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func getTokenID(token string) string { return protocol.ComputeTokenID(protocol.HashToken(token)) }
@@ -209,19 +208,22 @@ func TestTokenThatIsRevokedAfterTheSnapshotCannotRead(t *testing.T) {
 	}
 }
 
-func TestKnownIssuePullTokenThatIsRevokedAfterTheSnapshotCanRead(t *testing.T) {
+func TestPullTokenThatIsRevokedAfterTheSnapshotCannotRead(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, t.TempDir())
 	token := f.CreateToken(protocol.ScopePull, "")
 	f.createSnapshot()
 	f.revokeToken(token)
 	f.replaceCluster()
-	f.restoreSnapshot(0)
+	f.restoreWithoutConfirmation(0)
+	require.ErrorContains(t, f.resolveTag(token), protocol.RestoreHoldReason)
 
-	testenv.ExpectFailure(t, f.resolveTag(token) != nil, "the revoked token resolved a tag")
+	f.revokeToken(token)
+	f.confirmRestore()
+	require.ErrorContains(t, f.resolveTag(token), "is revoked")
 }
 
-func TestKnownIssueRobotThatIsRevokedAfterTheSnapshotCanRead(t *testing.T) {
+func TestRobotThatIsRevokedAfterTheSnapshotCannotRead(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, t.TempDir())
 	siteToken := f.CreateToken(protocol.ScopeSite, "depot")
@@ -230,7 +232,10 @@ func TestKnownIssueRobotThatIsRevokedAfterTheSnapshotCanRead(t *testing.T) {
 	f.createSnapshot()
 	servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: "depot", Robot: "picker"})
 	f.replaceCluster()
-	f.restoreSnapshot(0)
+	f.restoreWithoutConfirmation(0)
+	require.ErrorContains(t, f.resolveTag(robot.Token), protocol.RestoreHoldReason)
 
-	testenv.ExpectFailure(t, f.resolveTag(robot.Token) != nil, "the revoked robot resolved a tag")
+	servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: "depot", Robot: "picker"})
+	f.confirmRestore()
+	require.ErrorContains(t, f.resolveTag(robot.Token), "is revoked")
 }

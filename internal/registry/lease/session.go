@@ -111,6 +111,7 @@ func (s *session) runSession(ctx context.Context, first protocol.LeaderMessage, 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.waitForRevocation(ctx) })
 	group.Go(func() error { return s.followPolicy(ctx) })
+	group.Go(func() error { return s.followHold(ctx) })
 	group.Go(func() error { return s.reporter.FollowUnlistedKeys(ctx, s.sendMessage) })
 	group.Go(func() error { return s.endOnTrustChange(ctx, s.trustVersion) })
 	group.Go(func() error {

@@ -12,9 +12,17 @@ func (s *session) watchTag(ctx context.Context, watch protocol.TagWatch) error {
 		return nil // The session ends when the site's patterns change.
 	}
 
+	checkHold, err := s.service.config.Metadata.Backups.WaitForConfirmation(ctx)
+	if err != nil {
+		return err
+	}
+
 	known, _ := watch.Known.DecodeUnverified() // Without a valid record, the site receives the current one.
 
 	return s.service.config.Metadata.Tags.WatchTag(ctx, watch.Reference, s.caller.Site, func(resolution protocol.Resolution) error {
+		if err := checkHold(ctx); err != nil {
+			return err // The leader's next session waits for the confirmation.
+		}
 		current, err := resolution.Record.DecodeUnverified()
 		if err != nil {
 			return err

@@ -18,7 +18,14 @@ func (s *session) followPolicy(ctx context.Context) error {
 	return s.service.config.Fleet.WatchUplinkPolicy(ctx, s.caller.Site, func() error { return s.sendPolicyChange(ctx) })
 }
 
+func (s *session) followHold(ctx context.Context) error {
+	return s.service.config.Metadata.Backups.WatchHold(ctx, func() error { return s.sendPolicyChange(ctx) })
+}
+
 func (s *session) getPolicy() protocol.UplinkPolicy {
+	if s.service.config.Metadata.Backups.IsHeldInCache() {
+		return protocol.UplinkPolicy{HoldReason: protocol.RestoreHoldReason, AreTagsWithheld: true}
+	}
 	return s.service.config.Fleet.GetUplinkPolicy(s.caller.Site)
 }
 

@@ -166,10 +166,14 @@ func (r Robot) describeWrite() string {
 }
 
 func (r restoreState) describeWrite() string {
-	if r.IsFinished {
+	switch {
+	case r.IsFinished:
 		return "finished"
+	case r.Hold == holdConfirmed:
+		return "confirmed"
+	default:
+		return ""
 	}
-	return ""
 }
 
 // ListAuditEntries implements protocol.ListAuditEntries.

@@ -26,6 +26,8 @@ type restoreState struct {
 	StartRevision int64 `cbor:"4,keyasint,omitempty"`
 	// Uptime is the cluster's at the last step, which is at least the snapshot's. Releases 1 and 2 omit it.
 	Uptime time.Duration `cbor:"5,keyasint,omitempty"`
+	// Hold is set only in the record of holdKey, which has no other field.
+	Hold holdState `cbor:"6,keyasint,omitempty"`
 }
 
 func (r restoreState) isActive() bool { return r != restoreState{} && !r.IsFinished }
@@ -98,8 +100,8 @@ func (s *BackupStore) buildRestoreWrites(ctx context.Context, records []protocol
 	if err := errors.Join(CheckRestorable(records), CheckRestoringToken(records, access.GetPrincipal(ctx).TokenID), s.store.Tokens.tokenMirror.Sync(ctx)); err != nil {
 		return nil, err
 	}
-	// Earlier releases ignore the suspension of a token.
-	if err := s.store.Format.RequireUpgradedNodes(ctx, max(Release3FormatVersion, kv.FindValue[int](records, formatVersionRecordKey))); err != nil {
+	// Earlier releases ignore the hold.
+	if err := s.store.Format.RequireUpgradedNodes(ctx, max(Release4FormatVersion, kv.FindValue[int](records, formatVersionRecordKey))); err != nil {
 		return nil, err
 	}
 	for _, record := range records {
@@ -128,7 +130,7 @@ func (s *BackupStore) beginRestore(ctx context.Context, previous kv.Record[resto
 		state.StartRevision, conditions = revision, []kv.Condition{s.store.Versions.versions.IfEmpty()}
 	}
 
-	transaction := kv.Transaction{If: conditions, Then: []kv.Operation{s.restores.Put(restoreStateKey, state), s.restores.Put(activeRestoreKey, state)}}
+	transaction := kv.Transaction{If: conditions, Then: []kv.Operation{s.restores.Put(restoreStateKey, state), s.restores.Put(activeRestoreKey, state), s.startHold()}}
 	_, err := s.db.Commit(ctx, transaction)
 	return err
 }
@@ -156,7 +158,7 @@ func (s *BackupStore) executeRestoreStep(ctx context.Context, state restoreState
 			return err
 		}
 		state.Uptime = max(uptime, kv.FindValue[time.Duration](step.Records, "uptime/"+uptimeKey))
-		writes = append(writes, s.restores.Delete(activeRestoreKey))
+		writes = append(writes, s.restores.Delete(activeRestoreKey), s.startHold()) // A node of release 3 may have begun the restore.
 		writes = append(writes, s.store.Format.resetConversions()) // The snapshot may have any earlier format.
 	}
 	_, err := s.db.Commit(ctx, kv.Transaction{Then: append(writes, s.restores.Put(restoreStateKey, state))})

@@ -1,0 +1,34 @@
+package access
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+var (
+	// heldTokenScopes are those of robots and pull tokens. A restore suspends the tokens of the other scopes.
+	heldTokenScopes = []protocol.Scope{protocol.ScopeSite, protocol.ScopePull}
+	// heldRouteScopes are those of the routes that reveal tags or content.
+	heldRouteScopes = []protocol.Scope{protocol.ScopePull, protocol.ScopeInspect, protocol.ScopeFleet}
+	// trustPaths are exempt, because they return only public keys.
+	trustPaths = []string{protocol.GetTrust.Path, protocol.GetTrustChain.Path}
+)
+
+// SetHoldCheck makes the router refuse tags and content to robots and pull tokens while isHeld returns true.
+// Call it before serving.
+func (r *Router) SetHoldCheck(isHeld func(context.Context) (bool, error)) { r.isHeld = isHeld }
+
+func (r *Router) checkHold(request *http.Request, caller Principal, routeScope protocol.Scope) error {
+	isAffected := slices.Contains(heldTokenScopes, caller.Scope) && slices.Contains(heldRouteScopes, routeScope)
+	if r.isHeld == nil || !isAffected || slices.Contains(trustPaths, request.URL.Path) {
+		return nil
+	}
+	if isHeld, err := r.isHeld(request.Context()); err != nil || !isHeld {
+		return err
+	}
+	// An agent would poll after a retryable code. Its session announces the end of the hold instead.
+	return protocol.Errorf(protocol.CodeForbidden, "%s", protocol.RestoreHoldReason)
+}

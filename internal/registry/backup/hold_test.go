@@ -1,0 +1,117 @@
+package backup_test
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/transport"
+)
+
+func (f *fixture) confirmRestore() (wasHeld bool) {
+	return servertest.CallRoute(f.t, f.NewClient(f.AdminToken), protocol.ConfirmRestore, protocol.ConfirmRestoreRequest{}).WasHeld
+}
+
+// readResponse returns the body of the response to a request without a body.
+func (f *fixture) readResponse(token, pattern string) string {
+	method, path, _ := strings.Cut(pattern, " ")
+	request, err := http.NewRequestWithContext(f.t.Context(), method, f.Endpoints[0]+path, nil)
+	require.NoError(f.t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	tlsConfig := transport.NewTLSConfig()
+	tlsConfig.RootCAs = f.Roots
+	roundTripper := transport.NewTransport(tlsConfig)
+	defer roundTripper.CloseIdleConnections()
+	response, err := roundTripper.RoundTrip(request)
+	require.NoError(f.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(f.t, err)
+	return string(body)
+}
+
+func TestHoldCoversEveryRouteToTagsAndContent(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	downloadPatterns := []string{
+		protocol.Resolve.Pattern(), protocol.CreatePlan.Pattern(), protocol.GetPlan.Pattern(), protocol.GetDescriptor.Pattern(),
+		protocol.ComparePlans.Pattern(), protocol.ReadPage.Pattern(), protocol.ReadManifestDiff.Pattern(), protocol.StreamSegments.Pattern(),
+	}
+	pullPatterns := append([]string{
+		protocol.ListTags.Pattern(), protocol.GetTagHistory.Pattern(), protocol.DescribeTagHistory.Pattern(), protocol.ListImages.Pattern(),
+		protocol.GetRolloutStatus.Pattern(), protocol.GetFleetStatus.Pattern(), protocol.DiffImages.Pattern(), "GET /fleet", "GET /metrics",
+		"GET /v2/app/manifests/stable", "GET /v2/app/tags/list", "GET /v2/app/blobs/" + f.images[0].Version.String(),
+	}, downloadPatterns...)
+	patternsByToken := map[string][]string{f.CreateToken(protocol.ScopePull, ""): pullPatterns, f.EnrollRobot("depot", "picker").Token: downloadPatterns}
+	f.createSnapshot()
+	f.replaceCluster()
+	f.restoreWithoutConfirmation(0)
+	patternsByToken[f.CreateToken(protocol.ScopePull, "")] = pullPatterns
+
+	for token, patterns := range patternsByToken {
+		for _, pattern := range patterns {
+			require.Contains(t, f.readResponse(token, pattern), "wisp backup confirm", pattern)
+		}
+		servertest.CallRoute(t, f.NewClient(token), protocol.GetTrust, protocol.Empty{})
+	}
+	require.NoError(t, f.resolveTag(f.AdminToken))
+
+	require.True(t, f.confirmRestore())
+	for token, patterns := range patternsByToken {
+		require.NoError(t, f.resolveTag(token))
+		for _, pattern := range patterns {
+			require.NotContains(t, f.readResponse(token, pattern), "wisp backup confirm", pattern)
+		}
+	}
+}
+
+func TestHoldLastsUntilConfirmation(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	pullToken, pushToken := f.CreateToken(protocol.ScopePull, ""), f.CreateToken(protocol.ScopePush, "")
+	require.False(t, f.confirmRestore())
+	f.createSnapshot()
+	f.replaceCluster()
+	require.False(t, f.confirmRestore(), "a confirmation does not apply to a later restore")
+	f.restoreWithoutConfirmation(0)
+
+	servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.ConfirmRestore, protocol.ConfirmRestoreRequest{IsDryRun: true})
+	f.StopNode(0)
+	f.StartStoppedNodes()
+	require.ErrorContains(t, f.resolveTag(pullToken), protocol.RestoreHoldReason)
+
+	for range 2 { // The first snapshot is of a held registry, and the second of a confirmed one.
+		f.createSnapshot()
+		f.replaceCluster()
+		f.restoreWithoutConfirmation(0)
+		require.ErrorContains(t, f.resolveTag(pullToken), protocol.RestoreHoldReason)
+		require.True(t, f.confirmRestore())
+	}
+
+	f.StopNode(0)
+	f.StartStoppedNodes()
+	require.NoError(t, f.resolveTag(pullToken))
+	require.ErrorContains(t, f.setTag(pushToken), "suspended")
+	require.False(t, f.confirmRestore())
+}
+
+func TestUnfinishedRestoreIsHeldAndCannotBeConfirmed(t *testing.T) {
+	t.Parallel()
+	f := &fixture{Cluster: servertest.Start(t, 1), t: t}
+	token, admin := f.CreateToken(protocol.ScopePull, ""), f.NewClient(f.AdminToken)
+	checkHold, err := f.Nodes[0].Metadata.Backups.WaitForConfirmation(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, checkHold(t.Context()))
+
+	servertest.CallRoute(t, admin, protocol.ApplyRestoreStep, protocol.RestoreStep{RestoreID: protocol.GenerateRequestID()})
+	require.ErrorContains(t, f.resolveTag(token), protocol.RestoreHoldReason)
+	require.ErrorContains(t, checkHold(t.Context()), protocol.RestoreHoldReason, "a watch from before the restore must end")
+	_, err = client.Call(t.Context(), admin, protocol.ConfirmRestore, protocol.ConfirmRestoreRequest{})
+	require.ErrorContains(t, err, "unfinished")
+}

@@ -1,0 +1,29 @@
+# A restored registry waits for a confirmation
+
+**Problem.** A restore published the snapshot's tags at once. Robots then activated a version that had been rolled back since, and a pull token
+or robot that had been revoked since could read. The backup is the same whether or not those events happened, so no rule can recover them.
+Only the operator knows, and the robots that saw them.
+
+| Option | Result |
+|---|---|
+| Suspend pull tokens and robots like push tokens | A suspended robot cannot return its revocations or report its version, so the operator has nothing to review |
+| Let robots refuse a version that they have stored as withdrawn | It misses pins, robots that were off, and agents of release 3. It also makes a deliberate return impossible |
+| End the wait by itself once some robots have reported | The robot with the revocation may be off |
+| **One stored hold that the operator ends** | Chosen. It costs one command, and until then no robot updates |
+
+**Design.** The first step of a restore writes `restore/hold`. Writing it in the last step is too late: a robot that has registered with the empty
+cluster already watches its tags, and receives each record as the restore writes it. The record is local to the cluster, so a backup of a held
+or confirmed registry has neither state, and every restore starts its own hold.
+
+The router refuses by the scope of the route, so a new route is covered without being listed. Only the two routes for public keys are exempt.
+
+A session stays open, and its tag watches start only after the confirmation. Holding back the message of a running watch would have been wrong: it
+would deliver the snapshot's record first, and the operator's correction second. The uplink policy carries the reason, because agents of release 3
+already stop their downloads for it.
+
+**Wrong guesses.** The first version refused robots with a retryable code. An agent without a tag record then repeats its read every few seconds
+for the whole hold. After a definite refusal it waits for its session. Sending the reason as a tag conflict would have shown it on agents of release 3,
+but only a later record clears a conflict, and none comes for a tag that the snapshot lacks. Those agents show the reason only if they have no record of a tag, or a download.
+
+**What remains.** An operator can confirm without repeating a revocation that no robot has returned. `--dry-run` lists the pull tokens and the
+robots that have not reported, but cannot know which of them were revoked.
