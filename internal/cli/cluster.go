@@ -95,6 +95,8 @@ func formatClusterStatus(status protocol.ClusterStatus) [][]any {
 	rows = append(rows, nil, []any{"Cluster:", status.ClusterID}, []any{"Quorum:", status.HasQuorum})
 	if status.IsRestoring {
 		rows = append(rows, []any{"Restore:", "unfinished, so writes are refused"})
+	} else if status.IsRestoreHeld {
+		rows = append(rows, []any{"Restore:", protocol.RestoreHoldReason})
 	}
 	if packs := status.Replication; packs != nil {
 		rows = append(rows, []any{"Packs:", fmt.Sprintf("%d (%s), %d under-replicated, %d unavailable",

@@ -89,6 +89,7 @@ func TestRobotsWaitForConfirmationOfRestore(t *testing.T) {
 		robot.waitForStatus(func(status robotStatus) bool { return status.StallReason == protocol.RestoreHoldReason })
 		cluster.requireFailure("wisp backup confirm", "pull", "app:stable", "--data-dir", robot.dataDirectory)
 	}
+	require.Contains(t, cluster.requireSuccess("cluster", "status"), "wisp backup confirm")
 	var review backup.Review
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		output, err := cluster.runWisp("backup", "confirm", "--dry-run", "--json")

@@ -128,6 +128,9 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 	}
 	_, restoreErr := n.Metadata.Backups.ExcludeRestore(ctx)
 	status.IsRestoring = errors.Is(restoreErr, metadata.ErrRestoring)
+	if status.IsRestoreHeld, err = n.Metadata.Backups.IsHeld(ctx); err != nil {
+		return status, err
+	}
 	if status.AwaitedRobot, err = n.fleet.FindAwaitedRobot(ctx, status.Nodes); err != nil {
 		return status, err
 	}
