@@ -5,6 +5,8 @@ package cli
 import (
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,7 +15,7 @@ import (
 )
 
 func init() {
-	registerGroup("registry", "Set up and run registry nodes on separate machines", newRegistryInitCommand, newRegistryServeCommand, newForceQuorumCommand)
+	registerGroup("registry", "Set up and run registry nodes on separate machines", newRegistryInitCommand, newRegistryServeCommand, newForceQuorumCommand, newStartEmptyCommand)
 }
 
 func newRegistryInitCommand() *cobra.Command {
@@ -60,6 +62,8 @@ func newRegistryServeCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	configPath, installLogger := addNodeConfigFlag(command), addLogFlags(command, slog.LevelInfo)
+	markerDirectories := command.Flags().StringArray("marker-dir", nil, "directory outside the data disk that records the first start "+
+		"(repeatable; default $WISP_MARKER_DIRS, then that of --config, then ~/.local/state/wisp)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		logger, loggerErr := installLogger()
 		dataDirectory, directoryErr := getDataDirectory(command)
@@ -67,6 +71,7 @@ func newRegistryServeCommand() *cobra.Command {
 		if err := errors.Join(loggerErr, directoryErr, configErr); err != nil {
 			return err
 		}
+		config.MarkerDirectories = append(*markerDirectories, filepath.SplitList(os.Getenv("WISP_MARKER_DIRS"))...)
 		return runNode(command.Context(), config, dataDirectory, logger)
 	}
 	return command
@@ -99,6 +104,26 @@ func newForceQuorumCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, nil, []any{"Continuing with nodes:", strings.Join(nodeNames, ", ")})
+	}
+	return command
+}
+
+func newStartEmptyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "start-empty --config FILE",
+		Short: "Let waiting nodes, whose data directories are all empty, form a new cluster",
+		Args:  cobra.NoArgs,
+	}
+	configPath := addNodeConfigFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		config, err := server.LoadConfig(*configPath)
+		if err != nil {
+			return err
+		}
+		if err := server.StartEmpty(command.Context(), config); err != nil {
+			return err
+		}
+		return printResult(command, nil, []any{"The nodes serve an empty registry."})
 	}
 	return command
 }

@@ -5,13 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
@@ -94,10 +98,15 @@ func (n *Node) waitUntilReady(ctx context.Context) error {
 	tlsConfig.RootCAs = n.cluster.ClientConfig.Roots
 	transport := transport.NewTransport(tlsConfig)
 	defer transport.CloseIdleConnections()
+	var warning sync.Once
 	for {
 		// The process ID distinguishes this process from one that was started separately with Command.
-		if readiness, err := server.GetReadiness.Invoke(ctx, transport, n.Endpoint, protocol.Empty{}); err == nil && readiness.PID == n.PID {
+		readiness, err := server.GetReadiness.Invoke(ctx, transport, n.Endpoint, protocol.Empty{})
+		if err == nil && readiness.PID == n.PID {
 			return nil
+		}
+		if err != nil && strings.Contains(err.Error(), cluster.ErrEmptyDirectories.Error()) {
+			warning.Do(func() { slog.Warn("a node waits", "command", strings.Join(n.Command, " "), "reason", err) })
 		}
 		select {
 		case <-ctx.Done():

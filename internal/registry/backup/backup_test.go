@@ -65,7 +65,7 @@ func TestBackupContinuesAfterItsRootIsCollected(t *testing.T) {
 
 	cluster.StopNode(0)
 	cluster.DataDirectories[0] += "-restored"
-	cluster.StartStoppedNodes()
+	cluster.StartEmpty()
 	_, err = directory.Restore(ctx, cluster.NewClientConfig(cluster.AdminToken), backup.RestoreOptions{})
 	require.NoError(t, err)
 	roots, err := (&blobService{node: cluster.Nodes[0]}).ListRoots(ctx)

@@ -61,7 +61,7 @@ func (f *fixture) createSnapshot() backup.Result {
 func (f *fixture) replaceCluster() {
 	f.StopNode(0)
 	f.DataDirectories[0] += "-restored"
-	f.StartStoppedNodes()
+	f.StartEmpty()
 }
 
 func (f *fixture) restoreSnapshot(number int) backup.Report {

@@ -48,6 +48,8 @@ type Config struct {
 	ListenAddress string
 	// TLS authenticates members: a certificate that TLS.CAFile verifies has its node's name as the common name.
 	TLS TLSFiles
+	// IsFormerMember keeps the member from starting a new history by itself. See first_start.go.
+	IsFormerMember bool
 	// QuotaBytes limits the records in the database. Zero selects 4 GiB.
 	QuotaBytes int64
 	// HandleFatalError, unless nil, replaces the exit or panic with which etcd reacts to a failed write. It must not return.
@@ -95,6 +97,8 @@ type Member struct {
 	mutex        sync.Mutex
 	stored       storedState
 	saveDuration time.Duration
+	// isFormerMember starts as Config.IsFormerMember. establishInstance sets it, and consentToEmptyStart clears it.
+	isFormerMember bool
 	// hasDeclined is set once the member has left a generation to a faster node. It starts the next one itself.
 	hasDeclined bool
 	// recoveryBackoff is how long after fenceTime, that of another node's last fence, a recovery needs all reports. A node gives
@@ -129,7 +133,7 @@ type leadership struct {
 
 // NewMember returns a member that is not running. Serve its routes, then call Start.
 func NewMember(config Config) (*Member, error) {
-	m := &Member{config: config, directory: raftlog.Directory(config.Directory), getHeapBytes: readHeapBytes}
+	m := &Member{config: config, directory: raftlog.Directory(config.Directory), getHeapBytes: readHeapBytes, isFormerMember: config.IsFormerMember}
 	m.speed.Store(newSpeedPeriod())
 	m.updateLeadership(context.Background())
 	return m, m.loadState()
@@ -262,6 +266,7 @@ func (m *Member) establishInstance(instance *etcdInstance) {
 		}
 	}
 	m.forcedNodeNames, m.overrideCommand, m.recoveryBackoff = nil, nil, 0
+	m.isFormerMember = true
 	instance.isProvisional.Store(false)
 	m.epoch.Store(instance.staged.Lineage.Epoch)
 	m.epochChanged.Broadcast()

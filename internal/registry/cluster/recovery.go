@@ -226,9 +226,9 @@ func (r recoveryRule) checkReports(states []memberState, log raftlog.Log) error 
 		return fmt.Errorf("no node has a quorum, and a recovery needs reports from %d of %d nodes: no answer from %s",
 			len(required)-maxAbsentCount, len(required), strings.Join(absent, ", "))
 	}
-	for _, state := range states {
-		if !hasLog && state.LogError != "" {
-			return fmt.Errorf("no node has readable metadata: node %s: %s", state.Node.Name, state.LogError)
+	if !hasLog {
+		if err := checkFirstStart(states); err != nil {
+			return err
 		}
 	}
 	if err := r.checkNewest(states); err != nil {

@@ -69,7 +69,7 @@ type memberState struct {
 	// Position is exact for a stopped member, and approximate for a running one.
 	Position           raftlog.Position `cbor:"2,keyasint"`
 	PromisedGeneration uint64           `cbor:"3,keyasint"`
-	// LogError is set, and Position is zero, if the log exists but is unreadable.
+	// LogError is set, and Position is zero, if the log exists but is unreadable. See also first_start.go.
 	LogError string `cbor:"4,keyasint,omitempty"`
 	// RunningID is the Raft ID of the running member, or 0.
 	RunningID     types.ID `cbor:"5,keyasint,omitempty"`
@@ -136,6 +136,7 @@ func (m *Member) RegisterRoutes(router *access.Router) {
 	access.Register(router, getKnownEpochs, func(context.Context, protocol.Empty) (knownEpochs, error) { return m.getKnownEpochs(), nil })
 	access.Register(router, fenceMember, m.serveFence)
 	access.Register(router, allowRecovery, m.allowRecovery)
+	access.Register(router, consentToEmptyStart, m.consentToEmptyStart)
 	access.Register(router, endOverride, m.endOverride)
 	router.Handle(admitLearner.Pattern(), admitLearner.Scope, admitLearner.NewStreamHandler(m.admitLearner))
 }
@@ -205,6 +206,8 @@ func (m *Member) getLocalState() memberState {
 	} else if log, err := m.getStoppedLog(); err != nil {
 		handover, _ := errors.AsType[handoverError](err)
 		state.LogError, state.HandedOverPosition = err.Error(), handover.position
+	} else if log.Position == (raftlog.Position{}) && m.isFormerMember {
+		state.LogError = formerMemberLogError
 	} else {
 		state.Position, state.Pair, state.MinVoterCount, state.CounterFloor = log.Position, log.Pair, log.MinVoterCount, log.CounterFloor
 		if len(log.FinalVoterIDs) > 1 {

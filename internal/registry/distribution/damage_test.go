@@ -25,7 +25,7 @@ func (f fixture) restoreBackup(directory backup.Directory) backup.Report {
 	f.transport.CloseIdleConnections()
 	f.StopNode(0)
 	f.DataDirectories[0] += "-restored"
-	f.StartStoppedNodes()
+	f.StartEmpty()
 	report, err := directory.Restore(f.t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{})
 	require.NoError(f.t, err)
 	callRoute(f, protocol.ConfirmTokens, protocol.ConfirmTokensRequest{IDs: []string{protocol.ComputeTokenID(protocol.HashToken(f.token))}})

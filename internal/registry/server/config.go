@@ -44,6 +44,8 @@ type Config struct {
 	InstanceID   string         `toml:"instance_id,omitempty"`
 	ExternalEtcd map[string]any `toml:"external_etcd,omitempty"`
 
+	// MarkerDirectories precede the default directories for the marker of the first start. See first_start.go.
+	MarkerDirectories []string `toml:"-"`
 	// HandleFatalError is as in cluster.Config.
 	HandleFatalError func() `toml:"-"`
 

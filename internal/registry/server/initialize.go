@@ -107,6 +107,9 @@ func (d ClusterDirectory) initializeWithKeys(secrets clusterSecrets, nodes []Nod
 	if err := d.writeFiles(secrets, nodes); err != nil {
 		return err
 	}
+	if err := d.writePermits(nodes); err != nil {
+		return err
+	}
 	return durable.WriteFile(d.AdminTokenPath(), []byte(adminToken+"\n"), 0o600)
 }
 

@@ -117,7 +117,8 @@ func (n *Node) startComponents(ctx context.Context) (err error) {
 
 	startupRouter := access.NewRouter(n.authenticateStartupRequest)
 	n.startupRouter = startupRouter
-	if err := n.createMember(startupRouter); err != nil {
+	markerPath := n.chooseMarkerPath()
+	if err := n.createMember(startupRouter, markerPath == ""); err != nil {
 		return err
 	}
 	listener, err := transport.Listen(ctx, n.config.Listen)
@@ -136,12 +137,15 @@ func (n *Node) startComponents(ctx context.Context) (err error) {
 		return err
 	}
 	n.deferStop(n.member.Close)
+	if err := n.writeMarker(markerPath); err != nil {
+		return err
+	}
 	// This adds the checksum that release 1 did not write. A node that is refused before this point can still return to that release.
 	_ = n.writeIdentity() // A full disk must not delay the start.
 	return n.startServices(ctx)
 }
 
-func (n *Node) createMember(router *access.Router) (err error) {
+func (n *Node) createMember(router *access.Router, isFormerMember bool) (err error) {
 	config := cluster.Config{
 		Directory:     filepath.Join(n.dataDirectory, "etcd"),
 		ListenAddress: n.config.RaftListen,
@@ -153,6 +157,7 @@ func (n *Node) createMember(router *access.Router) (err error) {
 		Transport: n.transport,
 		Logger:    n.logger,
 
+		IsFormerMember:   isFormerMember,
 		HandleFatalError: n.config.HandleFatalError,
 	}
 	for _, node := range n.config.Nodes {
@@ -166,6 +171,7 @@ func (n *Node) createMember(router *access.Router) (err error) {
 		n.transport.GetMinKeyNumber = n.member.GetMinKeyNumber
 		n.member.RegisterRoutes(router)
 		access.Register(router, forceQuorum, n.forceQuorum)
+		access.Register(router, startEmpty, n.startEmpty)
 	}
 	return err
 }

@@ -33,18 +33,22 @@ func (n *Node) forceQuorum(ctx context.Context, _ protocol.Empty) ([]string, err
 	}
 }
 
-// ForceQuorum overrides the recovery rule of the running node of config, and waits until it serves. It
-// authenticates with the node's own certificate, because no token can be checked without a quorum.
+// ForceQuorum overrides the recovery rule of the running node of config, and waits until it serves.
 func ForceQuorum(ctx context.Context, config Config) (nodeNames []string, err error) {
+	if nodeNames, err = callOwnNode(ctx, config, forceQuorum); err != nil {
+		return nil, fmt.Errorf("override the recovery rule of node %s: %w", config.Name, err)
+	}
+	return nodeNames, nil
+}
+
+// callOwnNode calls the running node of config with its own certificate, because no token can be checked without a quorum.
+func callOwnNode[Response any](ctx context.Context, config Config, route protocol.Route[protocol.Empty, Response]) (response Response, err error) {
 	nodeCredentials, err := credentials.LoadNode(config.directory, config.ClusterID)
 	if err != nil {
-		return nil, err
+		return response, err
 	}
 	pool := newNodePool(nodeCredentials)
 	defer pool.CloseIdleConnections()
 	self, _ := metadata.FindNode(config.listNodes(), config.Name)
-	if nodeNames, err = forceQuorum.Invoke(ctx, transport.RequirePeer(pool, config.Name), self.Endpoint, protocol.Empty{}); err != nil {
-		return nil, fmt.Errorf("override the recovery rule of node %s: %w", config.Name, err)
-	}
-	return nodeNames, nil
+	return route.Invoke(ctx, transport.RequirePeer(pool, config.Name), self.Endpoint, protocol.Empty{})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/dashboard"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
@@ -121,6 +122,9 @@ func (n *Node) dispatchToServices(writer http.ResponseWriter, request *http.Requ
 		_, _ = controller.SetWriteDeadline(time.Unix(0, 0)), controller.SetReadDeadline(time.Unix(0, 0))
 		cancel()
 	})
+	if err != nil && errors.Is(n.member.GetWaitReason(), cluster.ErrEmptyDirectories) {
+		err = cluster.ErrEmptyDirectories
+	}
 	if err != nil && request.URL.Path == "/v2/" && getToken(request) == "" {
 		// Without this challenge, Docker omits its token from all later requests, which may reach other nodes.
 		ocihttp.SetCommonHeaders(writer)

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -106,6 +107,20 @@ func (c *Cluster) LaunchNodes(indexes ...int) (waitUntilServing func()) {
 		defer cancel()
 		require.NoError(c.t, starts.Wait())
 	}
+}
+
+// StartEmpty starts all nodes, which must be stopped and have empty data directories, as a new cluster.
+func (c *Cluster) StartEmpty() {
+	c.t.Helper()
+	indexes := make([]int, len(c.Nodes))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	waitUntilServing := c.LaunchNodes(indexes...)
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) { // It fails until all nodes listen.
+		require.NoError(t, server.StartEmpty(c.t.Context(), c.Configs[0]))
+	}, startTimeout, 10*time.Millisecond)
+	waitUntilServing()
 }
 
 // StopNode stops a node if it is running. Its data directory remains.

@@ -1,0 +1,150 @@
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/transport"
+)
+
+// replaceDataDirectories stops all nodes, gives them empty data directories, and returns the previous ones.
+func replaceDataDirectories(t *testing.T, cluster *servertest.Cluster) (previous []string) {
+	for index := range cluster.Nodes {
+		cluster.StopNode(index)
+		previous = append(previous, cluster.DataDirectories[index])
+		cluster.DataDirectories[index] = t.TempDir()
+	}
+	return previous
+}
+
+// launchWaitingNodes starts nodes that must not serve, and returns a function that stops them.
+func launchWaitingNodes(t *testing.T, cluster *servertest.Cluster, nodeCount int) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var starts sync.WaitGroup
+	for index := range nodeCount {
+		starts.Go(func() {
+			node, err := server.Start(ctx, cluster.Configs[index], cluster.DataDirectories[index], slog.New(slog.DiscardHandler))
+			if !assert.ErrorIs(t, err, context.Canceled, "node %d has served", index) && node != nil {
+				assert.NoError(t, node.Close())
+			}
+		})
+	}
+	stop = func() { cancel(); starts.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+// requireRefusalOfEmptyStart starts all nodes, and stops them once each has told a client why it does not serve.
+func requireRefusalOfEmptyStart(t *testing.T, cluster *servertest.Cluster) {
+	defer launchWaitingNodes(t, cluster, len(cluster.Nodes))()
+	tlsConfig := transport.NewTLSConfig()
+	tlsConfig.RootCAs = cluster.Roots
+	roundTripper := transport.NewTransport(tlsConfig)
+	defer roundTripper.CloseIdleConnections()
+	for _, endpoint := range cluster.Endpoints {
+		require.EventuallyWithT(t, func(collector *assert.CollectT) {
+			_, err := server.GetReadiness.Invoke(t.Context(), roundTripper, endpoint, protocol.Empty{})
+			require.ErrorContains(collector, err, "wisp registry start-empty")
+		}, time.Minute, 10*time.Millisecond)
+	}
+}
+
+func removeNodeFiles(t *testing.T, cluster *servertest.Cluster, index int, pattern string) {
+	paths, err := filepath.Glob(filepath.Join(filepath.Dir(cluster.Directory.ConfigPath(cluster.Configs[index].Name)), pattern))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	require.NoError(t, os.Remove(paths[0]))
+}
+
+func TestFormerMembersFormNoNewCluster(t *testing.T) {
+	t.Parallel()
+	changes := map[string]func(t *testing.T, cluster *servertest.Cluster, index int){
+		"unchanged directories": func(*testing.T, *servertest.Cluster, int) {},
+		"directories of release 3": func(t *testing.T, cluster *servertest.Cluster, index int) {
+			removeNodeFiles(t, cluster, index, "first-start-*.used")
+			removeNodeFiles(t, cluster, index, "first-start-permit")
+		},
+		"new copies of all directories but the last": func(t *testing.T, cluster *servertest.Cluster, index int) {
+			if index < len(cluster.Nodes)-1 {
+				removeNodeFiles(t, cluster, index, "first-start-*.used")
+			}
+		},
+	}
+	for name, change := range changes {
+		for _, nodeCount := range []int{1, 3} {
+			t.Run(fmt.Sprint(name, " of ", nodeCount), func(t *testing.T) {
+				t.Parallel()
+				cluster := servertest.Start(t, nodeCount)
+				token := cluster.CreateToken(protocol.ScopePull, "")
+				mounted := replaceDataDirectories(t, cluster)
+				for index := range nodeCount {
+					change(t, cluster, index)
+				}
+				requireRefusalOfEmptyStart(t, cluster)
+
+				cluster.DataDirectories = mounted
+				cluster.StartStoppedNodes()
+				servertest.CallRoute(t, cluster.NewClient(token), protocol.GetTrust, protocol.Empty{})
+			})
+		}
+	}
+}
+
+func TestEmptyStartAppliesOnce(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 3)
+	cluster.CreateToken(protocol.ScopePull, "")
+	replaceDataDirectories(t, cluster)
+	cluster.StartEmpty()
+	require.Len(t, servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.ListTokens, protocol.Empty{}), 1)
+
+	replaceDataDirectories(t, cluster)
+	requireRefusalOfEmptyStart(t, cluster)
+}
+
+func TestEmptyStartNeedsAllNodesWithoutMetadata(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 3)
+	requireFailure := func(expected string) {
+		require.EventuallyWithT(t, func(collector *assert.CollectT) {
+			require.ErrorContains(collector, server.StartEmpty(t.Context(), cluster.Configs[0]), expected)
+		}, time.Minute, 10*time.Millisecond)
+	}
+	requireFailure("has metadata")
+
+	mounted := replaceDataDirectories(t, cluster)
+	stop := launchWaitingNodes(t, cluster, 2)
+	requireFailure("no answer from node3")
+	stop()
+
+	cluster.DataDirectories[2] = mounted[2]
+	launchWaitingNodes(t, cluster, 3)
+	requireFailure("node node3 has metadata")
+}
+
+func TestMarkerIsNeverInsideTheDataDirectory(t *testing.T) {
+	t.Parallel()
+	cluster, markerDirectory := servertest.New(t, 1), t.TempDir()
+	link := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(cluster.DataDirectories[0], link))
+	cluster.Configs[0].MarkerDirectories = []string{filepath.Join(link, "markers"), markerDirectory}
+	cluster.StartStoppedNodes()
+
+	entries, err := os.ReadDir(markerDirectory)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+	replaceDataDirectories(t, cluster)
+	requireRefusalOfEmptyStart(t, cluster)
+}
