@@ -159,7 +159,7 @@ func (s *BackupStore) executeRestoreStep(ctx context.Context, state restoreState
 		}
 		state.Uptime = max(uptime, kv.FindValue[time.Duration](step.Records, "uptime/"+uptimeKey))
 		writes = append(writes, s.restores.Delete(activeRestoreKey), s.startHold()) // A node of release 3 may have begun the restore.
-		writes = append(writes, s.store.Format.resetConversions()) // The snapshot may have any earlier format.
+		writes = append(writes, s.store.Format.resetConversions())                  // The snapshot may have any earlier format.
 	}
 	_, err := s.db.Commit(ctx, kv.Transaction{Then: append(writes, s.restores.Put(restoreStateKey, state))})
 	return err
