@@ -16,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
 	"github.com/wisp-registry/wisp/internal/registry/server"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func (c *clusterProcess) createBackup(directory string) (result backup.Result) {
@@ -36,6 +37,26 @@ func (c *clusterProcess) replaceCluster(source server.ClusterDirectory) {
 	c.Nodes = c.Nodes[:1]
 	c.Nodes[0].Command = []string{c.Nodes[0].Command[0], "registry", "serve", "--config", directory.ConfigPath("new"), "--data-dir", c.t.TempDir()}
 	c.startAllNodes()
+}
+
+// startEmpty starts all nodes, which must be stopped and have empty data directories, as a new cluster.
+func (c *clusterProcess) startEmpty() {
+	for _, node := range c.Nodes {
+		c.startNode(node)
+	}
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) { // It fails until all nodes listen.
+		_, err := c.runWisp("registry", "start-empty", "--config", getConfigPath(c.Nodes[0]))
+		require.NoError(t, err)
+	}, waitTimeout, pollInterval)
+	c.waitUntilHealthy()
+}
+
+func TestRestoreIntoNodesOfRelease3IsRefused(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startReleaseCluster(t, testenv.BuildRelease3(t), 1), t.TempDir()
+	cluster.requireSuccess("backup", "create", directory)
+	cluster.executable = ""
+	cluster.requireFailure("upgrade all nodes first", "backup", "restore", directory)
 }
 
 func TestRobotsContinueAfterRestore(t *testing.T) {

@@ -68,8 +68,9 @@ func TestClusterWithAnExternalEtcdMigratesByABackup(t *testing.T) {
 		require.NoError(t, errors.Join(os.WriteFile(getConfigPath(node), embeddedConfigs[node.Name], 0o600), os.RemoveAll(node.DataDirectory)))
 	}
 	cluster.executable = ""
-	cluster.startAllNodes()
+	cluster.startEmpty()
 	cluster.requireSuccess("backup", "restore", backupDirectory)
+	cluster.requireSuccess("backup", "confirm")
 	cluster.requireSuccess("token", "confirm", "--all")
 
 	cluster.requireSuccess("fsck")

@@ -115,6 +115,7 @@ func TestRemovedNodeCannotSignTags(t *testing.T) {
 	require.NoError(t, err)
 	cluster.startAllNodes()
 	cluster.requireSuccess("backup", "restore", backupDirectory)
+	cluster.requireSuccess("backup", "confirm")
 	testenv.WaitUntil(t, func() bool { return !cluster.canSignTags(directory, "node1") })
 	waitForImage(cluster.pushFile("four", "app:stable"), robots...)
 }

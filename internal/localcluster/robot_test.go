@@ -262,12 +262,7 @@ func TestPeersExcludeRobotThatIsRevokedByName(t *testing.T) {
 func (c *clusterProcess) restoreOnEmptyDisk(backupDirectory string) {
 	c.stopAllNodes()
 	require.NoError(c.t, os.RemoveAll(c.Nodes[0].DataDirectory))
-	node := c.Nodes[0]
-	c.startNode(node)
-	require.EventuallyWithT(c.t, func(t *assert.CollectT) { // It fails until the node listens.
-		_, err := c.runWisp("registry", "start-empty", "--config", node.Command[slices.Index(node.Command, "--config")+1])
-		require.NoError(t, err)
-	}, waitTimeout, pollInterval)
+	c.startEmpty()
 	c.requireSuccess("backup", "restore", backupDirectory)
 	c.requireSuccess("backup", "confirm")
 }

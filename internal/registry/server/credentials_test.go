@@ -127,7 +127,7 @@ func TestRobotKeepsItsPatternsThroughARestore(t *testing.T) {
 	// The same keys with empty data directories are a restore of a backup that precedes the enrollment.
 	cluster.StopNode(0)
 	cluster.DataDirectories[0] = t.TempDir()
-	cluster.StartStoppedNodes()
+	cluster.StartEmpty()
 	require.NoError(t, cluster.Nodes[0].Metadata.Counters.AdvanceCounters(t.Context(), 1000))
 	require.NoError(t, renewIdentity(t, cluster, key, enrollment))
 

@@ -47,7 +47,7 @@ func TestDiskOfAnotherHistoryNeitherReplacesNorIsReplaced(t *testing.T) {
 	earlier := cluster.DataDirectories
 	cluster.DataDirectories = []string{t.TempDir(), t.TempDir(), t.TempDir()}
 	defer stopNodes(cluster, 0, 1, 2)
-	cluster.StartStoppedNodes()
+	cluster.StartEmpty()
 	createTag(t, cluster)
 	require.EqualValues(t, 2, advanceTag(t, registry))
 	stopNodes(cluster, 0, 1, 2)
