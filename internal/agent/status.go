@@ -86,11 +86,11 @@ func (s *Status) addReference(name string, reference store.ReferenceStatus) erro
 	return err
 }
 
-// findFailure returns the stall reason that the site reports for this robot, which includes a failed activation.
+// findFailure returns the stall reason that the site reports for this robot, which includes a failed activation, or else a runtime failure.
 func (s Status) findFailure() string {
 	failure := s.StallReason
 	for _, image := range s.Images {
-		failure = cmp.Or(failure, image.HealthFailure)
+		failure = cmp.Or(failure, image.HealthFailure, s.RuntimeFailures[image.Reference.String()])
 	}
 	return failure
 }

@@ -11,6 +11,6 @@ The agent selects the one with the manifest of one of its imports. Before the fi
 
 **Cost.** One scan of `/proc` for each import and tag change.
 
-**Open.** An agent that cannot see containerd's directory still uses Docker's, and lacks the fixes of saved archives and tag moves.
+**Closed.** An agent that cannot see containerd's directory imports nothing, and two flags name it: see [the verification of imports](../runtime-copies.md).
 
-**Tests.** `TestContainerdStoreKeepsMinFreeOnContainerdsDisk`, `TestKnownIssueContainerdStoreIgnoresMinFreeInAHiddenDirectory`.
+**Tests.** `TestContainerdStoreKeepsMinFreeOnContainerdsDisk`, `TestHiddenContainerdStoreGetsNoImportUntilItsDirectoryIsSet`.

@@ -11,4 +11,7 @@ If that load fails twice, as on a full disk without a reserve, it uses the tag e
 
 **Cost.** A move writes a blob of 16 KiB, which containerd collects.
 
-**Tests.** `TestContainerdStoreMovesATagWithoutDeletingIt`, `TestContainerdStoreRollsBackOnAFullDisk`. `TestKnownIssueContainerdStoreDeletesATagIfALoadFails` shows the case that remains open.
+**Tests.** `TestContainerdStoreMovesATagWithoutDeletingIt`, `TestContainerdStoreRollsBackOnAFullDisk`.
+
+**Closed.** Records are now updated through containerd's API, without a load or a fallback (`TestContainerdStoreMovesATagWithoutALoad`,
+`TestContainerdStoreKeepsAUsersImageThatLosesItsOnlyTag`): see [the verification of imports](../runtime-copies.md).

@@ -12,8 +12,7 @@ The first version had no such condition, and a second tester (a model) saw that 
 
 **Cost.** containerd keeps each layer's uncompressed archive, so an import permanently takes twice its size. It formerly did so until the base's own image was removed.
 
-**Open.** An import of release 2 stays as it is until an update has room for a new base. Waiting for that room would stop the robot's updates, and the blob cannot be
-rebuilt, because its salt was not recorded.
+**Closed.** The agent replaces an import of release 2 as soon as a new base fits, without an update. That it needs this space is inherent: see [the verification of imports](../runtime-copies.md).
 
 **Tests.** `TestContainerdStoreSavesAnUpdateWithItsBase`, `TestContainerdStoreReplacesABaseWithoutABlob`, `TestContainerdStoreReplacesNoBaseWithTheSpaceOfAnotherImage`,
-`TestKnownIssueContainerdStoreKeepsABaseWithoutABlobOnASmallDisk`.
+`TestContainerdStoreRestoresTheBlobOfABaseOnceItFits`.

@@ -11,7 +11,6 @@ So the whole image counted as inexact.
 
 **Cost.** One walk of their directories for each import of release 2.
 
-**Open.** A directory that has a default ACL in another image is rewritten too, so an update waits for that space (acl-scan-blocks-containerd-store-updates, from another tester).
-No fix was written: an update without the rewrite could leave a root-only file readable. Snapshotters with another layout than overlayfs's still need a new base.
+**Closed.** That scan also counted the default ACLs of other images. It was replaced by [the verification of imports](../runtime-copies.md), which reads only the image's own snapshots.
 
-**Tests.** `TestContainerdStoreRepairsAnUpdateOfRelease2WithAThinLayer`, `TestKnownIssueContainerdStoreCountsTheDefaultACLOfAnotherImage`.
+**Tests.** `TestContainerdStoreRepairsAnUpdateOfRelease2WithAThinLayer`, `TestContainerdStoreIgnoresTheDefaultACLOfAnotherImage`.

@@ -111,19 +111,35 @@ func (i *Importer) importAll(ctx context.Context, pointers map[string]store.Name
 }
 
 // checkContainers reports each running container of a corrupt image, because no repair changes an existing container.
+// Once the image is repaired, it has the activation hook run again, which normally replaces the container.
 func (i *Importer) checkContainers(ctx context.Context, pointers map[string]store.NamedPointer, failures failureMap) error {
 	corruptImages := i.state.Load().CorruptImages
 	if len(corruptImages) == 0 {
 		return nil
 	}
 	containers, err := i.engine.listRunningContainers(ctx)
+	repairFailures, needsRestart := maps.Clone(failures), map[string]bool{}
 	for _, container := range containers {
-		if name, found := corruptImages[container.ImageID]; found {
-			failure := fmt.Errorf("the container %.12s runs a damaged copy of %s: create it again", container.ID, formatName(name))
-			err = errors.Join(err, failures.addFailure(cmp.Or(pointers[name].Owner, name), failure))
+		name, found := corruptImages[container.ImageID]
+		if !found {
+			continue
+		}
+		owner := cmp.Or(pointers[name].Owner, name)
+		if repairFailures[owner] == nil {
+			_, wasRequested := i.restartedImages.LoadOrStore(container.ImageID, true)
+			needsRestart[owner] = needsRestart[owner] || !wasRequested
+		}
+		failure := fmt.Errorf("the container %.12s runs a damaged copy of %s: create it again", container.ID, formatName(name))
+		err = errors.Join(err, failures.addFailure(owner, failure))
+	}
+
+	statuses, listErr := i.config.Store.ListReferences()
+	for reference, status := range statuses {
+		if needsRestart[reference] {
+			err = errors.Join(err, i.config.Store.RestartSteps(status.Activation))
 		}
 	}
-	return err
+	return errors.Join(err, listErr)
 }
 
 // ListFailures returns, by reference, why the engine does not start its ready or active image as the store has it.

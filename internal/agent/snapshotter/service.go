@@ -33,6 +33,7 @@ const (
 	// pluginName is the snapshotter's name in containerd's proxy_plugins table.
 	pluginName          = "wisp"
 	pollInterval        = time.Second
+	pollsPerDockerCheck = 5
 	maxSocketPathLength = 107
 	// refreshTimeout limits how long a hung containerd delays the end of an update.
 	refreshTimeout = 2 * time.Second
@@ -62,7 +63,9 @@ type Service struct {
 	measuredImages    map[string]measuredImage
 	// needsAnnouncement requests announceRecords.
 	needsAnnouncement atomic.Bool
-	latestPoll        atomic.Pointer[pollResult]
+	// docker is nil outside of dockerNamespace.
+	docker     *dockerMonitor
+	latestPoll atomic.Pointer[pollResult]
 }
 
 // Start serves the snapshotter of dataDirectory, whose lock the caller must hold. containerd may start later.
@@ -89,6 +92,9 @@ func Start(ctx context.Context, dataDirectory string, options Options, followed 
 	listener, err := listenOnSocket(filepath.Join(directory, "snapshotter.sock"))
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
+	}
+	if options.Namespace == dockerNamespace {
+		s.docker = newDockerMonitor(ctx, s.snapshotter, options.Address)
 	}
 	if err := s.snapshotter.updateRetainedVersions(ctx); err != nil {
 		logger.Warn("release the versions of removed snapshots", "error", err)
@@ -136,9 +142,9 @@ func listenOnSocket(path string) (net.Listener, error) {
 
 // followActiveImages logs a failure only when it differs from the previous result.
 func (s *Service) followActiveImages(ctx context.Context, logger *slog.Logger) {
-	var previousErr error
+	var previousErr, dockerErr error
 	s.needsAnnouncement.Store(true)
-	for {
+	for pollCount := 0; ; pollCount++ {
 		done := make(chan struct{})
 		select {
 		case <-ctx.Done():
@@ -149,8 +155,14 @@ func (s *Service) followActiveImages(ctx context.Context, logger *slog.Logger) {
 
 		result := pollResult{referenceErrs: map[string]error{}}
 		_, err := s.registerImages(ctx, func(target) bool { return true }, result.referenceErrs)
-		if s.options.Namespace == criNamespace {
+		switch s.options.Namespace {
+		case criNamespace:
 			result.commonErr = s.checkCRISnapshotter(ctx)
+		case dockerNamespace:
+			if pollCount%pollsPerDockerCheck == 0 {
+				dockerErr = s.docker.checkProcesses()
+			}
+			result.commonErr = dockerErr
 		}
 		result.endTime = time.Now()
 		s.latestPoll.Store(&result)
@@ -199,5 +211,8 @@ func (s *Service) Close() error {
 	s.cancel()
 	s.server.Stop()
 	s.tasks.Wait()
+	if s.docker != nil {
+		_ = s.docker.checkProcesses() // It records a daemon that has just started.
+	}
 	return errors.Join(s.containerd.Close(), s.snapshotter.Close())
 }

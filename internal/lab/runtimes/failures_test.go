@@ -1,9 +1,13 @@
 package runtimes_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	imagesapi "github.com/containerd/containerd/api/services/images/v1"
@@ -90,4 +94,43 @@ func TestKubeletCanMeasureButNotCollectTheImages(t *testing.T) {
 		require.NoError(t, err)
 		require.DirExists(t, response.GetImageFilesystems()[0].GetFsId().GetMountpoint()+"/snapshots")
 	})
+}
+
+func TestRobotIsBehindWhileADockerThatStartedWithoutTheAgentRuns(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	// Other tests run Docker too, so only this test's processes see the directory of containerd's socket.
+	holder := f.startDaemon("unshare", "--mount", "--propagation", "slave", "sh", "-c", "mount --mkdir -t tmpfs tmpfs private && echo ready >mounted && exec sleep 600")
+	f.waitForOutput("ready", "cat", "mounted")
+	enter := []string{"nsenter", "--mount", "--target", fmt.Sprint(holder.Process.Pid), "--wd"}
+	f.runProgram("cp", "/bin/sleep", "dockerd")
+	f.prefixes["dockerd"] = slices.Concat(enter, []string{"./dockerd", "600"})
+	f.runProgram("nsenter", append(enter[1:], "ln", "--symbolic", "../containerd.sock", "private/containerd.sock")...)
+	f.prefixes["agent"] = slices.Concat(enter, f.prefixes["wisp"], []string{
+		"agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "error",
+		"--containerd-address", f.directory + "/private/containerd.sock", "--containerd-namespace", "moby",
+	})
+	stopAgent := func(agent *exec.Cmd) {
+		require.NoError(t, errors.Join(agent.Process.Signal(syscall.SIGTERM), agent.Wait()))
+	}
+
+	f.startDaemon("containerd")
+	agent, docker := f.startDaemon("agent"), f.startDaemon("dockerd")
+	f.pushTree(reference, "first")
+	f.requireUpToDate()
+	f.runProgram("ctr", "--namespace", "moby", "snapshots", "--snapshotter", "wisp", "prepare", "container")
+	stopAgent(agent)
+	agent = f.startDaemon("agent")
+	f.pushTree(reference, "second")
+	f.requireUpToDate()
+
+	stopAgent(agent)
+	killDaemon(docker)
+	docker = f.startDaemon("dockerd")
+	f.waitForOutput("dockerd", "cat", fmt.Sprintf("/proc/%d/comm", docker.Process.Pid))
+	f.startDaemon("agent")
+	f.requireBehind("restart Docker")
+	killDaemon(docker)
+	f.startDaemon("dockerd")
+	f.requireUpToDate()
 }

@@ -271,3 +271,21 @@ func TestVerifyCommandRepairsAnImportWithOrWithoutAnAgent(t *testing.T) {
 		require.Error(t, e.newCommand("wisp", "verify").Run(), "an unreachable engine counts as verified")
 	})
 }
+
+func TestHookReplacesTheContainerOfACorruptImportAfterABoot(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startEngine("docker")
+	client := strings.Join(e.prefixes["docker"], " ")
+	hook := client + " rm --force app; " + client + " run --detach --name app --network none --stop-signal KILL " + containerdName + " /bin/busybox sleep 600"
+	arguments := []string{"agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "error", "--docker-address", e.socketPath, "--on-activate", hook}
+	agent := e.startDaemon("wisp", arguments...)
+	e.pushTree(reference, "first")
+	e.requireUpToDate()
+	killDaemon(agent)
+
+	flipByte(t, e.findLayerFile("version"))
+	e.newImporterAfterBoot(e.socketPath)
+	e.startDaemon("wisp", arguments...)
+	e.waitForOutput("first", "docker", "exec", "app", "/bin/busybox", "cat", "/version")
+	e.requireUpToDate()
+}
