@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strings"
 
+	imagesapi "github.com/containerd/containerd/api/services/images/v1"
+	namespacesapi "github.com/containerd/containerd/api/services/namespaces/v1"
 	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -24,6 +26,7 @@ import (
 
 const (
 	defaultContainerdDirectory = "/var/lib/containerd"
+	namespaceHeader            = "containerd-namespace"
 	containerdBlobPath         = "io.containerd.content.v1.content/blobs/sha256"
 )
 
@@ -37,12 +40,14 @@ type ContainerdStore struct {
 	Directory string `json:"directory,omitempty"`
 	// Address is the path of containerd's socket.
 	Address string `json:"address,omitempty"`
+	// namespace is Docker's. It is known if Address is.
+	namespace string
 }
 
-// findContainerdStore fills the empty fields of configured, because Docker's API names neither. The directory is the one that
-// has the manifest of an import, and stays empty if none does. imageIDs is the result of listTags. An ID is the digest of
-// that manifest, and its salt makes it unique.
-func findContainerdStore(configured ContainerdStore, imageIDs map[string]string) ContainerdStore {
+// findContainerdStore fills the empty fields of configured, because Docker's API names none. The directory and the namespace
+// are those that have the manifest of an import. imageIDs is the result of listTags. An ID is the digest of that manifest,
+// and its salt makes it unique.
+func findContainerdStore(ctx context.Context, configured ContainerdStore, imageIDs map[string]string) (ContainerdStore, error) {
 	processes, directories := listContainerdProcesses(), []string{configured.Directory}
 	if configured.Directory == "" {
 		directories = []string{defaultContainerdDirectory}
@@ -52,23 +57,47 @@ func findContainerdStore(configured ContainerdStore, imageIDs map[string]string)
 	}
 
 	for _, directory := range directories {
-		if found := (ContainerdStore{directory, configured.Address}); found.hasImport(imageIDs) {
-			if index := slices.IndexFunc(processes, found.isServedBy); found.Address == "" && index >= 0 {
-				found.Address = processes[index].findSocket()
-			}
-			return found
+		found := ContainerdStore{Directory: directory, Address: configured.Address}
+		imageID := found.findImport(imageIDs)
+		if imageID == "" {
+			continue
 		}
+		if index := slices.IndexFunc(processes, found.isServedBy); found.Address == "" && index >= 0 {
+			found.Address = processes[index].findSocket()
+		}
+		var err error
+		if found.Address != "" {
+			found.namespace, err = found.findNamespace(ctx, imageID)
+		}
+		return found, err
 	}
-	return ContainerdStore{}
+	return ContainerdStore{}, nil
 }
 
-func (c ContainerdStore) hasImport(imageIDs map[string]string) bool {
+// findImport returns the ID of an import whose manifest c has, or "".
+func (c ContainerdStore) findImport(imageIDs map[string]string) string {
 	for name, imageID := range imageIDs {
 		if strings.HasPrefix(name, holdingRepository+":") && c.getBlobSize(imageID) > 0 {
-			return true
+			return imageID
 		}
 	}
-	return false
+	return ""
+}
+
+// findNamespace returns the namespace that has imageID. It is moby unless Docker is configured otherwise.
+func (c ContainerdStore) findNamespace(ctx context.Context, imageID string) (name string, err error) {
+	err = c.callAPI(ctx, func(ctx context.Context, connection *grpc.ClientConn) error {
+		response, err := namespacesapi.NewNamespacesClient(connection).List(ctx, &namespacesapi.ListNamespacesRequest{})
+		for _, namespace := range response.GetNamespaces() {
+			ctx := metadata.NewOutgoingContext(ctx, metadata.Pairs(namespaceHeader, namespace.GetName()))
+			if _, err := findTarget(ctx, imagesapi.NewImagesClient(connection), imageID); err == nil {
+				name = namespace.GetName()
+				return nil
+			}
+		}
+		return errors.Join(fmt.Errorf("%w: the containerd at %s lists no image %s", ErrStoreHidden, c.Address, imageID), err)
+	})
+	return name, err
 }
 
 func (c ContainerdStore) isServedBy(process containerdProcess) bool {
@@ -117,7 +146,7 @@ func (c ContainerdStore) callAPI(ctx context.Context, call func(context.Context,
 		return err
 	}
 	defer connection.Close()
-	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, "containerd-namespace", "moby"), responseTimeout)
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, namespaceHeader, c.namespace), responseTimeout)
 	defer cancel()
 	return call(ctx, connection)
 }

@@ -70,7 +70,7 @@ func findTarget(ctx context.Context, client imagesapi.ImagesClient, imageID stri
 		return nil, err
 	}
 	if len(response.GetImages()) == 0 {
-		return nil, fmt.Errorf("containerd has no record of the image %q in the namespace moby", imageID)
+		return nil, fmt.Errorf("containerd has no record of the image %q", imageID)
 	}
 	return response.GetImages()[0].GetTarget(), nil
 }

@@ -247,7 +247,9 @@ func (e engine) getStorage(ctx context.Context) (result storage, err error) {
 		return result, err
 	}
 	imageIDs, err := e.listTags(ctx)
-	result.containerd = findContainerdStore(e.containerd, imageIDs)
+	if err == nil {
+		result.containerd, err = findContainerdStore(ctx, e.containerd, imageIDs)
+	}
 	return result, err
 }
 

@@ -26,9 +26,14 @@ func addDockerNamespace(ctx context.Context) context.Context {
 // startContainerdStore starts containerd and an engine that keeps its images there: Docker with -containerd-store,
 // and otherwise a dockerMock.
 func (f *fixture) startContainerdStore() *engine {
+	return f.startContainerdStoreIn("moby")
+}
+
+// startContainerdStoreIn is startContainerdStore for a namespace of containerd. Any other than moby gets a dockerMock.
+func (f *fixture) startContainerdStoreIn(namespace string) *engine {
 	f.startDaemon("containerd")
-	f.prefixes["docker ctr"] = []string{"ctr", "--address", f.directory + "/containerd.sock", "--namespace", "moby"}
-	if *hasContainerdStore {
+	f.prefixes["docker ctr"] = []string{"ctr", "--address", f.directory + "/containerd.sock", "--namespace", namespace}
+	if *hasContainerdStore && namespace == "moby" {
 		e := f.startDockerOnContainerd("overlayfs")
 		f.prefixes["docker save"] = slices.Concat(f.prefixes["docker"], []string{"save", "--output"})
 		return e
@@ -38,7 +43,7 @@ func (f *fixture) startContainerdStore() *engine {
 	require.NoError(f.t, os.MkdirAll(f.directory+"/docker", 0o700))
 	listener, err := net.Listen("unix", f.directory+"/docker.sock")
 	require.NoError(f.t, err)
-	server := &http.Server{Handler: dockerMock{f, imagesapi.NewImagesClient(f.dialContainerd())}}
+	server := &http.Server{Handler: dockerMock{f, imagesapi.NewImagesClient(f.dialContainerd()), namespace}}
 	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
 	f.t.Cleanup(func() { require.NoError(f.t, server.Close()) })
 	return &engine{fixture: f, name: "docker", socketPath: listener.Addr().String()}
@@ -48,11 +53,12 @@ func (f *fixture) startContainerdStore() *engine {
 // exports archives with the same library.
 type dockerMock struct {
 	*fixture
-	images imagesapi.ImagesClient
+	images    imagesapi.ImagesClient
+	namespace string
 }
 
 func (m dockerMock) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	result, err := m.handleRequest(addDockerNamespace(request.Context()), request)
+	result, err := m.handleRequest(metadata.AppendToOutgoingContext(request.Context(), "containerd-namespace", m.namespace), request)
 	if err == nil {
 		err = json.NewEncoder(response).Encode(result)
 	}

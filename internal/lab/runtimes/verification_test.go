@@ -289,3 +289,30 @@ func TestHookReplacesTheContainerOfACorruptImportAfterABoot(t *testing.T) {
 	e.waitForOutput("first", "docker", "exec", "app", "/bin/busybox", "cat", "/version")
 	e.requireUpToDate()
 }
+
+func TestContainerdStoreIsFoundInAnotherNamespace(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startContainerdStoreIn("moby-100000.100000")
+	importer := e.newImporter(e.socketPath)
+	e.importVersions(importer, "build-1", "build-2")
+	e.requireSavedImage("build-2", 2)
+	repairedCount, err := importer.VerifyImages(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, repairedCount)
+}
+
+// The engine unpacks below a directory with a default ACL, so every file has an ACL that its image lacks.
+func TestAttributeThatTheEngineChangesIsNoDamage(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.runProgram("mkdir", "docker")
+	require.NoError(t, unix.Setxattr(f.directory+"/docker", "system.posix_acl_default", []byte(acl), 0))
+	e := f.startEngine("docker")
+	importer := e.newImporter(e.socketPath)
+	e.importVersions(importer, "first")
+	_, err := unix.Getxattr(e.findLayerFile("version"), "system.posix_acl_access", nil)
+	require.NoError(t, err)
+	repairedCount, err := importer.VerifyImages(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, repairedCount)
+}
