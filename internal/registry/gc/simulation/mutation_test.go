@@ -26,7 +26,7 @@ var mutations = map[string]struct{ path, original, replacement string }{
 	"unreadable page aborts the collection":        {"gc/mark.go", "return m.versions.Walk(ctx, versions...)", "_ = m.versions.Walk(ctx, versions...)\nreturn nil"},
 	"chunks are marked":                            {"gc/mark.go", "m.marks[chunk] |= flag", "_ = chunk"},
 	"state change compares the revision":           {"packstore/catalog/catalog.go", "transaction.If = append(transaction.If, c.table.IfUnchanged(record))", ""},
-	"registration and repair compare the revision": {"packstore/catalog/catalog.go", "[]metadata.Condition{c.table.IfUnchanged(previous)}", "nil"},
+	"registration and repair compare the revision": {"packstore/catalog/catalog.go", "[]kv.Condition{c.table.IfUnchanged(previous)}", "nil"},
 	"retention compares the version revision":      {"gc/roots.go", "transaction.If = append(transaction.If, table.IfUnchanged(record))", ""},
 	"write quorum":                                 {"packstore/cluster.go", "writeQuorum       = 2", "writeQuorum = 1"},
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -61,7 +62,9 @@ func runSchedule(t *testing.T, seed uint64, images *workload) {
 	// Shared reads outlive their callers until their own timeout, and the bubble must outlive them.
 	t.Cleanup(func() { time.Sleep(time.Minute) })
 	s := newSimulation(t, seed, images, 3+int(seed%2))
-	_, err := s.nodes[0].Load().collector.SetPolicy(t.Context(), protocol.RetentionPolicy{Pattern: "*", KeepLast: uint32(seed / 2 % 2)})
+	_, err := kv.NewTable[int](s.nodes[0].Load().metadata.KV, "format").Update(t.Context(), "version", func(int) int { return metadata.FormatVersion })
+	require.NoError(t, err)
+	_, err = s.nodes[0].Load().collector.SetPolicy(t.Context(), protocol.RetentionPolicy{Pattern: "*", KeepLast: uint32(seed / 2 % 2)})
 	require.NoError(t, err)
 	s.summarizeOnEachNode()
 
