@@ -46,12 +46,12 @@ func (f *largeFleet) reportSiteVersions(tag protocol.Reference, robots []metadat
 		reporter.HandleMessage(protocol.LeaderMessage{Status: []protocol.StatusGroup{group}})
 	}
 	for {
+		time.Sleep(5 * time.Second)
 		status, err := service.GetStatus(f.Context(), protocol.FleetQuery{})
 		require.NoError(f, err)
 		if len(status.Tags) > 0 && status.Tags[0].UpToDateCount == len(robots) {
 			return
 		}
-		time.Sleep(time.Second)
 	}
 }
 

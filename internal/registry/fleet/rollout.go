@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/batch"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -29,10 +30,7 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 		s.waitForCurrentReports(ctx, request)
 	}
 	return s.store.Tags.ChangeRollout(ctx, request, func(event *protocol.TagEvent, state *rollout.State, source object.Digest) error {
-		fleet, err := s.describeFleet(ctx, request.Tag)
-		if err == nil && request.Action != protocol.RolloutUnpin { // A site that no longer exists can be unpinned.
-			fleet.Sites, err = s.listSites(ctx, request.Sites...)
-		}
+		fleet, err := s.describeFleetForCommand(ctx, request, event.Rollout)
 		if err != nil {
 			return err
 		}
@@ -40,11 +38,56 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 	}, guard.SelectGuards(request.IsForced)...)
 }
 
+// describeFleetForCommand checks the sites that request names, and reads only what deciding it needs.
+func (s *Service) describeFleetForCommand(ctx context.Context, request protocol.RolloutChange, current protocol.Rollout) (rollout.Fleet, error) {
+	fleet, err := s.describeFleet(ctx, request.Tag)
+	if err != nil || request.Action == protocol.RolloutUnpin { // A site that no longer exists can be unpinned.
+		return fleet, err
+	}
+	selectsByPercent := request.Percent > 0 && request.Percent < 100
+	if selectsByPercent || len(request.Sites) > 0 {
+		if fleet.Sites, err = s.listSites(ctx, request.Sites...); err != nil {
+			return fleet, err
+		}
+	}
+	switch {
+	case selectsByPercent:
+		return preloadRobots(fleet, fleet.Sites), nil
+	case request.Action == protocol.RolloutRollBack, request.Action == protocol.RolloutPin:
+		return fleet, nil
+	default:
+		return preloadRobots(fleet, current.Sites), nil
+	}
+}
+
+// preloadRobots returns fleet with a snapshot of the robots at sites, which it reads in parallel. A rule reads them several times.
+func preloadRobots(fleet rollout.Fleet, sites []string) rollout.Fleet {
+	listRobots := fleet.ListRobots
+	chunks, _ := batch.MapChunks(sites, sitesPerChunk, func(names []string) (robots [][]rollout.Robot, _ error) {
+		for _, name := range names {
+			robots = append(robots, listRobots(name))
+		}
+		return robots, nil
+	})
+	preloaded := make(map[string][]rollout.Robot, len(sites))
+	for index, robots := range slices.Concat(chunks...) {
+		preloaded[sites[index]] = robots
+	}
+	fleet.ListRobots = func(site string) []rollout.Robot {
+		if robots, found := preloaded[site]; found {
+			return robots
+		}
+		return listRobots(site)
+	}
+	return fleet
+}
+
 // describeFleet returns the state of the reports at the call, or a later one. It leaves Sites empty.
 func (s *Service) describeFleet(ctx context.Context, tag protocol.Reference) (rollout.Fleet, error) {
 	listMembers, err := s.syncMembers(ctx)
 	listRobots := func(site string) (robots []rollout.Robot) {
 		members := listMembers(site)
+		robots = make([]rollout.Robot, 0, len(members))
 		for _, robot := range members {
 			robots = append(robots, rollout.Robot{
 				Name: robot.enrollment.Name, KeyID: cmp.Or(robot.enrollment.KeyID, robot.record.KeyID),

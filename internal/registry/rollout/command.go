@@ -20,7 +20,7 @@ type Robot struct {
 
 // Fleet describes the robots for one tag.
 type Fleet struct {
-	// Sites has the sorted names of all sites. Only RolloutStart and RolloutExpand read it.
+	// Sites has the sorted names of all sites. Only a selection by percent reads it.
 	Sites      []string
 	ListRobots func(site string) []Robot
 	// GetLatestKeyID returns the ID of the key that has replaced a robot's key, or its argument.
@@ -104,7 +104,9 @@ func (c Command) expandRollout(event *protocol.TagEvent) error {
 		rollout.Sites = slices.Compact(slices.Sorted(slices.Values(slices.Concat(rollout.Sites, sites))))
 	}
 	addSites(c.Sites)
-	addSites(c.selectByPercent(*rollout))
+	if c.Percent > 0 {
+		addSites(c.selectByPercent(*rollout))
+	}
 	return nil
 }
 
