@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -11,6 +12,8 @@ import (
 const (
 	// release3VersionCount is the number of earlier versions, and of a site's ranks, that release 3 keeps.
 	release3VersionCount = 128
+	// release3MoveCount of those versions are the latest.
+	release3MoveCount = 100
 	// The groups of a table share these numbers of withdrawn versions and ranks, so that the table fits in one record.
 	release3WithdrawalBudget = 40_000
 	release3RankBudget       = 4000
@@ -21,9 +24,16 @@ const (
 // Release3Prefix is the start of a version's digest.
 type Release3Prefix [6]byte
 
-// ListRelease3Versions returns the latest versions that the tag has named, ordered by the first time.
+// ListRelease3Versions returns the latest versions that the tag has named and some pinned older ones, ordered by the first time.
 func (s *State) ListRelease3Versions() (prefixes []Release3Prefix) {
-	for _, version := range keepLast(s.namedVersions, release3VersionCount) {
+	var pinned IndexSet[VersionIndex]
+	for _, site := range s.sites {
+		pinned.addIndex(site.pin)
+	}
+	latest := keepLast(s.namedVersions, release3MoveCount)
+	older := slices.Clone(s.namedVersions[:len(s.namedVersions)-len(latest)])
+	older = slices.DeleteFunc(older, func(version VersionIndex) bool { return !pinned.hasIndex(version) })
+	for _, version := range keepLast(append(older, latest...), release3VersionCount) {
 		prefixes = append(prefixes, Release3Prefix(s.versions[version].digest[:]))
 	}
 	return prefixes

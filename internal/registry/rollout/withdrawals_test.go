@@ -24,6 +24,8 @@ func newTagWithOldPin(t *testing.T, pin int) *testTag {
 
 func TestPinOfANewerVersionDoesNotWithdrawAnOldPin(t *testing.T) {
 	tag := newTagWithOldPin(t, 1)
+	pinned := makeVersion(1)
+	require.Equal(t, Release3Prefix(pinned[:]), tag.state.ListRelease3Versions()[0])
 	tag.runCommand(protocol.RolloutPin, newestBuild-1, 0, "lab")
 	require.Empty(t, tag.state.ListWithdrawals("lab"))
 }
