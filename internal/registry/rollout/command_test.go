@@ -69,6 +69,19 @@ func TestRollbackDoesNotUndoAReturnAndNamesTheCommandThatDoes(t *testing.T) {
 	}
 }
 
+func TestRollbackReleasesNoVersionToASiteFromWhichItIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	tag := newTestTag(t)
+	tag.pushVersion(1)
+	tag.pushVersion(2)
+	tag.runCommand(protocol.RolloutPin, 1, 0, "lab")
+	tag.pushVersion(3)
+	tag.runCommand(protocol.RolloutUnpin, 0, 0, "lab")
+	require.ErrorContains(t, tag.tryCommand(protocol.RolloutRollBack, 0, 0), `was withdrawn from site "lab"`)
+	tag.runCommand(protocol.RolloutPin, 0, 0, "lab")
+	tag.rollBack()
+}
+
 func TestRollbackDoesNotUndoARollbackOfRelease2(t *testing.T) {
 	t.Parallel()
 	tag := newTestTag(t)

@@ -159,7 +159,10 @@ func (m *tagModel) runRandomChange(source int) protocol.RolloutAction {
 func (m *tagModel) applyChange(action protocol.RolloutAction, previous protocol.TagEvent) {
 	if action == protocol.RolloutRollBack && previous.Rollout.Candidate.IsZero() {
 		require.Equal(m, m.versions[len(m.versions)-2], m.event.Version, "the rollback skipped a version: %q", m.trace)
-		require.False(m, m.sites[0].isWithdrawn[m.event.Version], "the rollback released a withdrawn version: %q", m.trace)
+		for _, site := range m.sites {
+			isReleased := site.isWithdrawn[m.event.Version] && m.event.Rollout.Pins[site.name].IsZero()
+			require.False(m, isReleased, "the rollback released a withdrawn version to site %q: %q", site.name, m.trace)
+		}
 	}
 	if index := slices.Index(m.versions, m.event.Version); index >= 0 {
 		m.versions = m.versions[:index]

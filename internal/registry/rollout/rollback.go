@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -48,10 +49,13 @@ func (s *State) findRollbackTarget(tag protocol.Reference) (object.Digest, error
 
 	target := s.versions[latest.replaced]
 	wasReturn := len(s.moves) < 2 || s.moves[len(s.moves)-2].version != latest.replaced
+	site, isWithdrawnFromSite := s.findWithdrawnFollower(target)
 	var reason string
 	switch {
 	case target.isWithdrawn, target.isRolledBackCandidate:
 		reason = "was rolled back"
+	case isWithdrawnFromSite:
+		reason = fmt.Sprintf("was withdrawn from site %q", site)
 	case wasReturn:
 		reason = "is later than its current one"
 	default:
@@ -60,4 +64,14 @@ func (s *State) findRollbackTarget(tag protocol.Reference) (object.Digest, error
 	return object.Digest{}, protocol.Errorf(protocol.CodeConflict,
 		"tag %s has no earlier version to return to, because its previous version %s: to release that again, run 'wisp tag set %s %[1]s'",
 		tag, reason, protocol.Reference{Repository: tag.Repository, Digest: target.digest})
+}
+
+// findWithdrawnFollower returns a site without a pin from which version is withdrawn.
+func (s *State) findWithdrawnFollower(version versionState) (name string, found bool) {
+	for site := range version.exceptions.listIndexes() {
+		if version.isWithdrawnFrom(site) && s.getSite(site).pin == 0 {
+			return s.directory.names[site], true
+		}
+	}
+	return "", false
 }
