@@ -113,7 +113,7 @@ The reviewer was a model that did not write the changes. It read every changed t
 | 044f046: the planner model has `PartialPlans`, and two seeds became plain | Accepted. Those seeds need the model's change, which is the registry's rule. No checker changed | Run with the former model; compared with `findSharedParts` |
 | 76a5bcd: three known issues of Docker's containerd store became plain | Stricter. CI skipped them, and now runs them with a mock of Docker | Each fails if containerd's directory is not found. Not run with Docker |
 | 76a5bcd: the snapshotter's list of images has the fallback record | A changed expectation. The list is still exact | Only read |
-| ab2475d: 128 versions replace eight withdrawals in `TestVersionPrefixesKeepTheLatestElements` and `TestWithdrawalIsRememberedAfterItLeavesTheRecord` | A changed expectation, which is the fix. Every former case remains, and the withdrawal must still leave the record | Run |
+| ab2475d: 128 versions replace eight withdrawals in `TestWithdrawalListKeepsTheLatestVersions` and `TestWithdrawalIsRememberedAfterItLeavesTheRecord` | A changed expectation, which is the fix. Every former case remains, and the withdrawal must still leave the record | Run |
 | 83a6c73: the rotation in `TestRetirementThatARobotProvesCanBeRepeated` waits for the second robot | A changed expectation, which is the fix. The test requires the refusal before that | Run |
 | 83a6c73: `TestRotationIsRefusedOnceARobotProvesNewerKeys` expects the new error message | As strict. It requires the same refusals | Run |
 | 1f69415, c5eab71, 6eacf7c and the others | As strict or stricter. Every former case of the withdrawal table remains | Only read |

@@ -1,4 +1,4 @@
-# A return over more than 100 moves withdraws nothing (open)
+# A return over more than 100 moves withdraws nothing
 
 **Found by** an independent tester (a model), whose part was the cluster, by reading. A test confirmed it.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A tag's metadata lists only its last 100 versions.
 
-**Fix.** None was written. Each push would have to search the tag's whole history, or a new index of it.
+**Fix.** [A tag's log](../tag-log.md) ranks every version that it has named.
 
-**Test.** `TestKnownIssueReturnOverMoreThan100MovesWithdrawsNothing`.
+**Test.** `TestReturnOverAnyNumberOfMovesWithdrawsThemAll`.

@@ -14,4 +14,4 @@ pilot would have withdrawn every build since its start.
 
 **Cost.** 26 bytes for each such override. Sites share 4,000 of them, and each keeps at least one. A version whose rank was dropped, also by a node of release 2, is withdrawn only by a rollback or with its rollout.
 
-**Test.** `TestWithdrawalsFollowTheRuleForRandomHistories` compares 1,000 histories with a model that keeps the whole log. `TestOldHotfixPrecedesLaterVersions`, `TestRecordListsTheVersionsWithdrawnFromItsSite`.
+**Test.** `TestStateAgreesWithTheModelForRandomHistories` compares 1,000 histories with a model that keeps the whole log. `TestOldHotfixPrecedesLaterVersions`, `TestRecordListsTheVersionsWithdrawnFromItsSite`.

@@ -8,4 +8,4 @@
 
 **Fix.** A pin counts as newer only than the versions that the tag had named before it. [A later fix](pin-return-withdraws-nothing.md) has the rule and its cost.
 
-**Test.** `TestRecordListsTheVersionsWithdrawnFromItsSite`, `TestPinOfANewerVersionDoesNotWithdrawAPinFromBeforeTheEarlierVersions`.
+**Test.** `TestRecordListsTheVersionsWithdrawnFromItsSite`, `TestPinOfANewerVersionDoesNotWithdrawAnOldPin`.

@@ -10,7 +10,6 @@
 
 **Cost.** In those cases, a robot that misses the whole second release of such a version does not fall back to it.
 
-**Open.** A robot that missed the rollback's record never learns of it, and one forgets it if release 2 signs its site's pin or candidate. The registry does not reuse the stored list,
-because the old node may have released a listed version again. No fix was written.
+**Second fix.** Nodes of release 2 no longer run beside this release, and [the conversion](../tag-log.md) recovers such withdrawals from the tag's history.
 
-**Test.** `TestWithdrawalIsRememberedAfterANodeOfRelease2HasMovedTheTag`, `TestKnownIssueTagChangeByRelease2DropsTheWithdrawals`.
+**Tests.** `TestWithdrawalIsRememberedAfterARecordThatOmitsIt`, `TestImportRecoversTheWithdrawalsThatRelease2Dropped`.

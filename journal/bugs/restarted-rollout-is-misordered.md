@@ -14,4 +14,4 @@ from a bad build to its candidate. One failed health check then started the bad 
 
 **Cost.** None.
 
-**Test.** `TestRecordListsTheVersionsWithdrawnFromItsSite`, `TestWithdrawalsFollowTheRuleForRandomHistories`.
+**Test.** `TestRecordListsTheVersionsWithdrawnFromItsSite`, `TestStateAgreesWithTheModelForRandomHistories`.

@@ -12,4 +12,6 @@ would select a version which a rollback has withdrawn.
 **Cost.** A new field. Events of earlier releases do not say which command made them, so their returns to an earlier version still
 count as rollbacks; the opposite reading would release withdrawn versions.
 
+**Later.** That rollback released v5, which the push had withdrawn. It is [now refused](../tag-log.md#rollbacks), and still never selects v1.
+
 **Test.** `TestRollbackUndoesTheLatestMoveThatWasNoRollback`.

@@ -17,15 +17,14 @@ withdrawal of each of its images after that has left the list. A range of sequen
 in the robot's state. A robot that misses the whole second release of a version that has left the list still does not fall back to it.
 
 **Regression** (long-rollback-exceeds-record-limit). An independent tester (a model) pinned 1,300 sites one by one, after which a return over 99 versions exceeded etcd's request limit, because each had its own list. The groups of sites now share 40,000 versions
-(`TestLongRollbackFitsInARecordWithManySiteGroups`). Since [a later fix](rollbacks-overflow-tag-record.md), up to 300 groups, and sites in no group, have whole lists; with 1,300, each has the last 25 versions.
+(`TestLongRollbackFitsInARelease3RecordWithManySiteGroups`). Since [a later fix](rollbacks-overflow-tag-record.md), up to 300 groups, and sites in no group, have whole lists; with 1,300, each has the last 25 versions.
 
 **Third fix.** A robot that was offline during nine withdrawals never learned of the first, although the list had room for 119 more versions. The list now keeps 128 versions
 from any number of withdrawals. An old tag's signed record therefore stays at up to 1.7 KB. Groups of sites share 8,000 versions beyond their last eight withdrawals,
 which adds at most 104 KB to the tag's metadata. This raises the limit and does not remove it.
 
-**Open.** A robot that is offline from before a withdrawal until that has left the list never learns of it. If the site's version then fails, it can return to the withdrawn image that it ran
-meanwhile. A record of bounded size cannot list every withdrawal, and distrusting all older images would leave such a robot on the failing one, also if nothing of its own was withdrawn.
+**Fourth fix.** The registry [keeps every withdrawal](../tag-log.md), and a robot that has missed one which its record omits asks about its own images before it returns to any.
 
 **Tests.** `TestRollbackOfNineCandidatesReturnsToTheEarlierImage`, `TestFailedRetryStartsNoneOfNineWithdrawnVersions`, `TestRecordListsEveryVersionOfALargeWithdrawal`,
-`TestWithdrawalIsRememberedAfterItLeavesTheRecord`, `TestRobotThatMissedManyWithdrawalsReturnsToNoneOfThem`, `TestSiteGroupsShareTheSpaceForOlderWithdrawals`,
-`TestKnownIssueRobotThatMissed129WithdrawalsReturnsToTheFirst`.
+`TestWithdrawalIsRememberedAfterItLeavesTheRecord`, `TestRobotThatMissedManyWithdrawalsReturnsToNoneOfThem`, 
+`TestRobotThatWasOfflineDuringManyWithdrawalsReturnsToAVersionThatIsNotWithdrawn`.

@@ -10,4 +10,6 @@
 
 **Cost.** A `tag set` of release 2 to that same version looks equal, and leads to the same refusal.
 
+**Later.** [The conversion](../tag-log.md) reads every unmarked return as a rollback, so one list suffices.
+
 **Test.** `TestRollbackDoesNotUndoARollbackOfRelease2`, which is reduced from that history.

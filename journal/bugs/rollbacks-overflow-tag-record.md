@@ -10,4 +10,6 @@
 
 **Cost.** In that workload a site's record lists about its last four withdrawn versions, and the table stays below 700 KB.
 
-**Test.** `TestRolledBackRolloutsOfManySitesFitInARecord`.
+**Later.** [A tag's log](../tag-log.md) has no such budget.
+
+**Test.** `TestRolledBackRolloutsOfManySitesAreAllRemembered`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestRecordListsTheVersionsWithdrawnFromItsSite`, `TestWithdrawalsFollowTheRuleForRandomHistories`.
+**Test.** `TestRecordListsTheVersionsWithdrawnFromItsSite`, `TestStateAgreesWithTheModelForRandomHistories`.
