@@ -65,12 +65,12 @@ func GetStatus(ctx context.Context, dataDirectory string) (Status, error) {
 	}
 	references, err := imageStore.ListCheckedReferences(ctx)
 	for _, name := range slices.Sorted(maps.Keys(references)) {
-		err = errors.Join(err, status.addReference(name, references[name]))
+		err = errors.Join(err, status.addReference(imageStore, name, references[name]))
 	}
 	return status, err
 }
 
-func (s *Status) addReference(name string, reference store.ReferenceStatus) error {
+func (s *Status) addReference(imageStore *store.Store, name string, reference store.ReferenceStatus) error {
 	if reference.IsDamaged {
 		s.DamagedReferences = append(s.DamagedReferences, name)
 	}
@@ -78,7 +78,7 @@ func (s *Status) addReference(name string, reference store.ReferenceStatus) erro
 		s.WithdrawnReferences = append(s.WithdrawnReferences, name)
 	}
 
-	image, err := updater.DescribeImage(reference.Current, reference)
+	image, err := updater.DescribeImage(imageStore, reference.Current, reference)
 	image.Status.IsDamaged = errors.Is(reference.CurrentRefusal, store.ErrIncomplete)
 	if !image.Status.IsDamaged || !errors.Is(reference.ActiveRefusal, store.ErrIncomplete) {
 		s.Images = append(s.Images, image.Status)

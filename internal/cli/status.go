@@ -79,6 +79,9 @@ func formatImageRows(images []protocol.ImageStatus) [][]any {
 		if failure := cmp.Or(image.HealthFailure, image.ActiveFailure); failure != "" {
 			rows = append(rows, []any{"", "failure:", failure})
 		}
+		if image.OmittedXattrs != "" {
+			rows = append(rows, []any{"", "warning:", image.OmittedXattrs})
+		}
 	}
 	return rows
 }

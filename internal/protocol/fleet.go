@@ -32,6 +32,8 @@ type ImageStatus struct {
 	WaitReason string `cbor:"8,keyasint,omitempty" json:"wait_reason,omitempty"`
 	// ActiveFailure states how ActiveDigest has failed, unless HealthFailure is set.
 	ActiveFailure string `cbor:"9,keyasint,omitempty" json:"active_failure,omitempty"`
+	// OmittedXattrs describes the xattrs of Digest or ActiveDigest that this robot's starts lack, or is empty. It delays nothing.
+	OmittedXattrs string `cbor:"10,keyasint,omitempty" json:"omitted_xattrs,omitempty"`
 	// IsDamaged marks an entry of "wisp status" that is listed only for its ActiveDigest, because Digest awaits a repair.
 	IsDamaged bool `cbor:"-" json:"is_damaged,omitempty"`
 }
@@ -100,6 +102,7 @@ func (s RobotState) Truncate() RobotState {
 		s.Images[index].HealthFailure = TruncateText(image.HealthFailure, maxReasonLength)
 		s.Images[index].WaitReason = TruncateText(image.WaitReason, maxReasonLength)
 		s.Images[index].ActiveFailure = TruncateText(image.ActiveFailure, maxReasonLength)
+		s.Images[index].OmittedXattrs = TruncateText(image.OmittedXattrs, maxReasonLength)
 	}
 	s.StallReason = TruncateText(s.StallReason, maxReasonLength)
 	s.PendingVersions = slices.Clone(s.PendingVersions[:min(len(s.PendingVersions), MaxRobotImageCount)])

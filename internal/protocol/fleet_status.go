@@ -117,7 +117,7 @@ type RobotStatus struct {
 	IsReported bool `cbor:"108,keyasint,omitempty" json:"is_reported"`
 	// IsEnrolled is false for a robot that its site reports and a restored backup lacks, until it has registered again.
 	IsEnrolled bool `cbor:"109,keyasint,omitempty" json:"is_enrolled"`
-	// Warning describes a problem of the robot's identity or update formats.
+	// Warning describes a problem of the robot's identity or update formats, and the xattrs that its starts omit.
 	Warning string        `cbor:"110,keyasint,omitempty" json:"warning,omitempty"`
 	Tags    []TagProgress `cbor:"111,keyasint,omitempty" json:"tags"`
 	// BehindReason is the first TagProgress.Reason.

@@ -27,6 +27,12 @@ that always passed it would lose the platform guard. Each mount also reads the a
 wrote the layer did, usually the agent, long before the start.
 
 Refusing the start instead would stop a version that release 3 has stored and runs, at the first boot after the upgrade and perhaps offline. Such versions still start, with that warning.
-Fleet status does not show it.
 
-**Tests.** `TestReadOnlyMountOnExt4HasLargeXattrs`, `TestMountOnExt4WithXattrInodesHasALargeXattr`, `TestEveryStartNamesAnOmittedXattr`, `TestLargeXattrsNeedAnOptionWithEveryClient`.
+**Status.** A local warning does not reach the operator of a fleet, so the robot stores each omission and reports it with the image, in a field that is absent for other images.
+The layers are read back when an image is prepared, at each start of the agent and at each mount; an import records its omission when it is loaded or verified.
+The channel for runtime failures did not fit: it counts the robot as behind, so a rollout of a version that was pushed with the flag would never finish.
+Loading the whole manifest for each update would undo the thin layers' speed, so a layer whose own entries read back, above such layers, gets a marker that skips it.
+A leader or node of release 3 drops the field until the leader's next session with a later node.
+
+**Tests.** `TestReadOnlyMountOnExt4HasLargeXattrs`, `TestMountOnExt4WithXattrInodesHasALargeXattr`, `TestEveryStartNamesAnOmittedXattr`, `TestLargeXattrsNeedAnOptionWithEveryClient`,
+`TestRobotAndFleetStatusNameAnOmittedXattr`, `TestPreparedImageHasARecordOnlyWhileItsLayersOmitAnXattr`, `TestMountRecordsAnOmissionUntilTheImageIsCollected`, `TestImportOmitsAnOversizedXattr`.

@@ -88,6 +88,7 @@ func (i *Importer) importImage(ctx context.Context, image store.Image, needsArch
 		return err
 	}
 	i.config.Logger.Info("image imported", "reference", image.Reference, "digest", image.Version, "layer_count", len(plan.lowerLayers)+1, "layer_bytes", plan.diskBytes)
+	i.recordOmittedXattrs(image.Manifest, location, tree.Entries)
 	return i.recordImage(ctx, image.Manifest, location, plan.entries)
 }
 

@@ -143,7 +143,9 @@ func (i *Importer) verifyImage(ctx context.Context, reader *layerdiff.StackReade
 	if err != nil {
 		return fmt.Errorf("%w of %s: %w", errUnverifiable, image.Reference, err)
 	}
-	result, err := i.inspectImage(ctx, reader, location, record, layerdiff.NewTree(loaded).Entries)
+	entries := layerdiff.NewTree(loaded).Entries
+	i.recordOmittedXattrs(image.Manifest, location, entries) // An import of release 3 has no such record.
+	result, err := i.inspectImage(ctx, reader, location, record, entries)
 	if errors.Is(err, store.ErrInsufficientSpace) {
 		return fmt.Errorf("%w of %s: %w", errUnverifiable, image.Reference, err)
 	}

@@ -89,7 +89,7 @@ func (m *Manager) Unmount(directory string) error {
 func (i *instance) mountTree(ctx context.Context, mountPoint string, options MountOptions) (err error) {
 	defer func() {
 		if err == nil {
-			reportOmittedXattrs(mountPoint, i.xattrProbes)
+			i.reportOmittedXattrs(mountPoint)
 		}
 	}()
 	layers, diskErr := i.manager.openLayers(ctx, layerRequest{root: i.image.Manifest})

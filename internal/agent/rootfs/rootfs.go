@@ -53,6 +53,7 @@ func (m *Manager) PrepareImage(ctx context.Context, image store.Image, setReady 
 	layers, err := m.openLayers(ctx, layerRequest{root: image.Manifest, previousRoot: references[image.Reference].Current.Manifest, isForLaterStart: true})
 	if err == nil {
 		defer layers.Close()
+		m.recordOmittedXattrs(ctx, layers, image.Manifest)
 	} else if !errors.Is(err, object.ErrNotFound) && !errors.Is(err, errNoSpaceForTree) && ctx.Err() == nil {
 		slog.Warn("cannot prepare the root filesystem; its first start will", "reference", image.Reference, "error", err)
 	}

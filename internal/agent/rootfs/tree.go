@@ -103,6 +103,7 @@ func (m *Manager) createTree(ctx context.Context, request layerRequest, prefix s
 	if err := created.writeEntries(ctx, entries); err != nil {
 		return nil, errors.Join(fmt.Errorf("write layer %s: %w", lock.Name(), err), os.RemoveAll(lock.Name()), lock.Close())
 	}
+	m.checkNewTreeXattrs(created, entries)
 	return created, nil
 }
 

@@ -183,7 +183,7 @@ func ListImages(ctx context.Context, imageStore *store.Store) ([]site.Image, err
 	}
 	images := make([]site.Image, len(stored))
 	for index, image := range stored {
-		if images[index], err = DescribeImage(image, pointers[image.Reference]); err != nil {
+		if images[index], err = DescribeImage(imageStore, image, pointers[image.Reference]); err != nil {
 			return nil, err
 		}
 	}
@@ -191,7 +191,7 @@ func ListImages(ctx context.Context, imageStore *store.Store) ([]site.Image, err
 }
 
 // DescribeImage returns the ready image of a reference with the state of its activation.
-func DescribeImage(ready store.Image, pointer store.ReferenceStatus) (site.Image, error) {
+func DescribeImage(imageStore *store.Store, ready store.Image, pointer store.ReferenceStatus) (site.Image, error) {
 	image, err := convertImage(ready)
 	status := &image.Status
 	if !pointer.IsCurrentActive() {
@@ -199,7 +199,7 @@ func DescribeImage(ready store.Image, pointer store.ReferenceStatus) (site.Image
 	}
 	status.IsHealthCheckPending, status.HealthFailure = pointer.IsHealthCheckPending, pointer.HealthFailure
 	status.IsUpdateLocked, status.WaitReason = pointer.DescribeWait()
-	status.ActiveFailure = pointer.ActiveFailure
+	status.ActiveFailure, status.OmittedXattrs = pointer.ActiveFailure, imageStore.DescribeXattrOmissions(pointer.Pointer)
 	return image, err
 }
 

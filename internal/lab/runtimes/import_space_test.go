@@ -48,6 +48,14 @@ func TestImportOmitsAnOversizedXattr(t *testing.T) {
 	image.AddFile(manifest.Entry{Path: "file", Xattrs: []manifest.Xattr{{Name: "user.large", Value: strings.Repeat("v", 65536)}}}, "")
 	require.NoError(t, e.importImage(importer, image, reference))
 	require.Equal(t, "second", e.readVersion())
+	const expected = `the filesystem of docker omits the xattr "user.large" of "file"`
+	require.Contains(t, e.runProgram("wisp", "status"), expected)
+
+	paths, err := filepath.Glob(e.directory + "/data/store/omitted-xattr.*")
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(paths[0])) // An import of release 3 has no record.
+	require.NoError(t, e.newImporterAfterBoot(e.socketPath).Reconcile(t.Context()))
+	require.Contains(t, e.runProgram("wisp", "status"), expected)
 }
 
 func TestThinLayerFollowsABaseThatRanOutOfInodes(t *testing.T) {

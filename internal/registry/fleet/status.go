@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/batch"
@@ -225,8 +226,19 @@ func describeWarning(member member) string {
 	case agent.Version == "":
 		return protocol.UnsupportedAgentReason
 	default:
-		return cmp.Or(agent.DescribeDuplicate(), bundle.DescribeMismatch(agent.Codecs))
+		return joinWarnings(cmp.Or(agent.DescribeDuplicate(), bundle.DescribeMismatch(agent.Codecs)), member.record)
 	}
+}
+
+// joinWarnings returns agentWarning, followed by the omitted xattrs of each image of record.
+func joinWarnings(agentWarning string, record robotRecord) string {
+	text := agentWarning
+	for _, image := range record.State.Images {
+		if image.OmittedXattrs != "" && !record.IsOutdated {
+			text = strings.TrimPrefix(text+"; "+image.Reference.String()+": "+image.OmittedXattrs, "; ")
+		}
+	}
+	return text
 }
 
 // listFollowedTags assumes the tags of the site's other robots for one of release 1 that has never been reported.
