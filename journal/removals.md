@@ -32,6 +32,11 @@ sends and the earlier ones never do.
   nodes. It stays, with another comment.
 - The guard of `--oci-listen` was a deny list of five `User-Agent` prefixes, so BuildKit, Apptainer or any new runtime passed. It is now an allow list of copy tools.
 
+## The upgrade test
+
+`TestUpgradeFromRelease3DuringAStagedRolloutLosesNothing` replaces three nodes, the command and three agents in turn, under pushes and reads. No command lists withdrawals, so a robot
+that was off since before a rollback fails the next version at the end, and must not return to the withdrawn one. In a run without the rollback it did return to that version.
+
 ## What stays
 
 - `HasLineage`, `AddedPlans`, `EventSequence`, `FailedReleaseSequence` and `PeerFloor` are still written, because release 3 takes their absence for release 2.
@@ -51,5 +56,6 @@ sends and the earlier ones never do.
 | `upgrade-old-container-erases-new-ones` | Release 1 or 3 | None. Its control lists `instances`, which is no longer created, so a copy lists `instances.v2` |
 | `upgrade-erases-robot-states` | Release 3 | The set-up waits for each robot's reported image. It searched the whole status, in which release 3 also names the target version, and so stopped the robots too early |
 | `upgrade-revives-abandoned-restore`, `upgrade-revokes-moved-robot` | Release 1, whose data they need | The nodes are stopped and upgraded together |
+| `ended-container-keeps-disk-full` | None | It counted leftover files through the symlinks in `instances`, so it would now always count none. A copy counts them in `instances.v2` |
 
-No check of an adapted script changed. The copies have not been reviewed independently.
+No check of an adapted script is weaker. The copies have not been reviewed independently.

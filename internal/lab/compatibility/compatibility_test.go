@@ -52,6 +52,7 @@ func TestReleasedBackupIsRestored(t *testing.T) {
 		d.runCommand("", "registry init --output-dir restored/config --keys-from cluster/config --node node1="+addresses[0]+","+addresses[1])
 		d.startCluster("restored")
 		d.runAsAdmin("backup restore backup")
+		d.runAsAdmin("backup confirm")
 		for _, query := range settingsQueries {
 			d.requireOutput(query)
 		}
