@@ -14,7 +14,11 @@ const defaultAccessKey = "*"
 // siteAccess is never deleted, so that its Version only rises.
 type siteAccess protocol.SiteAccess
 
+// describeWrite omits a site's first record, which the audit entry of its token describes.
 func (a siteAccess) describeWrite() string {
+	if a.Version == 0 {
+		return ""
+	}
 	return "allows the repositories " + a.Repositories.String()
 }
 

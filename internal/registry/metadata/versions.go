@@ -215,15 +215,6 @@ func (s *VersionStore) groupTagsByVersion(ctx context.Context, repository string
 	return tagsByVersion, err
 }
 
-// listRepository lists a table whose keys start with a repository and separator.
-func listRepository[V any](ctx context.Context, table *kv.Table[V], repository, separator string) ([]V, error) {
-	prefix, err := getRepositoryPrefix(repository, separator)
-	if err != nil {
-		return nil, err
-	}
-	return kv.ListValues(ctx, table, prefix)
-}
-
 // getRepositoryPrefix returns the start of the keys of repository, or of all keys if it is empty.
 func getRepositoryPrefix(repository, separator string) (string, error) {
 	if repository == "" {
