@@ -40,7 +40,11 @@ func newFleetStatusCommand() *cobra.Command {
 		if isJSON, _ := command.Flags().GetBool("json"); isJSON {
 			return writeFleetJSON(command.OutOrStdout(), status)
 		}
-		return printResult(command, nil, slices.Concat(formatRobots(status), [][]any{{}}, formatSites(status))...)
+		rows := slices.Concat(formatRobots(status), [][]any{{}}, formatSites(status))
+		if status.IsRestoreHeld {
+			rows = append(rows, nil, []any{"Restore:", protocol.RestoreHoldReason})
+		}
+		return printResult(command, nil, rows...)
 	}
 	return command
 }

@@ -111,6 +111,7 @@ func TestRobotsWaitForConfirmationOfRestore(t *testing.T) {
 		cluster.requireFailure("wisp backup confirm", "pull", "app:stable", "--data-dir", robot.dataDirectory)
 	}
 	require.Contains(t, cluster.requireSuccess("cluster", "status"), "wisp backup confirm")
+	require.Regexp(t, "Restore: .*wisp backup confirm", cluster.requireSuccess("fleet", "status"))
 	var review backup.Review
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		output, err := cluster.runWisp("backup", "confirm", "--dry-run", "--json")

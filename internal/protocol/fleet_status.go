@@ -24,6 +24,8 @@ type FleetStatus struct {
 	Sites    []SiteStatus `cbor:"2,keyasint" json:"sites"`
 	Tags     []TagStatus  `cbor:"3,keyasint" json:"tags"`
 	UnixTime int64        `cbor:"4,keyasint" json:"unix_time"`
+	// IsRestoreHeld is as in ClusterStatus.
+	IsRestoreHeld bool `cbor:"50,keyasint,omitempty" json:"is_restore_held,omitempty"`
 }
 
 // TagStatus sums the TagProgress of the robots that follow a tag.

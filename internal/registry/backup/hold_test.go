@@ -61,6 +61,7 @@ func TestHoldCoversEveryRouteToTagsAndContent(t *testing.T) {
 		servertest.CallRoute(t, f.NewClient(token), protocol.GetTrust, protocol.Empty{})
 	}
 	require.NoError(t, f.resolveTag(f.AdminToken))
+	require.Contains(t, f.readResponse(f.AdminToken, "GET /fleet"), "No robot updates: the registry was restored")
 
 	require.True(t, f.confirmRestore())
 	for token, patterns := range patternsByToken {

@@ -29,7 +29,9 @@ type page struct {
 	// Failure, unless empty, replaces the status.
 	Failure  string
 	UnixTime int64
-	Tags     []protocol.TagStatus
+	// HoldReason, unless empty, is why no robot gets a tag.
+	HoldReason string
+	Tags       []protocol.TagStatus
 	// Tag is zero if no robot follows a tag.
 	Tag  protocol.TagStatus
 	Plot plot
@@ -110,6 +112,9 @@ func (r siteRow) getRank() int {
 // buildPage takes the status of the sites that selection covers.
 func buildPage(status protocol.FleetStatus, selection query) (*page, error) {
 	p := &page{Query: selection, UnixTime: status.UnixTime, Tags: status.Tags}
+	if status.IsRestoreHeld {
+		p.HoldReason = protocol.RestoreHoldReason
+	}
 	index := slices.IndexFunc(p.Tags, func(tag protocol.TagStatus) bool { return selection.Tag == "" || tag.Tag.String() == selection.Tag })
 	switch {
 	case index >= 0:

@@ -97,7 +97,11 @@ func (m member) getImage(tag protocol.Reference) protocol.ImageStatus {
 
 // GetStatus implements protocol.GetFleetStatus.
 func (s *Service) GetStatus(ctx context.Context, query protocol.FleetQuery) (protocol.FleetStatus, error) {
-	return s.computeStatus(ctx, query, func(robots []protocol.RobotStatus) []protocol.RobotStatus { return robots })
+	status, err := s.computeStatus(ctx, query, func(robots []protocol.RobotStatus) []protocol.RobotStatus { return robots })
+	if err == nil {
+		status.IsRestoreHeld, err = s.store.Backups.IsHeld(ctx)
+	}
+	return status, err
 }
 
 // computeStatus is the one computation behind the page, the table and rollout status. The result counts all robots, but lists
