@@ -328,3 +328,34 @@ func TestSegmentsDoNotEnlargeTheDefaultMargin(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(robot.directory, "filler"), make([]byte, 176*mebibyte), 0o600))
 	s.requireImage(followedTag, s.pushImage(followedTag, files), files, robot.startAgent("--follow", followedTag))
 }
+
+func TestBasesFromACancelledDownloadAreDecodedWithinMinFree(t *testing.T) {
+	s := startSite(t)
+	robot := s.startSmallRobot(47*mebibyte, "--follow", followedTag)
+	s.rollBackDownload(robot, fileSizes{"first": 12 * mebibyte, "second": 10 * mebibyte}, 19*mebibyte)
+
+	files := fileSizes{"first": 12*mebibyte + 1, "second": 10*mebibyte + 1}
+	s.requireImage(followedTag, s.pushImage(followedTag, files), files, robot)
+	s.requireUplinkBytes(23 * mebibyte)
+}
+
+// The hotfix takes the space of the cancelled plan, so only its committed files remain as bases.
+func TestResumedHotfixKeepsItsBasesFromACancelledDownload(t *testing.T) {
+	s := startSite(t)
+	robot := s.startSmallRobot(24*mebibyte, "--follow", followedTag)
+	s.rollBackDownload(robot, fileSizes{"first": 4 * mebibyte, "second": 3 * mebibyte}, 6*mebibyte)
+
+	files := fileSizes{"first": 4*mebibyte + 1, "second": 3*mebibyte + 1, "third": 4 * mebibyte}
+	s.isUplinkSlow.Store(true)
+	digest := s.pushImage(followedTag, files)
+	s.waitForUplinkBytes(8 * mebibyte)
+	s.upstreamMutex.Lock()
+	s.runAdmin("rollout", "rollback", followedTag)
+	s.upstreamMutex.Unlock()
+	s.waitUntil("the robot has rolled back", func() bool { return robot.getStatus().Images[0].Sequence == 5 })
+	s.isUplinkSlow.Store(false)
+
+	s.moveTag(digest)
+	s.requireImage(followedTag, digest, files, robot)
+	s.requireUplinkBytes(11*mebibyte + mebibyte/4)
+}

@@ -70,6 +70,17 @@ func (d *Diff) OmittedSizes() []int64 { return d.omittedSizes }
 // previous content. It is zero without bases. Callers must not modify the result.
 func (d *Diff) OmittedReferences() []int { return d.omittedReferences }
 
+// FindOmitted returns the omitted objects with the digests that their paths have in target, or a zero digest for an absent path.
+func (d *Diff) FindOmitted(target *Manifest) []object.Info {
+	objects := make([]object.Info, len(d.omittedSizes))
+	for entryIndex, omittedIndex := range d.omittedIndexes {
+		if entry := target.FindEntry(d.target.Entries[entryIndex].Path); entry != nil {
+			objects[omittedIndex] = object.Info{Digest: entry.Digest, Size: entry.Size}
+		}
+	}
+	return objects
+}
+
 // KnownObjects returns the distinct file contents of the target that are not omitted, in order of first use.
 func (d *Diff) KnownObjects() []object.Info {
 	return slices.DeleteFunc(d.target.Objects(), func(info object.Info) bool { return info.Digest.IsZero() })

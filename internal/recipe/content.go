@@ -45,7 +45,7 @@ func (e *extractor) startContent(ctx context.Context, workers *sync.WaitGroup, g
 		if e.obtainContent != nil {
 			pending.content, pending.err = e.obtainContent(ctx, index, decode)
 		}
-		if pending.content != nil || pending.err != nil || offset == 0 {
+		if pending.content != nil || pending.err != nil || offset == 0 || e.savesSpace {
 			return
 		}
 

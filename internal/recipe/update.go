@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -25,6 +26,8 @@ type Update struct {
 	SpoolDirectory string
 	// ObtainContent, unless nil, lets Apply use content that was decoded elsewhere.
 	ObtainContent ObtainContentFunc
+	// SavesSpace makes Apply decode the bundles of a group one after another, so that none waits in a temporary file.
+	SavesSpace bool
 
 	root        object.Digest
 	diff        *manifest.Diff
@@ -34,6 +37,9 @@ type Update struct {
 	// siblingExtents is siblingSource.extents.
 	siblingExtents map[object.Digest]bundle.Extent
 	siblingSize    int64
+	// skippedObjects, by the index of the omitted object, and isBundleSkipped are set by SkipStoredObjects.
+	skippedObjects  map[int]object.Info
+	isBundleSkipped map[int]bool
 }
 
 // bundleGroup is a minimal run of consecutive bundles that yields only whole objects.
@@ -56,13 +62,23 @@ func (u *Update) BundleCount() int { return u.bundleCount }
 func (u *Update) SiblingSize() int64 { return u.siblingSize }
 
 // ListObjectSizes returns the size of each object that Apply puts into its sink.
-func (u *Update) ListObjectSizes() []int64 { return slices.Clone(u.diff.OmittedSizes()) }
+func (u *Update) ListObjectSizes() (sizes []int64) {
+	for index, size := range u.diff.OmittedSizes() {
+		if _, isSkipped := u.skippedObjects[index]; !isSkipped {
+			sizes = append(sizes, size)
+		}
+	}
+	return sizes
+}
 
 // EstimateTemporarySize returns the size of the files that Apply has in SpoolDirectory at one time. holeSizes is
-// protocol.Plan.HoleSizes, and source is that of Apply.
-func (u *Update) EstimateTemporarySize(ctx context.Context, source object.Source, holeSizes map[int]int64) (total int64) {
+// protocol.Plan.HoleSizes, and source is that of Apply. isDecoded selects the bundles that its OpenBundleFunc supplies.
+func (u *Update) EstimateTemporarySize(ctx context.Context, source object.Source, holeSizes map[int]int64, isDecoded func(index int) bool) (total int64) {
 	groupSizes := make([]int64, len(u.groups))
 	for index, group := range u.groups {
+		if !u.NeedsBundle(group.firstBundleIndex) {
+			continue
+		}
 		dataSize, siblingSize := group.outputSize, int64(0)
 		for offset := range group.specs {
 			dataSize -= holeSizes[group.firstBundleIndex+offset]
@@ -72,20 +88,21 @@ func (u *Update) EstimateTemporarySize(ctx context.Context, source object.Source
 		}
 
 		maxCopySize := 2 * dataSize // At another offset, a block of data may span two blocks.
-		groupSizes[index] = group.estimateTemporarySize(ctx, source, maxCopySize)
+		groupSizes[index] = group.estimateTemporarySize(ctx, source, maxCopySize, isDecoded, !u.SavesSpace)
 		total += min(siblingSize, maxCopySize)
 	}
 	return total + sumConcurrentSizes(groupSizes)
 }
 
 // estimateTemporarySize takes the disk space of a sparse copy of the whole output.
-func (g bundleGroup) estimateTemporarySize(ctx context.Context, source object.Source, maxCopySize int64) int64 {
+func (g bundleGroup) estimateTemporarySize(ctx context.Context, source object.Source, maxCopySize int64, isDecoded func(int) bool, decodesAhead bool) int64 {
 	// A large bundle is decoded into a file, beside the labels of its bases or a copy of them.
 	var largestSize int64
 	var bundleSizes []int64
-	for _, spec := range g.specs {
+	mayQueue := decodesAhead && len(g.specs) > 1
+	for offset, spec := range g.specs {
 		size := spec.MeasureInput()
-		if isLarge := size > 2*maxWholeSize || len(spec.OtherBases) > 0; isLarge || len(g.specs) > 1 {
+		if isLarge := size > 2*maxWholeSize || len(spec.OtherBases) > 0; isDecoded(g.firstBundleIndex+offset) && (isLarge || mayQueue) {
 			if !isLarge {
 				size = min(size, maxCopySize)
 			} else if maxCopySize < g.outputSize {
@@ -135,8 +152,10 @@ func (u *Update) ListDecodableBundles(hasBase func(object.Digest) bool) (indexes
 	return indexes
 }
 
-// ReusedObjects returns the distinct file contents of the target that no bundle yields.
-func (u *Update) ReusedObjects() []object.Info { return u.diff.KnownObjects() }
+// ReusedObjects returns the distinct file contents of the target that Apply does not yield.
+func (u *Update) ReusedObjects() []object.Info {
+	return slices.AppendSeq(u.diff.KnownObjects(), maps.Values(u.skippedObjects))
+}
 
 // OpenBundleFunc opens the bundle with the given zero-based index. Reads may block until bytes arrive, but
 // must return when ctx is cancelled. It is called concurrently for a few bundles, and no bundle's progress
@@ -156,8 +175,11 @@ func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source ob
 	sizes := u.diff.OmittedSizes()
 	siblings := siblingSource{Source: source, extents: u.siblingExtents}
 	extractor := extractor{
-		openBundle: openBundle, obtainContent: u.ObtainContent,
+		openBundle: openBundle, obtainContent: u.ObtainContent, needsBundle: u.NeedsBundle, savesSpace: u.SavesSpace,
 		source: siblings, sink: sink, sizes: sizes, digests: make([]object.Digest, len(sizes)), spoolDirectory: u.SpoolDirectory,
+	}
+	for index, info := range u.skippedObjects {
+		extractor.digests[index] = info.Digest
 	}
 	if err := extractor.extractGroups(ctx, u.groups, u.siblingSize); err != nil {
 		return nil, fmt.Errorf("apply recipe: %w", err)
@@ -173,6 +195,8 @@ func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source ob
 type extractor struct {
 	openBundle     OpenBundleFunc
 	obtainContent  ObtainContentFunc
+	needsBundle    func(index int) bool
+	savesSpace     bool
 	source         siblingSource
 	sink           object.Sink
 	sizes          []int64
@@ -194,7 +218,10 @@ func (e *extractor) extractGroups(ctx context.Context, groups []bundleGroup, sib
 	workers.SetLimit(decodeConcurrency)
 	completions := make([]chan struct{}, len(groups))
 	for index, group := range groups {
-		completions[index] = make(chan struct{})
+		if completions[index] = make(chan struct{}); !e.needsBundle(group.firstBundleIndex) {
+			close(completions[index])
+			continue
+		}
 		workers.Go(func() error {
 			for _, dependency := range group.dependencies {
 				select {

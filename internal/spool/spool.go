@@ -24,6 +24,7 @@ func CreateFile(directory string, write func(*os.File) error) (*os.File, error) 
 	if err != nil {
 		return nil, err
 	}
+	addToMeters(directory, file)
 	if err = os.Remove(file.Name()); err == nil {
 		err = write(file)
 	}

@@ -8,6 +8,6 @@
 
 **Fix.** The estimate has one such bundle for each open group of files, except for sparse files and large bundles.
 
-**Cost.** None. A resumed update still needs those temporary files free beside all of its files and segments, which a first attempt checks only before the segments arrive. Waiving that could use `--min-free`.
+**Cost.** None. A resumed update still needed those temporary files free beside all of its files and segments, which a first attempt checked only before the segments arrived. [One estimate](../space-estimate.md) closed that.
 
-**Test.** `TestInterruptedDownloadIsFinishedInLittleSpace`. `TestKnownIssueResumedUpdateNeedsMoreSpaceThanItsFirstAttempt` shows what is still open.
+**Test.** `TestInterruptedDownloadIsFinishedInLittleSpace`. `TestResumedUpdateNeedsTheSameSpaceAsItsFirstAttempt`.

@@ -297,11 +297,15 @@ func (l *leader) publishDownloads() {
 		}
 		if d.progress != nil && !d.progress.isProvisional() && d.progress.isCompared {
 			l.lease.Downloads = append(l.lease.Downloads, Download{Manifest: d.target.Manifest, Plan: d.planID})
+			if !d.isOpen && l.view.lacksBase(d.progress.state.Plan) {
+				l.lease.UnopenedPlans = append(l.lease.UnopenedPlans, d.planID)
+			}
 		}
 	}
 }
 
 func (s *LeaseState) clearDownloads() {
+	s.UnopenedPlans = nil
 	s.Downloads, s.DroppedPlans, s.AcceptedManifests, s.ObsoleteManifests, s.FoundManifests, s.Stalls = nil, nil, nil, nil, nil, nil
 	s.TagHoldReason = ""
 }

@@ -89,6 +89,25 @@ func (v View) ShouldAbandonPlan(manifest, planID object.Digest) bool {
 	return v.HasManifest(manifest) || isDownloaded && downloaded != planID || slices.Contains(leader.Lease.DroppedPlans, Download{manifest, planID})
 }
 
+// HasAllFiles reports whether a member holds manifest, or the leader's search has found each of its files at the site.
+func (v View) HasAllFiles(manifest object.Digest) bool {
+	leader, _ := v.FindLeader()
+	return v.HasManifest(manifest) || slices.Contains(leader.Lease.FoundManifests, manifest)
+}
+
+// lacksBase reports whether plan has a base that no member lists, such as an unfinished image.
+func (v View) lacksBase(plan protocol.Plan) bool {
+	return slices.ContainsFunc(plan.Bases, func(base object.Digest) bool { return base != plan.Manifest && !v.HasManifest(base) })
+}
+
+// MayRegainBases reports whether the leader has yet to restore bases of plan. An attempt that starts now and lacks content does not
+// exhaust the plan: if the leader cannot restore them, it replaces the plan itself.
+func (v View) MayRegainBases(plan protocol.Plan) bool {
+	leader, _ := v.FindLeader()
+	downloaded, _ := v.FindDownload(plan.Manifest)
+	return v.lacksBase(plan) && (downloaded != plan.ID || slices.Contains(leader.Lease.UnopenedPlans, plan.ID))
+}
+
 // IsPlanExhausted reports whether no robot can complete manifest with the plan.
 func (v View) IsPlanExhausted(manifest, planID object.Digest) bool {
 	return !slices.ContainsFunc(v.ListRequests(manifest), func(request Request) bool {

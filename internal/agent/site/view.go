@@ -102,6 +102,8 @@ type LeaseState struct {
 	LastAttempt Attempt `cbor:"4,keyasint,omitzero"`
 	// Downloads lists the plans that a leader downloads.
 	Downloads []Download `cbor:"12,keyasint,omitempty"`
+	// UnopenedPlans are those of Downloads that have a base which no robot lists, and which the leader has not yet restored.
+	UnopenedPlans []object.Digest `cbor:"21,keyasint,omitempty"`
 	// AcceptedManifests are the successors to which robots switch at once.
 	AcceptedManifests []object.Digest `cbor:"13,keyasint,omitempty"`
 	// ObsoleteManifests are those whose updates robots cancel if they know a later version.

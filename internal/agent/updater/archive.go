@@ -77,7 +77,11 @@ func (w *workspace) decodeArchive(ctx context.Context, source *archive.Archive) 
 	if err := w.obtainObjects(ctx, update.ReusedObjects()); err != nil {
 		return err
 	}
-	sink, err := w.reserveSpace(ctx, w.estimateUsage(ctx, update, source.Plan()))
+	usage, err := decoderEstimate{update: update, plan: source.Plan(), bases: w, output: w}.selectUsage(ctx)
+	if err != nil {
+		return err
+	}
+	sink, err := w.reserveSpace(ctx, usage)
 	if isDiskFull(err) && w.obtainImage(ctx, source.Plan().Manifest) == nil { // The robot holds the image, or most of it.
 		return w.commitVersion(ctx, source)
 	}

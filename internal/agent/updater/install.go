@@ -186,7 +186,11 @@ func (i *installation) installContent(ctx context.Context, view site.View, outpu
 }
 
 func (i *installation) installFromSite(ctx context.Context, output *workspace) error {
-	if err := output.obtainImage(ctx, i.target.Manifest); err != nil {
+	obtainFiles := output.obtainHeldObjects
+	if i.coordinator.Snapshot().View.HasAllFiles(i.target.Manifest) {
+		obtainFiles = output.obtainObjects
+	}
+	if err := output.obtainImageWith(ctx, i.target.Manifest, obtainFiles); err != nil {
 		return err
 	}
 	return i.setReady(ctx, output)

@@ -33,10 +33,12 @@ func (i *installation) applyPlan(ctx context.Context, planID object.Digest, outp
 		return err
 	}
 	i.latestPlan = source.Plan()
+	mayRegainBases := i.coordinator.Snapshot().View.MayRegainBases(source.Plan())
 	if err = i.decodePlan(ctx, source, output); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	if err != nil && !errors.Is(err, transfer.ErrRemoved) {
+	isPremature := mayRegainBases && errors.Is(err, errNotAtSite)
+	if err != nil && !errors.Is(err, transfer.ErrRemoved) && !isPremature {
 		i.failedPlans = append(i.failedPlans, planID)
 	}
 	if errors.Is(err, errDecoder) {
@@ -106,14 +108,18 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 		return err
 	}
 
-	usage := bases.estimateUsage(ctx, update, source.Plan())
-	usage.source = source
-	copies, _ := output.estimateCopies(ctx, missing, usage)
-	usage.headroom = usage.headroom.Add(copies)
+	estimate := decoderEstimate{update: update, plan: source.Plan(), bases: bases, output: output, others: spaceUsage{source: source}}
+	if len(missing) > 0 {
+		estimate.others.headroom, _ = output.estimateCopies(ctx, missing, estimate.computeUsage(ctx))
+	}
+	usage, err := estimate.selectUsage(ctx)
+	if err != nil {
+		return err
+	}
 	err = i.decodeUpdate(ctx, update, usage, missing, bases, output)
 	if err != nil && isDiskFull(errors.Join(err, context.Cause(ctx))) {
-		i.shortage = newSpaceShortage(usage, update, bases, output)
 		i.decoders.Release(source.ID())
+		i.shortage = newSpaceShortage(estimate.computeLeastUsage(ctx), update, bases, output)
 	}
 	return err
 }
@@ -125,7 +131,7 @@ func (i *installation) decodeUpdate(ctx context.Context, update *recipe.Update, 
 	if err != nil {
 		return err
 	}
-	i.decodedPlans.Store(source.ID(), usage.files)
+	i.decodedPlans.Store(source.ID(), usage)
 	defer i.decodedPlans.Delete(source.ID())
 	defer sink.release()
 	i.coordinator.ReportDecodingStart(i.target.Manifest)

@@ -71,12 +71,11 @@ func (w *workspace) decodePresentBundles(ctx context.Context, update *recipe.Upd
 		return hasPart(present, index+1) || present.HasSegment(index+1, 0) && len(update.GetSpec(index).Items) > 1
 	}
 
-	var usage spaceUsage
-	usage.headroom.Bytes = 2 * site.WindowSize // The download that reuses the files must still be able to start.
-	for index := range update.BundleCount() {
-		if mayYieldFile(index) {
-			usage.files.Bytes += update.GetSpec(index).DecodedSize()
-		}
+	estimate := decoderEstimate{update: update, plan: source.Plan(), bases: w, output: w, isPresent: mayYieldFile}
+	estimate.others.headroom.Bytes = 2 * site.WindowSize // The download that reuses the files must still be able to start.
+	usage, err := estimate.selectUsage(ctx)
+	if err != nil {
+		return err
 	}
 	sink, err := w.reserveSpace(ctx, usage)
 	if err != nil {

@@ -38,7 +38,9 @@ func (d *download) completeRequest(ctx context.Context, operation site.SearchSit
 		// A small update may fit although the files of another build do not.
 		stored := d.config.Transfers.FindTransfer(planID)
 		isOptional := stored == nil || stored.Plan().Manifest != d.manifest
-		if err := d.decodeReusedPlan(ctx, planID, operation.Comparisons); err != nil && (!isOptional || !isDiskFull(err)) {
+		if err := d.decodeReusedPlan(ctx, planID, operation.Comparisons); isOptional && isDiskFull(err) {
+			d.config.Logger.Info("the files of a cancelled download do not fit, so they are no bases", "plan", planID, "cause", err)
+		} else if err != nil {
 			return request, nil, err
 		}
 	}

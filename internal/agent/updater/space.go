@@ -15,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"
 	"github.com/wisp-registry/wisp/internal/sparse"
+	"github.com/wisp-registry/wisp/internal/spool"
 )
 
 func isDiskFull(err error) bool {
@@ -23,26 +24,22 @@ func isDiskFull(err error) bool {
 
 // spaceUsage is the disk space for decoding a plan, or for copying files.
 type spaceUsage struct {
-	// files is reserved. headroom, for temporary files and later copies, must only be free at the start.
-	files, headroom store.Space
+	// files and temporary, the decoder's files in spoolDirectory, are reserved. headroom, for later writes, must only be free at the start.
+	files, temporary, headroom store.Space
+	spoolDirectory             string
 	// source, unless nil, is the plan whose segments arrive meanwhile. A part counts once its descriptor states its size.
 	source *transfer.Transfer
 	// manifests is store.SpaceRequest.Manifests.
 	manifests []object.Digest
 }
 
-func sumHoleSizes(plan protocol.Plan) (byteCount int64) {
-	for _, size := range plan.HoleSizes {
-		byteCount += size
+func sumHoleSizes(plan protocol.Plan, isDecoded func(bundleIndex int) bool) (byteCount int64) {
+	for index, size := range plan.HoleSizes {
+		if isDecoded(index) {
+			byteCount += size
+		}
 	}
 	return byteCount
-}
-
-// estimateUsage returns the space for decoding update from the bases in w.
-func (w *workspace) estimateUsage(ctx context.Context, update *recipe.Update, plan protocol.Plan) spaceUsage {
-	files := store.ComputeSpace(update.ListObjectSizes())
-	files.Bytes -= sumHoleSizes(plan)
-	return spaceUsage{manifests: w.manifests, files: files, headroom: store.ComputeSpace([]int64{update.EstimateTemporarySize(ctx, w, plan.HoleSizes)})}
 }
 
 // estimateCopies returns the space for copying objects from peers. If their apparent size does not fit beside usage, it
@@ -70,7 +67,7 @@ func computeObjectSpace(objects []object.Info, holeSizes map[object.Digest]int64
 }
 
 func (s spaceUsage) buildRequest() store.SpaceRequest {
-	request := store.SpaceRequest{Required: s.files.Add(s.headroom), Manifests: s.manifests}
+	request := store.SpaceRequest{Required: s.files.Add(s.temporary).Add(s.headroom), Manifests: s.manifests}
 	if s.source != nil {
 		request.Required.Bytes += s.source.CountMissingBytes()
 		request.Accounted.Bytes = s.source.Progress().LocalBytes
@@ -89,16 +86,28 @@ type reservedSink struct {
 }
 
 // reserveSpace returns the sink for the files of usage. The caller must call its release function.
-func (w *workspace) reserveSpace(ctx context.Context, usage spaceUsage) (sink *reservedSink, err error) {
+func (w *workspace) reserveSpace(ctx context.Context, usage spaceUsage) (*reservedSink, error) {
 	if err := w.objects.store.EnsureRequestedSpace(ctx, usage.buildRequest()); err != nil {
 		return nil, err
 	}
-	sink = &reservedSink{workspace: w}
-	sink.release, err = w.objects.store.ReserveSpace(usage.buildRequest(), func() store.Space {
-		unwritten := store.Space{Bytes: max(0, usage.files.Bytes-sink.byteCount.Load()), Inodes: max(0, usage.files.Inodes-sink.fileCount.Load())}
+	sink, meter := &reservedSink{workspace: w}, spool.StartMeter(usage.spoolDirectory)
+	release, err := w.objects.store.ReserveSpace(usage.buildRequest(), func() store.Space {
+		// Temporary files beyond the estimate hold content of the files that are not written yet.
+		unwritten := store.Space{
+			Bytes:  max(0, max(0, usage.files.Bytes-sink.byteCount.Load())+usage.temporary.Bytes-meter.MeasureBytes()),
+			Inodes: max(0, usage.files.Inodes-sink.fileCount.Load()),
+		}
 		return spaceUsage{files: unwritten, source: usage.source}.buildRequest().Required
 	})
-	return sink, err
+	if err != nil {
+		meter.Stop()
+		return nil, err
+	}
+	sink.release = func() {
+		release()
+		meter.Stop()
+	}
+	return sink, nil
 }
 
 // PutObject implements object.Sink.
@@ -136,9 +145,10 @@ func (u *Updater) reserveSharingSpace(usage spaceUsage) func(int64) (func(), err
 // buildSegmentRequest returns the space for the segments of source whose sizes are known.
 func (u *Updater) buildSegmentRequest(source *transfer.Transfer) store.SpaceRequest {
 	request := spaceUsage{source: source, manifests: []object.Digest{source.Plan().Manifest}}.buildRequest()
-	if files, isReserved := u.decodedPlans.Load(source.ID()); isReserved {
-		segments := request.Required.Add(request.Accounted)
-		return store.SpaceRequest{Accounted: files.(store.Space).Add(segments), TemporaryBytes: segments.Bytes, Manifests: request.Manifests}
+	if reserved, isReserved := u.decodedPlans.Load(source.ID()); isReserved {
+		usage := reserved.(spaceUsage)
+		temporary := request.Required.Add(request.Accounted).Add(usage.temporary)
+		return store.SpaceRequest{Accounted: usage.files.Add(temporary), TemporaryBytes: temporary.Bytes, Manifests: request.Manifests}
 	}
 	return request
 }
@@ -171,7 +181,7 @@ func (u *Updater) checkRequestedUpdateSpace(manifest object.Digest) error {
 		if _, isReserved := u.decodedPlans.Load(stored.ID()); plan.Manifest != manifest || isReserved || stored.Progress().IsComplete {
 			continue
 		}
-		usage := spaceUsage{files: store.Space{Bytes: plan.OutputSize - sumHoleSizes(plan)}, source: stored, manifests: []object.Digest{manifest}}
+		usage := spaceUsage{files: store.Space{Bytes: plan.OutputSize - sumHoleSizes(plan, func(int) bool { return true })}, source: stored, manifests: []object.Digest{manifest}}
 		if err := u.store.CheckSpace(usage.buildRequest()); isDiskFull(err) {
 			return err
 		}
@@ -196,6 +206,7 @@ func (u *Updater) evictPlans(cause error) (planCount int) {
 	for _, plan := range slices.Backward(plans) {
 		isUseful := shortage.MissingBytes <= 0 || freedBytes < shortage.MissingBytes && shortage.MissingBytes <= totalBytes
 		if isUseful || !slices.Contains(cancelled, plan) {
+			u.config.Logger.Info("deleting a stored download to free disk space", "plan", plan.ID, "cause", cause)
 			u.removePlan(plan.ID)
 			planCount, freedBytes = planCount+1, freedBytes+sizes[plan.ID]
 		}

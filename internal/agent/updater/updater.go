@@ -74,7 +74,7 @@ type Updater struct {
 
 	// downloadedBytes counts the stored segments from the registry, and repeatedBytes a subset of them.
 	downloadedBytes, repeatedBytes atomic.Int64
-	// decodedPlans maps the ID of each plan that is being decoded to the store.Space of its files.
+	// decodedPlans maps the ID of each plan that is being decoded to its reserved spaceUsage.
 	decodedPlans sync.Map
 	// runningAttempts has keys of type *runningAttempt.
 	runningAttempts sync.Map

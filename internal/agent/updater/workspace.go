@@ -87,6 +87,26 @@ func (w *workspace) obtainObjects(ctx context.Context, objects []object.Info) er
 	return err
 }
 
+// obtainHeldObjects is obtainObjects for objects that no robot may hold yet. It reserves space only for those that one does, because
+// the leader may need the rest to decode the bases of their plan.
+func (w *workspace) obtainHeldObjects(ctx context.Context, objects []object.Info) error {
+	missing, err := w.reserveObjects(ctx, objects)
+	absent := slices.DeleteFunc(object.ListDigests(missing), w.objects.HasObject)
+	if err == nil && len(absent) > 0 && w.mesh != nil {
+		absent, _, err = w.mesh.FindMissing(ctx, absent)
+	}
+	if err != nil {
+		return err
+	}
+
+	isAbsent := newDigestSet(absent)
+	err = w.obtainObjects(ctx, slices.DeleteFunc(missing, func(info object.Info) bool { return isAbsent[info.Digest] }))
+	if err == nil && len(absent) > 0 {
+		return missingObjectsError{len(absent), absent[0]}
+	}
+	return err
+}
+
 func (w *workspace) fetchObjects(ctx context.Context, objects []object.Info) (missing []object.Info, err error) {
 	space, isAbsent := w.estimateCopies(ctx, objects, spaceUsage{manifests: w.manifests})
 	sink, err := w.reserveSpace(ctx, spaceUsage{files: space, manifests: w.manifests})
@@ -125,6 +145,10 @@ func (w *workspace) obtainManifest(ctx context.Context, root object.Digest) (*ma
 
 // obtainImage obtains the pages and files of a manifest, without loading its entries into memory.
 func (w *workspace) obtainImage(ctx context.Context, root object.Digest) error {
+	return w.obtainImageWith(ctx, root, w.obtainObjects)
+}
+
+func (w *workspace) obtainImageWith(ctx context.Context, root object.Digest, obtainFiles func(context.Context, []object.Info) error) error {
 	var files []object.Info
 	walker := manifest.Walker{Source: w, VisitPages: w.obtainPages, VisitObjects: func(_ context.Context, objects []object.Info) error {
 		files = append(files, objects...)
@@ -134,7 +158,7 @@ func (w *workspace) obtainImage(ctx context.Context, root object.Digest) error {
 		return err
 	}
 	slices.SortFunc(files, func(left, right object.Info) int { return left.Digest.Compare(right.Digest) })
-	return w.obtainObjects(ctx, slices.Compact(files))
+	return obtainFiles(ctx, slices.Compact(files))
 }
 
 // planSource supplies the verified parts of a plan: a transfer or an archive.

@@ -27,6 +27,8 @@ var ErrTemporaryFile = errors.New("temporary file failed")
 type Buffer struct {
 	Bytes    []byte
 	isMapped bool
+	// file, unless nil, stays open so that a spool.Meter counts it.
+	file *os.File
 }
 
 // FileReader is an object.Reader whose content is a whole file that never changes.
@@ -44,13 +46,19 @@ func New(directory string, size int) (*Buffer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrTemporaryFile, err)
 	}
-	defer file.Close()
 
 	// A write to a hole of a mapped file on a full disk would be a fault.
 	if err := allocateFile(file, int64(size)); err != nil {
+		file.Close()
 		return nil, fmt.Errorf("%w: allocate %d bytes: %w", ErrTemporaryFile, size, err)
 	}
-	return mapFile(file, size, unix.PROT_READ|unix.PROT_WRITE)
+	buffer, err := mapFile(file, size, unix.PROT_READ|unix.PROT_WRITE)
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	buffer.file = file
+	return buffer, nil
 }
 
 // NewSparse returns size zero bytes, of which only the written pages occupy memory.
@@ -122,6 +130,9 @@ func (b *Buffer) ReadRange(reader io.ReaderAt, start, end int) error {
 func (b *Buffer) Close() {
 	if b.isMapped {
 		_ = unix.Munmap(b.Bytes) // It fails only for a slice that Mmap did not return.
+	}
+	if b.file != nil {
+		b.file.Close()
 	}
 	*b = Buffer{}
 }
