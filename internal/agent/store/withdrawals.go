@@ -41,7 +41,7 @@ func (s *state) setUnlistedWithdrawals(reference string, next *TagRecord) {
 	isForSite := func(record protocol.TagRecord) bool { return cmp.Or(record.Site, record.Recipient) == next.Site }
 	isComplete := isForSite(signed) && signed.GetOmittedWithdrawalSequence() == 0
 	var knownSequence uint64
-	if isForSite(earlier) {
+	if isForSite(earlier) || !isForSite(signed) {
 		knownSequence = earlier.Sequence
 	}
 	hasMissedWithdrawal := signed.GetOmittedWithdrawalSequence() > knownSequence

@@ -65,6 +65,21 @@ func TestRobotThatSawEachWithdrawalNeedsNoAnswer(t *testing.T) {
 	}
 }
 
+func TestRobotThatLoadsArchivesAndMissedNoWithdrawalNeedsNoAnswer(t *testing.T) {
+	t.Parallel()
+	m := newModelWithHistory(t, 0, 0)
+	m.site = "lab" // No record names it as the recipient.
+	for index := range 200 {
+		m.appendWithdrawal(object.Digest{9, byte(index)})
+	}
+	for version := range byte(3) {
+		m.releases = append(m.releases, object.Digest{1 + version})
+		m.recordRelease(true)
+		m.finishDownload()
+		require.Empty(t, m.state.Tags[modelReference].UnlistedWithdrawals)
+	}
+}
+
 func TestWithdrawalIsRememberedAfterARecordThatOmitsIt(t *testing.T) {
 	t.Parallel()
 	for name, omitWithdrawals := range map[string]func(*protocol.TagRecord){

@@ -136,6 +136,18 @@ func TestTagsShareTheNamesOfSites(t *testing.T) {
 	require.Less(t, totalSize, 80*len(sites))
 }
 
+func TestNoTagSharesKeysWithTheLogOfSites(t *testing.T) {
+	t.Parallel()
+	store := newUpgradedStore(t)
+	commitVersion(t, store, "first", "stable")
+	for _, site := range []string{"depot", "lab", "yard"} {
+		runCommand(t, store, protocol.RolloutPin, "hotfix", site)
+	}
+	_, err := store.Versions.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: "push", Repository: "sites/0000000001/app", Tag: "stable", Content: []byte("first")})
+	require.NoError(t, err)
+	require.Equal(t, resolveSites(t, store, "yard"), resolveSites(t, restoreInSteps(t, exportRecords(t, store)), "yard"))
+}
+
 func TestRefusalOfEtcdIsNotRetryable(t *testing.T) {
 	t.Parallel()
 	store := metadatatest.NewStore(t) // The format of release 3 has all sites in one record.

@@ -10,8 +10,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
-// siteLogName has no colon, unlike the name of a tag's log. Each entry is a list of site names.
-const siteLogName = "sites"
+// siteLogName is the start of no tag's name, so the range of its keys has no other. Each entry is a list of site names.
+const siteLogName = ":sites"
 
 // siteDirectoryStore holds the rollout.Directory that all tags share.
 type siteDirectoryStore struct {

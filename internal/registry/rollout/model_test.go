@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -80,6 +81,9 @@ func (m *siteModel) applyMove(action protocol.RolloutAction, previous, next prot
 			}
 			isOtherMove := isRollback && release.kind != releaseRepeated && m.findTagRank(release.version) >= 0
 			isFallback := m.hasCandidate(next) && release.version == next.Version
+			if release.kind == releaseRepeated && m.findTagRank(release.version) < m.findRank(after, areNamed) {
+				isFallback = isFallback || !wasWithdrawnFromTag(release.version)
+			}
 			if !isOtherMove && !isFallback && m.findRank(after, areNamed) < rank && rank <= m.findRank(before, areNamed) {
 				withdrawn = append(withdrawn, release.version)
 			}
@@ -169,8 +173,8 @@ func (m *tagModel) applyChange(action protocol.RolloutAction, previous protocol.
 	}
 	m.versions = append(m.versions, m.event.Version)
 
-	// A pin withdraws nothing from the tag, so the first site's result is that from before the change.
-	wasWithdrawnFromTag := func(version object.Digest) bool { return m.sites[0].isWithdrawn[version] }
+	withdrawnFromTag := maps.Clone(m.sites[0].isWithdrawn)
+	wasWithdrawnFromTag := func(version object.Digest) bool { return withdrawnFromTag[version] }
 	tagVersions := m.sites[0].applyMove(action, previous, m.event, nil, wasWithdrawnFromTag)
 	for _, site := range m.sites[1:] {
 		site.applyMove(action, previous, m.event, tagVersions, wasWithdrawnFromTag)

@@ -16,7 +16,8 @@ import (
 // the tag. An unpin to a candidate does not withdraw the tag's version, which is that candidate's fallback.
 //
 // A site can get a version of the tag again: as a candidate, or by a pin after the tag has withdrawn it. That adds a second
-// rank, which any move back passes, but does not reorder the site's versions.
+// rank, which does not reorder the site's versions. A move back passes it, unless the tag's order puts the version before the
+// move's target and the tag has not withdrawn it: such a version remains a fallback.
 
 // siteRanks has the versions that a site got apart from the tag, oldest first. It is immutable, and nil is empty.
 type siteRanks []siteRank
@@ -199,7 +200,10 @@ func (t *transition) listPassedVersions(site siteTransition, ranks []siteRank) (
 	}
 	for index, rank := range ranks {
 		current := position{rank.namedCount, 1 + index}
-		isExempt := !passesTagVersions && !rank.isRepeated && t.isNamed(rank.version)
+		isExempt := !passesTagVersions && t.isNamed(rank.version)
+		if version := &s.versions[rank.version]; rank.isRepeated {
+			isExempt = !version.isWithdrawn && !(position{namedCount: version.rank}).isAfter(start)
+		}
 		if current.isAfter(start) && !current.isAfter(end) && !isExempt {
 			passed = append(passed, rank.version)
 		}
