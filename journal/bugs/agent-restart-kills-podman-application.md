@@ -14,4 +14,7 @@ Calling `StartTransientUnit` directly needs a D-Bus client in the robot's binary
 
 **Cost.** One `systemd-run` for each hook and each attempt of a health check. A process that a hook of release 3 has started stays in the agent's unit until the next activation replaces it.
 
-**Tests.** `TestDaemonOfAHookOutlivesTheAgentUnit`, `TestMaintainerScriptsControlServices`.
+**Regression.** A shutdown stops a scope at once, but the agent only after containerd. An independent tester (a model) found that the ended hook then rejected a healthy version.
+Ordering the scope before the agent's unit would not cover a hook that calls `systemctl`, or a health check of an application that has been stopped. So no failure is stored while systemd is stopping.
+
+**Tests.** `TestShutdownDuringAHookDoesNotFailTheVersion`, `TestDaemonOfAHookOutlivesTheAgentUnit`, `TestMaintainerScriptsControlServices`.

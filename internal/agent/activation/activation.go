@@ -267,6 +267,9 @@ func (s *Supervisor) runStep(ctx context.Context, step store.Activation) error {
 }
 
 func (s *Supervisor) finishStep(ctx context.Context, step store.Activation, failure error) error {
+	if failure != nil {
+		waitWhileShuttingDown(ctx)
+	}
 	if failure != nil && ctx.Err() == nil {
 		s.Logger.Error("image failed after activation", "reference", step.Active.Reference, "digest", step.Active.Version, "error", failure)
 		s.delayRetry(step)

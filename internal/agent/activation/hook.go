@@ -2,7 +2,6 @@ package activation
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
@@ -113,23 +112,6 @@ func (s *Supervisor) waitForScript(ctx context.Context, h hook, command *exec.Cm
 		s.TerminateProcessGroup(ctx, command.Process.Pid)
 		return fmt.Errorf("no success within %s", s.Timeout)
 	}
-}
-
-// buildScopeCommand returns the command that moves a hook into a scope of its own, or nil unless a systemd manager that
-// accepts this user's units has started the agent. What a hook leaves running would otherwise belong to the agent's
-// unit, stop with it, and have its low CPU and I/O weights.
-func buildScopeCommand() []string {
-	hasUserManager := os.Getenv("MANAGERPID") != ""
-	mayCreateUnits := hasUserManager || os.Geteuid() == 0
-	if os.Getenv("INVOCATION_ID") == "" || !mayCreateUnits {
-		return nil
-	}
-	managerFlag := "--system"
-	if hasUserManager {
-		managerFlag = "--user"
-	}
-	// The package's postinst recognizes a hook by this unit name.
-	return []string{"systemd-run", managerFlag, "--scope", "--quiet", "--collect", "--no-ask-password", "--unit", "wisp-hook-" + rand.Text(), "--description", "Wisp hook", "--"}
 }
 
 // startWatchdog starts a process that holds lock, and that terminates a hook if the agent ends before it has called stop.

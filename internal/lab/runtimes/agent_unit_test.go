@@ -60,3 +60,21 @@ func TestDaemonOfAHookOutlivesTheAgentUnit(t *testing.T) {
 		})
 	}
 }
+
+func TestShutdownDuringAHookDoesNotFailTheVersion(t *testing.T) {
+	t.Parallel()
+	f, _ := startAgentUnit(t, "")
+	// The agent stops after this unit, and the hook's scope at once.
+	f.writeFile("units/containerd.service", "[Service]\nExecStart=/bin/sleep infinity\nExecStop=/bin/sleep 4\n")
+	f.runProgram("systemctl", "start", "containerd")
+	f.writeFile("hook.sh", "touch hook-started; sleep 600")
+	f.writeFile("image/version", "2")
+	f.runProgram("wisp", "push", "--token-file", "admin-token", "rootfs:image", reference)
+	f.waitForOutput("", "cat", "hook-started")
+
+	f.writeFile("units/shutdown.target", "[Unit]\nDefaultDependencies=no\n") // The packaged one refuses a manual start.
+	f.runProgram("systemctl", "daemon-reload")
+	f.runProgram("systemctl", "start", "shutdown.target")
+	f.waitForOutput("inactive", "systemctl", "show", "--property", "ActiveState", "wisp-agent")
+	require.NotContains(t, f.runProgram("cat", "data/store/state.json"), "--on-activate")
+}
