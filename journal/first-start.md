@@ -23,6 +23,13 @@ a crash during the first start, and a later one could follow an acknowledged pus
 The unit keeps the marker in `/etc/wisp/markers`, which is on the configuration's filesystem. A second state directory alone would be missing
 together with a separate `/var`. Making `/etc/wisp/node` writable would let a node replace its own credentials.
 
+**Two gaps.** An independent tester (a model) lost a push in both.
+
+- The first version wrote only the first writable marker, by default beside the permit. One `rsync --delete` restored the permit and deleted the marker. A node now writes both
+  default directories, repeats that at each start, and also looks where the packaged unit writes.
+- `init --keys-from` writes new permits, but also serves a change of addresses, which is when disks are most likely to be unmounted. Refusing those permits on a machine with any marker of
+  the cluster would add a step to every restore, and miss new machines. So the empty cluster forms, and stores that it awaits a restore. It accepts no version until then, or until `start-empty`.
+
 **Cost.** Emptying all data directories now needs `wisp registry start-empty`, as does a directory from release 3's `init` that has never been started.
 
 **What remains.** If every node loses its marker and its data, and gets a new copy of its directory from `init`, nothing that the nodes can read

@@ -63,7 +63,7 @@ func newRegistryServeCommand() *cobra.Command {
 	}
 	configPath, installLogger := addNodeConfigFlag(command), addLogFlags(command, slog.LevelInfo)
 	markerDirectories := command.Flags().StringArray("marker-dir", nil, "directory outside the data disk that records the first start "+
-		"(repeatable; default $WISP_MARKER_DIRS, then that of --config, then ~/.local/state/wisp)")
+		"(repeatable; default $WISP_MARKER_DIRS, or else both that of --config and ~/.local/state/wisp)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		logger, loggerErr := installLogger()
 		dataDirectory, directoryErr := getDataDirectory(command)

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"sync"
@@ -52,6 +53,7 @@ func (n *Node) Start(ctx context.Context) error {
 	var lifetime context.Context
 	lifetime, n.stop = context.WithCancel(context.WithoutCancel(ctx))
 	command := exec.CommandContext(lifetime, n.Command[0], n.Command[1:]...)
+	command.Env = append(os.Environ(), "WISP_MARKER_DIRS="+filepath.Join(n.cluster.options.Directory, "config", "markers")) // Nothing goes into the home directory.
 	command.Stdout, command.Stderr, command.WaitDelay = logFile, logFile, stopTimeout
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	command.Cancel = func() error {

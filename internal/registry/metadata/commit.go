@@ -13,6 +13,9 @@ import (
 // interceptCommit adds to every transaction the restore fence, the validity of the caller's token and an audit entry.
 // Work that callers share therefore needs a context without a principal.
 func (s *Store) interceptCommit(ctx context.Context, transaction kv.Transaction, send kv.CommitFunc) (int64, error) {
+	if err := s.Backups.refuseWhileRestoreIsAwaited(ctx, transaction); err != nil {
+		return 0, err
+	}
 	sendAudited := func(ctx context.Context, transaction kv.Transaction) (int64, error) {
 		transaction.Then = slices.Concat(transaction.Then, s.Audit.buildAuditWrites(ctx, transaction))
 		return send(ctx, transaction)

@@ -12,6 +12,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,15 +26,19 @@ import (
 
 const (
 	permitFileName    = "first-start-permit"
+	restoreOnlyLine   = "It is for a restore only.\n"
 	emptyStartTimeout = 2 * time.Minute
 )
 
 var startEmpty = protocol.NewRoute[protocol.Empty, protocol.Empty]("members/start-empty", protocol.ScopeNode)
 
-// writePermits gives a new permit to each of nodes.
-func (d ClusterDirectory) writePermits(nodes []NodeAddress) error {
+// writePermits gives a new permit to each of nodes. With isForRestore, the cluster that they form awaits a restore.
+func (d ClusterDirectory) writePermits(nodes []NodeAddress, isForRestore bool) error {
 	for _, node := range nodes {
 		content := fmt.Sprintf("Node %s may form a new cluster once. Permit %s\n", node.Name, rand.Text())
+		if isForRestore {
+			content += restoreOnlyLine
+		}
 		if err := durable.WriteFile(filepath.Join(filepath.Dir(d.ConfigPath(node.Name)), permitFileName), []byte(content), 0o644); err != nil {
 			return err
 		}
@@ -40,27 +46,47 @@ func (d ClusterDirectory) writePermits(nodes []NodeAddress) error {
 	return nil
 }
 
-// chooseMarkerPath returns the path of the marker to write, or "" if the node has no unused permit. A permit whose use
-// could not be recorded counts as used.
-func (n *Node) chooseMarkerPath() string {
-	permit, err := os.ReadFile(filepath.Join(n.config.directory, permitFileName))
+// permit is a node's first-start permit. It is zero for a directory from "wisp cluster add" or an earlier release.
+type permit struct {
+	// isUnused implies that markerPaths is not empty, because a permit whose use could not be recorded counts as used.
+	isUnused     bool
+	isForRestore bool
+	// markerPaths are in writable directories.
+	markerPaths []string
+}
+
+func (n *Node) readPermit() (result permit) {
+	content, err := os.ReadFile(filepath.Join(n.config.directory, permitFileName))
 	if err != nil {
-		return "" // "wisp cluster add" and earlier releases write no permit.
+		return result
+	}
+	result.isForRestore = strings.Contains(string(content), restoreOnlyLine)
+
+	name := fmt.Sprintf("first-start-%.16s.used", object.ComputeDigest(content).Hex())
+	configured, defaults := n.listMarkerDirectories()
+	if result.markerPaths = listWritablePaths(configured, name); len(result.markerPaths) == 0 {
+		result.markerPaths = listWritablePaths(defaults, name)
 	}
 
-	directories, name := n.listMarkerDirectories(), fmt.Sprintf("first-start-%.16s.used", object.ComputeDigest(permit).Hex())
-	for _, directory := range directories {
-		if mayExist(filepath.Join(directory, name)) {
-			return ""
-		}
+	// A node that is started by hand must find the markers of the packaged unit.
+	packaged := []string{filepath.Join(n.config.directory, "..", "markers"), filepath.Clean(n.dataDirectory) + "-markers"}
+	if slices.ContainsFunc(slices.Concat(configured, defaults, packaged), func(directory string) bool { return mayExist(filepath.Join(directory, name)) }) {
+		return result
 	}
+	if result.isUnused = len(result.markerPaths) > 0; !result.isUnused {
+		n.logger.Warn(`this node cannot record its first start, so a new cluster needs "wisp registry start-empty": pass a writable --marker-dir`,
+			"directories", slices.Concat(configured, defaults))
+	}
+	return result
+}
+
+func listWritablePaths(directories []string, name string) (paths []string) {
 	for _, directory := range directories {
 		if durable.MakeDirectory(directory, 0o700) == nil && unix.Access(directory, unix.W_OK) == nil {
-			return filepath.Join(directory, name)
+			paths = append(paths, filepath.Join(directory, name))
 		}
 	}
-	n.logger.Warn(`this node cannot record its first start, so a new cluster needs "wisp registry start-empty": pass a writable --marker-dir`, "directories", directories)
-	return ""
+	return paths
 }
 
 // mayExist is true after an I/O error, but not for a directory that this user cannot have written to.
@@ -69,24 +95,18 @@ func mayExist(path string) bool {
 	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, unix.ENOTDIR)
 }
 
-// listMarkerDirectories returns the directories that may have a marker, in the order of preference.
-func (n *Node) listMarkerDirectories() (directories []string) {
-	addUnlessInDataDirectory := func(directory string) {
-		if !isInsideDirectory(directory, n.dataDirectory) {
-			directories = append(directories, directory)
-		}
-	}
-
-	for _, directory := range n.config.MarkerDirectories {
-		addUnlessInDataDirectory(directory)
-	}
-	directories = append(directories, n.config.directory) // A node cannot start without this one, wherever it is.
+// listMarkerDirectories omits those in the data directory. The defaults are two, because a deployment may replace the
+// node's directory with a new copy, which has the permit and no marker.
+func (n *Node) listMarkerDirectories() (configured, defaults []string) {
+	isInDataDirectory := func(directory string) bool { return isInsideDirectory(directory, n.dataDirectory) }
 	if stateDirectory := os.Getenv("XDG_STATE_HOME"); stateDirectory != "" {
-		addUnlessInDataDirectory(filepath.Join(stateDirectory, "wisp"))
+		defaults = []string{filepath.Join(stateDirectory, "wisp")}
 	} else if homeDirectory, err := os.UserHomeDir(); err == nil {
-		addUnlessInDataDirectory(filepath.Join(homeDirectory, ".local", "state", "wisp"))
+		defaults = []string{filepath.Join(homeDirectory, ".local", "state", "wisp")}
 	}
-	return directories
+	// A node cannot start without its own directory, wherever that is.
+	defaults = append(slices.DeleteFunc(defaults, isInDataDirectory), n.config.directory)
+	return slices.DeleteFunc(slices.Clone(n.config.MarkerDirectories), isInDataDirectory), defaults
 }
 
 // isInsideDirectory compares inodes, because either path may have a symbolic link. path need not exist.
@@ -105,14 +125,20 @@ func isInsideDirectory(path, directory string) bool {
 	return false
 }
 
-// writeMarker must succeed before the node serves. It does nothing if path is empty.
-func (n *Node) writeMarker(path string) error {
-	if path == "" {
-		return nil
-	}
+// writeMarkers writes the missing markers of n.permit. It fails if the permit is unused and stays so.
+func (n *Node) writeMarkers() error {
 	content := fmt.Sprintf("Node %s has belonged to cluster %s, and forms no new one by itself.\n", n.config.Name, n.config.ClusterID)
-	if err := durable.WriteFile(path, []byte(content), 0o644); err != nil {
-		return fmt.Errorf("record the first start: %w", err)
+	var failures []error
+	for _, path := range n.permit.markerPaths {
+		if _, err := os.Lstat(path); err == nil {
+			continue
+		}
+		if err := durable.WriteFile(path, []byte(content), 0o644); err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if n.permit.isUnused && len(failures) == len(n.permit.markerPaths) {
+		return fmt.Errorf("record the first start: %w", errors.Join(failures...))
 	}
 	return nil
 }
@@ -121,10 +147,18 @@ func (n *Node) writeMarker(path string) error {
 func (n *Node) startEmpty(ctx context.Context, _ protocol.Empty) (protocol.Empty, error) {
 	ctx, cancel := context.WithTimeout(ctx, emptyStartTimeout)
 	defer cancel()
+	var wasAwaited bool
+	stopAwaitingRestore := func(ctx context.Context) (err error) {
+		wasAwaited, err = n.Metadata.Backups.StopAwaitingRestore(ctx)
+		return err
+	}
+	if n.useServices(ctx, stopAwaitingRestore) == nil && wasAwaited {
+		return protocol.Empty{}, nil
+	}
 	if err := n.member.AllowEmptyStart(ctx); err != nil {
 		return protocol.Empty{}, err
 	}
-	for n.useServices(ctx, n.checkQuorum) != nil {
+	for n.useServices(ctx, stopAwaitingRestore) != nil {
 		if notify.Sleep(ctx, overridePollInterval) != nil {
 			return protocol.Empty{}, protocol.Errorf(protocol.CodeUnavailable, "no cluster has formed within %s: %s", emptyStartTimeout, n.getWaitReason())
 		}

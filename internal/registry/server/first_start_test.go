@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -147,4 +148,44 @@ func TestMarkerIsNeverInsideTheDataDirectory(t *testing.T) {
 	require.Len(t, entries, 1)
 	replaceDataDirectories(t, cluster)
 	requireRefusalOfEmptyStart(t, cluster)
+}
+
+func TestNewCopyOfTheNodeDirectoryDoesNotRenewItsPermit(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	cluster := servertest.New(t, 1)
+	cluster.Configs[0].MarkerDirectories = nil
+	cluster.StartStoppedNodes()
+	replaceDataDirectories(t, cluster)
+	removeNodeFiles(t, cluster, 0, "first-start-*.used")
+	requireRefusalOfEmptyStart(t, cluster)
+}
+
+func TestMovedNodesWithoutTheirDisksAcceptNoVersion(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 3)
+	mounted, moved := replaceDataDirectories(t, cluster), server.ClusterDirectory(t.TempDir())
+	require.NoError(t, moved.InitializeFrom(cluster.Directory, cluster.Configs[0].Nodes, nil))
+	for index, previous := range cluster.Configs {
+		config, err := server.LoadConfig(moved.ConfigPath(previous.Name))
+		require.NoError(t, err)
+		config.MarkerDirectories = previous.MarkerDirectories
+		cluster.Configs[index] = config
+	}
+	commitVersion := func(index int) error {
+		commit := metadata.VersionCommit{RequestID: protocol.GenerateRequestID(), Repository: "app", Content: []byte{1}}
+		_, err := cluster.Nodes[index].Metadata.Versions.CommitVersion(t.Context(), commit)
+		return err
+	}
+
+	cluster.StartStoppedNodes()
+	for index := range cluster.Nodes {
+		require.ErrorContains(t, commitVersion(index), "disks mounted")
+	}
+	require.NoError(t, server.StartEmpty(t.Context(), cluster.Configs[0]))
+	require.NoError(t, commitVersion(1))
+
+	replaceDataDirectories(t, cluster)
+	cluster.DataDirectories = mounted
+	cluster.StartStoppedNodes()
+	require.NoError(t, commitVersion(2))
 }

@@ -72,7 +72,7 @@ func (d ClusterDirectory) Initialize(nodes []NodeAddress, extraHosts []string) e
 	if err != nil {
 		return err
 	}
-	return d.initializeWithKeys(clusterSecrets{Keys: *keys, ExtraHosts: extraHosts}, nodes)
+	return d.initializeWithKeys(clusterSecrets{Keys: *keys, ExtraHosts: extraHosts}, nodes, false)
 }
 
 // InitializeFrom is Initialize for a cluster that replaces the one of source: it has the same ID and authorities, so
@@ -83,10 +83,10 @@ func (d ClusterDirectory) InitializeFrom(source ClusterDirectory, nodes []NodeAd
 		return err
 	}
 	secrets.ExtraHosts = append(secrets.ExtraHosts, extraHosts...)
-	return d.initializeWithKeys(secrets, nodes)
+	return d.initializeWithKeys(secrets, nodes, true)
 }
 
-func (d ClusterDirectory) initializeWithKeys(secrets clusterSecrets, nodes []NodeAddress) error {
+func (d ClusterDirectory) initializeWithKeys(secrets clusterSecrets, nodes []NodeAddress, isForRestore bool) error {
 	failures := []error{validateNodes(nodes)}
 	for _, host := range secrets.ExtraHosts {
 		failures = append(failures, validateHost(host))
@@ -107,7 +107,7 @@ func (d ClusterDirectory) initializeWithKeys(secrets clusterSecrets, nodes []Nod
 	if err := d.writeFiles(secrets, nodes); err != nil {
 		return err
 	}
-	if err := d.writePermits(nodes); err != nil {
+	if err := d.writePermits(nodes, isForRestore); err != nil {
 		return err
 	}
 	return durable.WriteFile(d.AdminTokenPath(), []byte(adminToken+"\n"), 0o600)

@@ -45,6 +45,7 @@ type Node struct {
 
 	config        Config
 	dataDirectory string
+	permit        permit
 	logger        *slog.Logger
 	credentials   *credentials.Node
 	transport     *transport.PeerPool
@@ -117,8 +118,8 @@ func (n *Node) startComponents(ctx context.Context) (err error) {
 
 	startupRouter := access.NewRouter(n.authenticateStartupRequest)
 	n.startupRouter = startupRouter
-	markerPath := n.chooseMarkerPath()
-	if err := n.createMember(startupRouter, markerPath == ""); err != nil {
+	n.permit = n.readPermit()
+	if err := n.createMember(startupRouter, !n.permit.isUnused); err != nil {
 		return err
 	}
 	listener, err := transport.Listen(ctx, n.config.Listen)
@@ -137,7 +138,7 @@ func (n *Node) startComponents(ctx context.Context) (err error) {
 		return err
 	}
 	n.deferStop(n.member.Close)
-	if err := n.writeMarker(markerPath); err != nil {
+	if err := n.writeMarkers(); err != nil {
 		return err
 	}
 	// This adds the checksum that release 1 did not write. A node that is refused before this point can still return to that release.

@@ -137,6 +137,11 @@ func (n *Node) openMetadata(ctx context.Context) (err error) {
 	}
 	n.deferStop(n.Metadata.Close)
 	n.epoch = n.member.GetEpoch() // If it has changed since Open, the next call fails.
+	if n.permit.isForRestore {
+		if err := n.Metadata.Backups.AwaitRestoreIfEmpty(ctx); err != nil {
+			return err
+		}
+	}
 	if err := n.registerNode(ctx); err != nil {
 		return err
 	}

@@ -62,6 +62,7 @@ func New(t testing.TB, nodeCount int) *Cluster {
 	for index, node := range nodes {
 		config, err := server.LoadConfig(c.Directory.ConfigPath(node.Name))
 		require.NoError(t, err)
+		config.MarkerDirectories = []string{filepath.Dir(c.Directory.ConfigPath(node.Name))}
 		c.Configs, c.Endpoints = append(c.Configs, config), append(c.Endpoints, node.Endpoint())
 		c.DataDirectories = append(c.DataDirectories, filepath.Join(t.TempDir(), node.Name))
 		t.Cleanup(func() { c.StopNode(index) })
