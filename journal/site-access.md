@@ -15,5 +15,11 @@ during the upgrade from release 3, whose conversion then stores it, and after a 
 | A moved robot | Delete foreign references; refuse; a flag that accepts them | Refuse. With a wrong token, deleting would remove the running application's image. No flag is needed: `wisp site access` states the same decision where it is audited |
 | Its older images and downloads | Keep; delete | Delete, if the new site is limited. The store does not know their repositories. They are a cache, so this costs bytes only |
 
+**What the first version got wrong.** An independent tester (a model) found four leaks, three of them regressions. The conversion stored the union as if an operator had
+chosen it, so it overrode a limited token that had not been used yet, and the certificates that robots return after a restore. A site's first patterns were in no list either.
+Now only stated patterns have a version, reach the list and override tokens. Others are an upper bound on release 3's rule, so neither an upgrade nor a restore widens anything.
+The move check missed a deleted identity, an image in use and a node of release 3. The agent now treats any first enrollment as a move, repeats the check, and does not start while an
+image without a reference is in use.
+
 **Limit.** The robot states its own references. The check stops a mistake, not modified software, which could copy the files in any case.
-An agent of release 3 states none.
+An agent of release 3 states none. The registry could use that robot's last report instead; that was not built, because it serves only the upgrade.

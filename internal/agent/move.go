@@ -4,6 +4,7 @@ package agent
 // which may not read them.
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -17,16 +18,18 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// getMoveMarkerPath returns the file that exists from a move to a limited site until removeFormerSiteContent has finished.
+var errFormerImageInUse = errors.New("an image without a reference is still in use, and the robot's new site may not read it: stop its containers, and unmount it")
+
+// getMoveMarkerPath returns the file with the former site's name, which exists from a move to a limited site until removeFormerSiteContent has finished.
 func getMoveMarkerPath(dataDirectory string) string {
 	return filepath.Join(getStateDirectory(dataDirectory), "moved")
 }
 
-// describeHoldings returns zero for a robot that is not enrolled or has no store.
+// describeHoldings has no site for a robot that is not enrolled. Its store may be from anywhere.
 func (i *identity) describeHoldings(dataDirectory string) (protocol.Holdings, error) {
 	imageStore, err := store.OpenExisting(dataDirectory)
-	if !i.isEnrolled() || err != nil { // A store without a readable state has no references.
-		return protocol.Holdings{}, nil
+	if err != nil { // A store without a readable state has no references.
+		return protocol.Holdings{Site: i.Enrollment.Site}, nil
 	}
 	references, err := imageStore.ListReferences()
 	var repositories []string
@@ -39,27 +42,40 @@ func (i *identity) describeHoldings(dataDirectory string) (protocol.Holdings, er
 	return protocol.Holdings{Site: i.Enrollment.Site, Repositories: slices.Compact(repositories)}, err
 }
 
-// recordMove writes the marker if enrollment moves the robot to a site with limited access. Call it before storing enrollment.
-func (i *identity) recordMove(dataDirectory string, enrollment protocol.Enrollment) error {
-	if !i.isEnrolled() || i.Enrollment.Site == enrollment.Site {
+// recordMove writes the marker if enrollment takes a robot with holdings to a site with limited access. Call it before storing
+// enrollment. It repeats the registry's check, which nodes of release 3 lack.
+func recordMove(dataDirectory string, holdings protocol.Holdings, enrollment protocol.Enrollment) error {
+	if holdings.Site == enrollment.Site {
 		return nil
 	}
 	certificate, err := x509.ParseCertificate(enrollment.Certificate)
 	if err != nil || len(certificate.Subject.Organization) == 0 {
 		return err
 	}
-	return durable.WriteFile(getMoveMarkerPath(dataDirectory), nil, 0o600)
+	if err := holdings.CheckMove(enrollment.Site, certificate.Subject.Organization); err != nil {
+		return err
+	}
+	return durable.WriteFile(getMoveMarkerPath(dataDirectory), []byte(holdings.Site), 0o600)
 }
 
 // removeFormerSiteContent deletes, after recordMove, the older images and the downloads, whose repositories are unknown.
 // No component of the robot may run yet.
 func removeFormerSiteContent(ctx context.Context, dataDirectory string, imageStore *store.Store) error {
 	markerPath := getMoveMarkerPath(dataDirectory)
-	if _, err := os.Stat(markerPath); errors.Is(err, fs.ErrNotExist) {
+	formerSite, err := os.ReadFile(markerPath)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if _, err := imageStore.RemoveOlderImages(ctx); err != nil {
+	if len(formerSite) > 0 { // What a robot has adopted before its first enrollment is meant for its site.
+		if err := imageStore.ReleaseAdoptedImages(); err != nil {
+			return err
+		}
+	}
+	if _, err := imageStore.Collect(ctx, store.CollectOptions{EvictsAll: true}); err != nil {
 		return err
+	}
+	if isInUse, err := imageStore.HasOlderImage(); err != nil || isInUse {
+		return cmp.Or(err, errFormerImageInUse)
 	}
 	if err := os.RemoveAll(filepath.Join(getStateDirectory(dataDirectory), transferDirectory)); err != nil {
 		return err

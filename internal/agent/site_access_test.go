@@ -1,6 +1,8 @@
 package agent_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,6 +54,17 @@ func TestMovedRobotCarriesNoImageThatItsNewSiteMayNotRead(t *testing.T) {
 	_, err := robot.runCommand("pull", followedTag)
 	require.ErrorContains(t, err, `holds images of "secret"`)
 	require.Equal(t, "depot", s.getFleetStatus().Robots[0].Site)
+
+	identityPaths, err := filepath.Glob(filepath.Join(robot.directory, "agent", "identity*"))
+	require.NoError(t, err)
+	for _, path := range identityPaths {
+		require.NoError(t, os.Rename(path, path+".saved"))
+	}
+	_, err = robot.runCommand("pull", followedTag)
+	require.ErrorContains(t, err, `holds images of "secret"`, "a robot without its identity")
+	for _, path := range identityPaths {
+		require.NoError(t, os.Rename(path+".saved", path))
+	}
 
 	_, err = s.runCommand("", "", "remove", "secret:stable", "--data-dir", robot.directory)
 	require.NoError(t, err)

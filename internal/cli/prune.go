@@ -58,7 +58,10 @@ func pruneImages(ctx context.Context, dataDirectory string) (store.CollectResult
 		return store.CollectResult{}, err
 	}
 	defer imageStore.Watch()() // A watcher keeps the store sealed.
-	return imageStore.RemoveOlderImages(ctx)
+	if err := imageStore.ReleaseAdoptedImages(); err != nil {
+		return store.CollectResult{}, err
+	}
+	return imageStore.Collect(ctx, store.CollectOptions{EvictsAll: true})
 }
 
 // addDiskLimitFlags adds the agent's flags that set limits.

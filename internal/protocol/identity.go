@@ -72,7 +72,7 @@ type EnrollRequest struct {
 	Machine Machine `cbor:"9,keyasint,omitzero"`
 	// Signature proves that the sender holds the private key. Sign sets it.
 	Signature []byte `cbor:"8,keyasint,omitempty"`
-	// Holdings is set by a robot that is enrolled already.
+	// Holdings is zero from an agent of release 3.
 	Holdings Holdings `cbor:"16,keyasint,omitzero"`
 }
 

@@ -11,7 +11,7 @@ var ChangeSiteAccess = NewRoute[SiteAccessChange, SiteAccess]("site/access", Sco
 // SiteAccess states what every robot and site token of one site can read.
 type SiteAccess struct {
 	Repositories RepositoryPatterns `cbor:"1,keyasint,omitempty"`
-	// Version is 0 until the first change of Repositories. Each change raises it, also above those that a restore has lost.
+	// Version is 0 until an operator has stated Repositories. Each change raises it, also above those that a restore has lost.
 	Version uint64 `cbor:"2,keyasint,omitempty"`
 }
 
@@ -24,7 +24,7 @@ type SiteAccessChange struct {
 
 // Holdings lets the registry refuse a robot that would carry images to a site which may not read them.
 type Holdings struct {
-	// Site is that of the robot's present enrollment.
+	// Site is that of the robot's present enrollment, or empty.
 	Site string `cbor:"1,keyasint"`
 	// Repositories are those of the robot's references.
 	Repositories []string `cbor:"2,keyasint,omitempty"`

@@ -67,7 +67,7 @@ type RevocationList struct {
 	// Names covers robots whose keys the registry may have lost. A certificate for such a name is revoked if the serial
 	// number of its subject is below the value.
 	Names map[string]uint64 `cbor:"6,keyasint,omitempty"`
-	// Access is set once the site's patterns have changed, which a backup may lack.
+	// Access is set once an operator has stated the site's patterns, which a backup may lack.
 	Access SiteAccess `cbor:"12,keyasint,omitzero"`
 	// NodeKeys are the keys of removed and replaced nodes, until they are retired.
 	NodeKeys []NodeKey `cbor:"20,keyasint,omitempty"`

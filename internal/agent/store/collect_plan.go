@@ -242,3 +242,12 @@ func (p *collectionPlan) applyToState(current *state) (isModified bool) {
 	current.Manifests = slices.DeleteFunc(current.Manifests, func(record manifestRecord) bool { return slices.Contains(p.evicted, record) })
 	return true
 }
+
+// HasOlderImage reports whether the store holds an image that no reference needs, and that is not adopted.
+func (s *Store) HasOlderImage() (bool, error) {
+	current, err := s.readState()
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(current.Manifests, current.isOlderImage), nil
+}

@@ -52,12 +52,12 @@ func TestPackagedRegistryFormsNoClusterWithoutItsDisk(t *testing.T) {
 	t.Parallel()
 	for _, testCase := range []struct {
 		name string
-		// missingDirectory is empty at the second start. markerDirectory is where the first start is recorded.
-		missingDirectory, markerDirectory string
-		isEtcReadOnly                     bool
+		// missingDirectory is empty at the second start. markerDirectories are where the first start is recorded.
+		missingDirectory, markerDirectories string
+		isEtcReadOnly                       bool
 	}{
-		{name: "missing /var", missingDirectory: "lib", markerDirectory: "etc/markers"},
-		{name: "read-only /etc", missingDirectory: "lib/wisp-registry", markerDirectory: "lib/wisp-registry-markers", isEtcReadOnly: true},
+		{name: "missing /var", missingDirectory: "lib", markerDirectories: "etc/markers\nlib/wisp-registry-markers"},
+		{name: "read-only /etc", missingDirectory: "lib/wisp-registry", markerDirectories: "lib/wisp-registry-markers", isEtcReadOnly: true},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
@@ -80,7 +80,7 @@ func TestPackagedRegistryFormsNoClusterWithoutItsDisk(t *testing.T) {
 			}
 			f.runProgram("systemctl", "start", "registry")
 			waitForReadiness("<nil>")
-			require.Equal(t, testCase.markerDirectory, f.runProgram("find", "etc", "lib", "-name", "first-start-*.used", "-printf", "%h\n"))
+			require.Equal(t, testCase.markerDirectories, f.runProgram("find", "etc", "lib", "-name", "first-start-*.used", "-printf", "%h\n"))
 
 			f.runProgram("systemctl", "stop", "registry")
 			f.runProgram("machine", "mount", "-t", "tmpfs", "tmpfs", filepath.Join(machineRoot, testCase.missingDirectory))

@@ -37,7 +37,7 @@ type Robot struct {
 	FollowedTags *[]protocol.Reference `cbor:"8,keyasint,omitempty"`
 	// FormerNames is as in protocol.Enrollment.
 	FormerNames []string `cbor:"9,keyasint,omitempty"`
-	// Repositories are those of the site at the latest enrollment. They apply only while the site has no record in SiteStore.
+	// Repositories are those of the site at the latest enrollment. They apply only until an operator states those of the site.
 	Repositories protocol.RepositoryPatterns `cbor:"10,keyasint,omitempty"`
 	// PatternsVersion increases with each enrollment that changes the Repositories of the key, and is at least the counter
 	// floor of the latest enrollment. Certificates state it too.

@@ -11,10 +11,11 @@ import (
 // defaultAccessKey holds the patterns that a new site gets. It is not a valid site name.
 const defaultAccessKey = "*"
 
-// siteAccess is never deleted, so that its Version only rises.
+// siteAccess is never deleted, so that its Version only rises. Version is 0 while no operator has stated the patterns,
+// which the site has then inherited or got from the upgrade. Those are only an upper bound: see selectPatterns.
 type siteAccess protocol.SiteAccess
 
-// describeWrite omits a site's first record, which the audit entry of its token describes.
+// describeWrite omits inherited patterns, which the audit entry of the site's first token describes.
 func (a siteAccess) describeWrite() string {
 	if a.Version == 0 {
 		return ""
@@ -25,7 +26,7 @@ func (a siteAccess) describeWrite() string {
 // SiteStore holds one set of repository patterns for each site. Robots share their files and download for each other,
 // so a site is the smallest unit whose access the registry can limit.
 //
-// A site has no record before the upgrade from release 3, or if a restore has lost it. deriveAccess then applies.
+// A site has no record before the upgrade from release 3, or if a restore has lost it. That equals the zero value.
 type SiteStore struct {
 	subject
 	access       *kv.Table[siteAccess]
@@ -48,13 +49,24 @@ func (s *SiteStore) GetCachedRepositories(token protocol.TokenInfo) protocol.Rep
 	if token.Site == "" {
 		return token.Repositories
 	}
-	if record := s.accessMirror.Get(token.Site); record.Exists() {
-		return record.Value.Repositories
+	return selectPatterns(s.accessMirror.Get(token.Site).Value, func() protocol.RepositoryPatterns {
+		if token.Robot == "" || len(token.Repositories) == 0 {
+			return token.Repositories
+		}
+		return protocol.UnitePatterns(append(s.listRobotPatterns(token.Site), token.Repositories)...)
+	})
+}
+
+// selectPatterns returns the patterns of access, unless no operator has stated them and those that tokens and certificates
+// carry are narrower. An upgrade or a restore therefore never widens what those allow.
+func selectPatterns(access siteAccess, getCarried func() protocol.RepositoryPatterns) protocol.RepositoryPatterns {
+	if access.Version != 0 {
+		return access.Repositories
 	}
-	if token.Robot == "" {
-		return token.Repositories
+	if carried := getCarried(); access.Repositories.Includes(carried) {
+		return carried
 	}
-	return protocol.UnitePatterns(append(s.listRobotPatterns(token.Site), token.Repositories)...)
+	return access.Repositories
 }
 
 // WaitForAccessChange returns once the patterns that apply to token differ from known, or ctx ends.
@@ -103,15 +115,16 @@ func (s *SiteStore) ChangeAccess(ctx context.Context, change protocol.SiteAccess
 	})
 }
 
-// readAccess makes transaction conditional on the record of site. If that is absent, its value is derived. isKnown is
+// readAccess makes transaction conditional on the record of site, and returns it with the patterns that apply. isKnown is
 // false for a site without a record, a robot or a token.
 func (s *SiteStore) readAccess(ctx context.Context, transaction *kv.Transaction, site string) (record kv.Record[siteAccess], isKnown bool, err error) {
-	if record, err = kv.GetForUpdate(ctx, transaction, s.access, site); err != nil || record.Exists() {
+	if record, err = kv.GetForUpdate(ctx, transaction, s.access, site); err != nil || record.Value.Version != 0 {
 		return record, record.Exists(), err
 	}
 	err = s.store.Robots.SyncRobots(ctx)
-	record.Value, isKnown = s.deriveAccess(site)
-	return record, isKnown, err
+	derived, isKnown := s.deriveAccess(site)
+	record.Value.Repositories = selectPatterns(record.Value, func() protocol.RepositoryPatterns { return derived.Repositories })
+	return record, isKnown || record.Exists(), err
 }
 
 func (s *SiteStore) prepareAccessChange(ctx context.Context, transaction *kv.Transaction, current kv.Record[siteAccess], patterns protocol.RepositoryPatterns) (siteAccess, error) {
@@ -150,7 +163,7 @@ func (s *SiteStore) prepareSiteToken(ctx context.Context, transaction *kv.Transa
 	if version, err := s.store.Format.GetMinFormatVersion(ctx); err != nil || version < Release4FormatVersion {
 		return patterns, err
 	}
-	if isKnown && !patterns.Includes(current.Value.Repositories) {
+	if isStatedAlready := current.Value.Version != 0 && patterns.Includes(current.Value.Repositories); len(requested) > 0 && !isStatedAlready {
 		_, err = s.prepareAccessChange(ctx, transaction, current, patterns)
 	} else if !current.Exists() {
 		transaction.Then = append(transaction.Then, s.access.Put(site, siteAccess{Repositories: patterns}))
@@ -158,7 +171,7 @@ func (s *SiteStore) prepareSiteToken(ctx context.Context, transaction *kv.Transa
 	return patterns, err
 }
 
-// addAccess lets the robots of list.Site keep a change of its patterns, which a backup may lack.
+// addAccess lets the robots of list.Site keep its stated patterns, which a backup may lack.
 func (s *SiteStore) addAccess(list *protocol.RevocationList) {
 	if record := s.accessMirror.Get(list.Site); record.Value.Version != 0 {
 		list.Access = protocol.SiteAccess(record.Value)

@@ -12,38 +12,38 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
-// siteTokenIndex has the patterns of each unrevoked token that enrolls robots. It is safe for concurrent use.
+// siteTokenIndex has each unrevoked token that enrolls robots. It is safe for concurrent use.
 type siteTokenIndex struct {
 	mutex sync.Mutex
-	// sites maps a token ID to its site, and patterns a site to its tokens' patterns by ID.
-	sites    map[string]string
-	patterns map[string]map[string]protocol.RepositoryPatterns
+	// sites maps a token ID to its site, and tokens a site to its tokens by ID.
+	sites  map[string]string
+	tokens map[string]map[string]tokenState
 }
 
 func newSiteTokenIndex() siteTokenIndex {
-	return siteTokenIndex{sites: map[string]string{}, patterns: map[string]map[string]protocol.RepositoryPatterns{}}
+	return siteTokenIndex{sites: map[string]string{}, tokens: map[string]map[string]tokenState{}}
 }
 
 func (x *siteTokenIndex) observeToken(record kv.Record[tokenState]) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 
-	delete(x.patterns[x.sites[record.Key]], record.Key)
+	delete(x.tokens[x.sites[record.Key]], record.Key)
 	delete(x.sites, record.Key)
 	token := record.Value.Info
 	if token.Site == "" || token.Robot != "" || token.IsRevoked {
 		return
 	}
-	if x.patterns[token.Site] == nil {
-		x.patterns[token.Site] = map[string]protocol.RepositoryPatterns{}
+	if x.tokens[token.Site] == nil {
+		x.tokens[token.Site] = map[string]tokenState{}
 	}
-	x.sites[record.Key], x.patterns[token.Site][record.Key] = token.Site, token.Repositories
+	x.sites[record.Key], x.tokens[token.Site][record.Key] = token.Site, record.Value
 }
 
-func (x *siteTokenIndex) listPatterns(site string) []protocol.RepositoryPatterns {
+func (x *siteTokenIndex) listTokens(site string) []tokenState {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return slices.Collect(maps.Values(x.patterns[site]))
+	return slices.Collect(maps.Values(x.tokens[site]))
 }
 
 func (s *SiteStore) listRobotPatterns(site string) (patterns []protocol.RepositoryPatterns) {
@@ -55,12 +55,16 @@ func (s *SiteStore) listRobotPatterns(site string) (patterns []protocol.Reposito
 	return patterns
 }
 
-// deriveAccess returns what the active robots of site can read together or, if it has none, what its tokens allow.
+// deriveAccess returns what the active robots of site can read together or, if it has none, what its valid tokens allow.
 // isKnown is false if it has neither.
 func (s *SiteStore) deriveAccess(site string) (_ siteAccess, isKnown bool) {
 	patterns := s.listRobotPatterns(site)
 	if len(patterns) == 0 {
-		patterns = s.siteTokens.listPatterns(site)
+		for _, token := range s.siteTokens.listTokens(site) {
+			if !s.store.Tokens.isExpired(token) {
+				patterns = append(patterns, token.Info.Repositories)
+			}
+		}
 	}
 	return siteAccess{Repositories: protocol.UnitePatterns(patterns...)}, len(patterns) > 0
 }

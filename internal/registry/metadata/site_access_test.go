@@ -67,10 +67,29 @@ func TestUpgradeGivesASiteWhatItsRobotsCouldRead(t *testing.T) {
 
 	putRecord(t, store, "nodes", "old", metadata.Node{Name: "old", FormatVersion: metadata.FormatVersion})
 	require.NoError(t, store.Format.CompleteUpgrade(t.Context()))
-	require.NoError(t, store.Robots.RemoveRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "maps"}))
+	_, _, err = store.Robots.EnrollRobot(t.Context(), protocol.TokenInfo{Site: "depot"}, protocol.EnrollRequest{Robot: "unlimited", PublicKey: []byte{9}})
+	require.NoError(t, err)
 	requireSiteAccess(t, store, "depot", "app, maps")
 	requireSiteAccess(t, store, "empty", "acme/*")
 	requireSiteAccess(t, store, "open", "*")
 	_, err = store.Sites.ChangeAccess(t.Context(), protocol.SiteAccessChange{Site: "unknown"})
 	require.ErrorContains(t, err, "not found")
+}
+
+func TestUpgradeWidensNoLimitedToken(t *testing.T) {
+	t.Parallel()
+	store := metadatatest.NewStore(t)
+	var tokens []protocol.TokenInfo
+	for _, patterns := range [][]string{nil, {"app"}} {
+		token, err := createSiteToken(t, store, "depot", patterns...)
+		require.NoError(t, err)
+		tokens = append(tokens, token)
+	}
+	require.NoError(t, store.Format.CompleteUpgrade(t.Context()))
+	require.NoError(t, store.Robots.SyncRobots(t.Context()))
+	for index, expected := range []string{"*", "app"} {
+		actual, err := store.Sites.GetRepositories(t.Context(), tokens[index])
+		require.NoError(t, err)
+		require.Equal(t, expected, actual.String())
+	}
 }

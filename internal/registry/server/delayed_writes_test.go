@@ -33,7 +33,7 @@ var routesWithoutRequestID = []string{
 	// Epochs and step numbers order their writes, and a collection may run at any time.
 	"session", "backup/restore", "gc/run",
 	// Nothing undoes its write.
-	"tokens/confirm",
+	"tokens/confirm", "backup/confirm-restore",
 }
 
 // writeFixture sends the requests of clients to a node through a proxy that keeps the latest.
@@ -107,7 +107,7 @@ func (f *writeFixture) readState() map[string]string {
 	state := map[string]string{"nodes": string(protocol.Marshal(nodes))}
 	for _, record := range records {
 		table, _, _ := strings.Cut(record.Key, "/")
-		if slices.Contains([]string{"tags", "versions", "tokens", "robots", "site-uplinks", "retention", "collection-schedule"}, table) {
+		if slices.Contains([]string{"tags", "versions", "tokens", "robots", "site-access", "site-uplinks", "retention", "collection-schedule"}, table) {
 			state[record.Key] = string(record.Value)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
@@ -33,5 +34,27 @@ func TestLatestPatternsOfASiteSurviveLostWrites(t *testing.T) {
 
 		changeAccess([]string{"other"})
 		requireAccess(latest, []string{"other"})
+	}
+}
+
+func TestLostLimitOfASiteReturnsWithItsRobot(t *testing.T) {
+	t.Parallel()
+	for _, isSiteLost := range []bool{false, true} {
+		cluster, key := servertest.Start(t, 1), generateKey(t)
+		request := protocol.EnrollRequest{Robot: "picker"}
+		if !isSiteLost {
+			newEnroller(t, cluster, "depot").enrollRobot(key, request)
+		}
+		var enrollment protocol.Enrollment
+		loseEnrollments(t, cluster, func() {
+			token := cluster.CreateLimitedToken(protocol.CreateTokenRequest{Scope: protocol.ScopeSite, Site: "depot", Repositories: []string{"app"}})
+			enrollment = enroller{t, token, cluster.NewClient(token)}.enrollRobot(key, request)
+		})
+		cluster.CreateToken(protocol.ScopeSite, "depot")
+
+		// The renewal has no revocation list, like that of a robot whose site was limited under release 3.
+		require.NoError(t, renewIdentity(t, cluster, key, enrollment))
+		_, err := client.Call(t.Context(), cluster.NewClient(enrollment.Token), protocol.Resolve, protocol.Reference{Repository: "secret", Tag: "stable"})
+		require.ErrorContains(t, err, "allows only the repositories app")
 	}
 }
