@@ -2,9 +2,9 @@ package kv_test
 
 import (
 	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -130,8 +130,9 @@ func TestMirrorReachesRevisionsOfOtherTables(t *testing.T) {
 func TestMirrorReportsDifferencesAfterWatchFailure(t *testing.T) {
 	t.Parallel()
 	backend := metadatatest.StartFaultyBackend(t)
-	store := metadatatest.OpenStore(t, backend, "node1")
-	table := kv.NewTable[int](store.KV, "numbers")
+	watching := kv.New(t.Context(), backend, kv.Options{ClusterID: metadatatest.ClusterID, NodeName: "node1", Logger: slog.New(slog.DiscardHandler)})
+	t.Cleanup(watching.Close)
+	store, table := metadatatest.OpenStore(t, backend.Backend, "node2"), kv.NewTable[int](watching, "numbers")
 	metadatatest.CommitOperations(t, store, table.Put("unchanged", 1), table.Put("deleted", 2))
 	mirror, err := kv.NewMirror(t.Context(), table)
 	require.NoError(t, err)
@@ -139,12 +140,9 @@ func TestMirrorReportsDifferencesAfterWatchFailure(t *testing.T) {
 	mirror.Observe(func(record kv.Record[int]) { observed = append(observed, record) })
 	require.Len(t, observed, 2)
 
-	const mirrorCount = 7 // The store mirrors tags, tokens, robots, revoked names, restores and counters.
-	require.Eventually(t, func() bool { return len(backend.WatchCancels) == mirrorCount }, time.Minute, time.Millisecond)
+	cancelWatch := <-backend.WatchCancels
 	backend.IsWatchRefused.Store(true)
-	for range mirrorCount {
-		(<-backend.WatchCancels)()
-	}
+	cancelWatch()
 	revision := metadatatest.CommitOperations(t, store, table.Put("added", 3), table.Delete("deleted"))
 	require.NoError(t, mirror.Sync(t.Context()))
 	require.Equal(t, []kv.Record[int]{{Key: "added", Value: 3, Revision: revision}, {Key: "deleted"}}, observed[2:])

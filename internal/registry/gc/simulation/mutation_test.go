@@ -17,7 +17,7 @@ import (
 var mutations = map[string]struct{ path, original, replacement string }{
 	"commit compares the generation":               {"metadata/versions.go", "generation.Revision != commit.Generation.Revision", "generation.Revision < 0"},
 	"condemning increments the generation":         {"packstore/catalog/catalog.go", "return c.incrementGeneration(ctx)", "return nil"},
-	"generation is read before the catalog":        {"packstore/confirm.go", "	// Each iteration verifies", "generation, _ = s.metadata.GetGeneration(ctx)\n//"},
+	"generation is read before the catalog":        {"packstore/confirm.go", "	// Each iteration verifies", "generation, _ = s.metadata.Versions.GetGeneration(ctx)\n//"},
 	"commit reads a current catalog":               {"packstore/inventory.go", "s.indexer.catchUp(ctx)", "s.indexer.passes.Read(ctx, struct{}{})"},
 	"condemned pack counts as missing":             {"packstore/inventory.go", "record.Value.State == catalog.Live", "record.Value.State.IsReadable()"},
 	"renewal reads a current catalog":              {"packstore/confirm.go", "s.catalog.Sync(ctx)", "ctx.Err()"},
