@@ -33,6 +33,15 @@ Overwriting the file in the engine's directory would need no space and would rea
 replace an unreadable inode. The damaged paths are recorded for the layer instead, and every plan on that layer repeats or hides them, so the repair is an ordinary import.
 A corrupt image loses its tags first, as the store refuses a damaged image. One whose attributes alone differ keeps them, because a rollback must not wait for release 2's ACLs.
 
+An independent test found wrong assumptions in the first version:
+
+- **Damage is a fact about a layer.** It was recorded for an image's base and top only, so a repair built on an earlier image, kept by a container, that shared the damaged middle layer.
+  Now every existing layer above the damaged one inherits the path, an image that a verification omits is no base, and a repair is read back before it counts. That costs one more read of the image.
+- **A container needs its image too,** also while it is stopped, or after the store has collected the manifest. The signatures of the index cover mtimes and attributes that engines change, so they
+  would have reported intact containers. Each record has one digest of its paths and contents instead. A container whose attributes alone differ is not reported: that would restart every application with release 2's ACLs.
+- **The engine's inspection does not show what it mounts.** It names the top layer by its ID, but mounts it through `link`. With an empty `link`, the tag started the previous version.
+- `user.overlay.opaque` has an effect only in a mount with `userxattr`.
+
 **Inherent.** The engine starts containers without asking the agent, so at a boot it can start one before any program has read the image. The agent reports that container
 and runs the activation hook again.
 

@@ -94,6 +94,7 @@ func (i *Importer) forgetRemovedImages(ctx context.Context, references []string)
 	forget := func(current *state) {
 		maps.DeleteFunc(current.Images, func(root object.Digest, _ imageRecord) bool { return !i.isImported(root, imageIDs) })
 		maps.DeleteFunc(current.CorruptImages, func(imageID, _ string) bool { return imageIDs[imageID] == "" })
+		maps.DeleteFunc(current.ReplacedImages, func(imageID string, _ imageRecord) bool { return imageIDs[imageID] == "" })
 		isUsed := map[object.Digest]bool{}
 		for _, record := range current.Images {
 			for _, layer := range record.Layers {

@@ -13,8 +13,9 @@ func NewRuntime(socketPath string) activation.Runtime { return newEngine(socketP
 
 type containerSummary struct{ ID, ImageID string }
 
-func (e engine) listRunningContainers(ctx context.Context) (summaries []containerSummary, err error) {
-	err = e.callEndpoint(ctx, http.MethodGet, "/containers/json", &summaries)
+// listAllContainers includes those that are not running, which a user may start again.
+func (e engine) listAllContainers(ctx context.Context) (summaries []containerSummary, err error) {
+	err = e.callEndpoint(ctx, http.MethodGet, "/containers/json?all=1", &summaries)
 	return summaries, err
 }
 
@@ -25,7 +26,8 @@ func (i *Importer) ListContainers(ctx context.Context) ([]activation.Container, 
 
 // ListContainers implements activation.Runtime.
 func (e engine) ListContainers(ctx context.Context) (containers []activation.Container, err error) {
-	summaries, err := e.listRunningContainers(ctx)
+	var summaries []containerSummary
+	err = e.callEndpoint(ctx, http.MethodGet, "/containers/json", &summaries)
 	for _, summary := range summaries {
 		var details struct {
 			Created time.Time

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -233,9 +234,10 @@ func (e engine) loadArchive(ctx context.Context, writeArchive func(io.Writer) er
 
 // storage describes where an engine keeps its images.
 type storage struct {
-	DockerRootDir string
-	Driver        string
-	DriverStatus  [][2]string
+	DockerRootDir   string
+	Driver          string
+	DriverStatus    [][2]string
+	SecurityOptions []string
 	// BuildahVersion is set only by podman.
 	BuildahVersion string
 	containerd     ContainerdStore
@@ -280,6 +282,11 @@ func (s storage) omitOversizedXattrs(entries []manifest.Entry) []manifest.Entry 
 
 func (s storage) usesContainerd() bool {
 	return slices.Contains(s.DriverStatus, [2]string{"driver-type", "io.containerd.snapshotter.v1"})
+}
+
+// newStackReader returns a reader that merges layers as the engine's mounts do. An engine in a user namespace uses userxattr.
+func (s storage) newStackReader() *layerdiff.StackReader {
+	return &layerdiff.StackReader{HasUserXattrs: slices.Contains(s.DriverStatus, [2]string{"userxattr", "true"}) || slices.Contains(s.SecurityOptions, "name=rootless")}
 }
 
 // syncImages makes the engine's layers and tags durable, which the engine does not do.

@@ -68,6 +68,8 @@ type Importer struct {
 	exhaustedLoad struct{ freeBytes, diskBytes int64 }
 	// unverifiable has, by manifest, the latest error that wraps errUnverifiable. It requires importMutex.
 	unverifiable map[object.Digest]failedVerification
+	// failedRepairs has, by manifest, the latest errRepairDamaged. It requires importMutex.
+	failedRepairs map[object.Digest]failedVerification
 	// nextArchiveCheck delays restoreArchives. It requires importMutex.
 	nextArchiveCheck time.Time
 	// imageDirectory is that of the latest locateStorage.
@@ -85,6 +87,7 @@ func New(config Config) (*Importer, error) {
 	}
 	i := &Importer{config: config, images: store.NewMemberView(config.Store, config.Followed), engine: newEngine(config.SocketPath)}
 	i.engine.containerd, i.unverifiable = config.Containerd, map[object.Digest]failedVerification{}
+	i.failedRepairs = map[object.Digest]failedVerification{}
 	return i, i.loadState()
 }
 
@@ -137,10 +140,11 @@ func (i *Importer) importAndSetReady(ctx context.Context, image store.Image, set
 	return nil
 }
 
-// canDeferRepair reports whether importErr is a lack of space, and the engine has an import of the manifest root whose
-// files have the right content. That import is usable until Reconcile has repaired it.
+// canDeferRepair reports whether importErr is a lack of space or an unconfirmed repair, and the engine has an import of the
+// manifest root that is not known to be corrupt. That import is usable until Reconcile has repaired it.
 func (i *Importer) canDeferRepair(ctx context.Context, root object.Digest, importErr error) bool {
-	if !errors.Is(importErr, store.ErrInsufficientSpace) && !isEngineFull(importErr) {
+	isUnconfirmed := errors.Is(importErr, errUnverifiable) || errors.Is(importErr, errRepairDamaged)
+	if !isUnconfirmed && !errors.Is(importErr, store.ErrInsufficientSpace) && !isEngineFull(importErr) {
 		return false
 	}
 	imageIDs, err := i.engine.listTags(ctx)
@@ -185,7 +189,10 @@ func (i *Importer) verifyAndImport(ctx context.Context, absent *store.Image) err
 	case err != nil && !errors.Is(err, errUnverifiable):
 		return err
 	}
-	return i.ensureImported(ctx, *absent)
+	if err := i.ensureImported(ctx, *absent); err != nil && !i.canDeferRepair(ctx, absent.Manifest, err) {
+		return err
+	}
+	return nil
 }
 
 func (i *Importer) wrapError(reference string, err error) error {

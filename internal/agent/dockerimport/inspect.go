@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
+	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 // findings is the result of comparing one image in the engine with its manifest.
@@ -17,26 +20,30 @@ type findings struct {
 	condition condition
 	// description names an example of the damage.
 	description string
-	// paths are those at which the image differs, and basePaths those at which its base may. manifest.RootPath means all.
-	paths, basePaths []string
+	// paths has those at which the image differs, by the index of the lowest layer that may be affected. manifest.RootPath means all.
+	paths map[int][]string
+	// hiddenBasePaths are those at which only its base may differ.
+	hiddenBasePaths []string
 	// inexactDirectories is as in layerRecord.
 	inexactDirectories [][]byte
 }
 
-// inspectImage reads the engine's copy of an image from the disk. entries are those of its manifest.
+// inspectImage reads the engine's copy of an image from the disk. entries are those of its manifest. If they are nil,
+// it compares only record.ContentDigest, and names no path.
 func (i *Importer) inspectImage(ctx context.Context, reader *layerdiff.StackReader, location storage, record imageRecord, entries []manifest.Entry) (result findings, err error) {
 	directories, err := i.engine.listLayerDirectories(ctx, location, record)
 	switch {
 	case err != nil:
 	case len(directories) == 0:
 		result, err = i.inspectExport(ctx, record, location)
+	case entries == nil:
+		result, err = inspectContent(ctx, reader, directories, record.ContentDigest)
 	default:
 		result, err = i.inspectDirectories(ctx, reader, directories, record, location.omitOversizedXattrs(entries))
 	}
 
 	if errors.Is(err, layerdiff.ErrUnreadableStack) {
-		all := []string{manifest.RootPath}
-		return findings{condition: conditionCorrupt, description: err.Error(), paths: all, basePaths: all}, nil
+		return findings{condition: conditionCorrupt, description: err.Error(), paths: map[int][]string{0: {manifest.RootPath}}}, nil
 	}
 	if err == nil && !location.hasIntactConfig(record.ID) {
 		result.condition, result.description = conditionCorrupt, "the config is damaged"
@@ -44,11 +51,24 @@ func (i *Importer) inspectImage(ctx context.Context, reader *layerdiff.StackRead
 	return result, err
 }
 
+func inspectContent(ctx context.Context, reader *layerdiff.StackReader, directories []string, expected object.Digest) (findings, error) {
+	stack, err := reader.ReadStack(ctx, directories)
+	entries := make([]manifest.Entry, len(stack))
+	for index := range stack {
+		entries[index] = stack[index].Entry
+	}
+	if err != nil || layerdiff.ComputeContentDigest(entries) == expected {
+		return findings{}, err
+	}
+	return findings{condition: conditionCorrupt, description: "a file differs"}, nil
+}
+
 func (i *Importer) inspectDirectories(ctx context.Context, reader *layerdiff.StackReader, directories []string, record imageRecord, entries []manifest.Entry) (result findings, err error) {
 	stack, err := reader.ReadStack(ctx, directories)
 	if err != nil {
 		return result, err
 	}
+	result.paths = map[int][]string{}
 	unpreserved := i.state.Load().UnpreservedAttributes
 	for _, difference := range layerdiff.CompareEntries(entries, stack, true) {
 		attributes := slices.DeleteFunc(slices.Clone(difference.Attributes), func(name string) bool { return slices.Contains(unpreserved, name) })
@@ -60,9 +80,7 @@ func (i *Importer) inspectDirectories(ctx context.Context, reader *layerdiff.Sta
 		case result.condition == conditionIntact:
 			result.condition, result.description = conditionInexact, fmt.Sprintf("%q has another %s", "/"+difference.Path, attributes[0])
 		}
-		if result.paths = append(result.paths, difference.Path); difference.LayerIndex == 0 {
-			result.basePaths = append(result.basePaths, difference.Path)
-		}
+		result.paths[difference.LayerIndex] = append(result.paths[difference.LayerIndex], difference.Path)
 	}
 
 	if len(directories) == 1 {
@@ -72,10 +90,10 @@ func (i *Importer) inspectDirectories(ctx context.Context, reader *layerdiff.Sta
 	index, indexErr := layerdiff.ReadIndex(i.getIndexPath(record.Layers[0].Manifest))
 	base, err := reader.ReadStack(ctx, directories[:1])
 	if indexErr != nil || errors.Is(err, layerdiff.ErrUnreadableStack) {
-		result.basePaths = []string{manifest.RootPath}
+		result.hiddenBasePaths = []string{manifest.RootPath}
 		return result, ctx.Err()
 	}
-	result.basePaths = append(result.basePaths, index.FindHiddenDifferences(base, stack)...)
+	result.hiddenBasePaths = index.FindHiddenDifferences(base, stack)
 	return result, err
 }
 
@@ -108,6 +126,9 @@ func (e engine) listLayerDirectories(ctx context.Context, location storage, reco
 			err = fmt.Errorf("%w: %w", layerdiff.ErrUnreadableStack, err)
 		}
 		directories = slices.Concat(filepath.SplitList(image.GraphDriver.Data.UpperDir), filepath.SplitList(image.GraphDriver.Data.LowerDir))
+		for _, directory := range directories {
+			err = errors.Join(err, checkLayerLink(directory))
+		}
 	}
 
 	if len(directories) > 0 && len(directories) != len(record.Layers) {
@@ -115,6 +136,21 @@ func (e engine) listLayerDirectories(ctx context.Context, location storage, reco
 	}
 	slices.Reverse(directories)
 	return directories, err
+}
+
+// checkLayerLink wraps layerdiff.ErrUnreadableStack unless a new container would mount directory. Docker and podman list the
+// top layer by its ID, but mount it through the symlink in "l" that the layer's file "link" names.
+func checkLayerLink(directory string) error {
+	layerDirectory := filepath.Dir(directory)
+	name, readErr := durable.ReadUncached(filepath.Join(layerDirectory, "link"))
+	linkPath := filepath.Dir(layerDirectory) + "/l/" + string(name)
+	mounted, mountedErr := os.Stat(linkPath)
+	listed, listedErr := os.Stat(directory)
+	err := errors.Join(readErr, mountedErr, listedErr)
+	if err == nil && !os.SameFile(mounted, listed) {
+		err = fmt.Errorf("%q does not resolve to %s", linkPath, directory)
+	}
+	return layerdiff.WrapDamage(err)
 }
 
 // hasIntactConfig compares the documents that hold the command and environment of imageID with their digests. podman and

@@ -23,8 +23,13 @@ import (
 // ensureImported loads image unless the engine holds it durably, without known damage. It requires importMutex.
 func (i *Importer) ensureImported(ctx context.Context, image store.Image) error {
 	imageIDs, err := i.restoreHoldingTags(ctx)
-	if err != nil || (i.isImported(image.Manifest, imageIDs) && i.state.Load().Images[image.Manifest].Condition == conditionIntact) {
+	switch {
+	case err != nil:
 		return err
+	case i.state.Load().Images[image.Manifest].Condition != conditionIntact:
+		return i.repairImage(ctx, image)
+	case i.isImported(image.Manifest, imageIDs):
+		return nil
 	}
 	return i.importImage(ctx, image, false)
 }
@@ -89,7 +94,7 @@ func (i *Importer) importImage(ctx context.Context, image store.Image, needsArch
 	}
 	i.config.Logger.Info("image imported", "reference", image.Reference, "digest", image.Version, "layer_count", len(plan.lowerLayers)+1, "layer_bytes", plan.diskBytes)
 	i.recordOmittedXattrs(image.Manifest, location, tree.Entries)
-	return i.recordImage(ctx, image.Manifest, location, plan.entries)
+	return i.recordImage(ctx, image, tree, location, plan.entries)
 }
 
 func isEngineFull(err error) bool { return strings.Contains(err.Error(), unix.ENOSPC.Error()) }
@@ -192,9 +197,9 @@ func (i *Importer) loadImage(ctx context.Context, image store.Image, config []by
 	})
 }
 
-// recordImage turns the unfinished stack, which must be synced, into the image of the manifest root. entries are
+// recordImage turns the unfinished stack, which must be synced, into the import of image, which shows tree. entries are
 // those of its top layer.
-func (i *Importer) recordImage(ctx context.Context, root object.Digest, location storage, entries []manifest.Entry) error {
+func (i *Importer) recordImage(ctx context.Context, image store.Image, tree layerdiff.Tree, location storage, entries []manifest.Entry) error {
 	layers := i.state.Load().UnfinishedLayers
 	attemptName := formatHoldingName(layers[len(layers)-1].DiffID)
 	imageIDs, err := i.engine.listTags(ctx)
@@ -202,12 +207,21 @@ func (i *Importer) recordImage(ctx context.Context, root object.Digest, location
 		return errors.Join(fmt.Errorf("the engine lacks the loaded image %s", attemptName), err)
 	}
 
-	record := imageRecord{ID: imageIDs[attemptName], Layers: layers, HasExactACLs: true, MountID: i.getMountID()}
+	record := imageRecord{ID: imageIDs[attemptName], Layers: layers, HasExactACLs: true}
+	record.Reference, record.ContentDigest = image.Reference, layerdiff.ComputeContentDigest(tree.Entries[1:])
+	replaced, isReplacement := i.state.Load().Images[image.Manifest]
+	if replaced.Condition == conditionIntact {
+		record.MountID = i.getMountID()
+	}
 	unpreserved := append(i.findUnpreservedAttributes(ctx, location, record, entries), i.state.Load().UnpreservedAttributes...)
 	slices.Sort(unpreserved)
 	err = i.updateState(func(current *state) {
-		current.Images[root], current.UnpreservedAttributes = record, slices.Clone(slices.Compact(unpreserved))
+		current.Images[image.Manifest], current.UnpreservedAttributes = record, slices.Clone(slices.Compact(unpreserved))
 		current.UnfinishedLayers, current.UnfinishedSalt = nil, ""
+		if isReplacement {
+			replaced.MountID = object.Digest{}
+			current.ReplacedImages[replaced.ID] = replaced
+		}
 	})
 	if err != nil {
 		return err

@@ -67,7 +67,7 @@ func (i *Importer) Reconcile(ctx context.Context) error {
 
 	_ = i.registerOwners(ctx, pointers, failureMap{}) // It precedes the long imports. The second call reports a failure.
 	err := errors.Join(listErr, i.importAll(ctx, pointers, failures), i.registerOwners(ctx, pointers, failures))
-	err = errors.Join(err, i.removeCorruptTags(ctx), i.checkContainers(ctx, pointers, failures))
+	err = errors.Join(err, i.verifyRetainedImages(ctx, listImages(pointers)), i.removeCorruptTags(ctx), i.checkContainers(ctx, pointers, failures))
 	i.failures.Store(&failures)
 
 	i.importMutex.Lock()
@@ -110,14 +110,14 @@ func (i *Importer) importAll(ctx context.Context, pointers map[string]store.Name
 	return err
 }
 
-// checkContainers reports each running container of a corrupt image, because no repair changes an existing container.
+// checkContainers reports each container of a corrupt image, because no repair changes an existing container.
 // Once the image is repaired, it has the activation hook run again, which normally replaces the container.
 func (i *Importer) checkContainers(ctx context.Context, pointers map[string]store.NamedPointer, failures failureMap) error {
 	corruptImages := i.state.Load().CorruptImages
 	if len(corruptImages) == 0 {
 		return nil
 	}
-	containers, err := i.engine.listRunningContainers(ctx)
+	containers, err := i.engine.listAllContainers(ctx)
 	repairFailures, needsRestart := maps.Clone(failures), map[string]bool{}
 	for _, container := range containers {
 		name, found := corruptImages[container.ImageID]
@@ -129,7 +129,7 @@ func (i *Importer) checkContainers(ctx context.Context, pointers map[string]stor
 			_, wasRequested := i.restartedImages.LoadOrStore(container.ImageID, true)
 			needsRestart[owner] = needsRestart[owner] || !wasRequested
 		}
-		failure := fmt.Errorf("the container %.12s runs a damaged copy of %s: create it again", container.ID, formatName(name))
+		failure := fmt.Errorf("the container %.12s has a damaged copy of %s: remove it or create it again", container.ID, formatName(name))
 		err = errors.Join(err, failures.addFailure(owner, failure))
 	}
 

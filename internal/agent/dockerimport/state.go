@@ -25,6 +25,10 @@ const (
 type state struct {
 	// Images is keyed by the root digest of the manifest.
 	Images map[object.Digest]imageRecord `json:"images"`
+	// ReplacedImages has, by image ID, the earlier imports of a manifest that the engine still has, as for a container.
+	ReplacedImages map[string]imageRecord `json:"replaced_images,omitempty"`
+	// RetainedMountID is that of the engine's filesystem at the latest complete verifyRetainedImages.
+	RetainedMountID object.Digest `json:"retained_mount_id,omitzero"`
 	// UnfinishedLayers is the stack of an import that may have left its top layer in the engine, without an image.
 	UnfinishedLayers []layerRecord `json:"unfinished_layers,omitempty"`
 	// UnfinishedSalt is that of the latest load into podman, until its image is recorded.
@@ -33,6 +37,7 @@ type state struct {
 	References []string `json:"references,omitempty"`
 	// DamagedPaths has, by diff ID, the sorted paths at which the stack up to that layer may differ from its index.
 	// manifest.RootPath means all. A path need not be UTF-8. It stays listed while an image has the layer.
+	// Each layer directly above either lists the path too, or was loaded later and has replaced or hidden it.
 	DamagedPaths map[object.Digest][][]byte `json:"damaged_paths,omitempty"`
 	// CorruptImages has, by image ID, the reference of each image that was found corrupt, while the engine has it.
 	CorruptImages map[string]string `json:"corrupt_images,omitempty"`
@@ -42,15 +47,21 @@ type state struct {
 }
 
 func newState() *state {
-	return &state{Images: map[object.Digest]imageRecord{}, DamagedPaths: map[object.Digest][][]byte{}, CorruptImages: map[string]string{}}
+	return &state{
+		Images: map[object.Digest]imageRecord{}, ReplacedImages: map[string]imageRecord{},
+		DamagedPaths: map[object.Digest][][]byte{}, CorruptImages: map[string]string{},
+	}
 }
 
-func (s *state) countRecords() int { return len(s.Images) + len(s.DamagedPaths) + len(s.CorruptImages) }
+func (s *state) countRecords() int {
+	return len(s.Images) + len(s.ReplacedImages) + len(s.DamagedPaths) + len(s.CorruptImages)
+}
 
 // copyWith returns a copy of s after modify, which may change its maps, but not the elements of a slice.
 func (s *state) copyWith(modify func(*state)) *state {
 	updated := *s
 	updated.Images, updated.DamagedPaths, updated.CorruptImages = maps.Clone(s.Images), maps.Clone(s.DamagedPaths), maps.Clone(s.CorruptImages)
+	updated.ReplacedImages = maps.Clone(s.ReplacedImages)
 	modify(&updated)
 	return &updated
 }
@@ -59,9 +70,14 @@ type imageRecord struct {
 	// ID is the engine's image ID.
 	ID     string        `json:"id"`
 	Layers []layerRecord `json:"layers"`
+	// Reference and ContentDigest, a result of layerdiff.ComputeContentDigest, let the image be verified after its manifest
+	// has been collected. An import of release 3 gets them at its first verification.
+	Reference     string        `json:"reference,omitempty"`
+	ContentDigest object.Digest `json:"content_digest,omitzero"`
 	// HasExactACLs is false for an import of release 2, whose files inherit default ACLs, until it is known to have none.
 	HasExactACLs bool `json:"has_exact_acls,omitempty"`
-	// MountID is that of the engine's filesystem when the image was last loaded or verified, and Condition is the result.
+	// MountID is that of the engine's filesystem when the image was last loaded or compared with its manifest, and Condition
+	// is the result. It is zero until a repair has been read back, and after VerifyImages has omitted the image.
 	MountID   object.Digest `json:"mount_id,omitzero"`
 	Condition condition     `json:"condition,omitempty"`
 }
@@ -82,6 +98,7 @@ func (i *Importer) loadState() (err error) {
 		readErr := durable.ReadJSON(filepath.Join(i.config.Directory, name), loaded)
 		if readErr == nil {
 			if name == stateCopyFile { // It may lack the latest damage.
+				loaded.RetainedMountID = object.Digest{}
 				for root, record := range loaded.Images {
 					record.MountID = object.Digest{}
 					loaded.Images[root] = record
@@ -112,6 +129,15 @@ func (i *Importer) updateState(modify func(*state)) error {
 	i.state.Store(updated)
 	_ = durable.WriteJSON(filepath.Join(i.config.Directory, stateCopyFile), updated, 0o600) // See stateCopyFile.
 	return nil
+}
+
+// recordFindings is updateState for the result of a verification, which a full disk must not hide. The next process
+// verifies again.
+func (i *Importer) recordFindings(modify func(*state)) {
+	if err := i.updateState(modify); err != nil {
+		i.config.Logger.Warn("cannot record the verification of an image", "error", err)
+		i.state.Store(i.state.Load().copyWith(modify))
+	}
 }
 
 func (i *Importer) getIndexPath(root object.Digest) string {

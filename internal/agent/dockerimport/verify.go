@@ -29,7 +29,10 @@ const (
 // errUnverifiable reports an image that cannot be verified although the engine works. Only that image is affected.
 var errUnverifiable = errors.New("cannot verify the engine's copy")
 
-// verificationRetryInterval separates the attempts to verify such an image, each of which loads its manifest.
+// errRepairDamaged reports that the image which a repair has loaded differs from its manifest too.
+var errRepairDamaged = errors.New("the engine's copy is damaged again after its repair; check the engine's disk")
+
+// verificationRetryInterval separates the attempts that end with either error, each of which loads the manifest.
 const verificationRetryInterval = time.Minute
 
 type failedVerification struct {
@@ -37,19 +40,22 @@ type failedVerification struct {
 	retryTime time.Time
 }
 
-// VerifyImages reads every image that a reference needs from the engine's disk, and repairs those that differ from the
-// store. It returns the number of repaired images. The error describes the damage that remains.
+// VerifyImages reads every image that a reference or a container needs from the engine's disk, and repairs the former if
+// they differ from the store. It returns the number of repaired images. The error describes the damage that remains.
 func (i *Importer) VerifyImages(ctx context.Context) (repairedCount int, err error) {
 	i.importMutex.Lock()
 	clear(i.unverifiable)
+	clear(i.failedRepairs)
 	pointers, _ := i.images.ListPointers(ctx) // Reconcile returns that error.
-	err = i.verifyImages(ctx, listImages(pointers))
+	images := listImages(pointers)
+	i.recordFindings(func(current *state) { current.expireRetainedImages(images) })
+	err = i.verifyImages(ctx, images)
 	damaged := maps.Clone(i.state.Load().Images)
 	i.importMutex.Unlock()
 
 	err = errors.Join(err, i.Reconcile(ctx))
 	for root, record := range damaged {
-		if current := i.state.Load().Images[root]; record.Condition != conditionIntact && current.ID != "" && current.Condition == conditionIntact {
+		if current := i.state.Load().Images[root]; record.Condition != conditionIntact && current.Condition == conditionIntact && current.isVerified(i.getMountID()) {
 			repairedCount++
 		}
 	}
@@ -115,8 +121,7 @@ func (i *Importer) verifyImages(ctx context.Context, images []store.Image) (unve
 		return err
 	}
 
-	var reader layerdiff.StackReader
-	isVisited := map[object.Digest]bool{}
+	reader, isVisited := location.newStackReader(), map[object.Digest]bool{}
 	for _, image := range images {
 		if isVisited[image.Manifest] || !i.isImported(image.Manifest, imageIDs) {
 			continue
@@ -126,7 +131,7 @@ func (i *Importer) verifyImages(ctx context.Context, images []store.Image) (unve
 			unverifiableErr = errors.Join(unverifiableErr, failed.err)
 			continue
 		}
-		err := i.verifyImage(ctx, &reader, location, image)
+		err := i.verifyImage(ctx, reader, location, image)
 		if errors.Is(err, errUnverifiable) {
 			i.unverifiable[image.Manifest], unverifiableErr = failedVerification{err, time.Now().Add(verificationRetryInterval)}, errors.Join(unverifiableErr, err)
 		} else if err != nil {
@@ -158,37 +163,62 @@ func (i *Importer) verifyImage(ctx context.Context, reader *layerdiff.StackReade
 		if imageIDs, err := i.engine.listTags(ctx); imageIDs[record.ID] == "" {
 			return err
 		}
-		i.config.Logger.Warn("the engine's copy of an image is damaged", "reference", image.Reference, "digest", image.Version, "cause", result.description, "path_count", len(result.paths))
+		i.config.Logger.Warn("the engine's copy of an image is damaged", "reference", image.Reference, "digest", image.Version, "cause", result.description)
 	}
 	record.MountID, record.Condition, record.Layers = mountID, result.condition, slices.Clone(record.Layers)
 	for index := range record.Layers {
 		record.Layers[index].InexactDirectories = result.inexactDirectories
 	}
 	record.HasExactACLs = record.HasExactACLs || result.condition == conditionIntact
+	record.Reference, record.ContentDigest = image.Reference, layerdiff.ComputeContentDigest(entries[1:])
 
-	apply := func(current *state) {
+	i.recordFindings(func(current *state) {
 		current.Images[image.Manifest] = record
-		current.addDamagedPaths(record.Layers[0].DiffID, result.basePaths)
-		current.addDamagedPaths(record.Layers[len(record.Layers)-1].DiffID, result.paths)
-		if result.condition == conditionCorrupt {
+		current.addDamagedPaths(record.Layers[0].DiffID, result.hiddenBasePaths)
+		for lowestIndex, paths := range result.paths {
+			for _, layer := range record.Layers[lowestIndex:] {
+				current.addDamagedPaths(layer.DiffID, paths)
+			}
+		}
+		if delete(current.CorruptImages, record.ID); result.condition == conditionCorrupt {
 			current.CorruptImages[record.ID] = image.Reference
 		}
-	}
-	if err := i.updateState(apply); err != nil { // A full disk must not hide the result. The next process verifies again.
-		i.config.Logger.Warn("cannot record the verification of an image", "error", err)
-		i.state.Store(i.state.Load().copyWith(apply))
-	}
+	})
 	return nil
 }
 
-func (s *state) addDamagedPaths(diffID object.Digest, added []string) {
-	if len(added) == 0 {
-		return
+// addDamagedPaths lists paths for the layer diffID. The existing layers above it, in any image, inherit those that are new.
+func (s *state) addDamagedPaths(diffID object.Digest, paths []string) {
+	var added [][]byte
+	for _, path := range paths {
+		if _, found := slices.BinarySearchFunc(s.DamagedPaths[diffID], []byte(path), bytes.Compare); !found {
+			added = append(added, []byte(path))
+		}
 	}
-	paths := slices.Clone(s.DamagedPaths[diffID])
-	for _, path := range added {
-		paths = append(paths, []byte(path))
+	for _, record := range s.Images {
+		index := slices.IndexFunc(record.Layers, func(layer layerRecord) bool { return layer.DiffID == diffID })
+		if index < 0 || len(added) == 0 {
+			continue
+		}
+		for _, layer := range record.Layers[index:] {
+			merged := slices.Concat(s.DamagedPaths[layer.DiffID], added)
+			slices.SortFunc(merged, bytes.Compare)
+			s.DamagedPaths[layer.DiffID] = slices.CompactFunc(merged, bytes.Equal)
+		}
 	}
-	slices.SortFunc(paths, bytes.Compare)
-	s.DamagedPaths[diffID] = slices.CompactFunc(paths, bytes.Equal)
+}
+
+// repairImage imports image again, and succeeds only after it has read the result without damage. It requires importMutex.
+func (i *Importer) repairImage(ctx context.Context, image store.Image) error {
+	if failed := i.failedRepairs[image.Manifest]; time.Now().Before(failed.retryTime) {
+		return failed.err
+	}
+	if err := i.importImage(ctx, image, false); err != nil {
+		return err
+	}
+	if err := i.verifyImages(ctx, []store.Image{image}); err != nil || i.state.Load().Images[image.Manifest].Condition == conditionIntact {
+		return err
+	}
+	i.failedRepairs[image.Manifest] = failedVerification{errRepairDamaged, time.Now().Add(verificationRetryInterval)}
+	return errRepairDamaged
 }

@@ -2,10 +2,12 @@ package layerdiff
 
 import (
 	"cmp"
+	"fmt"
 	"path"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 // Difference is a path at which a stack of layers does not show the expected entry.
@@ -49,6 +51,17 @@ func CompareEntries(expected []manifest.Entry, actual []StoredEntry, hasDigests 
 func hasEqualContent(left, right *manifest.Entry) bool {
 	return left.Type == right.Type && left.Object() == right.Object() && left.LinkTarget == right.LinkTarget &&
 		left.DeviceMajor == right.DeviceMajor && left.DeviceMinor == right.DeviceMinor
+}
+
+// ComputeContentDigest hashes the paths of entries, which omit the root, and the fields that hasEqualContent compares.
+func ComputeContentDigest(entries []manifest.Entry) object.Digest {
+	hasher := object.NewHasher()
+	for index := range entries {
+		entry := &entries[index]
+		content := entry.Object()
+		_, _ = fmt.Fprintf(hasher, "%q %d %s %d %q %d %d\n", entry.Path, entry.Type, content.Digest, content.Size, entry.LinkTarget, entry.DeviceMajor, entry.DeviceMinor) // A hash accepts every write.
+	}
+	return hasher.Info().Digest
 }
 
 func compareAttributes(expected, actual *manifest.Entry) (names []string) {

@@ -50,7 +50,9 @@ type inodeID struct{ device, number uint64 }
 type StackReader struct {
 	// SkipsContent leaves every Digest zero.
 	SkipsContent bool
-	digests      map[inodeID]*object.Digest
+	// HasUserXattrs is set if the layers are mounted with the option userxattr. Otherwise user.overlay.opaque has no effect.
+	HasUserXattrs bool
+	digests       map[inodeID]*object.Digest
 }
 
 // ReadStack returns the tree that directories show, of which the base is first, in manifest order and without the root.
@@ -70,8 +72,8 @@ func (r *StackReader) ReadStack(ctx context.Context, directories []string) ([]St
 		err = walk.readDirectory(ctx, manifest.RootPath, roots)
 	}
 	if err = errors.Join(err, walk.reads.Wait(), ctx.Err()); err != nil {
-		if ctx.Err() == nil && isDamage(err) {
-			err = fmt.Errorf("%w: %w", ErrUnreadableStack, err)
+		if ctx.Err() == nil {
+			err = WrapDamage(err)
 		}
 		clear(r.digests) // Some may be unset.
 		return nil, err
@@ -97,6 +99,14 @@ func (r *StackReader) ReadStack(ctx context.Context, directories []string) ([]St
 func isDamage(err error) bool {
 	causes := []error{fs.ErrPermission, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}
 	return !slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+}
+
+// WrapDamage adds ErrUnreadableStack to err, which may be nil, if it describes the stored files.
+func WrapDamage(err error) error {
+	if err != nil && isDamage(err) {
+		return fmt.Errorf("%w: %w", ErrUnreadableStack, err)
+	}
+	return err
 }
 
 func ignoreDamage(err error) error {
@@ -143,7 +153,7 @@ func (w *stackWalk) readDirectory(ctx context.Context, treePath string, director
 				isHidden[hiddenName] = true
 			}
 		}
-		if treePath != manifest.RootPath && (isOpaque(file) || slices.Contains(names, opaqueName)) {
+		if treePath != manifest.RootPath && (w.reader.isOpaque(file) || slices.Contains(names, opaqueName)) {
 			break
 		}
 	}
@@ -156,11 +166,13 @@ func (w *stackWalk) readDirectory(ctx context.Context, treePath string, director
 	return nil
 }
 
-func isOpaque(directory *os.File) bool {
-	return slices.ContainsFunc([]string{"trusted.overlay.opaque", "user.overlay.opaque"}, func(name string) bool {
-		value, _ := xattr.FGet(directory, name) // Most directories lack it.
-		return string(value) == "y"
-	})
+func (r *StackReader) isOpaque(directory *os.File) bool {
+	name := "trusted.overlay.opaque"
+	if r.HasUserXattrs {
+		name = "user.overlay.opaque"
+	}
+	value, _ := xattr.FGet(directory, name) // Most directories lack it.
+	return string(value) == "y"
 }
 
 // readName appends the entry at treePath and its subtree. parents are the directories that have its name, highest first.

@@ -84,6 +84,7 @@ func (e *engine) newImporterAfterBoot(socketPath string) *dockerimport.Importer 
 	for _, record := range state["images"].(map[string]any) {
 		record.(map[string]any)["mount_id"] = object.ComputeDigest([]byte("earlier mount"))
 	}
+	delete(state, "retained_mount_id")
 	require.NoError(e.t, durable.WriteJSON(statePath, state, 0o600))
 	return e.newImporter(socketPath)
 }
