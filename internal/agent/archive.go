@@ -18,7 +18,7 @@ var loadOperation = operation[string, protocol.ImageStatus]{
 	},
 }
 
-// openArchive applies the key rotations of a valid archive, as if a peer had relayed them.
+// openArchive applies the key rotations and node revocations of a valid archive, as if a peer had relayed them.
 func (r *robot) openArchive(directory string) (*archive.Archive, error) {
 	if r.trustStore == nil {
 		return archive.Open(directory, r.enrollment.Trust)
@@ -27,7 +27,7 @@ func (r *robot) openArchive(directory string) (*archive.Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	return source, r.trustStore.applyChain(source.TrustChain)
+	return source, r.trustStore.applyRelayedUpdate(source.TrustUpdate)
 }
 
 // LoadArchive installs the archive at an absolute path. An enrolled robot needs no uplink for it.

@@ -56,6 +56,9 @@ type identity struct {
 	// the former as a signing key.
 	RevokedNodeKeys []protocol.NodeKey        `cbor:"60,keyasint,omitempty"`
 	EnrolledKeys    []protocol.RobotKeyPrefix `cbor:"61,keyasint,omitempty"`
+	// UnlistedKeyNumbers are the revoked numbers that only a protocol.RevokedNodes has reported. The robot still accepts their
+	// endorsements, because it has no EnrolledKeys for the peers that those nodes have certified.
+	UnlistedKeyNumbers []int `cbor:"62,keyasint,omitempty"`
 
 	// isUnsaved reports that the identity has changed since it was read.
 	isUnsaved bool

@@ -87,7 +87,12 @@ func (k *trustStore) ApplyUpdate(update protocol.TrustUpdate) error {
 
 // applyChain applies the validly signed key changes of chain, which may come from anywhere.
 func (k *trustStore) applyChain(chain protocol.TrustChain) error {
-	return k.modifyIdentity(func(next *identity) { next.applyUpdate(protocol.TrustUpdate{Chain: chain}, false) })
+	return k.applyRelayedUpdate(protocol.TrustUpdate{Chain: chain})
+}
+
+// applyRelayedUpdate applies the validly signed parts of an update from a peer or an archive.
+func (k *trustStore) applyRelayedUpdate(update protocol.TrustUpdate) error {
+	return k.modifyIdentity(func(next *identity) { next.applyUpdate(update, false) })
 }
 
 // getRevocationList returns the list that the robot relays, which was verified before it was stored.
@@ -105,6 +110,7 @@ func (i *identity) applyUpdate(update protocol.TrustUpdate, isFromRegistry bool)
 		enrollment.Update.Chain = slices.Concat(enrollment.Update.Chain, update.Chain[previousNumber:enrollment.Trust.Number])
 	}
 	i.retireRevokedKeys()
+	i.applyRevokedNodes(update.RevokedNodes)
 	list, err := update.Revocations.Verify(enrollment.Trust)
 	if err != nil || list.Site != enrollment.Site {
 		return
@@ -189,7 +195,7 @@ func (k *trustStore) followPeers(ctx context.Context) {
 			if protocol.Unmarshal(member.States[trustTopic], &update) != nil || isIncluded(update, k.GetUpdate()) {
 				continue
 			}
-			if err := k.modifyIdentity(func(next *identity) { next.applyUpdate(update, false) }); err != nil {
+			if err := k.applyRelayedUpdate(update); err != nil {
 				k.config.Logger.Warn("save a trust update", "error", err)
 				retry = time.After(trustRetryInterval)
 			}
@@ -204,5 +210,6 @@ func (k *trustStore) followPeers(ctx context.Context) {
 
 // isIncluded reports whether known has all of update, with the same signatures.
 func isIncluded(update, known protocol.TrustUpdate) bool {
-	return len(update.Chain) <= len(known.Chain) && slices.Equal(update.Revocations.Signature, known.Revocations.Signature)
+	hasRevokedNodes := update.RevokedNodes.IsZero() || slices.Equal(update.RevokedNodes.Payload, known.RevokedNodes.Payload)
+	return hasRevokedNodes && len(update.Chain) <= len(known.Chain) && slices.Equal(update.Revocations.Signature, known.Revocations.Signature)
 }

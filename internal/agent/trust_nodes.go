@@ -15,9 +15,8 @@ import (
 // stored stay usable, and its leader has the registry sign them again. It does not modify the slices of i.
 func (i *identity) revokeNodeKeys(list protocol.RevocationList) {
 	for _, key := range list.NodeKeys {
-		if !protocol.ContainsKey(i.RevokedNodeKeys, key.Key) {
-			i.RevokedNodeKeys = append(slices.Clip(i.RevokedNodeKeys), key)
-		}
+		i.addRevokedKey(key)
+		i.UnlistedKeyNumbers = slices.DeleteFunc(slices.Clone(i.UnlistedKeyNumbers), func(number int) bool { return number == key.Number })
 	}
 	for _, key := range list.EnrolledKeys {
 		if !slices.Contains(i.EnrolledKeys, key) {
@@ -27,12 +26,36 @@ func (i *identity) revokeNodeKeys(list protocol.RevocationList) {
 	i.retireRevokedKeys()
 }
 
+// applyRevokedNodes applies a valid record of an archive, and relays it if it revokes another node. It does not modify the slices of i.
+func (i *identity) applyRevokedNodes(signed protocol.Signed[protocol.RevokedNodes]) {
+	if signed.IsZero() {
+		return
+	}
+	revoked, err := signed.Verify(i.Enrollment.Trust)
+	if err != nil {
+		return
+	}
+	for _, key := range revoked.Keys {
+		if !i.isKeyNumberRevoked(key.Number) {
+			i.UnlistedKeyNumbers, i.Enrollment.Update.RevokedNodes = append(slices.Clip(i.UnlistedKeyNumbers), key.Number), signed
+		}
+		i.addRevokedKey(key)
+	}
+	i.retireRevokedKeys()
+}
+
+func (i *identity) addRevokedKey(key protocol.NodeKey) {
+	if !protocol.ContainsKey(i.RevokedNodeKeys, key.Key) {
+		i.RevokedNodeKeys = append(slices.Clip(i.RevokedNodeKeys), key)
+	}
+}
+
 // retireRevokedKeys also revokes the other keys of a revoked number. The registry does not list the key of a rotation that
 // no node has announced, but the removed machine may have received it, and can announce it.
 func (i *identity) retireRevokedKeys() {
 	for _, key := range i.Enrollment.Trust.ListNodeKeys() {
-		if i.isKeyNumberRevoked(key.Number) && !protocol.ContainsKey(i.RevokedNodeKeys, key.Key) {
-			i.RevokedNodeKeys = append(slices.Clip(i.RevokedNodeKeys), key)
+		if i.isKeyNumberRevoked(key.Number) {
+			i.addRevokedKey(key)
 		}
 	}
 	i.Enrollment.Trust = i.Enrollment.Trust.RetireKeys(i.RevokedNodeKeys)
@@ -56,12 +79,14 @@ func (i *identity) verifyNode(leaf *x509.Certificate) error {
 	return nil
 }
 
-// verifyEndorsement accepts any certificate until a node is revoked, because those of release 3 have no endorsement.
+// verifyEndorsement accepts any certificate until a list has revoked a node, because those of release 3 have no endorsement.
 func (i *identity) verifyEndorsement(leaf *x509.Certificate) error {
-	if len(i.RevokedNodeKeys) == 0 {
+	unlistedKeys := slices.DeleteFunc(slices.Clone(i.RevokedNodeKeys), func(key protocol.NodeKey) bool { return !slices.Contains(i.UnlistedKeyNumbers, key.Number) })
+	if len(unlistedKeys) == len(i.RevokedNodeKeys) {
 		return nil
 	}
-	return protocol.VerifyEndorsement(leaf, i.Enrollment.Trust)
+	trust := i.Enrollment.Trust
+	return protocol.VerifyEndorsement(leaf, trust.WithNodeKeys(append(trust.ListNodeKeys(), unlistedKeys...)))
 }
 
 func (i *identity) hasEndorsedCertificate() bool {

@@ -109,3 +109,26 @@ func TestRobotRefusesTheCertificatesOfARevokedNode(t *testing.T) {
 	require.NoError(t, verifyPeer(nodes.removed, "enrolled"))
 	require.NoError(t, verifyPeer(nodes.remaining, "later"))
 }
+
+func TestRevocationOfAnArchiveReachesPeersAndSplitsNoSite(t *testing.T) {
+	t.Parallel()
+	nodes := generateTwoNodes()
+	loader, peer := nodes.newRobot(), nodes.newRobot()
+	revoked := protocol.RevokedNodes{Keys: nodes.trust.ListNodeKeys()[:1]}
+	loader.applyUpdate(protocol.TrustUpdate{RevokedNodes: protocol.Sign(generateTwoNodes().remaining, revoked)}, false)
+	require.Equal(t, nodes.trust, loader.Enrollment.Trust)
+
+	loader.applyUpdate(protocol.TrustUpdate{RevokedNodes: protocol.Sign(nodes.remaining, revoked)}, false)
+	nodes.requireRevocation(t, loader)
+	require.False(t, isIncluded(loader.Enrollment.Update, peer.Enrollment.Update))
+	peer.applyUpdate(loader.Enrollment.Update, false)
+	nodes.requireRevocation(t, peer)
+	require.True(t, isIncluded(loader.Enrollment.Update, peer.Enrollment.Update))
+
+	certificate := &x509.Certificate{URIs: []*url.URL{protocol.Endorsement{}.Sign(nodes.removed)}}
+	require.NoError(t, peer.verifyEndorsement(certificate))
+	peer.RevokedNodeKeys = append(peer.RevokedNodeKeys, protocol.NodeKey{Number: 3}) // A list has reported another node.
+	require.NoError(t, peer.verifyEndorsement(certificate))
+	peer.applyUpdate(nodes.announceRemoval(), true)
+	require.Error(t, peer.verifyEndorsement(certificate))
+}

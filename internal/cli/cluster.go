@@ -98,6 +98,9 @@ func formatClusterStatus(status protocol.ClusterStatus) [][]any {
 	} else if status.IsRestoreHeld {
 		rows = append(rows, []any{"Restore:", protocol.RestoreHoldReason})
 	}
+	if status.OutdatedRobot != "" {
+		rows = append(rows, []any{"Removed nodes:", describeRevocation(protocol.NodeRevocation{HasOwnKeyOnly: true, OutdatedRobot: status.OutdatedRobot})})
+	}
 	if packs := status.Replication; packs != nil {
 		rows = append(rows, []any{"Packs:", fmt.Sprintf("%d (%s), %d under-replicated, %d unavailable",
 			packs.PackCount, humanize.Bytes(uint64(packs.PackBytes)), packs.UnderReplicatedCount, packs.UnavailableCount)})

@@ -145,7 +145,7 @@ func describeRevocation(revocation protocol.NodeRevocation) string {
 	case !revocation.HasOwnKeyOnly:
 		return "Robots still accept the signing key that all nodes of release 3 share: " + remedy
 	case revocation.OutdatedRobot != "":
-		return fmt.Sprintf("Agents of release 3 still accept its signatures, and robot %s may run one: %s", revocation.OutdatedRobot, remedy)
+		return fmt.Sprintf("Agents of release 3 still accept a removed machine's signatures, and robot %s may run one: %s", revocation.OutdatedRobot, remedy)
 	default:
 		return "Its keys are revoked: each robot refuses them once it has heard of that"
 	}

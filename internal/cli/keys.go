@@ -21,7 +21,7 @@ func init() {
 		})
 }
 
-func newKeysCommand(name, summary string, change func(server.ClusterDirectory, protocol.ClusterStatus) error) *cobra.Command {
+func newKeysCommand(name, summary string, change func(server.ClusterDirectory, protocol.ClusterStatus, server.KeyNumberRecorder) error) *cobra.Command {
 	command := &cobra.Command{Use: name + " --cluster-dir DIRECTORY", Short: summary, Args: cobra.NoArgs}
 	acceptsOutdatedKeys := command.Flags().Bool("accept-outdated-keys", false, "proceed although robots may have newer keys; those robots get no further release")
 	return addClusterDirectoryFlag(command, func(directory server.ClusterDirectory, status protocol.ClusterStatus) error {
@@ -31,7 +31,11 @@ func newKeysCommand(name, summary string, change func(server.ClusterDirectory, p
 			}
 			status.AwaitedRobot = ""
 		}
-		if err := change(directory, status); err != nil {
+		recordNumbers := func(numbers protocol.KeyNumbers) error {
+			_, err := callRegistry(command, protocol.RecordKeyNumbers, numbers)
+			return err
+		}
+		if err := change(directory, status, recordNumbers); err != nil {
 			return err
 		}
 		slog.Info("to apply the change, copy each node's directory to its machine and restart the nodes one at a time")

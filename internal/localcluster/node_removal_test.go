@@ -165,3 +165,27 @@ func TestClusterOfRelease3GetsOwnKeysWithItsFirstRotation(t *testing.T) {
 	cluster.executable = testenv.BuildRelease3(t)
 	cluster.requireFailure("read the cluster's secrets", "keys", "rotate", keysFlag)
 }
+
+func TestArchiveCarriesTheRemovalOfANode(t *testing.T) {
+	t.Parallel()
+	root, wisp := t.TempDir(), testenv.BuildWisp(t)
+	cluster := startCluster(t, root)
+	robots, earlier, later := cluster.startSiteOnFirstNode(wisp, wisp), t.TempDir(), t.TempDir()
+	for index, robot := range robots { // The site reaches only the node that is removed.
+		stopProcess(t, robot.command)
+		robot.setEndpoints(cluster.Nodes[0])
+		robot.startAgent(robots[:index]...)
+	}
+	cluster.requireSuccess("archive", "save", "app:stable", earlier, "--registry", cluster.Nodes[0].Endpoint)
+	cluster.stopNode(cluster.Nodes[0])
+	cluster.requireSuccess("cluster", "replace", cluster.Nodes[0].Name, "--cluster-dir", filepath.Join(root, "config"))
+	cluster.requireSuccess("archive", "load", earlier, "--data-dir", robots[0].dataDirectory)
+
+	release := cluster.pushFile("two", "app:stable")
+	cluster.requireSuccess("archive", "save", "app:stable", later)
+	cluster.requireSuccess("archive", "load", later, "--data-dir", robots[0].dataDirectory)
+	waitForImage(release, robots...)
+	for _, robot := range robots {
+		cluster.waitForFailure("signature does not match", "archive", "load", earlier, "--data-dir", robot.dataDirectory)
+	}
+}

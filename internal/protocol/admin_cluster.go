@@ -11,7 +11,12 @@ var (
 	RemoveNode = NewRoute[RemoveNodeRequest, NodeRevocation]("cluster/remove", ScopeAdmin).WithRequestIDHeader()
 	// ReplaceNode gives a node's name to another machine. It fails with CodeConflict unless the others have a quorum.
 	ReplaceNode = NewRoute[ReplaceNodeRequest, NodeRevocation]("cluster/replace", ScopeAdmin).WithRequestIDHeader()
+	// RecordKeyNumbers makes the removal or replacement of each node also revoke a number with which it has not started.
+	RecordKeyNumbers = NewRoute[KeyNumbers, Empty]("cluster/key-numbers", ScopeAdmin)
 )
+
+// KeyNumbers maps the names of nodes to the key numbers of directories that were written for them.
+type KeyNumbers map[string]int
 
 // AddNodeRequest allows a node to join. Both addresses are host:port.
 type AddNodeRequest struct {
@@ -27,6 +32,8 @@ type ReplaceNodeRequest struct {
 	Name string `cbor:"1,keyasint"`
 	// KeyNumber must exceed ClusterStatus.MaxKeyNumber.
 	KeyNumber int `cbor:"2,keyasint"`
+	// PendingKeyNumbers is recorded first, as by RecordKeyNumbers.
+	PendingKeyNumbers KeyNumbers `cbor:"3,keyasint,omitempty"`
 }
 
 // NodeRevocation states which robots accept the signatures of a removed or replaced node until the keys are rotated and retired.
@@ -116,4 +123,6 @@ type ClusterStatus struct {
 	AwaitedRobot string `cbor:"41,keyasint,omitempty" json:"-"`
 	// MaxKeyNumber is the highest key number of a current or former node.
 	MaxKeyNumber int `cbor:"60,keyasint,omitempty" json:"-"`
+	// OutdatedRobot is as in NodeRevocation, from a node's revocation until the retirement of its keys.
+	OutdatedRobot string `cbor:"61,keyasint,omitempty" json:"outdated_robot,omitempty"`
 }

@@ -50,6 +50,8 @@ var (
 	GetTrust = NewRoute[Empty, Trust]("trust", ScopePull)
 	// GetTrustChain supplies the rotations that an archive carries to robots without an uplink.
 	GetTrustChain = NewRoute[Empty, TrustChain]("trust/chain", ScopePull)
+	// GetRevokedNodes supplies the removals of nodes for the same purpose. The result is zero if there are none.
+	GetRevokedNodes = NewRoute[Empty, Signed[RevokedNodes]]("trust/revoked-nodes", ScopePull)
 )
 
 // EnrollRequest registers a robot at the site of the caller's token.

@@ -99,6 +99,14 @@ func ContainsKey(keys []NodeKey, key ed25519.PublicKey) bool {
 // CountChanges returns a number that rises whenever a robot's signing keys change: by a rotation, a retirement or a revocation.
 func (t Trust) CountChanges() int { return t.Number + len(t.RetiredSigningKeys) }
 
+// RevokedNodes has the NodeKeys of every site's RevocationList. An archive carries it, because it is for no particular site.
+type RevokedNodes struct {
+	Keys []NodeKey `cbor:"1,keyasint"`
+}
+
+// SignatureDomain implements Signable.
+func (RevokedNodes) SignatureDomain() string { return "wisp.revoked-nodes.v1" }
+
 // RobotKeyPrefix is a prefix of the digest of a robot's public key. It is long enough to authenticate the key.
 type RobotKeyPrefix [16]byte
 

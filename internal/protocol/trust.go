@@ -90,6 +90,8 @@ func (RevocationList) SignatureDomain() string { return "wisp.revocations.v1" }
 type TrustUpdate struct {
 	Chain       TrustChain             `cbor:"1,keyasint,omitempty"`
 	Revocations Signed[RevocationList] `cbor:"2,keyasint,omitzero"`
+	// RevokedNodes comes from an archive. Only robots send it, and TrustVersion does not cover it.
+	RevokedNodes Signed[RevokedNodes] `cbor:"3,keyasint,omitzero"`
 }
 
 // TrustVersion identifies a TrustUpdate in a few bytes. It is zero until the first rotation, revocation or restore.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -71,6 +72,11 @@ func (s Saver) Save(ctx context.Context, reference protocol.Reference, directory
 		}
 		stored.Descriptors, result.Size = append(stored.Descriptors, signed), result.Size+size
 		s.ReportProgress(partIndex+1, plan.PartCount)
+	}
+	// A node of release 3 lacks the route, and its cluster has no key of a single node.
+	stored.RevokedNodes, err = client.Call(ctx, s.Registry, protocol.GetRevokedNodes, protocol.Empty{})
+	if err != nil && !errors.Is(err, protocol.ErrUnknownRoute) {
+		return result, err
 	}
 	// The chain is read last, so that it has the key of every signature.
 	if stored.TrustChain, err = client.Call(ctx, s.Registry, protocol.GetTrustChain, protocol.Empty{}); err != nil {

@@ -14,7 +14,7 @@ var (
 	// heldRouteScopes are those of the routes that reveal tags or content.
 	heldRouteScopes = []protocol.Scope{protocol.ScopePull, protocol.ScopeInspect, protocol.ScopeFleet}
 	// trustPaths are exempt, because they return only public keys.
-	trustPaths = []string{protocol.GetTrust.Path, protocol.GetTrustChain.Path}
+	trustPaths = []string{protocol.GetTrust.Path, protocol.GetTrustChain.Path, protocol.GetRevokedNodes.Path}
 )
 
 // SetHoldCheck makes the router refuse tags and content to robots and pull tokens while isHeld returns true.

@@ -49,3 +49,12 @@ func (m *Member) EvictMember(ctx context.Context, nodeName string) error {
 		}
 	}
 }
+
+// IsRaftMember reports whether a node has a Raft member. A forced quorum leaves none to the missing nodes.
+func (m *Member) IsRaftMember(ctx context.Context, nodeName string) (bool, error) {
+	memberIDs, err := m.instance.Load().readMemberIDs(ctx)
+	if err != nil {
+		return false, fmt.Errorf("list the Raft members: %w: %w", kv.ErrUnavailable, err)
+	}
+	return memberIDs[nodeName] != 0, nil
+}

@@ -58,6 +58,17 @@ func (c *Cluster) RecordClusterNodes(status protocol.ClusterStatus) {
 	c.MaxKeyNumber = slices.Max(append(slices.Collect(maps.Values(numbers)), c.MaxKeyNumber, status.MaxKeyNumber))
 }
 
+// ListPendingNumbers returns the entries of KeyNumbers with which the nodes of status have not yet started.
+func (c *Cluster) ListPendingNumbers(status protocol.ClusterStatus) protocol.KeyNumbers {
+	numbers := protocol.KeyNumbers{}
+	for _, node := range status.Nodes {
+		if number := c.KeyNumbers[node.Name]; number > node.KeyNumber {
+			numbers[node.Name] = number
+		}
+	}
+	return numbers
+}
+
 func listSpareNumbers(firstNumber int) []int {
 	numbers := make([]int, spareKeyCount)
 	for index := range numbers {

@@ -20,7 +20,7 @@ func TestUnprovenTrustNumberBlocksNoRotation(t *testing.T) {
 	forged.Number++
 	signer := protocol.Signer{ClusterID: forged.ClusterID, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
 	servertest.CallRoute(t, robot, protocol.CheckLeaseService, protocol.LeaseCheckRequest{Chain: protocol.TrustChain{protocol.Sign(signer, forged)}})
-	require.NoError(t, cluster.Directory.RotateKeys(servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.GetClusterStatus, protocol.Empty{})))
+	require.NoError(t, cluster.Directory.RotateKeys(servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.GetClusterStatus, protocol.Empty{}), nil))
 }
 
 // startClusterWithUnprovenReport returns a cluster that has lost writes, and a function that rotates its keys.
@@ -30,7 +30,7 @@ func startClusterWithUnprovenReport(t *testing.T) (_ *servertest.Cluster, rotate
 	_, err := enrollRobot(cluster, "picker").OpenSession(t.Context(), protocol.LeaseRequest{TrustVersion: protocol.TrustVersion{ChainLength: 1}})
 	require.NoError(t, err)
 	return cluster, func() error {
-		return cluster.Directory.RotateKeys(servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.GetClusterStatus, protocol.Empty{}))
+		return cluster.Directory.RotateKeys(servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.GetClusterStatus, protocol.Empty{}), nil)
 	}
 }
 

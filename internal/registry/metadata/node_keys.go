@@ -1,9 +1,11 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
@@ -12,8 +14,9 @@ import (
 // formerKeyTableName is keyed by key number. Backups include it.
 const formerKeyTableName = "former-node-keys"
 
-// formerKey is a key number that a node has had. A node that starts with a new directory may still have the previous one on its
-// disk, so the number is revoked with that node, and no earlier. IsRevoked is never cleared.
+// formerKey is the key number of a directory that was written for a node, other than the one with which it runs: an earlier
+// one, or one with which it has yet to start. Either may be on its disk, so the number is revoked with that node, and no
+// earlier. No record is deleted, and IsRevoked is never cleared.
 type formerKey struct {
 	Number int `cbor:"1,keyasint"`
 	// NodeName is empty if only a robot has reported the revocation.
@@ -28,28 +31,66 @@ func (s *NodeStore) openFormerKeyMirror(ctx context.Context) (err error) {
 	return err
 }
 
+// mergeWith returns k with the facts of stored, which has the same number or is zero.
+func (k formerKey) mergeWith(stored formerKey) formerKey {
+	return formerKey{Number: k.Number, NodeName: cmp.Or(k.NodeName, stored.NodeName), IsRevoked: k.IsRevoked || stored.IsRevoked}
+}
+
 // prepareFormerKey adds to transaction that node gives up its key number. With isRevoked, it revokes all numbers of the node.
 func (s *NodeStore) prepareFormerKey(ctx context.Context, transaction *kv.Transaction, node Node, isRevoked bool) error {
-	if node.KeyNumber == protocol.SharedKeyNumber {
-		return nil
+	if node.KeyNumber != protocol.SharedKeyNumber {
+		current, err := kv.GetForUpdate(ctx, transaction, s.formerKeys, strconv.Itoa(node.KeyNumber))
+		if err != nil {
+			return err
+		}
+		key := formerKey{Number: node.KeyNumber, NodeName: node.Name, IsRevoked: isRevoked}
+		transaction.Then = append(transaction.Then, s.formerKeys.Put(current.Key, key.mergeWith(current.Value)))
 	}
-	current, err := kv.GetForUpdate(ctx, transaction, s.formerKeys, strconv.Itoa(node.KeyNumber))
-	if err != nil {
-		return err
-	}
-	key := formerKey{Number: node.KeyNumber, NodeName: node.Name, IsRevoked: isRevoked || current.Value.IsRevoked}
-	transaction.Then = append(transaction.Then, s.formerKeys.Put(current.Key, key))
 	if !isRevoked {
 		return nil
 	}
 
-	earlierKeys, _, err := s.formerKeys.List(ctx, "") // Only a change of the nodes adds one that is not revoked.
-	for _, earlier := range earlierKeys {
-		if earlier.Value.NodeName == node.Name && !earlier.Value.IsRevoked && earlier.Key != current.Key {
-			earlier.Value.IsRevoked = true
-			transaction.Then = append(transaction.Then, s.formerKeys.Put(earlier.Key, earlier.Value))
+	otherKeys, _, err := s.formerKeys.List(ctx, "")
+	for _, other := range otherKeys {
+		if other.Value.NodeName == node.Name && !other.Value.IsRevoked && other.Value.Number != node.KeyNumber {
+			other.Value.IsRevoked = true
+			transaction.Then = append(transaction.Then, s.formerKeys.Put(other.Key, other.Value))
 		}
 	}
+	return err
+}
+
+// RecordKeyNumbers implements protocol.RecordKeyNumbers. It revokes a new number at once if its node has been removed, or
+// has a higher one.
+func (s *NodeStore) RecordKeyNumbers(ctx context.Context, numbers protocol.KeyNumbers) error {
+	if len(numbers) == 0 {
+		return nil
+	}
+	_, err := kv.RetryOnConflict(func() (int64, error) {
+		transaction := kv.Transaction{IgnoresRestore: true}
+		nodes, countChange, err := s.listNodesForUpdate(ctx, &transaction)
+		if err != nil {
+			return 0, err
+		}
+		for name, number := range numbers {
+			if number <= protocol.SharedKeyNumber || slices.ContainsFunc(nodes, func(node Node) bool { return node.KeyNumber == number }) {
+				continue
+			}
+			stored, err := kv.GetForUpdate(ctx, &transaction, s.formerKeys, strconv.Itoa(number))
+			if err != nil {
+				return 0, err
+			}
+			if node, isListed := FindNode(nodes, name); !stored.Exists() {
+				key := formerKey{Number: number, NodeName: name, IsRevoked: !isListed || node.KeyNumber > number}
+				transaction.Then = append(transaction.Then, s.formerKeys.Put(stored.Key, key))
+			}
+		}
+		if len(transaction.Then) == 0 {
+			return 0, nil
+		}
+		transaction.Then = append(transaction.Then, countChange)
+		return s.db.Commit(ctx, transaction)
+	})
 	return err
 }
 
@@ -95,11 +136,22 @@ func (s *NodeStore) recoverRevokedKeys(ctx context.Context, list protocol.Revoca
 		if key.Number == protocol.SharedKeyNumber || !protocol.ContainsKey(list.NodeKeys, key.Key) {
 			continue
 		}
-		_, err := s.formerKeys.Update(ctx, strconv.Itoa(key.Number), func(stored formerKey) formerKey {
-			stored.Number, stored.IsRevoked = key.Number, true
-			return stored
-		})
-		if err != nil {
+		if _, err := s.formerKeys.Update(ctx, strconv.Itoa(key.Number), formerKey{Number: key.Number, IsRevoked: true}.mergeWith); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isFormerKeyRecord(key string) bool { return strings.HasPrefix(key, formerKeyTableName+"/") }
+
+// restoreFormerKeys merges those of records into the stored ones, because nodes change also during a restore.
+func (s *NodeStore) restoreFormerKeys(ctx context.Context, records []protocol.MetadataRecord) error {
+	for _, key := range kv.DecodeRecords[formerKey](records, formerKeyTableName) {
+		if _, err := s.formerKeys.Update(ctx, key.Key, func(stored formerKey) formerKey {
+			stored.Number = key.Value.Number
+			return stored.mergeWith(key.Value)
+		}); err != nil {
 			return err
 		}
 	}

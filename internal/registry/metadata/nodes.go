@@ -91,18 +91,25 @@ func (s *NodeStore) ReplaceNode(ctx context.Context, replacedName string, modify
 	return err
 }
 
-func (s *NodeStore) prepareNodeUpdate(ctx context.Context, transaction *kv.Transaction, replacedName string, modify func([]Node) ([]Node, error)) error {
+// listNodesForUpdate makes transaction conflict with every change of the nodes or of their former keys. If it makes one
+// itself, it must include countChange.
+func (s *NodeStore) listNodesForUpdate(ctx context.Context, transaction *kv.Transaction) (nodes []Node, countChange kv.Operation, err error) {
 	const changeCountKey = "node-changes"
 	changeCount, countErr := kv.GetForUpdate(ctx, transaction, s.store.Counters.counters, changeCountKey)
-	previous, listErr := s.ListNodes(ctx)
-	if err := errors.Join(countErr, listErr); err != nil {
+	nodes, err = s.ListNodes(ctx)
+	return nodes, s.store.Counters.counters.Put(changeCountKey, changeCount.Value+1), errors.Join(countErr, err)
+}
+
+func (s *NodeStore) prepareNodeUpdate(ctx context.Context, transaction *kv.Transaction, replacedName string, modify func([]Node) ([]Node, error)) error {
+	previous, countChange, err := s.listNodesForUpdate(ctx, transaction)
+	if err != nil {
 		return err
 	}
 	nodes, err := modify(slices.Clone(previous))
 	if err != nil || slices.Equal(previous, nodes) {
 		return err
 	}
-	transaction.Then = []kv.Operation{s.store.Counters.counters.Put(changeCountKey, changeCount.Value+1)}
+	transaction.Then = []kv.Operation{countChange}
 	for _, node := range nodes {
 		if !slices.Contains(previous, node) {
 			if _, err := kv.GetForUpdate(ctx, transaction, s.nodes, node.Name); err != nil {
@@ -116,7 +123,7 @@ func (s *NodeStore) prepareNodeUpdate(ctx context.Context, transaction *kv.Trans
 		if !isKept {
 			transaction.Then = append(transaction.Then, s.nodes.Delete(node.Name))
 		}
-		if next.KeyNumber != node.KeyNumber {
+		if !isKept || next.KeyNumber != node.KeyNumber {
 			if err := s.prepareFormerKey(ctx, transaction, node, !isKept || node.Name == replacedName); err != nil {
 				return err
 			}

@@ -95,7 +95,7 @@ func (s *BackupStore) applyRestoreStepOnce(ctx context.Context, step protocol.Re
 }
 
 // buildRestoreWrites omits the format version, which describes the nodes, and cluster-local records, which a node
-// exports if a later release has added their table.
+// exports if a later release has added their table. It leaves former keys to restoreFormerKeys.
 func (s *BackupStore) buildRestoreWrites(ctx context.Context, records []protocol.MetadataRecord) (writes []kv.Operation, err error) {
 	if err := errors.Join(CheckRestorable(records), CheckRestoringToken(records, access.GetPrincipal(ctx).TokenID), s.store.Tokens.tokenMirror.Sync(ctx)); err != nil {
 		return nil, err
@@ -108,7 +108,7 @@ func (s *BackupStore) buildRestoreWrites(ctx context.Context, records []protocol
 		if isTokenRecord(record.Key) {
 			record = kv.EditRecord(record, s.adjustRestoredToken)
 		}
-		if !isClusterLocal(record.Key) && record.Key != formatVersionRecordKey {
+		if !isClusterLocal(record.Key) && record.Key != formatVersionRecordKey && !isFormerKeyRecord(record.Key) {
 			writes = append(writes, s.db.AllTables().Put(record.Key, record.Value))
 		}
 	}
@@ -145,6 +145,9 @@ func (s *BackupStore) executeRestoreStep(ctx context.Context, state restoreState
 		if err := s.store.Counters.AdvanceCounters(access.WithPrincipal(ctx, access.Principal{}), step.CounterFloor); err != nil { // An entry for each tag would fill the audit log.
 			return err
 		}
+	}
+	if err := s.store.Nodes.restoreFormerKeys(access.WithPrincipal(ctx, access.Principal{}), step.Records); err != nil {
+		return err
 	}
 	if err := s.deleteUnusedVersions(ctx, step.DamagedVersions); err != nil {
 		return err

@@ -37,8 +37,11 @@ func CheckRestoringToken(records []protocol.MetadataRecord, tokenID string) erro
 	return nil
 }
 
-// outlastsRestore reports whether record is a token that the repetition of an unfinished restore must not delete.
+// outlastsRestore reports whether the repetition of an unfinished restore must not delete record.
 func outlastsRestore(record protocol.MetadataRecord) bool {
+	if isFormerKeyRecord(record.Key) {
+		return true
+	}
 	var token tokenState
 	return isTokenRecord(record.Key) && protocol.Unmarshal(record.Value, &token) == nil && (token.Info.IsRevoked || token.IsCreatedDuringRestore)
 }

@@ -66,11 +66,16 @@ func (s *TrustStore) getAnnouncedTrust() protocol.Trust {
 
 // GetTrust returns this node's possibly stale view of the keys that robots trust. Those of revoked nodes are retired in it.
 func (s *TrustStore) GetTrust() protocol.Trust {
-	keys, _ := s.listRevokedKeys()
-	return s.getAnnouncedTrust().RetireKeys(keys)
+	return s.getAnnouncedTrust().RetireKeys(s.ListRevokedKeys())
 }
 
-// listRevokedKeys returns the signing keys that no retirement has ended and whose numbers are revoked.
+// ListRevokedKeys returns the signing keys that no retirement has ended and whose numbers are revoked.
+func (s *TrustStore) ListRevokedKeys() []protocol.NodeKey {
+	keys, _ := s.listRevokedKeys()
+	return keys
+}
+
+// listRevokedKeys is ListRevokedKeys with the revision of the latest revocation.
 func (s *TrustStore) listRevokedKeys() (keys []protocol.NodeKey, revision int64) {
 	numbers, revision := s.store.Nodes.listRevokedNumbers()
 	if len(numbers) == 0 {
@@ -81,14 +86,14 @@ func (s *TrustStore) listRevokedKeys() (keys []protocol.NodeKey, revision int64)
 
 // IsOwnKeyRevoked reports whether robots refuse this node's signatures.
 func (s *TrustStore) IsOwnKeyRevoked() bool {
-	keys, _ := s.listRevokedKeys()
+	keys := s.ListRevokedKeys()
 	return len(keys) > 0 && protocol.ContainsKey(keys, s.signer.Key.Public().(ed25519.PublicKey))
 }
 
 // VerifyEndorsement refuses a robot's certificate that a revoked node may have issued. It accepts any certificate while
 // no key is revoked, because those of release 3 have no endorsement.
 func (s *TrustStore) VerifyEndorsement(certificate *x509.Certificate) error {
-	if keys, _ := s.listRevokedKeys(); len(keys) == 0 {
+	if len(s.ListRevokedKeys()) == 0 {
 		return nil
 	}
 	return protocol.VerifyEndorsement(certificate, s.GetTrust())

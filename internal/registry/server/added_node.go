@@ -36,6 +36,7 @@ func (d ClusterDirectory) WriteReplacedNode(status protocol.ClusterStatus, name 
 	if index < 0 {
 		return request, fmt.Errorf("node %q not found", name)
 	}
+	request.PendingKeyNumbers = secrets.Keys.ListPendingNumbers(status)
 	request.KeyNumber = secrets.Keys.AssignKeyNumber(name)
 	return request, d.writeOneNode(secrets, status, nodes, nodes[index])
 }

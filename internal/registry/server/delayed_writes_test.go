@@ -24,7 +24,7 @@ import (
 // routesWithoutRequestID are all routes for tokens that writeCases omits.
 var routesWithoutRequestID = []string{
 	// They only read, or fill caches.
-	"ping", "node/readiness", "resolve", "tags/withdrawals", "trust", "trust/chain", "tags/list", "tags/history", "tags/describe", "images/list", "diff", "tokens/list", "audit",
+	"ping", "node/readiness", "resolve", "tags/withdrawals", "trust", "trust/chain", "trust/revoked-nodes", "tags/list", "tags/history", "tags/describe", "images/list", "diff", "tokens/list", "audit",
 	"cluster/status", "cluster/check-metadata", "fsck", "retention/list", "fleet/status", "rollout/status", "backup/metadata", "backup/objects",
 	"backup/confirm", "backup/pin", "plan", "plan/compare", "plan/get", "descriptor", "page", "manifest-diff", "segments", "lease/check", "standby", "push/missing",
 	"robots/related",
@@ -33,7 +33,7 @@ var routesWithoutRequestID = []string{
 	// Epochs and step numbers order their writes, and a collection may run at any time.
 	"session", "backup/restore", "gc/run",
 	// Nothing undoes its write.
-	"tokens/confirm", "backup/confirm-restore",
+	"tokens/confirm", "cluster/key-numbers", "backup/confirm-restore",
 }
 
 // writeFixture sends the requests of clients to a node through a proxy that keeps the latest.
@@ -139,8 +139,12 @@ func TestDelayedDuplicateOfEveryWriteHasNoEffect(t *testing.T) {
 			write.supersede()
 
 			expected := f.readState()
-			f.serveRequest(httptest.NewRecorder(), f.latest.Load())
+			response := httptest.NewRecorder()
+			f.serveRequest(response, f.latest.Load())
 			require.Equal(t, expected, f.readState())
+			if strings.HasPrefix(name, "cluster/") { // The check of key numbers also refuses a duplicate, and would hide a missing request ID.
+				require.Equal(t, http.StatusOK, response.Code, response.Body.String())
+			}
 		})
 	}
 }

@@ -41,13 +41,17 @@ func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) 
 		return enrollment, err
 	}
 
+	if err := n.Metadata.Nodes.SyncRevokedKeys(ctx); err != nil {
+		return enrollment, err
+	}
 	robot, token, err := n.Metadata.Robots.EnrollRobot(ctx, protocol.TokenInfo{Site: caller.Site, Repositories: caller.Repositories}, request)
 	if err != nil {
 		return enrollment, err
 	}
 	enrollment = protocol.Enrollment{Site: robot.Site, Robot: robot.Name, Token: token, FormerNames: robot.FormerNames, Update: n.Metadata.Trust.GetTrustUpdate(robot.Site)}
 	enrollment.HasStoredMachine = !robot.Machine.IsZero()
-	enrollment.Trust = n.credentials.Trust.ApplyChain(enrollment.Update.Chain)
+	// An agent of release 3 ignores the revoked keys of a list, but not their absence from its Trust.
+	enrollment.Trust = n.credentials.Trust.ApplyChain(enrollment.Update.Chain).RetireKeys(n.Metadata.Trust.ListRevokedKeys())
 	for _, peer := range n.Metadata.Robots.ListRobots(robot.Site) {
 		if peer.IsActive() && peer.Address != "" && peer.Name != robot.Name && !slices.Contains(robot.FormerNames, peer.Name) {
 			enrollment.PeerAddresses = append(enrollment.PeerAddresses, peer.Address)
@@ -92,23 +96,22 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 	if !trust.UpdateKey.Equal(n.credentials.Trust.UpdateKey) {
 		return renewal, protocol.Errorf(protocol.CodeUnavailable, "node %s has not been restarted with the newest keys", n.config.Name)
 	}
-	if renewal.CounterFloor, err = n.Metadata.Robots.RecoverRevocations(ctx, n.selectValidLists(request.Revocations, trust)); err != nil {
-		return renewal, err
-	}
-
-	if err := n.Metadata.Nodes.SyncRevokedKeys(ctx); err != nil { // The lists may have revoked further keys.
+	// Lists of current keys come first, because they may revoke the keys of the others, and of the certificate.
+	if renewal.CounterFloor, err = n.recoverRevocations(ctx, request.Revocations); err != nil {
 		return renewal, err
 	}
 	if err := n.checkOwnKey(); err != nil {
 		return renewal, err
 	}
-
-	roots, err := transport.ParseAuthorities(trust.Authorities)
+	isCertified, err := n.isCertified(leaf, request.Revocations)
 	if err != nil {
 		return renewal, err
 	}
+	if err := n.recoverRevocationsOfRevokedNodes(ctx, leaf, request.Revocations, isCertified); err != nil {
+		return renewal, err
+	}
+
 	// A registered robot needs no valid certificate: its CA may have been retired, or its node removed, while it was powered off.
-	isCertified := transport.VerifyChain([]*x509.Certificate{leaf}, roots) == nil && n.Metadata.Trust.VerifyEndorsement(leaf) == nil
 	robot := metadata.NewRobot(leaf.Subject.OrganizationalUnit[0], protocol.EnrollRequest{
 		Robot: leaf.Subject.CommonName, PublicKey: leaf.RawSubjectPublicKeyInfo, StoreLocation: request.StoreLocation, FollowedTags: request.FollowedTags,
 		Machine: request.Machine,
@@ -128,16 +131,19 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 	return renewal, err
 }
 
-// selectValidLists omits lists with the signature of a retired key, which may have been stolen.
-func (n *Node) selectValidLists(signedLists []protocol.Signed[protocol.RevocationList], trust protocol.Trust) (lists []protocol.RevocationList) {
-	for _, signed := range signedLists {
-		if list, err := signed.Verify(trust); err == nil {
-			lists = append(lists, list)
-		} else if !signed.IsZero() && refusalLogLimiter.Allow() {
-			n.logger.Warn("ignored a robot's revocation list: no current key has signed it", "error", err)
-		}
+// isCertified reports whether a current robot CA has issued leaf, and a current node vouches for its key: by an endorsement,
+// or by listing it for the site in one of signedLists.
+func (n *Node) isCertified(leaf *x509.Certificate, signedLists []signedList) (bool, error) {
+	trust := n.Metadata.Trust.GetTrust()
+	roots, err := transport.ParseAuthorities(trust.Authorities)
+	if err != nil {
+		return false, err
 	}
-	return lists
+	hasEnrolledKey := func(list protocol.RevocationList) bool {
+		return list.Site == leaf.Subject.OrganizationalUnit[0] && slices.Contains(list.EnrolledKeys, protocol.ComputeRobotKeyPrefix(leaf.RawSubjectPublicKeyInfo))
+	}
+	isEndorsed := n.Metadata.Trust.VerifyEndorsement(leaf) == nil || slices.ContainsFunc(selectValidLists(signedLists, trust), hasEnrolledKey)
+	return isEndorsed && transport.VerifyChain([]*x509.Certificate{leaf}, roots) == nil, nil
 }
 
 // verifyRenewalRequest checks that the sender holds the key of its certificate, but not who issued that.

@@ -51,6 +51,14 @@ func (n *Node) recordNode(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
+	// The directories that were written with this one may be on their machines, although those nodes have not started with them.
+	numbers := protocol.KeyNumbers{}
+	for _, node := range n.config.Nodes {
+		numbers[node.Name] = n.credentials.InitialKeyNumbers[node.Name]
+	}
+	if err := n.Metadata.Nodes.RecordKeyNumbers(ctx, numbers); err != nil {
+		return err
+	}
 	return n.Metadata.Format.CompleteUpgrade(ctx)
 }
 

@@ -69,6 +69,9 @@ func (n *Node) replaceNode(ctx context.Context, request protocol.ReplaceNodeRequ
 	if err != nil {
 		return revocation, err
 	}
+	if err := n.Metadata.Nodes.RecordKeyNumbers(ctx, request.PendingKeyNumbers); err != nil {
+		return revocation, err
+	}
 	err = n.Metadata.Nodes.ReplaceNode(ctx, request.Name, func(nodes []metadata.Node) ([]metadata.Node, error) {
 		index := slices.IndexFunc(nodes, func(node metadata.Node) bool { return node.Name == request.Name })
 		if index < 0 {
@@ -94,14 +97,24 @@ func (n *Node) checkReplacement(ctx context.Context, nodes []metadata.Node, requ
 	if request.Name == n.config.Name {
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s cannot replace itself: stop it, or use the endpoint of another node", request.Name)
 	}
-	status := n.queryNodeStatuses(ctx, nodes)
-	if voterCount := countOtherVoters(status, request.Name); voterCount <= len(nodes)/2 {
-		return protocol.Errorf(protocol.CodeConflict, "only %d of the %d nodes vote without node %s, which is no quorum", voterCount, len(nodes), request.Name)
+	if err := n.checkQuorumWithout(ctx, nodes, request.Name); err != nil {
+		return err
 	}
 	for _, node := range nodes {
 		if node.Name != request.Name && node.FormatVersion < metadata.Release4FormatVersion {
 			return protocol.Errorf(protocol.CodeConflict, "node %s runs release 3, which would still accept the replaced machine: upgrade it first", node.Name)
 		}
+	}
+	return nil
+}
+
+// checkQuorumWithout refuses to evict a Raft member unless a majority of nodes vote without it.
+func (n *Node) checkQuorumWithout(ctx context.Context, nodes []metadata.Node, name string) error {
+	if isMember, err := n.member.IsRaftMember(ctx, name); err != nil || !isMember {
+		return err
+	}
+	if voterCount := countOtherVoters(n.queryNodeStatuses(ctx, nodes), name); voterCount <= len(nodes)/2 {
+		return protocol.Errorf(protocol.CodeConflict, "only %d of the %d nodes vote without node %s, which is no quorum", voterCount, len(nodes), name)
 	}
 	return nil
 }
@@ -130,4 +143,22 @@ func (n *Node) checkOwnKey() error {
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeUnavailable, `key number %d is revoked: run "wisp cluster replace %s", and restart the node with its new directory`, n.credentials.KeyNumber, n.config.Name)
+}
+
+// findRobotWithRevokedKey returns protocol.ClusterStatus.OutdatedRobot.
+func (n *Node) findRobotWithRevokedKey(ctx context.Context) (string, error) {
+	if err := n.Metadata.Nodes.SyncRevokedKeys(ctx); err != nil || len(n.Metadata.Trust.ListRevokedKeys()) == 0 {
+		return "", err
+	}
+	return n.fleet.FindOutdatedRobot(ctx, protocol.NodeRevocationFeatureLevel)
+}
+
+func (n *Node) getRevokedNodes(ctx context.Context, _ protocol.Empty) (signed protocol.Signed[protocol.RevokedNodes], err error) {
+	if err := n.Metadata.Nodes.SyncRevokedKeys(ctx); err != nil {
+		return signed, err
+	}
+	if keys := n.Metadata.Trust.ListRevokedKeys(); len(keys) > 0 {
+		signed = protocol.Sign(n.credentials.Signer, protocol.RevokedNodes{Keys: keys})
+	}
+	return signed, n.checkOwnKey()
 }

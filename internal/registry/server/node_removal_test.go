@@ -59,6 +59,13 @@ func replaceNode(t *testing.T, cluster *servertest.Cluster, name string) error {
 	return err
 }
 
+func rotateKeys(t *testing.T, cluster *servertest.Cluster) error {
+	return cluster.Directory.RotateKeys(getClusterStatus(t, cluster), func(numbers protocol.KeyNumbers) error {
+		_, err := client.Call(t.Context(), cluster.NewClient(cluster.AdminToken), protocol.RecordKeyNumbers, numbers)
+		return err
+	})
+}
+
 // useDirectory makes the nodes of indexes use their configurations in directory from their next start.
 func useDirectory(t *testing.T, cluster *servertest.Cluster, directory server.ClusterDirectory, indexes ...int) {
 	cluster.Directory = directory
@@ -187,7 +194,7 @@ func TestRemovalRevokesEveryKeyThatTheMachineHasHad(t *testing.T) {
 	directories = append(directories, copyMachine(t, cluster, 3))
 
 	// No node has announced this rotation at the time of the removal.
-	require.NoError(t, moved.RotateKeys(getClusterStatus(t, cluster)))
+	require.NoError(t, rotateKeys(t, cluster))
 	directories = append(directories, copyMachine(t, cluster, 3))
 	require.True(t, directories[0].canSign(t, cluster) && directories[1].canSign(t, cluster))
 	require.Equal(t, protocol.NodeRevocation{HasOwnKeyOnly: true}, removeNode(t, cluster, 3))
@@ -270,4 +277,70 @@ func TestRestoredNodeWithARevokedKeyServesOnlyAdminsUntilItIsReplaced(t *testing
 	require.ErrorContains(t, err, "removed or replaced")
 	cluster.StartStoppedNodes()
 	require.NoError(t, checkToken(t, cluster, robot.Token))
+}
+
+func TestRevocationCoversADirectoryWithWhichTheNodeHasNotStarted(t *testing.T) {
+	t.Parallel()
+	restartFirstNode := func(t *testing.T, cluster *servertest.Cluster) {
+		cluster.StopNode(0)
+		useDirectory(t, cluster, cluster.Directory, 0)
+		cluster.LaunchNodes(0)()
+	}
+	for name, revoke := range map[string]func(*testing.T, *servertest.Cluster){
+		"replacement": func(t *testing.T, cluster *servertest.Cluster) { require.NoError(t, replaceNode(t, cluster, "node4")) },
+		"removal during a rotation": func(t *testing.T, cluster *servertest.Cluster) {
+			require.NoError(t, rotateKeys(t, cluster))
+			removeNode(t, cluster, 3)
+		},
+		"removal after the move of another node": func(t *testing.T, cluster *servertest.Cluster) {
+			restartFirstNode(t, cluster)
+			removeNode(t, cluster, 3)
+		},
+		"removal before the move of another node": func(t *testing.T, cluster *servertest.Cluster) {
+			removeNode(t, cluster, 3)
+			restartFirstNode(t, cluster)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, moved := servertest.Start(t, 4), server.ClusterDirectory(t.TempDir())
+			require.NoError(t, moved.InitializeFrom(cluster.Directory, cluster.Configs[0].Nodes, nil))
+			cluster.Directory = moved
+			kept, lost := copyMachine(t, cluster, 2), copyMachine(t, cluster, 3)
+			require.True(t, lost.canSign(t, cluster))
+			revoke(t, cluster)
+			require.False(t, lost.canSign(t, cluster))
+			require.True(t, kept.canSign(t, cluster))
+		})
+	}
+}
+
+func TestMissingNodesAreReplacedAfterAForcedQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 3)
+	missing := []machine{copyMachine(t, cluster, 1), copyMachine(t, cluster, 2)}
+	cluster.StopNode(0)
+	stopNodes(cluster, 1, 2)
+	startForced(t, cluster, 0)
+	for _, lost := range missing {
+		require.NoError(t, replaceNode(t, cluster, lost.config.Name))
+		require.False(t, lost.canSign(t, cluster))
+	}
+}
+
+func TestRevocationNamesEveryRobotThatMayIgnoreIt(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 4)
+	admin, depot, removed := cluster.NewClient(cluster.AdminToken), newEnroller(t, cluster, "depot"), copyMachine(t, cluster, 3)
+	depot.enrollRobot(generateKey(t), protocol.EnrollRequest{Robot: "hidden"})
+	servertest.CallRoute(t, admin, protocol.RemoveRobot, protocol.RobotRequest{Site: "depot", Robot: "hidden"})
+	require.Empty(t, getClusterStatus(t, cluster).OutdatedRobot)
+	require.Equal(t, "depot/hidden", removeNode(t, cluster, 3).OutdatedRobot)
+	servertest.CallRoute(t, admin, protocol.RevokeRobot, protocol.RobotRequest{Site: "depot", Robot: "hidden"})
+	require.Empty(t, getClusterStatus(t, cluster).OutdatedRobot)
+
+	later := newEnroller(t, cluster, "harbor").enrollRobot(generateKey(t), protocol.EnrollRequest{Robot: "later"})
+	_, err := protocol.Sign(removed.credentials.Signer, protocol.TagRecord{Sequence: 1}).Verify(later.Trust)
+	require.ErrorIs(t, err, protocol.ErrBadSignature)
+	require.Equal(t, "harbor/later", getClusterStatus(t, cluster).OutdatedRobot)
 }

@@ -8,21 +8,24 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
+// KeyNumberRecorder calls protocol.RecordKeyNumbers.
+type KeyNumberRecorder func(protocol.KeyNumbers) error
+
 // RotateKeys replaces all keys in d and rewrites the directories of the nodes in status. Each node uses the new
 // keys from its next start, and works with nodes that have not been restarted.
-func (d ClusterDirectory) RotateKeys(status protocol.ClusterStatus) error {
+func (d ClusterDirectory) RotateKeys(status protocol.ClusterStatus, recordNumbers KeyNumberRecorder) error {
 	for _, node := range status.Nodes {
 		if node.State != protocol.NodeUnreachable && node.FormatVersion < metadata.Release4FormatVersion {
 			return fmt.Errorf("node %s runs an earlier release, which cannot start with a signing key of its own: upgrade it first", node.Name)
 		}
 	}
-	return d.modifySecrets(status, func(secrets *clusterSecrets) error { return secrets.Keys.RotateKeys() })
+	return d.modifySecrets(status, recordNumbers, func(secrets *clusterSecrets) error { return secrets.Keys.RotateKeys() })
 }
 
 // RetireKeys ends the trust in all earlier keys. It refuses while a node may still use one, because the other
 // nodes would then refuse that node.
-func (d ClusterDirectory) RetireKeys(status protocol.ClusterStatus) error {
-	return d.modifySecrets(status, func(secrets *clusterSecrets) error {
+func (d ClusterDirectory) RetireKeys(status protocol.ClusterStatus, recordNumbers KeyNumberRecorder) error {
+	return d.modifySecrets(status, recordNumbers, func(secrets *clusterSecrets) error {
 		trust := secrets.Keys.Trust
 		for _, node := range status.Nodes {
 			if secrets.Keys.HasPreviousKeys() && node.TrustNumber != trust.Number {
@@ -34,7 +37,8 @@ func (d ClusterDirectory) RetireKeys(status protocol.ClusterStatus) error {
 	})
 }
 
-func (d ClusterDirectory) modifySecrets(status protocol.ClusterStatus, modify func(*clusterSecrets) error) error {
+// modifySecrets writes no directory whose key number the cluster could not revoke.
+func (d ClusterDirectory) modifySecrets(status protocol.ClusterStatus, recordNumbers KeyNumberRecorder, modify func(*clusterSecrets) error) error {
 	secrets, err := d.readCurrentSecrets(status)
 	if err != nil {
 		return err
@@ -44,6 +48,11 @@ func (d ClusterDirectory) modifySecrets(status protocol.ClusterStatus, modify fu
 	}
 	if err := d.checkKeyChange(secrets, status); err != nil {
 		return err
+	}
+	if numbers := secrets.Keys.ListPendingNumbers(status); len(numbers) > 0 {
+		if err := recordNumbers(numbers); err != nil {
+			return fmt.Errorf("record the key numbers of the new directories: %w", err)
+		}
 	}
 	return d.writeFiles(secrets, listAddresses(status))
 }

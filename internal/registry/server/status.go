@@ -137,6 +137,9 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 	if status.MaxKeyNumber, err = n.Metadata.Nodes.GetMaxKeyNumber(ctx, nodes); err != nil {
 		return status, err
 	}
+	if status.OutdatedRobot, err = n.findRobotWithRevokedKey(ctx); err != nil {
+		return status, err
+	}
 	summary, err := n.Packs.SummarizeReplication(ctx)
 	if err == nil && summary.UnderReplicatedCount > 0 && len(summary.UnreachableNodes) == 0 && notify.Sleep(ctx, replicationRecheckDelay) == nil {
 		// A push is acknowledged while its third replicas are still being written.

@@ -1,0 +1,71 @@
+package server
+
+// The revocation lists that robots return after a loss of writes. One with the signature of a retired key is ignored,
+// because that key may have been stolen.
+
+import (
+	"context"
+	"crypto/x509"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+type signedList = protocol.Signed[protocol.RevocationList]
+
+func selectValidLists(signedLists []signedList, trust protocol.Trust) (lists []protocol.RevocationList) {
+	for _, signed := range signedLists {
+		if list, err := signed.Verify(trust); err == nil {
+			lists = append(lists, list)
+		}
+	}
+	return lists
+}
+
+// recoverRevocations applies the lists that a current key has signed, and returns the result of RecoverRevocations.
+// The caller has synced the revoked keys.
+func (n *Node) recoverRevocations(ctx context.Context, signedLists []signedList) (counterFloor uint64, err error) {
+	trust := n.Metadata.Trust.GetTrust()
+	lists := selectValidLists(signedLists, trust)
+	if len(lists) < len(slices.DeleteFunc(slices.Clone(signedLists), signedList.IsZero)) && refusalLogLimiter.Allow() {
+		n.logger.Warn("a retired or revoked key has signed a robot's revocation list, so not all of it applies")
+	}
+	if counterFloor, err = n.Metadata.Robots.RecoverRevocations(ctx, lists); err != nil {
+		return 0, err
+	}
+	return counterFloor, n.Metadata.Nodes.SyncRevokedKeys(ctx) // The lists may have revoked further keys.
+}
+
+// recoverRevocationsOfRevokedNodes applies the lists of removed and replaced nodes, whose writes are those that a forced quorum
+// loses. Such a machine can still sign lists. So only a robot of the list's site can return one, and it can neither revoke
+// a node nor widen the site's access.
+func (n *Node) recoverRevocationsOfRevokedNodes(ctx context.Context, leaf *x509.Certificate, signedLists []signedList, isCertified bool) error {
+	site := leaf.Subject.OrganizationalUnit[0]
+	var lists []protocol.RevocationList
+	for _, list := range selectValidLists(signedLists, n.Metadata.Trust.GetTrust().WithNodeKeys(n.Metadata.Trust.ListRevokedKeys())) {
+		patterns := n.Metadata.Sites.GetCachedRepositories(protocol.TokenInfo{Site: site})
+		if list.NodeKeys = nil; !patterns.Includes(list.Access.Repositories) {
+			list.Access = protocol.SiteAccess{}
+		}
+		if list.Site == site {
+			lists = append(lists, list)
+		}
+	}
+	if len(lists) == 0 {
+		return nil
+	}
+
+	if err := n.Metadata.Robots.SyncRobots(ctx); err != nil {
+		return err
+	}
+	robots, isTrusted := n.Metadata.Robots.ListRobots(site), isCertified
+	if index := slices.IndexFunc(robots, func(robot metadata.Robot) bool { return slices.Equal(robot.PublicKey, leaf.RawSubjectPublicKeyInfo) }); index >= 0 {
+		isTrusted = !robots[index].IsRevoked
+	}
+	if !isTrusted {
+		return nil
+	}
+	_, err := n.Metadata.Robots.RecoverRevocations(ctx, lists)
+	return err
+}

@@ -1,0 +1,64 @@
+package server_test
+
+import (
+	"encoding/hex"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+)
+
+// startClusterAfterLostWrites returns a cluster that has lost writes, and the machine of its removed fourth node.
+func startClusterAfterLostWrites(t *testing.T) (*servertest.Cluster, machine) {
+	cluster := servertest.Start(t, 4)
+	removed := copyMachine(t, cluster, 3)
+	removeNode(t, cluster, 3)
+	require.NoError(t, cluster.Nodes[0].Metadata.Counters.RaiseCounterFloor(t.Context(), 1<<40))
+	return cluster, removed
+}
+
+func TestOnlyAnEnrolledRobotReturnsTheListOfARemovedNode(t *testing.T) {
+	t.Parallel()
+	cluster, removed := startClusterAfterLostWrites(t)
+	remaining, token, key := copyMachine(t, cluster, 0), cluster.CreateToken(protocol.ScopePush, ""), generateKey(t)
+	tokenID, err := hex.DecodeString(protocol.ComputeTokenID(protocol.HashToken(token)))
+	require.NoError(t, err)
+	list := protocol.RevocationList{
+		Site: "depot", TokenIDs: [][protocol.TokenIDLength / 2]byte{[protocol.TokenIDLength / 2]byte(tokenID)}, NodeKeys: remaining.credentials.Trust.ListNodeKeys()[:1],
+		Access: protocol.SiteAccess{Version: 100, Repositories: protocol.RepositoryPatterns{"maps"}},
+	}
+	signed := protocol.Sign(removed.credentials.Signer, list)
+
+	forged, err := removed.credentials.IssueRobotCertificate("depot", "forged", nil, 0, key.Public())
+	require.NoError(t, err)
+	require.Error(t, renewIdentity(t, cluster, key, protocol.Enrollment{Certificate: forged, Token: "forged"}, signed))
+	otherKey := generateKey(t)
+	require.NoError(t, renewIdentity(t, cluster, otherKey, newEnroller(t, cluster, "harbor").enrollRobot(otherKey, protocol.EnrollRequest{Robot: "other"}), signed))
+	require.NoError(t, checkToken(t, cluster, token))
+
+	robot := newEnroller(t, cluster, "depot").enrollRobot(key, protocol.EnrollRequest{Robot: "picker"})
+	require.NoError(t, renewIdentity(t, cluster, key, robot, signed))
+	require.ErrorContains(t, checkToken(t, cluster, token), "is revoked")
+	require.True(t, remaining.canSign(t, cluster))
+
+	list.Access = protocol.SiteAccess{Version: 101, Repositories: protocol.RepositoryPatterns{"*"}}
+	require.NoError(t, renewIdentity(t, cluster, key, robot, protocol.Sign(removed.credentials.Signer, list)))
+	require.Equal(t, protocol.RepositoryPatterns{"maps"}, cluster.Nodes[0].Metadata.Sites.GetCachedRepositories(protocol.TokenInfo{Site: "depot"}))
+}
+
+func TestLostRobotOfARemovedNodeRegistersWithTheListOfACurrentNode(t *testing.T) {
+	t.Parallel()
+	cluster, removed := startClusterAfterLostWrites(t)
+	remaining, key := copyMachine(t, cluster, 0), generateKey(t)
+	certificate, err := removed.credentials.IssueRobotCertificate("depot", "picker", nil, 0, key.Public())
+	require.NoError(t, err)
+	register := func(signer machine, site string) error {
+		list := protocol.RevocationList{Site: site, EnrolledKeys: []protocol.RobotKeyPrefix{protocol.ComputeRobotKeyPrefix(protocol.EncodeRobotKey(key))}}
+		return renewIdentity(t, cluster, key, protocol.Enrollment{Certificate: certificate, Token: "picker"}, protocol.Sign(signer.credentials.Signer, list))
+	}
+	require.Error(t, register(removed, "depot"))
+	require.Error(t, register(remaining, "harbor"))
+	require.NoError(t, register(remaining, "depot"))
+}
