@@ -25,5 +25,17 @@ already stop their downloads for it.
 for the whole hold. After a definite refusal it waits for its session. Sending the reason as a tag conflict would have shown it on agents of release 3,
 but only a later record clears a conflict, and none comes for a tag that the snapshot lacks. Those agents show the reason only if they have no record of a tag, or a download.
 
-**What remains.** An operator can confirm without repeating a revocation that no robot has returned. `--dry-run` lists the pull tokens and the
+**Updates of the lost history.** An independent tester (a model) had a robot download half of a version that was released and rolled back after the snapshot. After the
+confirmation the robot finished and activated it, as it does with any superseded update that no rollback follows. Each record now has the counter floor, and a
+`RollbackSequence` of at least that, which agents of release 3 obey too. The store counts the versions that it had yet to activate as withdrawn, and keeps the withdrawals that it knew.
+
+| Option | Result |
+|---|---|
+| List running downloads in `--dry-run` | It misses robots that are off, and leaves the fix to the operator |
+| Mark only the republished record | A push during the hold replaces it, and a tag that the snapshot lacks has none |
+| The exact range of lost sequences | Each further restore adds a range. The floor alone costs one cancelled update that was superseded anyway |
+| Count every earlier version as withdrawn | No robot would have a fallback after a restore |
+
+**What remains.** A version that was active on a robot stays its fallback if neither the robot nor the snapshot knows of its withdrawal. `--dry-run` shows it while it runs.
+An agent of release 3 can still activate a version that it had downloaded completely, which `--dry-run` shows too. An operator can confirm without repeating a revocation that no robot has returned. `--dry-run` lists the pull tokens and the
 robots that have not reported, but cannot know which of them were revoked.

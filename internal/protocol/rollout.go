@@ -130,7 +130,7 @@ func (r Rollout) IsZero() bool { return r.Candidate.IsZero() && len(r.Pins) == 0
 // event uses, so every site sees increasing sequences and the tag's own record cannot displace the override.
 func (e TagEvent) GetSiteRecord(site string) TagRecord {
 	record, sequences := e.TagRecord, e.GetSiteSequences(site)
-	record.RollbackSequence, record.RetrySequence = sequences.Rollback, sequences.Retry
+	record.RollbackSequence, record.RetrySequence = max(sequences.Rollback, e.CounterFloor), sequences.Retry
 	if version, found := e.Rollout.FindOverride(site); found {
 		record.Sequence, record.Version, record.Site, record.RetrySequence = e.GetLastSequence(), version, site, sequences.OverrideRetry
 	}

@@ -32,6 +32,9 @@ type TagRecord struct {
 	UnlistedWithdrawalSequence uint64 `cbor:"24,keyasint,omitempty" json:"-"`
 	// OmittedWithdrawalSequence is a closer bound for GetOmittedWithdrawalSequence. It is zero in a record of release 3.
 	OmittedWithdrawalSequence uint64 `cbor:"25,keyasint,omitempty" json:"-"`
+	// CounterFloor is zero unless the registry has lost writes, as in a restore. Changes of the tag up to that sequence may be
+	// lost, and with them their withdrawals. A site's RollbackSequence is at least CounterFloor.
+	CounterFloor uint64 `cbor:"26,keyasint,omitempty" json:"-"`
 	// Recipient is the site for which the registry read a record without Site. It proves that this site has no override.
 	// It is never stored in the registry.
 	Recipient string `cbor:"22,keyasint,omitempty" json:"-"`

@@ -83,5 +83,8 @@ func NewWithdrawalList(withdrawn []WithdrawnVersion) (list WithdrawalList) {
 // WithWithdrawals returns r with list.
 func (r TagRecord) WithWithdrawals(list WithdrawalList) TagRecord {
 	r.Withdrawn, r.UnlistedWithdrawalSequence, r.OmittedWithdrawalSequence = list.Versions, list.TruncationSequence, list.OmittedSequence
+	if list.TruncationSequence != 0 { // Agents of release 3 compare it with RollbackSequence.
+		r.UnlistedWithdrawalSequence = max(list.TruncationSequence, r.CounterFloor)
+	}
 	return r
 }

@@ -35,7 +35,9 @@ type guardedRobot struct {
 	names    map[object.Digest]string
 	// isWithdrawn is keyed by name.
 	isWithdrawn map[string]bool
-	trace       []string
+	// counterFloor is that of the records.
+	counterFloor uint64
+	trace        []string
 }
 
 func newGuardedRobot(t *testing.T) *guardedRobot {
@@ -82,7 +84,7 @@ func (r *guardedRobot) getVersion(name string) object.Digest {
 func (r *guardedRobot) recordLatestRelease() {
 	name, sequence := r.releases[len(r.releases)-1], uint64(len(r.records)+1)
 	delete(r.isWithdrawn, name)
-	record := protocol.TagRecord{Sequence: sequence, RetrySequence: sequence, Version: r.getVersion(name)}
+	record := protocol.TagRecord{Sequence: sequence, RetrySequence: sequence, Version: r.getVersion(name), CounterFloor: r.counterFloor}
 	for version, knownName := range r.names {
 		if r.isWithdrawn[knownName] {
 			record.Withdrawn += protocol.FormatVersionPrefix(version) + " "

@@ -10,7 +10,7 @@ import (
 
 // A signed record lists only the latest withdrawals. The store therefore remembers those of its own images after they have
 // left the list. If the list has lost a withdrawal that the robot never saw, any of its images may be withdrawn, and none
-// becomes active until the registry has said which are.
+// becomes active until the registry has said which are. A registry that has lost writes cannot say that: see isSuspectAfterLostWrites.
 
 // decodeSigned returns the zero record if the reference has none.
 func (r TagRecord) decodeSigned() (record protocol.TagRecord) {
@@ -48,7 +48,14 @@ func (s *state) setUnlistedWithdrawals(reference string, next *TagRecord) {
 
 	next.UnlistedWithdrawals, next.UnconfirmedWithdrawals = nil, nil
 	for _, version := range s.listHeldVersions(reference) {
-		if isComplete || version == next.Version || signed.Withdrawn.HasVersion(version) {
+		if version == next.Version || signed.Withdrawn.HasVersion(version) {
+			continue
+		}
+		if s.isSuspectAfterLostWrites(reference, stored, signed.CounterFloor, version) {
+			next.UnlistedWithdrawals = append(next.UnlistedWithdrawals, version)
+			continue
+		}
+		if isComplete {
 			continue
 		}
 		wasUnconfirmed := slices.Contains(stored.UnconfirmedWithdrawals, version)
@@ -60,6 +67,26 @@ func (s *state) setUnlistedWithdrawals(reference string, next *TagRecord) {
 			next.UnconfirmedWithdrawals = append(next.UnconfirmedWithdrawals, version)
 		}
 	}
+}
+
+// isSuspectAfterLostWrites reports whether version, which the next record does not name, counts as withdrawn because the
+// changes up to counterFloor may be lost. That is so if the robot knew of its withdrawal, or has never activated it.
+func (s *state) isSuspectAfterLostWrites(reference string, stored TagRecord, counterFloor uint64, version object.Digest) bool {
+	if counterFloor == 0 || stored.Sequence == 0 {
+		return false
+	}
+	if slices.Contains(stored.UnlistedWithdrawals, version) {
+		return !slices.Contains(stored.UnconfirmedWithdrawals, version)
+	}
+	if stored.Sequence > counterFloor {
+		return false
+	}
+
+	p := s.Pointers[reference]
+	hasVersion := func(image Image) bool { return image.Version == version }
+	isPending := version == stored.Version || hasVersion(p.Current)
+	wasActive := slices.ContainsFunc(append([]Image{p.Active, p.Fallback}, p.PassedImages...), hasVersion)
+	return stored.decodeSigned().Withdrawn.HasVersion(version) || (isPending && !wasActive)
 }
 
 // listHeldVersions returns the distinct versions that could become active for reference. The robot may still be downloading

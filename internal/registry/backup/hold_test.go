@@ -116,3 +116,34 @@ func TestUnfinishedRestoreIsHeldAndCannotBeConfirmed(t *testing.T) {
 	_, err = client.Call(t.Context(), admin, protocol.ConfirmRestore, protocol.ConfirmRestoreRequest{})
 	require.ErrorContains(t, err, "unfinished")
 }
+
+func TestRecordsAfterARestoreCancelUpdatesOfTheLostHistory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	resolveRecord := func(tag protocol.Reference) protocol.TagRecord {
+		resolution, err := f.Nodes[0].Metadata.Tags.ResolveForSite(t.Context(), tag, "depot")
+		require.NoError(t, err)
+		record, err := resolution.Record.DecodeUnverified()
+		require.NoError(t, err)
+		return record
+	}
+	f.pushImage(2)
+	lost := resolveRecord(stableTag)
+	require.Zero(t, lost.CounterFloor)
+	requireCancellation := func(tag protocol.Reference) {
+		record := resolveRecord(tag)
+		require.Greater(t, record.CounterFloor, lost.Sequence)
+		require.Equal(t, record.CounterFloor, record.RollbackSequence, "agents cancel only updates of the lost history")
+		require.Greater(t, record.Sequence, record.CounterFloor)
+	}
+
+	f.replaceCluster()
+	f.restoreWithoutConfirmation(0)
+	requireCancellation(stableTag)
+	f.pushImage(3)
+	requireCancellation(stableTag)
+
+	absentTag := protocol.Reference{Repository: stableTag.Repository, Tag: "absent-from-snapshot"}
+	servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.SetTag, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: stableTag, Target: absentTag})
+	requireCancellation(absentTag)
+}

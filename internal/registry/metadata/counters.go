@@ -73,7 +73,7 @@ func (s *CounterStore) advanceTag(ctx context.Context, key string, floor uint64)
 	if err != nil || !tag.Value.isLive() || tag.Value.Event.Sequence > floor {
 		return 0, err
 	}
-	tag.Value.Event.Sequence = floor + 1
+	tag.Value.Event.Sequence, tag.Value.Event.CounterFloor = floor+1, floor
 	tag.Value.Resolution.Record = protocol.Sign(s.signer, tag.Value.Event.TagRecord)
 	s.store.Tags.appendTagWrites(ctx, &transaction, tag.Value, "")
 	return s.db.Commit(ctx, transaction)

@@ -42,6 +42,7 @@ func (s *TagStore) prepareTagChange(ctx context.Context, transaction *kv.Transac
 
 	sequences := next.rollouts.GetSiteSequences("")
 	next.Event.RollbackSequence, next.Event.RetrySequence = sequences.Rollback, sequences.Retry
+	next.Event.CounterFloor = floor.Value
 	next.Resolution.Record = protocol.Sign(s.signer, next.Event.TagRecord)
 	s.appendTagWrites(ctx, transaction, next, change.target.Action)
 	return next.Event.TagRecord, nil
