@@ -40,10 +40,13 @@ An independent test found wrong assumptions in the first version:
 - **A container needs its image too,** also while it is stopped, or after the store has collected the manifest. The signatures of the index cover mtimes and attributes that engines change, so they
   would have reported intact containers. Each record has one digest of its paths and contents instead. A container whose attributes alone differ is not reported: that would restart every application with release 2's ACLs.
 - **The engine's inspection does not show what it mounts.** It names the top layer by its ID, but mounts it through `link`. With an empty `link`, the tag started the previous version.
+- **A corrupt copy is no failure of its version.** Reading the copy before a failure is stored would delay every rollback by a read of the image. Ending the rejection at any later damage would restart a
+  broken version weeks afterwards. So the first verification after the rollback decides, and a step that is running when the damage is found begins anew.
+- A tag moved before its copy was verified, and Docker's tag endpoint refuses an image whose config is not JSON, which blocked the repair in the containerd store.
 - `user.overlay.opaque` has an effect only in a mount with `userxattr`.
 
 **Inherent.** The engine starts containers without asking the agent, so at a boot it can start one before any program has read the image. The agent reports that container
-and runs the activation hook again.
+and runs the activation hook again. This applies only to a container with a restart policy: a unit that runs `wisp verify` first avoids it.
 
 **Cost.** One read of the imported images after each boot and each day, and one `lstat` with xattrs for each entry of a new layer. Not measured at 12 GB.
 
@@ -53,7 +56,7 @@ and runs the activation hook again.
 - With the socket guaranteed, a tag moves by one update of containerd's record. The load of an index, and its fallback that deleted the record, are gone.
   An agent that has lost sight of the store still rolls back through Docker's endpoint, and reports the store.
 - An update by release 2 lacks its base's archive. That archive cannot be rebuilt, because its diff ID covers a random salt that only the archive held. Docker exports
-  archives, not snapshots, so any repair stores at least one more copy of the image. The agent now does so as soon as it fits. Refusing updates until then would stop
+  archives, not snapshots, so any repair stores at least one more copy of the image. That needs twice the image. The agent also waits for twice the size of all imports, a reserve for their updates, which is a policy. Refusing updates until then would stop
   a robot for the sake of `docker save`, and reporting it as damaged would block rollouts for an image that starts correctly.
 
 ## Reporting

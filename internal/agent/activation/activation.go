@@ -35,7 +35,8 @@ type Options struct {
 	HealthCheck string
 	// Timeout limits each hook and each health check.
 	Timeout time.Duration
-	// RegisterImage, unless nil, gives the active image of reference to a container runtime. ActivationHook waits for its success.
+	// RegisterImage, unless nil, gives the active image of reference to a container runtime. ActivationHook and HealthCheck
+	// wait for its success.
 	RegisterImage func(ctx context.Context, reference string) error
 	// VerifyLayers, unless nil, does the work of a first start after a boot that Store.VerifyImage omits.
 	VerifyLayers func(ctx context.Context, image store.Image)
@@ -328,6 +329,9 @@ func (s *Supervisor) registerImage(ctx context.Context, step store.Activation) e
 func (s *Supervisor) checkHealth(ctx context.Context, step store.Activation) error {
 	if s.releaseLock(); s.HealthCheck == "" {
 		return s.finishStep(ctx, step, nil)
+	}
+	if err := s.registerImage(ctx, step); err != nil { // After a boot, a runtime may be down, or verify and repair its copy.
+		return err
 	}
 	if err := s.Store.BeginStep(ctx, step); err != nil {
 		return err

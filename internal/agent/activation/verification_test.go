@@ -84,3 +84,18 @@ func TestHealthCheckIsNotRepeatedOnceItsImageIsDamaged(t *testing.T) {
 	require.Equal(t, "check\n", r.readFile("log"))
 	require.Empty(t, r.requireRunning(first).HealthFailure)
 }
+
+func TestHealthCheckWaitsForTheRuntime(t *testing.T) {
+	t.Parallel()
+	r := newTestRobot(t)
+	r.requireRunning(r.releaseImage("first"))
+	second := r.releaseImage("second")
+	require.Equal(t, store.PhaseChecking, r.runSteps(2).Phase)
+	require.NoError(t, os.Remove(filepath.Join(r.directory, "log")))
+
+	r.supervisor.RegisterImage = func(context.Context, string) error { return os.ErrDeadlineExceeded }
+	require.Equal(t, os.ErrDeadlineExceeded.Error(), r.runSteps(1).WaitReason)
+	require.Empty(t, r.readFile("log"))
+	r.supervisor.RegisterImage = nil
+	r.requireRunning(second)
+}

@@ -3,6 +3,7 @@ package dockerimport
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	imagesapi "github.com/containerd/containerd/api/services/images/v1"
 	"github.com/containerd/containerd/api/types"
@@ -16,9 +17,9 @@ import (
 // danglingPrefix starts the name of the record by which Docker keeps an image without a tag.
 const danglingPrefix = "moby-dangling@"
 
-// replaceRecords applies those of changes that move an existing tag in Docker's containerd store, and returns the
-// others. Docker's tag endpoint deletes containerd's record and then creates it, so a crash leaves no tag. containerd
-// updates a record in one transaction.
+// replaceRecords applies those of changes that move an existing tag in Docker's containerd store, or add a holding tag to a
+// tagged image, and returns the others. Docker's tag endpoint deletes containerd's record and then creates it, so a crash leaves
+// no tag, and it refuses an image with a damaged config. containerd updates a record in one transaction.
 func (e engine) replaceRecords(ctx context.Context, location ContainerdStore, changes []tagChange) (remaining []tagChange, err error) {
 	if location.Address == "" || len(changes) == 0 {
 		return changes, nil
@@ -30,10 +31,13 @@ func (e engine) replaceRecords(ctx context.Context, location ContainerdStore, ch
 	err = location.callAPI(ctx, func(ctx context.Context, connection *grpc.ClientConn) error {
 		var moves errgroup.Group
 		for _, change := range changes {
-			if change.source == "" || imageIDs[change.name] == "" {
+			switch client := imagesapi.NewImagesClient(connection); {
+			case change.source != "" && imageIDs[change.name] != "":
+				moves.Go(func() error { return moveRecord(ctx, client, change, imageIDs) })
+			case strings.HasPrefix(change.name, holdingRepository+":") && strings.HasPrefix(change.source, "sha256:") && hasOtherTag(imageIDs, change.source):
+				moves.Go(func() error { return createRecord(ctx, client, change.name, imageIDs[change.source]) })
+			default:
 				remaining = append(remaining, change)
-			} else {
-				moves.Go(func() error { return moveRecord(ctx, imagesapi.NewImagesClient(connection), change, imageIDs) })
 			}
 		}
 		return moves.Wait()
@@ -47,11 +51,7 @@ func moveRecord(ctx context.Context, client imagesapi.ImagesClient, change tagCh
 		return err
 	}
 	if formerID := imageIDs[change.name]; !hasOtherTag(imageIDs, change.name) { // containerd would collect that image, which is a user's.
-		former, err := findTarget(ctx, client, formerID)
-		if err == nil {
-			_, err = client.Create(ctx, &imagesapi.CreateImageRequest{Image: &imagesapi.Image{Name: danglingPrefix + formerID, Target: former}})
-		}
-		if err != nil && status.Code(err) != codes.AlreadyExists {
+		if err := createRecord(ctx, client, danglingPrefix+formerID, formerID); err != nil && status.Code(err) != codes.AlreadyExists {
 			return fmt.Errorf("keep the image that loses the tag %s: %w", change.name, err)
 		}
 	}
@@ -61,6 +61,14 @@ func moveRecord(ctx context.Context, client imagesapi.ImagesClient, change tagCh
 		return fmt.Errorf("move the tag %s: %w", change.name, err)
 	}
 	return nil
+}
+
+func createRecord(ctx context.Context, client imagesapi.ImagesClient, name, imageID string) error {
+	target, err := findTarget(ctx, client, imageID)
+	if err == nil {
+		_, err = client.Create(ctx, &imagesapi.CreateImageRequest{Image: &imagesapi.Image{Name: name, Target: target}})
+	}
+	return err
 }
 
 // findTarget returns the descriptor in containerd's records of imageID.

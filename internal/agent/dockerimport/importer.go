@@ -155,12 +155,15 @@ func (i *Importer) canDeferRepair(ctx context.Context, root object.Digest, impor
 // removes the tags that the active image does not have. After a mount, it first verifies that image. If the engine's
 // copy is corrupt and cannot be repaired, it fails and leaves no tag.
 func (i *Importer) RegisterImage(ctx context.Context, reference string) error {
-	for hasVerified := false; ; hasVerified = true {
-		absent, err := i.moveTags(ctx, reference)
-		if err != nil || (absent == nil && (hasVerified || !i.needsVerification(ctx, reference))) {
-			return i.wrapError(reference, err)
+	for absent := (*store.Image)(nil); ; {
+		var err error
+		if absent != nil || i.needsVerification(ctx, reference) {
+			err = i.verifyAndImport(ctx, absent)
 		}
-		if err := i.verifyAndImport(ctx, absent); err != nil {
+		if err == nil {
+			absent, err = i.moveTags(ctx, reference)
+		}
+		if err != nil || absent == nil {
 			return i.wrapError(reference, err)
 		}
 	}

@@ -41,6 +41,8 @@ type state struct {
 	DamagedPaths map[object.Digest][][]byte `json:"damaged_paths,omitempty"`
 	// CorruptImages has, by image ID, the reference of each image that was found corrupt, while the engine has it.
 	CorruptImages map[string]string `json:"corrupt_images,omitempty"`
+	// Rejections has, by reference, the first verification after its ready image was rejected.
+	Rejections map[string]rejectionRecord `json:"rejections,omitempty"`
 	// UnpreservedAttributes lists the layerdiff.Difference.Attributes that the engine has changed during a load, so that
 	// they are no sign of damage.
 	UnpreservedAttributes []string `json:"unpreserved_attributes,omitempty"`
@@ -49,7 +51,7 @@ type state struct {
 func newState() *state {
 	return &state{
 		Images: map[object.Digest]imageRecord{}, ReplacedImages: map[string]imageRecord{},
-		DamagedPaths: map[object.Digest][][]byte{}, CorruptImages: map[string]string{},
+		DamagedPaths: map[object.Digest][][]byte{}, CorruptImages: map[string]string{}, Rejections: map[string]rejectionRecord{},
 	}
 }
 
@@ -61,7 +63,7 @@ func (s *state) countRecords() int {
 func (s *state) copyWith(modify func(*state)) *state {
 	updated := *s
 	updated.Images, updated.DamagedPaths, updated.CorruptImages = maps.Clone(s.Images), maps.Clone(s.DamagedPaths), maps.Clone(s.CorruptImages)
-	updated.ReplacedImages = maps.Clone(s.ReplacedImages)
+	updated.ReplacedImages, updated.Rejections = maps.Clone(s.ReplacedImages), maps.Clone(s.Rejections)
 	modify(&updated)
 	return &updated
 }

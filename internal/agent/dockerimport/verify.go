@@ -165,6 +165,9 @@ func (i *Importer) verifyImage(ctx context.Context, reader *layerdiff.StackReade
 		}
 		i.config.Logger.Warn("the engine's copy of an image is damaged", "reference", image.Reference, "digest", image.Version, "cause", result.description)
 	}
+	if result.condition == conditionCorrupt && record.Condition != conditionCorrupt {
+		i.invalidateStepResults(ctx, image.Manifest)
+	}
 	record.MountID, record.Condition, record.Layers = mountID, result.condition, slices.Clone(record.Layers)
 	for index := range record.Layers {
 		record.Layers[index].InexactDirectories = result.inexactDirectories

@@ -95,6 +95,14 @@ func (s *Store) RestartSteps(step Activation) error {
 	})
 }
 
+// RemoveRejection lets image be activated again, because its failure may not have been that of the version.
+func (s *Store) RemoveRejection(image Image) error {
+	return s.updatePointer(image.Reference, func(_ *state, p *Pointer) error {
+		p.removeRejection(image)
+		return nil
+	})
+}
+
 // FinishStep durably stores the result of the step of step.Phase. failure is nil for a success.
 func (s *Store) FinishStep(step Activation, failure error) error {
 	if failure != nil {

@@ -24,6 +24,9 @@ func (r ReferenceStatus) NeedsStep() bool {
 	return isDue && r.findRejection(r.Active) == "" && r.ActiveRefusal == nil
 }
 
+// IsCurrentRejected reports whether the ready image has failed and is not tried again.
+func (r ReferenceStatus) IsCurrentRejected() bool { return r.findRejection(r.Current) != "" }
+
 // NeedsAnnouncement reports whether the ready hook is due, and may run.
 func (r ReferenceStatus) NeedsAnnouncement() bool {
 	return r.Current.Version != r.AnnouncedVersion && r.CurrentRefusal == nil

@@ -115,6 +115,9 @@ func (m dockerMock) tagImage(ctx context.Context, source, name string) (any, err
 	if err != nil {
 		return nil, err
 	}
+	if _, err := m.inspectImage(ctx, source); err != nil { // Docker parses the config of the source.
+		return nil, err
+	}
 	if _, err := m.images.Delete(ctx, &imagesapi.DeleteImageRequest{Name: name}); err != nil && status.Code(err) != codes.NotFound {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/dockerimport"
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/manifest"
 )
@@ -147,5 +148,79 @@ func TestUserOpaqueXattrHidesNoFile(t *testing.T) {
 		}
 		e.requireRepairedCount(importer, 0)
 		e.requireIntactImage()
+	})
+}
+
+func TestUnparsableConfigInContainerdStoreIsReplaced(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startContainerdStore()
+	importer := e.newImporter(e.socketPath)
+	e.importVersions(importer, "first")
+	e.runProgram("sed", "--in-place", `s/^{/s/`, e.runProgram("grep", "--recursive", "--files-with-matches", `"diff_ids":\["sha256`, "root"))
+	e.requireRepairedCount(importer, 1)
+	require.True(t, e.hasTag())
+	e.importVersions(importer, "second")
+}
+
+func (e *engine) getReferenceStatus() store.ReferenceStatus {
+	statuses, err := e.store.ListReferences()
+	require.NoError(e.t, err)
+	return statuses[reference]
+}
+
+// startSecondActivation leaves the steps of the version "second" due, with "first" as the fallback.
+func (e *engine) startSecondActivation() *dockerimport.Importer {
+	importer := e.newImporter(e.socketPath)
+	require.NoError(e.t, e.store.ConfigureActivation(false, []string{reference}))
+	for _, version := range []string{"first", "second"} {
+		require.NoError(e.t, e.importImage(importer, newDamageableImage(e.t, version, "1 m/s"), reference))
+	}
+	return importer
+}
+
+func TestOnlyARejectionDuringDamageEndsWithTheRepair(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		importer := e.startSecondActivation()
+		flipByte(t, e.findLayerFile("a/limit"))
+		e.rejectActiveImage(reference)
+		require.NoError(t, importer.Reconcile(t.Context()))
+		require.NoError(t, e.store.ActivatePending(t.Context()))
+		require.NoError(t, importer.Reconcile(t.Context()))
+		require.Equal(t, "second", e.readVersion())
+		e.requireIntactImage()
+
+		e.rejectActiveImage(reference)
+		require.NoError(t, importer.Reconcile(t.Context()))
+		flipByte(t, e.findLayerFile("a/mode"))
+		e.requireRepairedCount(importer, 2)
+		require.NotEmpty(t, e.getReferenceStatus().HealthFailure)
+	})
+}
+
+func TestStepThatBeganOnACorruptCopyHasNoResult(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		importer := e.startSecondActivation()
+		step := e.getReferenceStatus().Activation
+		flipByte(t, e.findLayerFile("a/limit"))
+		e.requireRepairedCount(importer, 2)
+		require.ErrorIs(t, e.store.FinishStep(step, errors.New("unhealthy")), store.ErrStepObsolete)
+	})
+}
+
+func TestTagDoesNotMoveToAnUnverifiedCopy(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		e.startSecondActivation()
+		e.rejectActiveImage(reference)
+		flipByte(t, e.findLayerFile("a/limit"))
+		var hasLoaded atomic.Bool
+		importer := e.newImporterAfterBoot(e.startProxy(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+			hasLoaded.CompareAndSwap(false, request.URL.Path == "/images/load")
+			if request.URL.Query().Get("repo") == "localhost/app" {
+				assert.True(t, hasLoaded.Load(), "the tag has moved before the repair")
+			}
+			forward.ServeHTTP(response, request)
+		}))
+		require.NoError(t, importer.RegisterImage(t.Context(), reference))
+		require.Equal(t, "first", e.readVersion())
 	})
 }
