@@ -114,3 +114,19 @@ func TestRunPassesTheDescriptorsOfSocketActivation(t *testing.T) {
 		require.Equal(t, expected, string(actual), "LISTEN_PID=%s", listenPID)
 	}
 }
+
+func TestRunKeepsAnActivatedDescriptorNonblocking(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, buildBusyboxImage(t, `{}`))
+	descriptor, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	socket := os.NewFile(uintptr(descriptor), "socket")
+	defer socket.Close()
+	command := exec.CommandContext(t.Context(), "sh", append([]string{"-c", `LISTEN_PID=$$ exec "$@"`, "sh"}, f.newRunCommand(t, "--", "sh", "-c", "exit").Args...)...)
+	command.Env, command.ExtraFiles = append(os.Environ(), "LISTEN_FDS=1"), []*os.File{socket}
+	testenv.RunCommand(t, command)
+
+	flags, err := unix.FcntlInt(uintptr(descriptor), unix.F_GETFL, 0)
+	require.NoError(t, err)
+	require.NotZero(t, flags&unix.O_NONBLOCK)
+}

@@ -93,8 +93,15 @@ func startContainer(config supervisorConfig) (processID, exitCode int, err error
 	if len(listenFiles) > 0 {
 		creation = append(creation, "--preserve-fds", strconv.Itoa(len(listenFiles)))
 	}
-	if exitCode, err := callRuntime(config.Runtime, listenFiles, append(creation, containerID)...); exitCode != 0 || err != nil {
+	restoreFlags, err := saveStatusFlags(firstListenDescriptor, config.ListenFileCount) // runc clears O_NONBLOCK.
+	if err != nil {
+		return 0, 0, err
+	}
+	if exitCode, err = callRuntime(config.Runtime, listenFiles, append(creation, containerID)...); exitCode != 0 || err != nil {
 		return 0, exitCode, err
+	}
+	if err := restoreFlags(); err != nil {
+		return 0, 0, err
 	}
 
 	content, err := os.ReadFile(pidPath)
@@ -112,6 +119,24 @@ func startContainer(config supervisorConfig) (processID, exitCode int, err error
 	}
 	exitCode, err = callRuntime(config.Runtime, nil, "start", containerID)
 	return processID, exitCode, err
+}
+
+// saveStatusFlags returns a function that restores the file status flags of count consecutive descriptors, which all of their copies share.
+func saveStatusFlags(firstDescriptor, count int) (restore func() error, err error) {
+	flags := make([]int, count)
+	for index := range flags {
+		if flags[index], err = unix.FcntlInt(uintptr(firstDescriptor+index), unix.F_GETFL, 0); err != nil {
+			return nil, os.NewSyscallError("fcntl F_GETFL", err)
+		}
+	}
+	return func() error {
+		for index, saved := range flags {
+			if _, err := unix.FcntlInt(uintptr(firstDescriptor+index), unix.F_SETFL, saved); err != nil {
+				return os.NewSyscallError("fcntl F_SETFL", err)
+			}
+		}
+		return nil
+	}, nil
 }
 
 func callRuntime(runtime string, extraFiles []*os.File, arguments ...string) (exitCode int, err error) {
