@@ -23,7 +23,7 @@ The options were judged by reasoning. Only the last was built.
 | `Trust.SigningKeys` lists one key for each node, and 24 spare ones | Chosen |
 
 The keys derive from the offline seed and a **key number**. Adding, moving or restoring a node takes the next number and changes no trust. Records are as large
-as before, `Sign` and `Verify` are unchanged, and agents of release 3 verify every node. When the spare keys run out, the command announces more, with the guards of a rotation.
+as before, `Sign` and `Verify` are unchanged, and agents of release 3 verify every node. When the spare keys run out, `cluster add` and `replace` announce more, with the guards of a rotation.
 An edge node can take a number for its certificate and get no signing key.
 
 A removal stores the number as revoked, in the transaction that deletes the node. Any remaining node signs that into the sites' revocation lists, which already
@@ -39,11 +39,11 @@ revoke only those keys, which was wrong: a machine that was removed during a rot
 | Only a list of revoked certificates | It admits the machines of the old cluster to a restored one |
 | The key number is in the certificate, and only the highest of a name is accepted | Chosen |
 
-`--keys-from` always takes new numbers, and skips four, for nodes that were added after that copy of the secrets was made. If it still takes a revoked one, the node
-keeps its vote, serves only admin tokens and names `cluster replace`. Refusing its vote could end the quorum in the middle of a restore.
+`--keys-from` takes numbers above those of its source, and skips four, for nodes that were added after that copy of the secrets was made. Two uses of one copy take the
+same numbers. If it takes a revoked one, the node keeps its vote, serves only admin tokens and names `cluster replace`. Refusing its vote could end the quorum in the middle of a restore.
 
 Both ends check the number, because a node also sends packs to an address. Connections are pooled by the required number, so none outlives a replacement. etcd's own
-outgoing connections check only the host, so `cluster replace` also removes the Raft member. Each node stores the highest numbers beside its log, and needs no quorum to refuse.
+outgoing connections check only the host, so `cluster replace` also removes the Raft member, which protects them until the successor joins. Each node stores the highest numbers beside its log, and needs no quorum to refuse.
 
 ## Robot certificates
 
@@ -52,6 +52,22 @@ into the certificate. Robots and the registry require that endorsement once any 
 
 That alone would cut off every honest robot whose certificate came from the removed node: those that were powered off, and for good those of release 3, which see no
 reason to renew. So the list also names the site's enrolled keys while it has a revoked key.
+
+## What an independent test found
+
+Most faults had one of three causes: a fact that only the offline secrets held, a path that carried the trust chain but no revocation, or a revoked key that was treated as a retired one.
+
+| Wrong assumption | Change | Rejected |
+|---|---|---|
+| A machine has only the numbers with which it has started. A rotation delivers a pending one | The cluster records pending numbers: before `keys` writes a directory, at `cluster replace`, and when a node starts | Revoking at the removal what the secrets list: `cluster remove` has no secrets |
+| A list of a revoked node is as worthless as one of a retired key. But a forced quorum loses exactly the writes of the nodes that are then replaced | An enrolled robot of the list's site can return it. It revokes no node and widens no access | Accepting it from anyone: the route is public, so the machine could revoke every token. Delaying the replacement: a site may be off for weeks |
+| Only a restore writes during a restore | A restore merges `former-node-keys`, and deletes none | |
+| Every robot receives its site's list | An archive carries the revoked keys, and robots relay that record | Also requiring endorsements then: the archive has no site, so no enrolled keys, and the robots would refuse each other |
+| The fleet's members are all enrolled robots | Removed and superseded robots count, the status repeats the notice, and an enrollment omits revoked keys | |
+| A majority of the listed nodes votes | `cluster replace` needs that only to evict a Raft member | |
+| Only peers need the enrolled keys | A restored registry accepts them too, from a list of a current node | |
+| A robot tells a node that its number is revoked. It refused the connection first | It then sends only its lists, without a token, and reads no result | Writing the used numbers back to the source: it may be read-only or one of several copies, and drills would consume the spare keys |
+| `--keys-from` announces keys under the guards of a rotation. It has no cluster to ask, and forked the chain like the rejected design | It refuses without `--announce-keys`. A restore compares the signature of the latest change, not only the count | Announcing early from commands that reach the cluster: that makes the case rarer, but an old copy still reaches it |
 
 ## Costs
 
@@ -74,12 +90,19 @@ A robot that has received no message since the removal is in the same state as o
 records from peers and archives without an uplink. Only an expiry could separate the two, and robots have no trusted clock. Until it hears, the removed machine
 can make it run anything, and so also revoke the other nodes on it. For the same reason an archive of the removed node is refused: a robot cannot tell whether it was signed before the removal.
 
-A node with an empty disk is in that state too until it has joined, and a copy of a current node's directory is that node.
+A node with an empty disk and a directory from before the removal is in that state too until it has joined, and a copy of a current node's directory is that node.
+
+A robot that no snapshot has, whose certificate came from a revoked node, and that has no list from after that revocation, presents only what the removed machine can forge.
+A restored registry refuses it until it has a site token.
 
 ## What remains by choice
 
 - Lease grants are verified with retired and revoked keys, because a lease outlives both. A forged one needs an enrolled robot to present it, and only delays the site.
 - Commands and OCI clients keep no state, so they accept a removed node's certificate at an address that they were given, until a rotation and a new `ca.pem`.
-- A directory from `--keys-from` with which the node never started has a number that the cluster does not know, so the node's removal does not revoke it.
+- Directories from `--keys-from` that no node and no command has used are unknown to the cluster, so a removal does not revoke them until one does.
+- A node with an empty disk ignores the numbers in its own directory until it has joined, because other nodes may not have started with them.
+- A replaced machine that takes the address of its running successor passes the check of etcd's outgoing connections, until a retirement.
+- A removed machine together with the key of an enrolled robot can revoke tokens and that site's robots, in a cluster that has ever lost writes.
+- An agent of release 3 that enrolls after a removal accepts the node again from the next key change until the retirement.
 - A leader of release 3 does not have its records signed again. Its upgraded followers refuse those of the removed node, and wait for the next release or the named rotation.
 - Machines that release 3 removed under a reused name have number 0, like their successors, until a rotation or `cluster replace`.

@@ -207,6 +207,7 @@ func (r *robot) runTask(ctx context.Context, task func(context.Context) error) e
 		group.Go(func() { r.publishAgent(ctx) })
 		group.Go(func() { defer cancel(); meshErr = r.mesh.Run(ctx) })
 		group.Go(func() { r.trustStore.followPeers(ctx) })
+		group.Go(func() { r.trustStore.reportRevokedNodes(ctx) })
 		group.Go(func() { defer cancel(); identityErr = r.trustStore.maintainIdentity(ctx) })
 	}
 	group.Go(func() { defer cancel(); transferErr = r.transfers.Run(ctx) })

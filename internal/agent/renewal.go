@@ -182,7 +182,7 @@ func (k *trustStore) renewIdentity(ctx context.Context) error {
 	request := protocol.RenewalRequest{
 		Certificate: current.Enrollment.Certificate, TokenHash: protocol.HashToken(current.Enrollment.Token),
 		StoreLocation: computeStoreLocation(k.config), FollowedTags: listFollowedTags(k.config),
-		Revocations: slices.Concat(current.EarlierRevocations, []protocol.Signed[protocol.RevocationList]{current.Enrollment.Update.Revocations}),
+		Revocations: current.listRevocationLists(),
 	}
 	request.AcceptsChanges, request.ConfirmedFloor, request.IsFirstOfProcess = true, current.ConfirmedFloor, !hasProcessEnrolled.Load()
 	if current.isDuplicate() {

@@ -40,17 +40,19 @@ type trustStore struct {
 	isSiteTokenRefused atomic.Bool
 	// refusalCount counts the calls of ReportUnknownToken.
 	refusalCount atomic.Uint64
+	// nodeRefusals holds a value if the robot has refused a revoked node since it last returned its lists.
+	nodeRefusals chan struct{}
 	// refusal, unless nil, is the registry's final answer to the latest renewal.
 	refusal atomic.Pointer[error]
 }
 
 // newTrustStore takes a config with the site token.
 func newTrustStore(config Config, enrolled *identity) *trustStore {
-	k := &trustStore{config: config}
+	k := &trustStore{config: config, nodeRefusals: make(chan struct{}, 1)}
 	k.current.Store(enrolled)
 	k.isUnconfirmed.Store(!enrolled.isDuplicate() && enrolled.isDescriptionOutdated(config))
 	k.config.Registry.GetClusterRoots = func() (current, all *x509.CertPool) { return k.current.Load().getClusterRoots() }
-	k.config.Registry.VerifyNode = func(leaf *x509.Certificate) error { return k.current.Load().verifyNode(leaf) }
+	k.config.Registry.VerifyNode = k.verifyNode
 	return k
 }
 
@@ -99,6 +101,11 @@ func (k *trustStore) applyRelayedUpdate(update protocol.TrustUpdate) error {
 func (i *identity) getRevocationList() protocol.RevocationList {
 	list, _ := i.Enrollment.Update.Revocations.DecodeUnverified() // It fails only without a list.
 	return list
+}
+
+// listRevocationLists returns the lists that a registry which has lost writes may lack.
+func (i *identity) listRevocationLists() []protocol.Signed[protocol.RevocationList] {
+	return append(slices.Clip(i.EarlierRevocations), i.Enrollment.Update.Revocations)
 }
 
 // applyUpdate does not modify the slices or maps of i. A list replaces the relayed one only if it is from the registry

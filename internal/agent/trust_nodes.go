@@ -4,10 +4,14 @@ package agent
 // robot certificates that it could still issue.
 
 import (
+	"context"
 	"crypto/x509"
 	"fmt"
 	"slices"
 
+	"github.com/cenkalti/backoff/v5"
+
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -77,6 +81,37 @@ func (i *identity) verifyNode(leaf *x509.Certificate) error {
 		return fmt.Errorf("node %q with key number %d was removed from the registry", leaf.Subject.CommonName, number)
 	}
 	return nil
+}
+
+func (k *trustStore) verifyNode(leaf *x509.Certificate) error {
+	err := k.current.Load().verifyNode(leaf)
+	if err != nil {
+		select {
+		case k.nodeRefusals <- struct{}{}:
+		default:
+		}
+	}
+	return err
+}
+
+// reportRevokedNodes returns the robot's lists whenever it has refused a node, until ctx ends. A restore from an outdated copy of
+// the secrets can give current nodes revoked numbers, and only a robot can tell them.
+func (k *trustStore) reportRevokedNodes(ctx context.Context) {
+	config := k.config
+	config.Registry.Token, config.Registry.VerifyNode = "", nil
+	delays := backoff.NewExponentialBackOff()
+	delays.InitialInterval, delays.MaxInterval = trustRetryInterval, maxRenewalInterval
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-k.nodeRefusals:
+		}
+		if _, err := callRegistry(ctx, config, protocol.ReturnRevocations, k.current.Load().listRevocationLists()); err != nil {
+			k.config.Logger.Debug("return the revocation lists", "error", err)
+		}
+		_ = notify.Sleep(ctx, delays.NextBackOff()) // The only error is that of ctx.
+	}
 }
 
 // verifyEndorsement accepts any certificate until a list has revoked a node, because those of release 3 have no endorsement.

@@ -29,6 +29,7 @@ func newRegistryInitCommand() *cobra.Command {
 	nodeTexts := command.Flags().StringArray("node", nil, "NAME=HOST:PORT[,RAFT_HOST:RAFT_PORT] of one node; the default Raft port is PORT+1 (repeatable)")
 	extraHosts := command.Flags().StringSlice("host", nil, "further DNS name or IP address that clients dial, such as a load balancer (repeatable)")
 	keySource := command.Flags().String("keys-from", "", "directory of a cluster whose ID and keys to keep, in order to restore its backup")
+	announcesKeys := command.Flags().Bool("announce-keys", false, "with --keys-from: announce further signing keys if too few are left; that directory must have the latest key change")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("output-dir"), command.MarkFlagRequired("node")))
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		directory := server.ClusterDirectory(*outputDirectory)
@@ -42,10 +43,13 @@ func newRegistryInitCommand() *cobra.Command {
 			nodes, rows = append(nodes, node), append(rows, []any{"Node " + node.Name + ":", directory.ConfigPath(node.Name)})
 		}
 		var err error
-		if *keySource == "" {
+		switch source := server.ClusterDirectory(*keySource); {
+		case source == "":
 			err = directory.Initialize(nodes, *extraHosts)
-		} else {
-			err = directory.InitializeFrom(server.ClusterDirectory(*keySource), nodes, *extraHosts)
+		case *announcesKeys:
+			err = directory.InitializeFromLatest(source, nodes, *extraHosts)
+		default:
+			err = directory.InitializeFrom(source, nodes, *extraHosts)
 		}
 		if err != nil {
 			return err

@@ -189,3 +189,89 @@ func TestArchiveCarriesTheRemovalOfANode(t *testing.T) {
 		cluster.waitForFailure("signature does not match", "archive", "load", earlier, "--data-dir", robot.dataDirectory)
 	}
 }
+
+// restoreWithKeysFrom replaces a cluster of one node with a new one from the secrets of source, and returns its directory and
+// the error of the restore.
+func (c *clusterProcess) restoreWithKeysFrom(source, backupDirectory string, options ...string) (string, error) {
+	c.stopAllNodes()
+	directory, node := server.ClusterDirectory(c.t.TempDir()), c.Nodes[0]
+	address := node.Name + "=" + strings.TrimPrefix(node.Endpoint, "https://") + "," + servertest.FindFreeAddress(c.t)
+	c.requireSuccess(append([]string{"registry", "init", "--output-dir", string(directory), "--keys-from", source, "--node", address}, options...)...)
+	node.Command = []string{testenv.BuildWisp(c.t), "registry", "serve", "--config", directory.ConfigPath(node.Name), "--data-dir", c.t.TempDir()}
+	var err error
+	c.AdminToken, err = directory.ReadAdminToken()
+	require.NoError(c.t, err)
+	c.startAllNodes()
+	if _, err := c.runWisp("backup", "restore", backupDirectory); err != nil {
+		return string(directory), err
+	}
+	c.requireSuccess("backup", "confirm")
+	return string(directory), nil
+}
+
+func (c *clusterProcess) replaceOnlyNode(directory string) {
+	c.requireSuccess("cluster", "replace", c.Nodes[0].Name, "--cluster-dir", directory)
+	c.stopAllNodes()
+	c.startAllNodes()
+}
+
+func TestRobotReportsARevokedKeyThatARestoreHasRepeated(t *testing.T) {
+	t.Parallel()
+	root, backupDirectory := t.TempDir(), t.TempDir()
+	cluster, offlineCopy := startCluster(t, root, "--nodes", "1"), filepath.Join(root, "config")
+	cluster.pushFile("one", "app:stable")
+	siteToken := cluster.requireSuccess("token", "create", "--site", "depot")
+	cluster.requireSuccess("backup", "create", backupDirectory)
+	directory, err := cluster.restoreWithKeysFrom(offlineCopy, backupDirectory)
+	require.NoError(t, err)
+	cluster.requireSuccess("token", "confirm", "--all")
+	cluster.replaceOnlyNode(directory)
+	robot := cluster.startRobot("picker", siteToken)
+	waitForImage(cluster.pushFile("two", "app:stable"), robot)
+
+	directory, err = cluster.restoreWithKeysFrom(offlineCopy, backupDirectory)
+	require.NoError(t, err)
+	cluster.waitForFailure("wisp cluster replace node1", "cluster", "status")
+	cluster.replaceOnlyNode(directory)
+	waitForImage(cluster.pushFile("three", "app:stable"), robot)
+}
+
+func TestRestoreRefusesKeysThatContradictTheBackup(t *testing.T) {
+	t.Parallel()
+	root, backupDirectory, offlineCopy := t.TempDir(), t.TempDir(), t.TempDir()
+	cluster, directory := startCluster(t, root, "--nodes", "1"), filepath.Join(root, "config")
+	cluster.pushFile("one", "app:stable")
+	require.NoError(t, os.CopyFS(offlineCopy, os.DirFS(directory)))
+	for _, rotated := range []string{offlineCopy, directory} {
+		cluster.requireSuccess("keys", "rotate", "--cluster-dir", rotated)
+	}
+	cluster.stopAllNodes()
+	cluster.startAllNodes()
+	cluster.requireSuccess("backup", "create", backupDirectory)
+
+	_, err := cluster.restoreWithKeysFrom(offlineCopy, backupDirectory)
+	require.ErrorContains(t, err, "key changes contradict the backup's 1")
+	_, err = cluster.restoreWithKeysFrom(directory, backupDirectory)
+	require.NoError(t, err)
+}
+
+func TestKnownIssueRestoreLocksOutALostRobotOfAReplacedNode(t *testing.T) {
+	t.Parallel()
+	root, backupDirectory := t.TempDir(), t.TempDir()
+	cluster, directory := startCluster(t, root, "--nodes", "1"), filepath.Join(root, "config")
+	image := cluster.pushFile("one", "app:stable")
+	cluster.requireSuccess("backup", "create", backupDirectory)
+	robot := cluster.startRobot("picker", cluster.requireSuccess("token", "create", "--site", "depot"))
+	waitForImage(image, robot)
+	stopProcess(t, robot.command)
+	cluster.replaceOnlyNode(directory)
+	witness := cluster.startRobot("witness", cluster.requireSuccess("token", "create", "--site", "harbor"))
+	waitForImage(image, witness)
+
+	_, err := cluster.restoreWithKeysFrom(directory, backupDirectory)
+	require.NoError(t, err)
+	image = cluster.pushFile("two", "app:stable")
+	waitForImage(image, witness)
+	robot.startAgent()
+	robot.expectStall("authentication failed", image)
+}

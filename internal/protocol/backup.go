@@ -54,6 +54,8 @@ type MetadataSnapshot struct {
 	UnreadableRecipes []object.Digest `cbor:"6,keyasint,omitempty"`
 	// TrustNumber is the cluster's Trust.Number. Releases 1 and 2 omit it.
 	TrustNumber int `cbor:"7,keyasint,omitempty"`
+	// TrustSignature is that of the last change of the cluster's TrustChain. Release 3 omits it.
+	TrustSignature []byte `cbor:"60,keyasint,omitempty"`
 }
 
 // RestoreStep writes records atomically. Steps apply once each, in order; index 0 supersedes an unfinished restore.

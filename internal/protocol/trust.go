@@ -13,6 +13,9 @@ var (
 	// RenewIdentity gives an enrolled robot a certificate from the newest robot CA. It also registers a robot that
 	// was removed, or that a restored backup lacks. The robot's key authenticates it, and the response holds no secret.
 	RenewIdentity = NewRoute[Signed[RenewalRequest], Renewal]("identity/renew", ScopePublic).WithRequestLimit(128 << 10).WithRequestIDHeader()
+	// ReturnRevocations is the part of RenewIdentity that takes the robot's lists. It has no secret and no result, so a robot can
+	// send it to a node whose key it knows as revoked, and which a restore may have given that key.
+	ReturnRevocations = NewRoute[[]Signed[RevocationList], Empty]("trust/return", ScopePublic).WithRequestLimit(128 << 10)
 	// ListRelatedRobots returns the unrevoked enrollments that have a name, an address or hardware in common with a robot.
 	// The likeliest disks of its machine come first.
 	ListRelatedRobots = NewRoute[RobotRequest, []RelatedRobot]("robots/related", ScopeAdmin)

@@ -18,7 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-// maxHeaderFrameSize exceeds the first frame of a metadata object, which has only the cluster ID and the counter floor.
+// maxHeaderFrameSize exceeds the first frame of a metadata object, which has no list.
 const maxHeaderFrameSize = 256
 
 // candidate is an object that decodes as the metadata of a snapshot.

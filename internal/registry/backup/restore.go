@@ -96,6 +96,16 @@ func checkKeys(ctx context.Context, registry *client.Client, content protocol.Me
 	case trust.Number < content.TrustNumber && !acceptsOutdatedKeys:
 		return fmt.Errorf("the registry has %d of the backup's %d key changes, so robots would not follow its next rotation: "+
 			`create it from a current copy of the cluster directory, or repeat a missing "wisp keys retire"`, trust.Number, content.TrustNumber)
+	case acceptsOutdatedKeys || len(content.TrustSignature) == 0:
+		return nil
+	}
+
+	chain, err := client.Call(ctx, registry, protocol.GetTrustChain, protocol.Empty{})
+	if err != nil {
+		return err
+	}
+	if index := content.TrustNumber - 1; index < 0 || index >= len(chain) || !slices.Equal(chain[index].Signature, content.TrustSignature) {
+		return fmt.Errorf("the registry's key changes contradict the backup's %d, so robots would not accept its keys: create it from a current copy of the cluster directory", content.TrustNumber)
 	}
 	return nil
 }
@@ -106,7 +116,9 @@ func (d Directory) mergeOtherSnapshots(ctx context.Context, restored *protocol.M
 	snapshots, err := d.ListSnapshots(ctx)
 	for _, content := range d.readAllMetadata(slices.All(snapshots)) {
 		restored.Records = metadata.MergeRevocations(restored.Records, content.Records)
-		restored.TrustNumber = max(restored.TrustNumber, content.TrustNumber)
+		if content.TrustNumber >= restored.TrustNumber {
+			restored.TrustNumber, restored.TrustSignature = content.TrustNumber, content.TrustSignature
+		}
 	}
 	return err
 }

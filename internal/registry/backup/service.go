@@ -56,7 +56,9 @@ func (s Service) readSnapshot(ctx context.Context) (content protocol.MetadataSna
 	roots, rootsErr := s.Collector.ListProviderRoots(ctx)
 	floor, floorErr := s.Metadata.Counters.GetCounterFloor(ctx)
 	content = protocol.MetadataSnapshot{ClusterID: s.ClusterID, CounterFloor: floor, Records: records, Objects: roots.Objects, UnreadableRecipes: roots.UnreadableRecipes}
-	content.TrustNumber = len(s.Metadata.Trust.GetTrustUpdate("").Chain)
+	if chain := s.Metadata.Trust.GetTrustUpdate("").Chain; len(chain) > 0 {
+		content.TrustNumber, content.TrustSignature = len(chain), chain[len(chain)-1].Signature
+	}
 	for _, version := range kv.DecodeRecords[metadata.Version](records, "versions") {
 		content.Versions = append(content.Versions, version.Value.Reference().Digest)
 	}
@@ -69,7 +71,8 @@ func (s Service) exportMetadata(ctx context.Context, request protocol.ExportRequ
 		return err
 	}
 
-	frames := []protocol.MetadataSnapshot{{ClusterID: content.ClusterID, CounterFloor: content.CounterFloor, TrustNumber: content.TrustNumber}, {UnreadableRecipes: content.UnreadableRecipes}}
+	header := protocol.MetadataSnapshot{ClusterID: content.ClusterID, CounterFloor: content.CounterFloor, TrustNumber: content.TrustNumber, TrustSignature: content.TrustSignature}
+	frames := []protocol.MetadataSnapshot{header, {UnreadableRecipes: content.UnreadableRecipes}}
 	for _, digest := range content.Versions {
 		frames = append(frames, protocol.MetadataSnapshot{Versions: []object.Digest{digest}})
 	}

@@ -18,7 +18,7 @@ const (
 	skippedKeyCount = 4
 )
 
-// AssignKeyNumber gives the node a key number that no machine has had, and returns it. If no spare key is left, it
+// AssignKeyNumber gives the node a key number that no machine is known to have had, and returns it. If no spare key is left, it
 // announces more, which is a change of c.Trust.
 func (c *Cluster) AssignKeyNumber(name string) int {
 	c.MaxKeyNumber++
@@ -38,13 +38,22 @@ func (c *Cluster) AssignKeyNumber(name string) int {
 // ReplaceNodes gives each of names a new key number, and forgets all other nodes. No number is kept, because the secrets
 // do not record which nodes were removed.
 func (c *Cluster) ReplaceNodes(names []string) {
-	if c.MaxKeyNumber > 0 {
-		c.MaxKeyNumber += skippedKeyCount
-	}
-	c.KeyNumbers = nil
+	c.MaxKeyNumber, c.KeyNumbers = c.getLastSkippedNumber(), nil
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		c.AssignKeyNumber(name)
 	}
+}
+
+// CanReplaceNodes reports whether ReplaceNodes finds spare keys for nodeCount nodes, and so leaves c.Trust unchanged.
+func (c *Cluster) CanReplaceNodes(nodeCount int) bool {
+	return c.hasSigningKey(c.getLastSkippedNumber() + nodeCount)
+}
+
+func (c *Cluster) getLastSkippedNumber() int {
+	if c.MaxKeyNumber == 0 {
+		return 0
+	}
+	return c.MaxKeyNumber + skippedKeyCount
 }
 
 // RecordClusterNodes replaces KeyNumbers with the nodes of a running cluster. A node keeps a higher number with which it

@@ -32,8 +32,8 @@ var routesWithoutRequestID = []string{
 	"push/upload", "push/release",
 	// Epochs and step numbers order their writes, and a collection may run at any time.
 	"session", "backup/restore", "gc/run",
-	// Nothing undoes its write.
-	"tokens/confirm", "cluster/key-numbers", "backup/confirm-restore",
+	// Nothing undoes their writes.
+	"tokens/confirm", "cluster/key-numbers", "trust/return", "backup/confirm-restore",
 }
 
 // writeFixture sends the requests of clients to a node through a proxy that keeps the latest.

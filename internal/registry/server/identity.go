@@ -158,8 +158,5 @@ func verifyRenewalRequest(signed protocol.Signed[protocol.RenewalRequest], clust
 	if _, err := signed.Verify(protocol.Trust{ClusterID: clusterID, SigningKeys: []ed25519.PublicKey{key}}); err != nil {
 		return request, nil, protocol.Errorf(protocol.CodeForbidden, "the renewal request is not signed with the key of its certificate for cluster %s", clusterID)
 	}
-	if len(request.Revocations) > protocol.MaxRevocationListCount {
-		return request, nil, protocol.Errorf(protocol.CodeInvalid, "%d revocation lists exceed the limit of %d", len(request.Revocations), protocol.MaxRevocationListCount)
-	}
-	return request, leaf, cmp.Or(request.Machine.Validate(), validateFollowedTags(request.FollowedTags))
+	return request, leaf, cmp.Or(checkListCount(request.Revocations), request.Machine.Validate(), validateFollowedTags(request.FollowedTags))
 }

@@ -77,7 +77,20 @@ func (d ClusterDirectory) Initialize(nodes []NodeAddress, extraHosts []string) e
 
 // InitializeFrom is Initialize for a cluster that replaces the one of source: it has the same ID and authorities, so
 // it accepts that cluster's backups and robots. Each node gets a new key number.
+//
+// It refuses if source has too few spare keys, because it cannot ask a cluster whether robots have a later key change.
 func (d ClusterDirectory) InitializeFrom(source ClusterDirectory, nodes []NodeAddress, extraHosts []string) error {
+	secrets, err := source.readSecrets()
+	if err == nil && !secrets.Keys.CanReplaceNodes(len(nodes)) {
+		return fmt.Errorf("directory %s has too few spare signing keys for %d nodes, and robots accept further ones only if it has the cluster's latest key change: "+
+			`if no other copy has run "wisp keys", "wisp cluster add", "wisp cluster replace" or --announce-keys, pass --announce-keys`, source, len(nodes))
+	}
+	return d.InitializeFromLatest(source, nodes, extraHosts)
+}
+
+// InitializeFromLatest is InitializeFrom for a source that has the cluster's latest key change. It announces further spare keys
+// if it needs them.
+func (d ClusterDirectory) InitializeFromLatest(source ClusterDirectory, nodes []NodeAddress, extraHosts []string) error {
 	secrets, err := source.readSecrets()
 	if err != nil {
 		return err

@@ -344,3 +344,25 @@ func TestRevocationNamesEveryRobotThatMayIgnoreIt(t *testing.T) {
 	require.ErrorIs(t, err, protocol.ErrBadSignature)
 	require.Equal(t, "harbor/later", getClusterStatus(t, cluster).OutdatedRobot)
 }
+
+func TestKeysFromAnnouncesKeysOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	nodes := servertest.New(t, 3).Configs[0].Nodes
+	countChanges := func(directory server.ClusterDirectory) int {
+		node, err := credentials.LoadNode(filepath.Dir(directory.ConfigPath(nodes[0].Name)), "")
+		require.NoError(t, err)
+		return node.Trust.Number
+	}
+	source := server.ClusterDirectory(t.TempDir())
+	require.NoError(t, source.Initialize(nodes, nil))
+	for range 3 {
+		next := server.ClusterDirectory(t.TempDir())
+		require.NoError(t, next.InitializeFrom(source, nodes, nil))
+		require.Zero(t, countChanges(next))
+		source = next
+	}
+	last := server.ClusterDirectory(t.TempDir())
+	require.ErrorContains(t, last.InitializeFrom(source, nodes, nil), "--announce-keys")
+	require.NoError(t, last.InitializeFromLatest(source, nodes, nil))
+	require.Equal(t, 1, countChanges(last))
+}

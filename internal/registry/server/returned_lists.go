@@ -23,6 +23,25 @@ func selectValidLists(signedLists []signedList, trust protocol.Trust) (lists []p
 	return lists
 }
 
+func checkListCount(signedLists []signedList) error {
+	if len(signedLists) > protocol.MaxRevocationListCount {
+		return protocol.Errorf(protocol.CodeInvalid, "%d revocation lists exceed the limit of %d", len(signedLists), protocol.MaxRevocationListCount)
+	}
+	return nil
+}
+
+// receiveRevocations implements protocol.ReturnRevocations.
+func (n *Node) receiveRevocations(ctx context.Context, signedLists []signedList) error {
+	if err := checkListCount(signedLists); err != nil {
+		return err
+	}
+	if err := n.Metadata.Nodes.SyncRevokedKeys(ctx); err != nil {
+		return err
+	}
+	_, err := n.recoverRevocations(metadata.WithAudit(ctx), signedLists)
+	return err
+}
+
 // recoverRevocations applies the lists that a current key has signed, and returns the result of RecoverRevocations.
 // The caller has synced the revoked keys.
 func (n *Node) recoverRevocations(ctx context.Context, signedLists []signedList) (counterFloor uint64, err error) {

@@ -39,6 +39,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.GetTrust, n.getTrust)
 	access.Register(router, protocol.GetTrustChain, n.getTrustChain)
 	access.Register(router, protocol.GetRevokedNodes, n.getRevokedNodes)
+	access.Register(router, protocol.ReturnRevocations, withEmptyResponse(n.receiveRevocations))
 	access.Register(router, protocol.RenewIdentity, n.renewIdentity)
 	access.Register(router, protocol.RemoveRobot, withEmptyResponse(store.Robots.RemoveRobot))
 	access.Register(router, protocol.AddNode, withEmptyResponse(n.addNode))
