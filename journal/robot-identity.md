@@ -15,7 +15,7 @@ There is one record for each key, and a request that a key signs writes only tha
 - A name, with a generation above that of every other key that has had the name.
 - A store location, with the highest generation there, or the next one if the store is new.
 - Its earlier claims, but only those that concern another key, and at most eight.
-- Its machine: a hardware ID and up to four MAC addresses. The first hardware ID stays, so a stolen robot cannot detach itself from its other disks.
+- Its machine: a hardware ID for each source and up to four MAC addresses. The first ID of each source stays, so a stolen robot cannot replace the ID that its other disks have.
 
 Listings derive the rest. A key whose name or store has a higher generation elsewhere is superseded: it is not listed, but its record and token are untouched.
 Leases and reports name robots, so its sessions are refused until it renews, which needs only its key and always succeeds. Agents of release 3 already react that way.
@@ -45,9 +45,25 @@ The answer says that nothing was stored, and the agent repeats it at its next st
 Revoking every key with the robot's hardware ID was rejected: firmware often has placeholders, or one value for a whole series, and several agents can run on one machine.
 The agent drops known placeholders, but no list is complete. Listing such keys without revoking any was rejected too, because it leaves the default unsafe.
 
-One machine runs one disk at a time. So the ID selects nothing if the registry has evidence against that (`selectEarlierDisks`), and otherwise selects the keys that were last used before the named one.
-Revoking a stolen former disk therefore spares the present one. Whatever stays valid and shares a fact with the robot is listed, with its command.
-Contact times come from the nodes' clocks. A wrong one can move a key from the revoked to the listed ones or, if the ID is also a duplicate, the other way.
+One machine runs one disk at a time. So the ID selects nothing if any two of its keys give evidence against that (`spansSeveralMachines`), and otherwise selects the keys
+that have not been used since the named one first enrolled. The holder of a stolen former disk can change neither time, so the ID does not select the present disk.
+Whatever stays valid and shares a fact with the robot is listed, with its command. That includes a spare disk that ran in between, a follower's disk that was replaced before its site
+reported it offline, and a disk whose last contact a restore has lost: a wrong revocation locks a robot out, and the listing does not.
+Contact times come from the nodes' clocks. A wrong one can move a key from the revoked to the listed ones, or the other way.
+
+A store location is stronger evidence, and needs no times: all inactive keys at the named key's location are revoked. If a former disk has taken its entry back on the same machine, that includes the later disk.
+
+## What the first version got wrong
+
+An independent tester (a model) found these.
+
+| Fault | Cause | Now |
+|---|---|---|
+| A revoked earlier disk enrolled again with its former site's token | Only the named key counted as a holder of a site token | Each revoked key does, for its last site, with its own mark that this is done |
+| A copy of a release 3 disk shared its original's entry | Its disk had no ID to compare, and the registry discarded the contradicting one without saying so | The registry refuses the request and writes nothing, and the agent takes a new key. Whichever copy reports first keeps the entry |
+| After `--hardware-id-file` was set, a wipe gave a second entry | The agent compared IDs by source, but sent none | Both use `protocol.HardwareIDs` |
+| A revocation locked out another machine, or the present disk | Overlap was tested only against the named key, and disks were ordered by last use, which a thief decides | The rule above. Ordering by first enrollment alone was rejected: the older disk may be the present one |
+| Reboots and a rename listed a wiped disk again | The location had the boot ID despite a hardware ID, and each boot added a claim that only repeated the current name | The ID replaces the boot ID, and such a claim is dropped |
 
 ## What is inherent
 
@@ -56,10 +72,12 @@ sends, with the same probabilities, what the original would send after a restart
 A counter that the registry advances at each start would expose the second copy that connects, but equally a robot whose disk was restored from an image, which sends the same requests and must keep its one entry.
 Only running at once distinguishes copies, and both the LAN and the registry detect that. `TestKnownIssueCloneWithoutAnyDistinctHardwareSharesTheEntryOfItsOriginal` shows the limit.
 
-**A disk without a common fact.** If the machine has no hardware ID, or the earlier disk never reported it, a new disk with another adapter and name sends what a new robot sends. No rule can revoke one and spare the other.
+**A disk without a common fact.** If the machine has no hardware ID, or the earlier disk never reported it, a new disk with another adapter and name sends what a new robot sends. No rule can revoke one and spare the other
+(`TestKnownIssueRevocationMissesADiskWithoutACommonFact`). A disk with only an adapter in common is listed by choice, because adapters move between robots.
 
-**An unknown duplicate ID.** Two machines with one ID, of which the first was last used before the second enrolled, send what one machine with a new disk and adapter sends.
-The revocation then covers both, because a missed disk is the worse error, and prints both keys. The first machine must enroll again with a new key.
+**An unknown duplicate ID.** Two machines with one ID, of which the first was last used before the second enrolled, and whose other keys prove nothing, send what one machine with a new disk and adapter sends.
+The revocation then covers both, because a missed disk is the worse error, and prints both keys. The first machine must enroll again with a new key
+(`TestKnownIssueRevocationCoversAnotherMachineWhoseEqualHardwareIDLeftNoEvidence`). `--hardware-id-file` on both machines prevents it.
 
 ## Not changed
 

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"reflect"
@@ -18,6 +19,9 @@ import (
 // robot can replace the enrollment afterwards.
 var hasProcessEnrolled atomic.Bool
 
+// errKeyOfOtherMachine reveals a copy that its identity file could not, because that lacked a hardware ID of the same source.
+var errKeyOfOtherMachine = errors.New("duplicate identity: the robot's key is enrolled with another hardware ID")
+
 // establishIdentity returns an enrolled identity. It contacts the registry only at the first start, after a change of
 // the token or name, and for a copied identity. An enrolled robot keeps its enrollment if the registry is unreachable
 // or the token is absent or invalid. The error has CodeForbidden if the token is not a site token.
@@ -28,6 +32,14 @@ func establishIdentity(ctx context.Context, config Config) (*identity, error) {
 	}
 
 	enrolled, err := current.enrollRobot(ctx, config)
+	if errors.Is(err, errKeyOfOtherMachine) {
+		config.Logger.Warn("the robot enrolls separately", "error", err)
+		current.NextKeySeed, current.IsKeyChangeOptional = generateKeySeed(), false
+		if err := current.writeFile(getIdentityPath(config.DataDirectory)); err != nil {
+			return nil, err
+		}
+		enrolled, err = current.enrollRobot(ctx, config)
+	}
 	if current.isEnrolled() && (isRegistryUnavailable(err) || protocol.HasCode(err, protocol.CodeUnauthenticated)) {
 		config.Logger.Warn("the robot keeps its previous enrollment", "name", current.Enrollment.Robot, "site", current.Enrollment.Site, "error", err)
 		return current, nil
@@ -100,6 +112,9 @@ func (i *identity) enrollRobot(ctx context.Context, config Config) (*identity, e
 	enrollment, err := callRegistry(ctx, config, protocol.Enroll, request)
 	if err != nil {
 		return nil, err
+	}
+	if enrollment.IsKeyOfOtherMachine {
+		return nil, errKeyOfOtherMachine
 	}
 	if expected, actual := i.Enrollment.Trust.ClusterID, enrollment.Trust.ClusterID; i.isEnrolled() && expected != actual {
 		return nil, fmt.Errorf("data directory %s belongs to registry cluster %s, not to cluster %s", config.DataDirectory, expected, actual)

@@ -13,16 +13,24 @@ import (
 )
 
 const (
-	// configuredHardwareSource stands for Config.HardwareIDFile, whatever its path.
-	configuredHardwareSource = "configured"
-	maxHardwareIDFileSize    = 4096
+	maxHardwareIDFileSize = 4096
 	// A value with fewer distinct characters is a filler, such as all zeros.
 	minDistinctCharacterCount = 3
 	uuidSize                  = 16
 )
 
-// hardwareIDPaths are tried in order: the SMBIOS UUID, and the serial numbers of the device tree and of the SoC.
-var hardwareIDPaths = []string{"/sys/class/dmi/id/product_uuid", "/sys/firmware/devicetree/base/serial-number", "/sys/devices/soc0/serial_number"}
+// hardwareIDFile is the path of a source of IDs.
+type hardwareIDFile struct {
+	source protocol.HardwareSource
+	path   string
+}
+
+// defaultHardwareIDFiles are tried in order.
+var defaultHardwareIDFiles = []hardwareIDFile{
+	{protocol.HardwareSourceFirmware, "/sys/class/dmi/id/product_uuid"},
+	{protocol.HardwareSourceDeviceTree, "/sys/firmware/devicetree/base/serial-number"},
+	{protocol.HardwareSourceSoC, "/sys/devices/soc0/serial_number"},
+}
 
 // placeholderHardwareIDs are values that vendors leave on many machines.
 var placeholderHardwareIDs = []string{
@@ -31,28 +39,28 @@ var placeholderHardwareIDs = []string{
 	"0123456789", "1234567890", "123456789", "0123456789abcdef",
 }
 
-// readHardwareID returns the machine's ID and its source, or zero values. IDs of different sources are not comparable.
-func readHardwareID(config Config) (id protocol.HardwareID, source string) {
+// readHardwareID returns at most one ID.
+func readHardwareID(config Config) protocol.HardwareIDs {
 	if config.HardwareIDFile != "" {
-		id, _ = readFirstHardwareID([]string{config.HardwareIDFile})
-		return id, configuredHardwareSource
+		return readFirstHardwareID([]hardwareIDFile{{protocol.HardwareSourceFile, config.HardwareIDFile}})
 	}
-	return readFirstHardwareID(hardwareIDPaths)
+	return readFirstHardwareID(defaultHardwareIDFiles)
 }
 
 // readFirstHardwareID skips absent files and placeholders. An unreadable file ends the search, so that all users of one
 // machine find the same ID or none.
-func readFirstHardwareID(paths []string) (id protocol.HardwareID, source string) {
-	for _, path := range paths {
-		content, err := readFilePrefix(path, maxHardwareIDFileSize)
+func readFirstHardwareID(files []hardwareIDFile) (ids protocol.HardwareIDs) {
+	for _, file := range files {
+		content, err := readFilePrefix(file.path, maxHardwareIDFileSize)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			break
 		}
 		if value := normalizeHardwareID(string(content)); !isPlaceholder(value) {
-			return protocol.ComputeHardwareID(value), path
+			ids[file.source] = protocol.ComputeHardwareID(value)
+			break
 		}
 	}
-	return 0, ""
+	return ids
 }
 
 func readFilePrefix(path string, limit int64) ([]byte, error) {

@@ -23,20 +23,21 @@ func TestPlaceholdersAndAbsentFilesAreSkipped(t *testing.T) {
 		"", "\n", "0000000000000000\x00", "00000000-0000-0000-0000-000000000000\n", "FFFFFFFF-FFFF-FFFF-FFFF-FFFFFFFFFFFF\n", "Default string\n",
 		"03000200-0400-0500-0006-000700080009\n", "00020003-0004-0005-0006-000700080009\n", "0123456789ABCDEF",
 	} {
-		id, source := readFirstHardwareID([]string{serialNumber + "-absent", writeHardwareFile(t, placeholder), serialNumber})
-		require.Equal(t, serialNumber, source, "after %q", placeholder)
-		require.Equal(t, protocol.ComputeHardwareID("10000000a3b2c1d4"), id)
+		ids := readFirstHardwareID([]hardwareIDFile{
+			{protocol.HardwareSourceFirmware, serialNumber + "-absent"}, {protocol.HardwareSourceDeviceTree, writeHardwareFile(t, placeholder)},
+			{protocol.HardwareSourceSoC, serialNumber},
+		})
+		require.Equal(t, protocol.HardwareIDs{protocol.HardwareSourceSoC: protocol.ComputeHardwareID("10000000a3b2c1d4")}, ids, "after %q", placeholder)
 	}
 
-	id, _ := readFirstHardwareID([]string{t.TempDir(), serialNumber})
-	require.Zero(t, id, "another user may be able to read the first source")
+	ids := readFirstHardwareID([]hardwareIDFile{{protocol.HardwareSourceFirmware, t.TempDir()}, {protocol.HardwareSourceSoC, serialNumber}})
+	require.Zero(t, ids, "another user may be able to read the first source")
 }
 
 func TestHardwareIDIgnoresTheCaseAndByteOrderOfAUUID(t *testing.T) {
 	t.Parallel()
-	readID := func(content string) protocol.HardwareID {
-		id, _ := readHardwareID(Config{HardwareIDFile: writeHardwareFile(t, content)})
-		return id
+	readID := func(content string) protocol.HardwareIDs {
+		return readHardwareID(Config{HardwareIDFile: writeHardwareFile(t, content)})
 	}
 	expected := readID("8a1f03c2-77d4-4b19-9e60-1c2d3e4f5a6b\n")
 	require.NotZero(t, expected)
@@ -47,12 +48,20 @@ func TestHardwareIDIgnoresTheCaseAndByteOrderOfAUUID(t *testing.T) {
 func TestOnlyAnotherHardwareIDOfTheSameSourceMarksACopy(t *testing.T) {
 	t.Parallel()
 	robot, directory := identity{Enrollment: protocol.Enrollment{Robot: "robot"}}, t.TempDir()
-	isDuplicateWith := func(ids map[string]protocol.HardwareID) bool {
+	isDuplicateWith := func(ids protocol.HardwareIDs) bool {
 		robot.updateInstallation(installation{Directory: directory, HardwareAddresses: []string{"modem"}, HardwareIDs: ids})
 		return robot.isDuplicate()
 	}
-	for _, ids := range []map[string]protocol.HardwareID{nil, {"uuid": 1}, nil, {"soc": 2}} {
+	for _, ids := range []protocol.HardwareIDs{{}, {protocol.HardwareSourceFirmware: 1}, {}, {protocol.HardwareSourceSoC: 2}} {
 		require.False(t, isDuplicateWith(ids), ids)
 	}
-	require.True(t, isDuplicateWith(map[string]protocol.HardwareID{"uuid": 3}))
+	require.True(t, isDuplicateWith(protocol.HardwareIDs{protocol.HardwareSourceFirmware: 3}))
+}
+
+func TestStoreLocationDependsOnTheBootOnlyWithoutAHardwareID(t *testing.T) {
+	t.Parallel()
+	first, second := installation{HardwareIDs: protocol.HardwareIDs{1}}, installation{HardwareIDs: protocol.HardwareIDs{2}}
+	require.Equal(t, first.computeLocation("robot", "boot1"), first.computeLocation("robot", "boot2"))
+	require.NotEqual(t, first.computeLocation("robot", "boot1"), second.computeLocation("robot", "boot1"))
+	require.NotEqual(t, installation{}.computeLocation("robot", "boot1"), installation{}.computeLocation("robot", "boot2"))
 }

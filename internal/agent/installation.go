@@ -2,7 +2,7 @@ package agent
 
 import (
 	"cmp"
-	"maps"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -19,10 +19,9 @@ const maxHardwareAddressCount = 32
 // installation is the machine and the data directory of an identity. Cloned system images share host names and
 // /etc/machine-id, so the machine is identified by its hardware ID and its globally unique MAC addresses.
 type installation struct {
-	Directory         string   `cbor:"1,keyasint"`
-	HardwareAddresses []string `cbor:"2,keyasint,omitempty"`
-	// HardwareIDs has the nonzero results of readHardwareID, by source.
-	HardwareIDs map[string]protocol.HardwareID `cbor:"3,keyasint,omitempty"`
+	Directory         string               `cbor:"1,keyasint"`
+	HardwareAddresses []string             `cbor:"2,keyasint,omitempty"`
+	HardwareIDs       protocol.HardwareIDs `cbor:"4,keyasint,omitzero"`
 }
 
 func inspectInstallation(config Config) (installation, error) {
@@ -30,16 +29,13 @@ func inspectInstallation(config Config) (installation, error) {
 	interfaces, listError := net.Interfaces()
 
 	const macSize, locallyAdministeredBit = 6, 2
-	current := installation{Directory: directory}
+	current := installation{Directory: directory, HardwareIDs: readHardwareID(config)}
 	for _, adapter := range interfaces {
 		if address := adapter.HardwareAddr; len(address) == macSize && address[0]&locallyAdministeredBit == 0 {
 			current.HardwareAddresses = append(current.HardwareAddresses, address.String())
 		}
 	}
 	slices.Sort(current.HardwareAddresses)
-	if id, source := readHardwareID(config); id != 0 {
-		current.HardwareIDs = map[string]protocol.HardwareID{source: id}
-	}
 	return current, cmp.Or(pathError, listError)
 }
 
@@ -50,10 +46,7 @@ func (i *identity) updateInstallation(current installation) {
 		// Adapters come and go, and drivers load late, so earlier addresses still identify the machine.
 		addresses := slices.Concat(previous.HardwareAddresses, slices.DeleteFunc(slices.Clone(current.HardwareAddresses), previous.hasAddress))
 		i.Installation.Directory, i.Installation.HardwareAddresses = current.Directory, addresses[max(0, len(addresses)-maxHardwareAddressCount):]
-		if len(current.HardwareIDs) > 0 { // Only root can read some sources, so the others stay too.
-			i.Installation.HardwareIDs = maps.Clone(current.HardwareIDs)
-			maps.Copy(i.Installation.HardwareIDs, previous.HardwareIDs)
-		}
+		i.Installation.HardwareIDs = previous.HardwareIDs.MergeWith(current.HardwareIDs) // Only root can read some sources.
 		return
 	}
 
@@ -72,10 +65,8 @@ func (n installation) hasAddress(address string) bool {
 // isCopiedTo reports whether current is another machine, or another directory while the previous one still has the key.
 func (i *identity) isCopiedTo(current installation) bool {
 	previous := i.Installation
-	for source, id := range current.HardwareIDs {
-		if id.Contradicts(previous.HardwareIDs[source]) {
-			return true
-		}
+	if current.HardwareIDs.Contradicts(previous.HardwareIDs) {
+		return true
 	}
 	if len(previous.HardwareAddresses) > 0 && len(current.HardwareAddresses) > 0 && !slices.ContainsFunc(current.HardwareAddresses, previous.hasAddress) {
 		return true
@@ -95,7 +86,7 @@ func isSameFile(leftPath, rightPath string) bool {
 }
 
 // computeStoreLocation returns protocol.EnrollRequest.StoreLocation, or zero if it is unknown. A machine without a
-// globally unique MAC address is identified by its boot ID.
+// globally unique MAC address is identified by its hardware ID or, without one, by its boot ID.
 func computeStoreLocation(config Config) object.Digest {
 	current, inspectError := inspectInstallation(config)
 	bootID, readError := os.ReadFile("/proc/sys/kernel/random/boot_id")
@@ -103,16 +94,22 @@ func computeStoreLocation(config Config) object.Digest {
 		return object.Digest{}
 	}
 
-	machine := cmp.Or(strings.Join(current.HardwareAddresses, ","), string(bootID))
-	return object.ComputeDigest(protocol.Marshal([]string{machine, getDefaultName(), config.Name, current.Directory}))
+	return current.computeLocation(config.Name, string(bootID))
+}
+
+func (n installation) computeLocation(robotName, bootID string) object.Digest {
+	hardwareID := ""
+	if n.HardwareIDs != (protocol.HardwareIDs{}) {
+		hardwareID = fmt.Sprint(n.HardwareIDs)
+	}
+	machine := cmp.Or(strings.Join(n.HardwareAddresses, ","), hardwareID, bootID)
+	return object.ComputeDigest(protocol.Marshal([]string{machine, getDefaultName(), robotName, n.Directory}))
 }
 
 // describeMachine returns protocol.EnrollRequest.Machine, without the parts that cannot be read.
 func describeMachine(config Config) (machine protocol.Machine) {
 	current, _ := inspectInstallation(config) // After an error, it has the other parts.
-	for _, id := range current.HardwareIDs {
-		machine.HardwareID = id
-	}
+	machine.HardwareIDs = current.HardwareIDs
 	for _, address := range slices.Compact(current.HardwareAddresses) {
 		if parsed, err := net.ParseMAC(address); err == nil && len(machine.Adapters) < protocol.MaxAdapterCount {
 			machine.Adapters = append(machine.Adapters, [6]byte(parsed))

@@ -44,6 +44,9 @@ func (k *trustStore) maintainIdentity(ctx context.Context) error {
 		switch {
 		case errors.Is(err, errIdentityChanged):
 			return err
+		case errors.Is(err, errKeyOfOtherMachine):
+			k.config.Logger.Warn("the robot enrolls separately", "error", err)
+			k.setNextKey(generateKeySeed(), false)
 		case err != nil && ctx.Err() == nil:
 			k.config.Logger.Warn("renew the robot's identity", "error", err)
 		case !k.needsRegistry():
@@ -196,6 +199,9 @@ func (k *trustStore) renewIdentity(ctx context.Context) error {
 	renewal, err := callRegistry(ctx, config, protocol.RenewIdentity, protocol.Sign(signer, request))
 	if err != nil {
 		return fmt.Errorf("request a certificate: %w", err)
+	}
+	if renewal.IsKeyOfOtherMachine {
+		return errKeyOfOtherMachine
 	}
 	if renewal.IsEnrolledElsewhere {
 		return errEnrolledElsewhere

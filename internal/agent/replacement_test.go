@@ -182,6 +182,25 @@ func TestCloneWithEqualAddressesAndAnotherHardwareIDGetsItsOwnKey(t *testing.T) 
 	require.Len(t, s.getFleetStatus().Robots, 2)
 }
 
+func TestCloneThatPrecedesTheHardwareIDOfItsOriginalGetsItsOwnKey(t *testing.T) {
+	t.Parallel()
+	for request, cloneName := range map[string]string{"renewal": "picker", "enrollment": "packer"} {
+		t.Run(request, func(t *testing.T) {
+			s := startSite(t)
+			s.pushImage(followedTag, firstBuild)
+			original := s.newRobot()
+			original.pullImage(followedTag, "--name=picker", "--hardware-id-file=/dev/null")
+			clone := original.cloneRobot()
+			original.moveDataDirectory() // As on another machine, the clone does not see the original's directory.
+			original.startAgent("--name=picker", s.writeHardwareID("1424219001")).waitForLogText("has_stored_machine=true")
+			original.stopAgent(syscall.SIGTERM)
+
+			clone.startAgent("--name="+cloneName, s.writeHardwareID("1424219002")).waitForLogText("enrolled with another hardware ID")
+			s.waitUntil("both robots are listed", func() bool { return len(s.getFleetStatus().Robots) == 2 })
+		})
+	}
+}
+
 func TestRevocationCoversAnEarlierDiskThatReportedItsHardwareIDAfterEnrolling(t *testing.T) {
 	s := startSite(t)
 	hardwareFlag, earlier := s.writeHardwareID("1424219001"), s.newRobot()

@@ -40,7 +40,7 @@ func newRobotRemoveCommand() *cobra.Command {
 }
 
 func newRobotRevokeCommand() *cobra.Command {
-	return addJSONFlag(newRobotCommand("revoke", "Exclude a robot and its earlier disks from the registry and its peers, and revoke the tokens that enroll robots at its site",
+	return addJSONFlag(newRobotCommand("revoke", "Exclude a robot and its earlier disks from the registry and its peers, and revoke the tokens that enroll robots at their sites",
 		func(command *cobra.Command, robot protocol.RobotRequest) error {
 			if err := printListing(command, protocol.RevokeRobot, robot, append([]any{"KEY"}, tokenHeader...), formatRevokedToken); err != nil {
 				return err

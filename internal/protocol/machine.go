@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -20,22 +21,58 @@ func ComputeHardwareID(value string) HardwareID {
 	return max(1, HardwareID(binary.BigEndian.Uint64(digest[:])))
 }
 
-// Contradicts reports whether i and other prove that they come from different machines.
-func (i HardwareID) Contradicts(other HardwareID) bool { return i != 0 && other != 0 && i != other }
+// HardwareSource is where a HardwareID was read. IDs of different sources are not comparable.
+type HardwareSource int
+
+// The values are indexes in the encoding of HardwareIDs.
+const (
+	// HardwareSourceFile is the file that the operator has configured, whatever its path.
+	HardwareSourceFile HardwareSource = iota
+	HardwareSourceFirmware
+	HardwareSourceDeviceTree
+	HardwareSourceSoC
+	hardwareSourceCount
+)
+
+// HardwareIDs has the ID of each HardwareSource, or zero if that is unknown.
+type HardwareIDs [hardwareSourceCount]HardwareID
+
+// Contradicts reports whether i and other come from different machines, because a source has given them different IDs.
+func (i HardwareIDs) Contradicts(other HardwareIDs) bool {
+	return i.MergeWith(other) != other.MergeWith(i)
+}
+
+// SharesID reports whether a source has given i and other the same ID.
+func (i HardwareIDs) SharesID(other HardwareIDs) bool {
+	for source, id := range i {
+		if id != 0 && id == other[source] {
+			return true
+		}
+	}
+	return false
+}
+
+// MergeWith returns i with the IDs of other for the sources that i lacks.
+func (i HardwareIDs) MergeWith(other HardwareIDs) HardwareIDs {
+	for source := range i {
+		i[source] = cmp.Or(i[source], other[source])
+	}
+	return i
+}
 
 // Machine describes the hardware of a robot, which outlives its disk.
 type Machine struct {
-	HardwareID HardwareID `cbor:"1,keyasint,omitempty"`
+	HardwareIDs HardwareIDs `cbor:"3,keyasint,omitzero"`
 	// Adapters are the lowest globally unique MAC addresses, in order.
 	Adapters [][6]byte `cbor:"2,keyasint,omitempty"`
 }
 
 // IsZero reports whether nothing is known about the machine.
-func (m Machine) IsZero() bool { return m.HardwareID == 0 && len(m.Adapters) == 0 }
+func (m Machine) IsZero() bool { return m.Equal(Machine{}) }
 
 // Equal reports whether m and other are the same description.
 func (m Machine) Equal(other Machine) bool {
-	return m.HardwareID == other.HardwareID && slices.Equal(m.Adapters, other.Adapters)
+	return m.HardwareIDs == other.HardwareIDs && slices.Equal(m.Adapters, other.Adapters)
 }
 
 // SharesAdapter reports whether m and other have a MAC address in common.

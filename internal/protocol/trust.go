@@ -171,6 +171,8 @@ type Renewal struct {
 	IsEnrolledElsewhere bool `cbor:"11,keyasint,omitempty"`
 	// HasStoredMachine is as in Enrollment.
 	HasStoredMachine bool `cbor:"12,keyasint,omitempty"`
+	// IsKeyOfOtherMachine is as in Enrollment.
+	IsKeyOfOtherMachine bool `cbor:"13,keyasint,omitempty"`
 }
 
 // RobotRequest names a robot.

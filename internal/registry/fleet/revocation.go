@@ -31,44 +31,65 @@ func (s *Service) revokeRobot(ctx context.Context, request protocol.RobotRequest
 		return nil, err
 	}
 	var earlierDisks []metadata.Robot
-	if id := robot.Machine.HardwareID; id != 0 {
+	for source, id := range robot.Machine.HardwareIDs {
+		if id == 0 {
+			continue
+		}
 		others := s.store.Robots.SelectRobots(func(other metadata.Robot) bool {
-			return other.Machine.HardwareID == id && !slices.Equal(other.PublicKey, robot.PublicKey)
+			return other.Machine.HardwareIDs[source] == id && !slices.Equal(other.PublicKey, robot.PublicKey)
 		})
 		observed, err := s.observeRobots(ctx, append(others, robot))
 		if err != nil {
 			return nil, err
 		}
-		earlierDisks = selectEarlierDisks(observed[len(others)], observed[:len(others)])
+		earlierDisks = append(earlierDisks, selectEarlierDisks(observed[len(others)], observed[:len(others)])...)
 	}
 	return s.store.Robots.RevokeRobot(ctx, request, earlierDisks...)
 }
 
-// selectEarlierDisks returns the disks that the machine of robot has used before it. others have its hardware ID. One machine
-// runs one disk at a time, so any evidence against that shows that several machines have the ID, which then selects nothing.
+// selectEarlierDisks returns those of others, which share a hardware ID with robot, that have not been used since its first
+// enrollment. The holder of a stolen disk can change neither time, and so cannot make a disk in use one of them.
 func selectEarlierDisks(robot observedRobot, others []observedRobot) (disks []metadata.Robot) {
+	if spansSeveralMachines(robot, others) {
+		return nil
+	}
+	for _, other := range others {
+		if !other.mayHaveBeenUsedAfter(robot.CreationTime) {
+			disks = append(disks, other.Robot)
+		}
+	}
+	return disks
+}
+
+// spansSeveralMachines reports whether there is evidence that robot and others are not all disks of one machine, which runs
+// one disk at a time.
+func spansSeveralMachines(robot observedRobot, others []observedRobot) bool {
 	unconfirmedCount, otherAdapters := 0, map[string]bool{}
 	for _, other := range others {
 		if other.isOnline {
-			return nil
+			return true
 		}
 		if !other.Machine.SharesAdapter(robot.Machine) {
-			if other.mayOverlap(robot) {
-				return nil
-			}
 			if unconfirmedCount++; len(other.Machine.Adapters) > 0 {
 				otherAdapters[fmt.Sprint(other.Machine.Adapters)] = true
 			}
 		}
-		// The machine's present disk keeps its access when an operator revokes a former one.
-		if robot.isOnline || cmp.Or(cmp.Compare(other.lastUseTime, robot.lastUseTime), cmp.Compare(other.CreationTime, robot.CreationTime)) <= 0 {
-			disks = append(disks, other.Robot)
-		}
 	}
 	if unconfirmedCount > maxUnconfirmedDiskCount || len(otherAdapters) > 1 {
-		return nil
+		return true
 	}
-	return disks
+	for index, other := range others {
+		if other.isOtherMachineThan(robot) || slices.ContainsFunc(others[:index], other.isOtherMachineThan) {
+			return true
+		}
+	}
+	return false
+}
+
+// isOtherMachineThan accepts overlapping periods of use if r and other share an adapter, because a machine's disks can alternate.
+func (r observedRobot) isOtherMachineThan(other observedRobot) bool {
+	mayHaveRunConcurrently := r.mayOverlap(other) && !r.Machine.SharesAdapter(other.Machine)
+	return mayHaveRunConcurrently || r.Machine.HardwareIDs.Contradicts(other.Machine.HardwareIDs)
 }
 
 // mayOverlap reports whether each of r and other may have been in use after the other one's first enrollment.
@@ -76,8 +97,9 @@ func (r observedRobot) mayOverlap(other observedRobot) bool {
 	return r.mayHaveBeenUsedAfter(other.CreationTime) && other.mayHaveBeenUsedAfter(r.CreationTime)
 }
 
+// mayHaveBeenUsedAfter takes 0 for an unknown unixTime.
 func (r observedRobot) mayHaveBeenUsedAfter(unixTime int64) bool {
-	return r.isOnline || r.isUseUnknown || r.lastUseTime > unixTime
+	return unixTime == 0 || r.isOnline || r.isUseUnknown || r.lastUseTime > unixTime
 }
 
 func (s *Service) observeRobots(ctx context.Context, robots []metadata.Robot) ([]observedRobot, error) {

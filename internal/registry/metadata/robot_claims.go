@@ -28,7 +28,7 @@ func (r Robot) listClaims() []robotClaim { return append(slices.Clip(r.FormerCla
 // findStoreGeneration returns the highest generation with which r has had the store of other. Equal locations on
 // machines with different hardware IDs are different stores.
 func (r Robot) findStoreGeneration(other Robot) (generation uint32, found bool) {
-	if other.StoreLocation.IsZero() || r.Machine.HardwareID.Contradicts(other.Machine.HardwareID) {
+	if other.StoreLocation.IsZero() || r.Machine.HardwareIDs.Contradicts(other.Machine.HardwareIDs) {
 		return 0, false
 	}
 	for _, claim := range r.listClaims() {
@@ -74,10 +74,16 @@ func (x *identityIndex) assignGenerations(robot *Robot, previous Robot, replaces
 		}
 	}
 
-	// A key that later claims a name or store which no other key has had needs no generation to follow.
+	// A key that later claims a name or store which no other key has had needs no generation to follow, and the current claim
+	// has the highest generations of its own name and store.
 	claims := slices.DeleteFunc(previous.listClaims(), func(claim robotClaim) bool {
-		isCurrent := claim.Site == robot.Site && claim.Name == robot.Name && claim.StoreLocation == robot.StoreLocation
-		return isCurrent || len(x.robots.listClaimants(claim, robot.PublicKey)) == 0
+		if claim.Site == robot.Site && claim.Name == robot.Name {
+			claim.Site, claim.Name = "", ""
+		}
+		if claim.StoreLocation == robot.StoreLocation {
+			claim.StoreLocation = object.Digest{}
+		}
+		return len(x.robots.listClaimants(claim, robot.PublicKey)) == 0
 	})
 	robot.FormerClaims = claims[max(0, len(claims)-maxFormerClaimCount):]
 }
@@ -87,7 +93,7 @@ const SharedNameFact = "name"
 
 // ListSharedFacts names what r and other have in common and one machine's disks may have, for an operator to judge.
 func (r Robot) ListSharedFacts(other Robot) (facts []string) {
-	if r.Machine.HardwareID != 0 && r.Machine.HardwareID == other.Machine.HardwareID {
+	if r.Machine.HardwareIDs.SharesID(other.Machine.HardwareIDs) {
 		facts = append(facts, "hardware ID")
 	}
 	if r.Machine.SharesAdapter(other.Machine) {

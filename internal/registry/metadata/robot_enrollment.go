@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"cmp"
 	"context"
 	"hash/crc32"
 	"slices"
@@ -22,6 +21,9 @@ const (
 	// maxFormerNameCount limits Robot.FormerNames.
 	maxFormerNameCount = 32
 )
+
+// ErrKeyOfOtherMachine refuses the enrollment or renewal of a copy of a disk, whose hardware IDs contradict those of its key.
+var ErrKeyOfOtherMachine = protocol.Errorf(protocol.CodeConflict, "the robot's key is enrolled with another hardware ID")
 
 // enrollment is one attempt to write the record of a key.
 type enrollment struct {
@@ -81,7 +83,7 @@ func (s *RobotStore) listActiveRecordsAtStore(robot Robot) []kv.Record[Robot] {
 	return slices.DeleteFunc(s.identities.listRecordsAtStore(robot), func(record kv.Record[Robot]) bool { return !record.Value.IsActive() })
 }
 
-// beginEnrollment reads the records of the key of e.robot. It fails if that key is revoked.
+// beginEnrollment reads the records of the key of e.robot. It fails if that key is revoked, or is another machine's.
 func (s *RobotStore) beginEnrollment(ctx context.Context, e *enrollment) error {
 	if err := s.SyncRobots(ctx); err != nil {
 		return err
@@ -94,11 +96,13 @@ func (s *RobotStore) beginEnrollment(ctx context.Context, e *enrollment) error {
 	if e.records = records[:min(len(records), maxKeyRecordCount)]; len(records) > 0 {
 		e.previous = records[0]
 	}
-	// A copy of the disk on another machine has the key too, but cannot change which machine the key stands for.
-	if stored := e.previous.Value.Machine; e.robot.Machine.IsZero() || stored.HardwareID.Contradicts(e.robot.Machine.HardwareID) {
+	switch stored, reported := e.previous.Value.Machine, e.robot.Machine; {
+	case stored.HardwareIDs.Contradicts(reported.HardwareIDs):
+		return ErrKeyOfOtherMachine
+	case reported.IsZero():
 		e.robot.Machine = stored
-	} else {
-		e.robot.Machine.HardwareID = cmp.Or(stored.HardwareID, e.robot.Machine.HardwareID)
+	default:
+		e.robot.Machine.HardwareIDs = stored.HardwareIDs.MergeWith(reported.HardwareIDs)
 	}
 	return nil
 }

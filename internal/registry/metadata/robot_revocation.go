@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -12,9 +13,9 @@ import (
 // revocationBatchSize allows a condition on each token and on its robot, beside those on the request, the robot and its name.
 const revocationBatchSize = (kv.MaxTransactionSize - 3) / 2
 
-// RevokeRobot revokes the robot that request names, otherDisks, and the inactive keys that preceded any of them. It revokes
-// the site's tokens once for each robot, so that those which were created afterwards stay valid if it is repeated. After a
-// loss of writes, the name may stand for another robot.
+// RevokeRobot revokes the robot that request names, otherDisks, and the inactive keys that preceded any of them. Any of these
+// disks may hold a token of its last site, so it revokes that site's tokens too, but only once for each key: those that were created
+// afterwards stay valid if it is repeated. After a loss of writes, the name may stand for another robot.
 func (s *RobotStore) RevokeRobot(ctx context.Context, request protocol.RobotRequest, otherDisks ...Robot) ([]protocol.TokenInfo, error) {
 	ctx, err := s.store.Backups.ExcludeRestore(ctx) // A restore writes the tokens after the robots.
 	if err != nil {
@@ -35,29 +36,25 @@ func (s *RobotStore) RevokeRobot(ctx context.Context, request protocol.RobotRequ
 		}
 
 		// With these conditions, no enrollment gives one of the disks a token that the following listing lacks.
-		diskConditions := map[object.Digest]kv.Condition{}
+		diskConditions, diskSites := map[object.Digest]kv.Condition{}, map[object.Digest]string{}
 		for _, disk := range s.listEarlierDisks(robot.Value, otherDisks) {
-			diskConditions[disk.Value.KeyDigest()] = s.robots.IfUnchanged(disk)
+			key := disk.Value.KeyDigest()
+			diskConditions[key], diskSites[key] = s.robots.IfUnchanged(disk), disk.Value.Site
 		}
 		if err := s.store.Tokens.tokenMirror.Sync(ctx); err != nil {
 			return nil, err
 		}
-		allTokens := s.store.Tokens.tokenMirror.List()
-		diskTokens := slices.DeleteFunc(slices.Clone(allTokens), func(token kv.Record[tokenState]) bool {
-			_, isOfDisk := diskConditions[token.Value.RobotKey]
-			return !isOfDisk || token.Value.Info.IsRevoked
-		})
 
-		tokens := slices.Concat(diskTokens, selectTokensToRevoke(allTokens, robot.Value, isNameNew))
+		tokens := selectTokensToRevoke(s.store.Tokens.tokenMirror.List(), robot.Value, diskSites, isNameNew)
 		for ; len(tokens) > revocationBatchSize; tokens = tokens[revocationBatchSize:] {
 			batch := kv.Transaction{If: slices.Clone(transaction.If)}
-			revoked := s.appendRobotRevocations(&batch, tokens[:revocationBatchSize], diskConditions, object.Digest{})
+			revoked := s.appendRobotRevocations(&batch, tokens[:revocationBatchSize], diskConditions)
 			if _, err := s.db.Commit(ctx, batch); err != nil {
 				return nil, err
 			}
 			committed = append(committed, revoked...)
 		}
-		return append(committed, s.appendRobotRevocations(transaction, tokens, diskConditions, robot.Value.KeyDigest())...), nil
+		return append(committed, s.appendRobotRevocations(transaction, tokens, diskConditions)...), nil
 	})
 	if err == nil && result == nil { // The name may be misspelled, so this is no success.
 		err = protocol.Errorf(protocol.CodeNotFound, "robot %q of site %q not found; in case the registry has lost its enrollment, it will be revoked when it returns: "+
@@ -123,14 +120,12 @@ func (x *identityIndex) listInactiveRecords() (records []kv.Record[Robot]) {
 	return records
 }
 
-// appendRobotRevocations adds the revocation of a batch of tokens to transaction. finishedKey is the robot's key in the last
-// batch, and otherwise zero.
+// appendRobotRevocations adds the revocation of a batch of the result of selectTokensToRevoke to transaction.
 func (s *RobotStore) appendRobotRevocations(transaction *kv.Transaction, tokens []kv.Record[tokenState], diskConditions map[object.Digest]kv.Condition,
-	finishedKey object.Digest,
 ) (revoked []protocol.TokenInfo) {
 	for _, token := range tokens {
 		token.Value.Info.IsRevoked = true
-		token.Value.AreSiteTokensRevoked = !finishedKey.IsZero() && token.Value.RobotKey == finishedKey
+		token.Value.AreSiteTokensRevoked = !token.Value.RobotKey.IsZero() // The site tokens precede it.
 		transaction.If = append(transaction.If, s.store.Tokens.tokens.IfUnchanged(token))
 		if condition, isOfDisk := diskConditions[token.Value.RobotKey]; isOfDisk {
 			transaction.If = append(transaction.If, condition)
@@ -144,23 +139,36 @@ func (s *RobotStore) appendRobotRevocations(transaction *kv.Transaction, tokens 
 	return revoked
 }
 
-// selectTokensToRevoke puts the robot's own tokens last, so that an interrupted revocation is completed by a retry.
-// They include retired ones, so that the robot's former sites refuse its certificates too, and those that RevokeToken
-// has revoked without the site's tokens.
-func selectTokensToRevoke(tokens []kv.Record[tokenState], robot Robot, includesSiteTokens bool) []kv.Record[tokenState] {
-	var siteTokens, robotTokens []kv.Record[tokenState]
-	key := robot.KeyDigest()
-	for _, record := range tokens {
-		switch token := record.Value; {
-		case token.RobotKey == key:
-			robotTokens = append(robotTokens, record)
-		case token.RobotKey.IsZero() && token.Info.Site == robot.Site && !token.Info.IsRevoked:
-			siteTokens = append(siteTokens, record)
+// selectTokensToRevoke returns the site tokens, then those of the keys of diskSites, which has the last site of each, and then those
+// of robot, so that a retry completes an interrupted revocation. They include retired ones, so that a key's former sites refuse its
+// certificates too, and those that RevokeToken has revoked without the site's tokens. isNameNew repeats the revocation of robot.
+func selectTokensToRevoke(tokens []kv.Record[tokenState], robot Robot, diskSites map[object.Digest]string, isNameNew bool) []kv.Record[tokenState] {
+	robotKey := robot.KeyDigest()
+	// pendingSites has the last site of each key whose site tokens are still to be revoked.
+	pendingSites := maps.Clone(diskSites)
+	pendingSites[robotKey] = robot.Site
+	for _, token := range tokens {
+		isRepeated := isNameNew && token.Value.RobotKey == robotKey
+		if token.Value.AreSiteTokensRevoked && !isRepeated {
+			delete(pendingSites, token.Value.RobotKey)
 		}
 	}
 
-	if !includesSiteTokens && slices.ContainsFunc(robotTokens, func(token kv.Record[tokenState]) bool { return token.Value.AreSiteTokensRevoked }) {
-		return slices.DeleteFunc(robotTokens, func(token kv.Record[tokenState]) bool { return token.Value.Info.IsRevoked })
+	sites := slices.Collect(maps.Values(pendingSites))
+	var siteTokens, diskTokens, robotTokens []kv.Record[tokenState]
+	for _, record := range tokens {
+		token := record.Value
+		_, isPending := pendingSites[token.RobotKey]
+		_, isOfDisk := diskSites[token.RobotKey]
+		switch {
+		case token.Info.IsRevoked && !isPending:
+		case token.RobotKey == robotKey:
+			robotTokens = append(robotTokens, record)
+		case isOfDisk:
+			diskTokens = append(diskTokens, record)
+		case token.RobotKey.IsZero() && slices.Contains(sites, token.Info.Site):
+			siteTokens = append(siteTokens, record)
+		}
 	}
-	return append(siteTokens, robotTokens...)
+	return slices.Concat(siteTokens, diskTokens, robotTokens)
 }

@@ -49,7 +49,7 @@ type Robot struct {
 	StoreGeneration uint32 `cbor:"14,keyasint,omitempty"`
 	// FormerClaims has the earlier values of getClaim that concern other keys, oldest first.
 	FormerClaims []robotClaim `cbor:"15,keyasint,omitempty"`
-	// Machine is the latest that the robot has reported, but with the first hardware ID. It is zero for an agent of release 3.
+	// Machine is the latest that the robot has reported, but with the first hardware ID of each source. It is zero for an agent of release 3.
 	Machine protocol.Machine `cbor:"16,keyasint,omitzero"`
 	// CreationTime is the Unix time of the key's first enrollment, or 0 if that is unknown.
 	CreationTime int64 `cbor:"17,keyasint,omitempty"`

@@ -78,7 +78,7 @@ func (s *robotSimulation) runStep() []byte {
 	default:
 		request := protocol.EnrollRequest{
 			Robot: fmt.Sprint("robot", s.random.IntN(2)), PublicKey: buildRobotKey(index), StoreLocation: object.Digest{byte(s.random.IntN(4))},
-			IsNewStore: !isEnrolled || s.random.IntN(2) == 0, Machine: protocol.Machine{HardwareID: protocol.HardwareID(index % 3)},
+			IsNewStore: !isEnrolled || s.random.IntN(2) == 0, Machine: protocol.Machine{HardwareIDs: protocol.HardwareIDs{protocol.HardwareID(index % 3)}},
 		}
 		s.certified[index], s.tokens[index], err = s.store.Robots.EnrollRobot(s.Context(), protocol.TokenInfo{Site: fmt.Sprint("site", s.random.IntN(2))}, request)
 	}
@@ -265,7 +265,7 @@ func TestNewStoreSupersedesNoMachineWithAnotherHardwareID(t *testing.T) {
 	t.Parallel()
 	store := newUpgradedStore(t)
 	for index, id := range []protocol.HardwareID{1, 2, 1} {
-		request := protocol.EnrollRequest{Robot: "robot", PublicKey: buildRobotKey(index), StoreLocation: object.Digest{1}, IsNewStore: true, Machine: protocol.Machine{HardwareID: id}}
+		request := protocol.EnrollRequest{Robot: "robot", PublicKey: buildRobotKey(index), StoreLocation: object.Digest{1}, IsNewStore: true, Machine: protocol.Machine{HardwareIDs: protocol.HardwareIDs{id}}}
 		_, _, err := store.Robots.EnrollRobot(t.Context(), protocol.TokenInfo{Site: "depot"}, request)
 		require.NoError(t, err)
 	}
@@ -274,12 +274,51 @@ func TestNewStoreSupersedesNoMachineWithAnotherHardwareID(t *testing.T) {
 	}
 }
 
+func TestNewStoreSupersedesADiskWhoseFirstHardwareIDHasAnotherSource(t *testing.T) {
+	t.Parallel()
+	store := newUpgradedStore(t)
+	enrollRobot := func(keyIndex int, ids protocol.HardwareIDs) error {
+		request := protocol.EnrollRequest{Robot: "robot", PublicKey: buildRobotKey(keyIndex), StoreLocation: object.Digest{1}, IsNewStore: true, Machine: protocol.Machine{HardwareIDs: ids}}
+		_, _, err := store.Robots.EnrollRobot(t.Context(), protocol.TokenInfo{Site: "depot"}, request)
+		return err
+	}
+	require.NoError(t, enrollRobot(0, protocol.HardwareIDs{protocol.HardwareSourceFirmware: 1}))
+	require.NoError(t, enrollRobot(0, protocol.HardwareIDs{protocol.HardwareSourceFile: 2}))
+	records := readRobotRecords(t, store)
+	require.Equal(t, protocol.HardwareIDs{protocol.HardwareSourceFirmware: 1, protocol.HardwareSourceFile: 2}, records[0].Value.Machine.HardwareIDs)
+	require.ErrorIs(t, enrollRobot(0, protocol.HardwareIDs{protocol.HardwareSourceFile: 3}), metadata.ErrKeyOfOtherMachine)
+	require.Equal(t, records, readRobotRecords(t, store))
+
+	require.NoError(t, enrollRobot(1, protocol.HardwareIDs{protocol.HardwareSourceFile: 2}))
+	for _, robot := range listAllRobots(t, store) {
+		require.Equal(t, slices.Equal(robot.PublicKey, buildRobotKey(0)), robot.IsSuperseded, robot.Name)
+	}
+}
+
+func TestChangesOfTheStoreLocationKeepAWipedDiskSuperseded(t *testing.T) {
+	t.Parallel()
+	store := newUpgradedStore(t)
+	enrollRobot := func(keyIndex int, name string, location byte) {
+		request := protocol.EnrollRequest{Robot: name, PublicKey: buildRobotKey(keyIndex), StoreLocation: object.Digest{location}, IsNewStore: location == 1}
+		_, _, err := store.Robots.EnrollRobot(t.Context(), protocol.TokenInfo{Site: "depot"}, request)
+		require.NoError(t, err)
+	}
+	enrollRobot(0, "picker", 1)
+	for location := range byte(20) {
+		enrollRobot(1, "picker", 1+location)
+	}
+	enrollRobot(1, "packer", 30)
+	for _, robot := range listAllRobots(t, store) {
+		require.Equal(t, robot.Name == "packer", robot.IsActive(), robot.Name)
+	}
+}
+
 func TestRecordOfARobotIsSmall(t *testing.T) {
 	t.Parallel()
 	store := newUpgradedStore(t)
 	request := protocol.EnrollRequest{
 		Robot: "picker-0123", PublicKey: buildRobotKey(0), StoreLocation: object.Digest{1}, FollowedTags: []protocol.Reference{{Repository: "robot/app", Tag: "stable"}},
-		Machine: protocol.Machine{HardwareID: protocol.ComputeHardwareID("serial"), Adapters: [][6]byte{{1}, {2}}},
+		Machine: protocol.Machine{HardwareIDs: protocol.HardwareIDs{protocol.ComputeHardwareID("serial")}, Adapters: [][6]byte{{1}, {2}}},
 	}
 	for index := range 20 { // Moves and renames that concern no other key leave nothing behind.
 		request.StoreLocation[1]++

@@ -30,7 +30,7 @@ type tokenState struct {
 	// IsExpiryObserved is set before the first refusal of an expired token, which changes the record's revision and so
 	// rejects the token's delayed transactions. The clock alone decides whether the token is valid.
 	IsExpiryObserved bool `cbor:"10,keyasint,omitempty"`
-	// AreSiteTokensRevoked is set in a robot's token once RevokeRobot has finished.
+	// AreSiteTokensRevoked is set in a robot's token once RevokeRobot has revoked the tokens of its key's last site.
 	AreSiteTokensRevoked bool `cbor:"11,keyasint,omitempty"`
 	// HasDeferredRevocation is set if robots returned a revocation while no other admin token was usable.
 	HasDeferredRevocation bool `cbor:"15,keyasint,omitempty"`

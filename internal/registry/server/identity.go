@@ -45,6 +45,9 @@ func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) 
 		return enrollment, err
 	}
 	robot, token, err := n.Metadata.Robots.EnrollRobot(ctx, protocol.TokenInfo{Site: caller.Site, Repositories: caller.Repositories}, request)
+	if errors.Is(err, metadata.ErrKeyOfOtherMachine) {
+		return protocol.Enrollment{IsKeyOfOtherMachine: true}, nil
+	}
 	if err != nil {
 		return enrollment, err
 	}
@@ -119,6 +122,9 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 	robot.Repositories = leaf.Subject.Organization
 	robot.PatternsVersion, _ = strconv.ParseUint(leaf.Subject.SerialNumber, 10, 64) // It is absent for 0.
 	robot, err = n.Metadata.Robots.ConfirmRobot(ctx, robot, request, isCertified)
+	if errors.Is(err, metadata.ErrKeyOfOtherMachine) {
+		return protocol.Renewal{IsKeyOfOtherMachine: true}, nil
+	}
 	if errors.Is(err, metadata.ErrEnrolledElsewhere) {
 		return protocol.Renewal{IsEnrolledElsewhere: true}, nil
 	}

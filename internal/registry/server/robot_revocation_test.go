@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // runInBothFormats runs test on a new cluster, and on one that lists a node of release 3 and so keeps its format.
@@ -29,7 +30,7 @@ func runInBothFormats(t *testing.T, test func(*testing.T, *servertest.Cluster)) 
 }
 
 func buildMachine(id protocol.HardwareID, adapter byte) protocol.Machine {
-	return protocol.Machine{HardwareID: id, Adapters: [][6]byte{{0, adapter}}}
+	return protocol.Machine{HardwareIDs: protocol.HardwareIDs{id}, Adapters: [][6]byte{{0, adapter}}}
 }
 
 func TestRevocationCoversEarlierDisksUnderAnyNameAndSite(t *testing.T) {
@@ -115,6 +116,33 @@ func TestRevocationCoversADiskWithAnotherSiteAndAdapter(t *testing.T) {
 	t.Parallel()
 	replacement := protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{3}, IsNewStore: true, Machine: buildMachine(1, 2)}
 	require.ErrorContains(t, renewAfterRevokingReplacement(t, servertest.Start(t, 1), replacement), "is revoked")
+}
+
+func TestKnownIssueRevocationMissesADiskWithoutACommonFact(t *testing.T) {
+	t.Parallel()
+	replacement := protocol.EnrollRequest{Robot: "other", StoreLocation: object.Digest{3}, IsNewStore: true, Machine: buildMachine(0, 2)}
+	err := renewAfterRevokingReplacement(t, servertest.Start(t, 1), replacement)
+	testenv.ExpectFailure(t, err != nil, "the earlier disk has renewed its identity")
+}
+
+func TestRevocationCoversTheSiteTokensOfEachDiskOnce(t *testing.T) {
+	t.Parallel()
+	runInBothFormats(t, func(t *testing.T, cluster *servertest.Cluster) {
+		depot, harbor, unrelated := newEnroller(t, cluster, "depot"), newEnroller(t, cluster, "harbor"), newEnroller(t, cluster, "yard")
+		admin, request := cluster.NewClient(cluster.AdminToken), protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{1}, IsNewStore: true}
+		earlier := depot.enrollRobot(generateKey(t), request)
+		harbor.enrollRobot(generateKey(t), request)
+		// This leaves the site token valid, although the earlier disk has no valid token of its own.
+		servertest.CallRoute(t, admin, protocol.RevokeToken, protocol.RevokeTokenRequest{ID: protocol.HashToken(earlier.Token).Hex()[:protocol.TokenIDLength]})
+
+		servertest.CallRoute(t, admin, protocol.RevokeRobot, protocol.RobotRequest{Site: "harbor", Robot: "robot"})
+		require.ErrorContains(t, checkToken(t, cluster, depot.token), "revoked")
+		require.ErrorContains(t, checkToken(t, cluster, harbor.token), "revoked")
+		require.NoError(t, checkToken(t, cluster, unrelated.token))
+
+		newEnroller(t, cluster, "depot")
+		require.Empty(t, servertest.CallRoute(t, admin, protocol.RevokeRobot, protocol.RobotRequest{Site: "harbor", Robot: "robot"}), "the new token stays valid")
+	})
 }
 
 func TestEarlierDiskTakesItsEntryBackAfterAMoveOrRename(t *testing.T) {
