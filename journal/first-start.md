@@ -30,7 +30,31 @@ together with a separate `/var`. Making `/etc/wisp/node` writable would let a no
 - `init --keys-from` writes new permits, but also serves a change of addresses, which is when disks are most likely to be unmounted. Refusing those permits on a machine with any marker of
   the cluster would add a step to every restore, and miss new machines. So the empty cluster forms, and stores that it awaits a restore. It accepts no version until then, or until `start-empty`.
 
+A second check (a model) lost a push in both cases again, by removing the permit's final newline, as templating tools do. The marker was named after the file's hash, and a restore-only
+permit was one with a further line. Only the permit's kind and ID count now, and a truncated file has no permit. That check also found `cluster status` silent about the awaited restore.
+The empty cluster still acknowledges new tokens, because a restore may need a new admin token. They are invalid once the disks return.
+
+**Changed nodes.** `start-empty` takes the nodes from the configuration, which `cluster add` and `remove` do not update on the others. It formed a cluster without an added node.
+It now refuses if any answering node has another list, and prints the nodes that it started. Merging the lists would revive removed nodes, which only the lost metadata could tell.
+It cannot know of an added node that is stopped. That node keeps its data, which is of another history.
+
 **Cost.** Emptying all data directories now needs `wisp registry start-empty`, as does a directory from release 3's `init` that has never been started.
 
 **What remains.** If every node loses its marker and its data, and gets a new copy of its directory from `init`, nothing that the nodes can read
-differs from a new deployment. An example is containers with a read-only configuration, no persistent marker directory and no data volume.
+differs from a new deployment. Examples are containers whose marker is in their own layer while the volume's host mount is missing, and the packaged unit with a read-only `/etc`
+and an empty, writable `/var/lib`. In the latter, the node could write only below `/var/lib`, so every file that it reads equals that of its first start. Any rule that refuses this start
+refuses the first one too, and would add a step to every new deployment with a read-only `/etc`. `StateDirectory` makes the unit depend on a configured mount of `/var`, so a failed mount does not cause it.
+
+## The reproductions of earlier fixes
+
+No earlier script runs `backup confirm` or `start-empty`. An independent tester (a model) found each copy as strict as its original, and ran all but `long-restore-delays-registration`.
+
+| Scripts | Change in the copy |
+|---|---|
+| `long-restore-delays-registration`, `restore-locks-out-replacement-robot`, `restore-readmits-revoked-token`, `restore-with-slow-clock-lowers-sequence`, `returned-robot-marks-fleet-behind`, `rotation-voids-held-revocations` | `backup confirm` after the restore, because a robot waits for a tag |
+| `restore-lowers-sequence` | The same. The original passes too, after a timeout of 45 s for a value that it only logs |
+| `empty-snapshot-hides-revocations` | `start-empty` after it deletes all data directories |
+| `unfinished-restore-accepts-tokens` | Status 403, which means authenticated but held, counts as accepted |
+
+`rebuilt-index-drops-newest-snapshot` needs no copy. In it, `empty-snapshot-hides-revocations`, `restore-readmits-revoked-token` and `rotation-voids-held-revocations`, the revoked push token is also
+suspended, so its refusal proves no revocation. All four also pass with `token confirm --all` after the restore.

@@ -45,6 +45,10 @@ that was off since before a rollback fails the next version at the end, and must
 - An abandoned `force-quorum` of release 1 or 2 no longer affects current nodes while its own nodes run that release. If two or more of them formed its quorum and are
   then upgraded, both epochs can have acknowledged writes, and no rule keeps both. The upgrade steps say to empty those directories.
 - Nodes that release 1 or 2 added and that never started cannot be told from stopped ones. The upgrade steps require a healthy cluster.
+- `keys rotate`, `keys retire`, `cluster add` and `init --keys-from` of releases 1 and 2 fail on a current cluster directory with `cannot unmarshal array`, and change nothing.
+  The message is unclear, but those programs have no version check for `secrets.v1` that could print a better one.
+- A node of release 2 that is started on current data rewrites `gate-state.v1` and starts a generation before it refuses the format, which it reads from the metadata. An earlier refusal needs a file that release 2
+  cannot read. That is possible once release 3 need not read it either, but is not built. The current release then recovered with an intact `fsck` in three of three set-ups. None had a forced quorum or a removed node.
 
 ## The reproductions of earlier fixes
 
@@ -58,4 +62,4 @@ that was off since before a rollback fails the next version at the end, and must
 | `upgrade-revives-abandoned-restore`, `upgrade-revokes-moved-robot` | Release 1, whose data they need | The nodes are stopped and upgraded together |
 | `ended-container-keeps-disk-full` | None | It counted leftover files through the symlinks in `instances`, so it would now always count none. A copy counts them in `instances.v2` |
 
-No check of an adapted script is weaker. The copies have not been reviewed independently.
+An independent tester (a model) found no check of an adapted script weaker. [Other copies](first-start.md#the-reproductions-of-earlier-fixes) add the new steps of a restore.

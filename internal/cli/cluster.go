@@ -93,10 +93,13 @@ func formatClusterStatus(status protocol.ClusterStatus) [][]any {
 		rows = append(rows, []any{node.Name, node.Endpoint, node.State, node.TrustNumber, cmp.Or(node.Metadata.Checksum, "-"), describeNode(node)})
 	}
 	rows = append(rows, nil, []any{"Cluster:", status.ClusterID}, []any{"Quorum:", status.HasQuorum})
-	if status.IsRestoring {
+	switch {
+	case status.IsRestoring:
 		rows = append(rows, []any{"Restore:", "unfinished, so writes are refused"})
-	} else if status.IsRestoreHeld {
+	case status.IsRestoreHeld:
 		rows = append(rows, []any{"Restore:", protocol.RestoreHoldReason})
+	case status.IsRestoreAwaited:
+		rows = append(rows, []any{"Restore:", protocol.RestoreAwaitedReason})
 	}
 	if status.OutdatedRobot != "" {
 		rows = append(rows, []any{"Removed nodes:", describeRevocation(protocol.NodeRevocation{HasOwnKeyOnly: true, OutdatedRobot: status.OutdatedRobot})})

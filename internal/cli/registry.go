@@ -124,10 +124,11 @@ func newStartEmptyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := server.StartEmpty(command.Context(), config); err != nil {
+		nodeNames, err := server.StartEmpty(command.Context(), config)
+		if err != nil {
 			return err
 		}
-		return printResult(command, nil, []any{"The nodes serve an empty registry."})
+		return printResult(command, nil, []any{"These nodes serve an empty registry: " + strings.Join(nodeNames, ", ")})
 	}
 	return command
 }

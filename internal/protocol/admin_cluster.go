@@ -118,6 +118,8 @@ type ClusterStatus struct {
 	IsRestoring bool `cbor:"19,keyasint,omitempty" json:"is_restoring,omitempty"`
 	// IsRestoreHeld is set from the start of a restore until ConfirmRestore.
 	IsRestoreHeld bool `cbor:"50,keyasint,omitempty" json:"is_restore_held,omitempty"`
+	// IsRestoreAwaited is set while RestoreAwaitedReason applies.
+	IsRestoreAwaited bool `cbor:"51,keyasint,omitempty" json:"is_restore_awaited,omitempty"`
 	// AwaitedRobot is SITE/NAME of a robot from before the latest restore or forced quorum that has not reported since,
 	// or else, in such a cluster, one of NodeStatus.RobotsWithUnprovenKeys.
 	AwaitedRobot string `cbor:"41,keyasint,omitempty" json:"-"`

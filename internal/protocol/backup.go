@@ -20,6 +20,10 @@ var (
 	ConfirmTokens = NewRoute[ConfirmTokensRequest, []TokenInfo]("tokens/confirm", ScopeAdmin).WithRequestLimit(MaxDigestListSize)
 )
 
+// RestoreAwaitedReason states why an empty cluster from "wisp registry init --keys-from" accepts no version.
+const RestoreAwaitedReason = `the nodes have the keys of an earlier cluster, but started with empty data directories: ` +
+	`restart them with their disks mounted, run "wisp backup restore", or run "wisp registry start-empty" on a node to begin anew`
+
 // RestoreHoldReason states why robots and pull tokens get no tag or download between a restore and ConfirmRestore.
 const RestoreHoldReason = `the registry was restored, and releases nothing until an admin runs "wisp backup confirm"`
 

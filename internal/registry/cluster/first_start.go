@@ -7,6 +7,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -16,6 +17,8 @@ import (
 
 // formerMemberLogError is the memberState.LogError of an empty disk without consent. Release 3 also starts no history beside it.
 const formerMemberLogError = "its data directory is empty, but this is not its first start"
+
+const changedNodesRemedy = `if nodes were added or removed, create new node directories with "wisp registry init --keys-from"`
 
 // ErrEmptyDirectories is the result of GetWaitReason while only AllowEmptyStart can start the cluster.
 var ErrEmptyDirectories = protocol.Errorf(protocol.CodeUnavailable, "every node has an empty data directory, but this is not their first start: "+
@@ -35,7 +38,7 @@ func checkFirstStart(states []memberState) (err error) {
 	return err
 }
 
-// AllowEmptyStart lets the nodes start one new history. It fails unless all of them report an empty disk.
+// AllowEmptyStart lets the nodes start one new history. It fails unless all of them report an empty disk and the same nodes.
 func (m *Member) AllowEmptyStart(ctx context.Context) error {
 	states := m.queryStatesUntil(ctx, includesServingNode)
 	if err := checkEmptyStart(metadata.ListNodeNames(m.ListNodes()), states); err != nil {
@@ -57,10 +60,23 @@ func checkEmptyStart(nodeNames []string, states []memberState) error {
 				state.Node.Name, state.LogError)
 		}
 	}
+
+	// On an empty disk the list is that of the configuration, which "wisp cluster add" and "remove" do not update on the other nodes.
+	expected := formatSortedNames(nodeNames)
+	for _, state := range states {
+		if listed := formatSortedNames(metadata.ListNodeNames(state.Nodes)); listed != expected {
+			return protocol.Errorf(protocol.CodeConflict, "this node's configuration lists %s, but that of node %s lists %s: %s", expected, state.Node.Name, listed, changedNodesRemedy)
+		}
+	}
 	if absent, _ := classifyNodes(nodeNames, states); len(absent) > 0 {
-		return protocol.Errorf(protocol.CodeConflict, "no answer from %s: an empty start needs all nodes, because any may have the data", strings.Join(absent, ", "))
+		return protocol.Errorf(protocol.CodeConflict, "no answer from %s: an empty start needs all nodes, because any may have the data; %s",
+			strings.Join(absent, ", "), changedNodesRemedy)
 	}
 	return nil
+}
+
+func formatSortedNames(names []string) string {
+	return strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ", ")
 }
 
 func (m *Member) consentToEmptyStart(context.Context, protocol.Empty) (memberState, error) {

@@ -16,8 +16,7 @@ import (
 // awaitedKey is in the restore table. It has no effect once holdKey exists.
 const awaitedKey = "awaited"
 
-var errRestoreAwaited = protocol.Errorf(protocol.CodeConflict, `the nodes have the keys of an earlier cluster, but started with empty data directories: `+
-	`restart them with their disks mounted, run "wisp backup restore", or run "wisp registry start-empty" on a node to begin anew`)
+var errRestoreAwaited = protocol.Errorf(protocol.CodeConflict, "%s", protocol.RestoreAwaitedReason)
 
 // AwaitRestoreIfEmpty makes a cluster that has recorded no node refuse versions until a restore begins.
 func (s *BackupStore) AwaitRestoreIfEmpty(ctx context.Context) error {
@@ -33,11 +32,17 @@ func (s *BackupStore) AwaitRestoreIfEmpty(ctx context.Context) error {
 
 // StopAwaitingRestore undoes AwaitRestoreIfEmpty, and reports whether a restore was awaited.
 func (s *BackupStore) StopAwaitingRestore(ctx context.Context) (wasAwaited bool, err error) {
-	if err := s.restoreMirror.Sync(ctx); err != nil || !s.isRestoreAwaitedInCache() {
+	if isAwaited, err := s.IsRestoreAwaited(ctx); err != nil || !isAwaited {
 		return false, err
 	}
 	_, err = s.db.Commit(ctx, kv.Transaction{Then: []kv.Operation{s.restores.Delete(awaitedKey)}})
 	return true, err
+}
+
+// IsRestoreAwaited reports, by a linearizable read, whether AwaitRestoreIfEmpty is in effect.
+func (s *BackupStore) IsRestoreAwaited(ctx context.Context) (bool, error) {
+	err := s.restoreMirror.Sync(ctx)
+	return s.isRestoreAwaitedInCache(), err
 }
 
 func (s *BackupStore) isRestoreAwaitedInCache() bool {
@@ -53,7 +58,7 @@ func (s *BackupStore) refuseWhileRestoreIsAwaited(ctx context.Context, transacti
 	if !storesContent || !s.isRestoreAwaitedInCache() {
 		return nil
 	}
-	if err := s.restoreMirror.Sync(ctx); err != nil || !s.isRestoreAwaitedInCache() {
+	if isAwaited, err := s.IsRestoreAwaited(ctx); err != nil || !isAwaited {
 		return err
 	}
 	return errRestoreAwaited

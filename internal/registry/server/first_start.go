@@ -12,8 +12,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,23 +22,35 @@ import (
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 const (
 	permitFileName    = "first-start-permit"
-	restoreOnlyLine   = "It is for a restore only.\n"
+	ordinaryPermit    = "Permit"
+	restoreOnlyPermit = "Restore-only permit"
 	emptyStartTimeout = 2 * time.Minute
 )
 
-var startEmpty = protocol.NewRoute[protocol.Empty, protocol.Empty]("members/start-empty", protocol.ScopeNode)
+// permitPattern matches the kind and the ID of a permit. The other bytes do not count, because deployment tools change
+// white space and add comments. The ID is last, so a truncated file has no permit.
+var permitPattern = regexp.MustCompile(`\b(` + ordinaryPermit + `|` + restoreOnlyPermit + `) ([A-Z2-7]{26,})\.`)
+
+// emptyStartResult names the nodes of the new cluster.
+type emptyStartResult struct {
+	NodeNames []string `cbor:"1,keyasint"`
+}
+
+var startEmpty = protocol.NewRoute[protocol.Empty, emptyStartResult]("members/start-empty", protocol.ScopeNode)
 
 // writePermits gives a new permit to each of nodes. With isForRestore, the cluster that they form awaits a restore.
 func (d ClusterDirectory) writePermits(nodes []NodeAddress, isForRestore bool) error {
+	kind := ordinaryPermit
+	if isForRestore {
+		kind = restoreOnlyPermit
+	}
 	for _, node := range nodes {
-		content := fmt.Sprintf("Node %s may form a new cluster once. Permit %s\n", node.Name, rand.Text())
-		if isForRestore {
-			content += restoreOnlyLine
-		}
+		content := fmt.Sprintf("Node %s may form a new cluster once. %s %s.\n", node.Name, kind, rand.Text())
 		if err := durable.WriteFile(filepath.Join(filepath.Dir(d.ConfigPath(node.Name)), permitFileName), []byte(content), 0o644); err != nil {
 			return err
 		}
@@ -57,12 +69,13 @@ type permit struct {
 
 func (n *Node) readPermit() (result permit) {
 	content, err := os.ReadFile(filepath.Join(n.config.directory, permitFileName))
-	if err != nil {
+	match := permitPattern.FindSubmatch(content)
+	if err != nil || match == nil {
 		return result
 	}
-	result.isForRestore = strings.Contains(string(content), restoreOnlyLine)
+	result.isForRestore = string(match[1]) == restoreOnlyPermit
 
-	name := fmt.Sprintf("first-start-%.16s.used", object.ComputeDigest(content).Hex())
+	name := fmt.Sprintf("first-start-%.16s.used", object.ComputeDigest(match[2]).Hex())
 	configured, defaults := n.listMarkerDirectories()
 	if result.markerPaths = listWritablePaths(configured, name); len(result.markerPaths) == 0 {
 		result.markerPaths = listWritablePaths(defaults, name)
@@ -143,8 +156,13 @@ func (n *Node) writeMarkers() error {
 	return nil
 }
 
-// startEmpty returns once this node serves.
-func (n *Node) startEmpty(ctx context.Context, _ protocol.Empty) (protocol.Empty, error) {
+func (n *Node) startEmpty(ctx context.Context, _ protocol.Empty) (emptyStartResult, error) {
+	err := n.formEmptyCluster(ctx)
+	return emptyStartResult{NodeNames: slices.Sorted(slices.Values(metadata.ListNodeNames(n.member.ListNodes())))}, err
+}
+
+// formEmptyCluster returns once this node serves.
+func (n *Node) formEmptyCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, emptyStartTimeout)
 	defer cancel()
 	var wasAwaited bool
@@ -153,23 +171,24 @@ func (n *Node) startEmpty(ctx context.Context, _ protocol.Empty) (protocol.Empty
 		return err
 	}
 	if n.useServices(ctx, stopAwaitingRestore) == nil && wasAwaited {
-		return protocol.Empty{}, nil
+		return nil
 	}
 	if err := n.member.AllowEmptyStart(ctx); err != nil {
-		return protocol.Empty{}, err
+		return err
 	}
 	for n.useServices(ctx, stopAwaitingRestore) != nil {
 		if notify.Sleep(ctx, overridePollInterval) != nil {
-			return protocol.Empty{}, protocol.Errorf(protocol.CodeUnavailable, "no cluster has formed within %s: %s", emptyStartTimeout, n.getWaitReason())
+			return protocol.Errorf(protocol.CodeUnavailable, "no cluster has formed within %s: %s", emptyStartTimeout, n.getWaitReason())
 		}
 	}
-	return protocol.Empty{}, nil
+	return nil
 }
 
 // StartEmpty lets the running nodes of the cluster of config form a new, empty one, and waits until the node of config serves.
-func StartEmpty(ctx context.Context, config Config) error {
-	if _, err := callOwnNode(ctx, config, startEmpty); err != nil {
-		return fmt.Errorf("start node %s with an empty data directory: %w", config.Name, err)
+func StartEmpty(ctx context.Context, config Config) (nodeNames []string, err error) {
+	result, err := callOwnNode(ctx, config, startEmpty)
+	if err != nil {
+		return nil, fmt.Errorf("start node %s with an empty data directory: %w", config.Name, err)
 	}
-	return nil
+	return result.NodeNames, nil
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -50,6 +51,10 @@ func launchWaitingNodes(t *testing.T, cluster *servertest.Cluster, nodeCount int
 // requireRefusalOfEmptyStart starts all nodes, and stops them once each has told a client why it does not serve.
 func requireRefusalOfEmptyStart(t *testing.T, cluster *servertest.Cluster) {
 	defer launchWaitingNodes(t, cluster, len(cluster.Nodes))()
+	waitForEmptyStartRefusals(t, cluster)
+}
+
+func waitForEmptyStartRefusals(t *testing.T, cluster *servertest.Cluster) {
 	tlsConfig := transport.NewTLSConfig()
 	tlsConfig.RootCAs = cluster.Roots
 	roundTripper := transport.NewTransport(tlsConfig)
@@ -69,6 +74,13 @@ func removeNodeFiles(t *testing.T, cluster *servertest.Cluster, index int, patte
 	require.NoError(t, os.Remove(paths[0]))
 }
 
+func editPermit(t *testing.T, configPath string, edit func(string) string) {
+	path := filepath.Join(filepath.Dir(configPath), "first-start-permit")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, []byte(edit(string(content))), 0o644))
+}
+
 func TestFormerMembersFormNoNewCluster(t *testing.T) {
 	t.Parallel()
 	changes := map[string]func(t *testing.T, cluster *servertest.Cluster, index int){
@@ -76,6 +88,12 @@ func TestFormerMembersFormNoNewCluster(t *testing.T) {
 		"directories of release 3": func(t *testing.T, cluster *servertest.Cluster, index int) {
 			removeNodeFiles(t, cluster, index, "first-start-*.used")
 			removeNodeFiles(t, cluster, index, "first-start-permit")
+		},
+		"permits that a deployment has reformatted": func(t *testing.T, cluster *servertest.Cluster, index int) {
+			editPermit(t, cluster.Directory.ConfigPath(cluster.Configs[index].Name), func(text string) string { return "# Managed\r\n" + strings.TrimSpace(text) })
+		},
+		"truncated permits": func(t *testing.T, cluster *servertest.Cluster, index int) {
+			editPermit(t, cluster.Directory.ConfigPath(cluster.Configs[index].Name), func(text string) string { return text[:len(text)-3] })
 		},
 		"new copies of all directories but the last": func(t *testing.T, cluster *servertest.Cluster, index int) {
 			if index < len(cluster.Nodes)-1 {
@@ -120,7 +138,8 @@ func TestEmptyStartNeedsAllNodesWithoutMetadata(t *testing.T) {
 	cluster := servertest.Start(t, 3)
 	requireFailure := func(expected string) {
 		require.EventuallyWithT(t, func(collector *assert.CollectT) {
-			require.ErrorContains(collector, server.StartEmpty(t.Context(), cluster.Configs[0]), expected)
+			_, err := server.StartEmpty(t.Context(), cluster.Configs[0])
+			require.ErrorContains(collector, err, expected)
 		}, time.Minute, 10*time.Millisecond)
 	}
 	requireFailure("has metadata")
@@ -133,6 +152,23 @@ func TestEmptyStartNeedsAllNodesWithoutMetadata(t *testing.T) {
 	cluster.DataDirectories[2] = mounted[2]
 	launchWaitingNodes(t, cluster, 3)
 	requireFailure("node node3 has metadata")
+}
+
+func TestEmptyStartIsRefusedIfTheConfigurationsListDifferentNodes(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 5)
+	replaceDataDirectories(t, cluster)
+	for index := range 3 { // As if "wisp cluster add" had added the others.
+		cluster.Configs[index].Nodes = cluster.Configs[index].Nodes[:3]
+	}
+	launchWaitingNodes(t, cluster, 5)
+	waitForEmptyStartRefusals(t, cluster)
+
+	for _, index := range []int{0, 4} {
+		_, err := server.StartEmpty(t.Context(), cluster.Configs[index])
+		require.ErrorContains(t, err, "configuration lists")
+		require.ErrorContains(t, err, "--keys-from")
+	}
 }
 
 func TestMarkerIsNeverInsideTheDataDirectory(t *testing.T) {
@@ -166,11 +202,14 @@ func TestMovedNodesWithoutTheirDisksAcceptNoVersion(t *testing.T) {
 	mounted, moved := replaceDataDirectories(t, cluster), server.ClusterDirectory(t.TempDir())
 	require.NoError(t, moved.InitializeFrom(cluster.Directory, cluster.Configs[0].Nodes, nil))
 	for index, previous := range cluster.Configs {
+		editPermit(t, moved.ConfigPath(previous.Name), strings.TrimSpace)
 		config, err := server.LoadConfig(moved.ConfigPath(previous.Name))
 		require.NoError(t, err)
 		config.MarkerDirectories = previous.MarkerDirectories
 		cluster.Configs[index] = config
 	}
+	tokenFile, err := os.ReadFile(moved.AdminTokenPath())
+	require.NoError(t, err)
 	commitVersion := func(index int) error {
 		commit := metadata.VersionCommit{RequestID: protocol.GenerateRequestID(), Repository: "app", Content: []byte{1}}
 		_, err := cluster.Nodes[index].Metadata.Versions.CommitVersion(t.Context(), commit)
@@ -181,8 +220,16 @@ func TestMovedNodesWithoutTheirDisksAcceptNoVersion(t *testing.T) {
 	for index := range cluster.Nodes {
 		require.ErrorContains(t, commitVersion(index), "disks mounted")
 	}
-	require.NoError(t, server.StartEmpty(t.Context(), cluster.Configs[0]))
+	isRestoreAwaited := func() bool {
+		admin := cluster.NewClient(strings.TrimSpace(string(tokenFile)))
+		return servertest.CallRoute(t, admin, protocol.GetClusterStatus, protocol.Empty{}).IsRestoreAwaited
+	}
+	require.True(t, isRestoreAwaited())
+	nodeNames, err := server.StartEmpty(t.Context(), cluster.Configs[0])
+	require.NoError(t, err)
+	require.Equal(t, []string{"node1", "node2", "node3"}, nodeNames)
 	require.NoError(t, commitVersion(1))
+	require.False(t, isRestoreAwaited())
 
 	replaceDataDirectories(t, cluster)
 	cluster.DataDirectories = mounted

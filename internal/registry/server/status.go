@@ -131,6 +131,9 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 	if status.IsRestoreHeld, err = n.Metadata.Backups.IsHeld(ctx); err != nil {
 		return status, err
 	}
+	if status.IsRestoreAwaited, err = n.Metadata.Backups.IsRestoreAwaited(ctx); err != nil {
+		return status, err
+	}
 	if status.AwaitedRobot, err = n.fleet.FindAwaitedRobot(ctx, status.Nodes); err != nil {
 		return status, err
 	}

@@ -119,7 +119,8 @@ func (c *Cluster) StartEmpty() {
 	}
 	waitUntilServing := c.LaunchNodes(indexes...)
 	require.EventuallyWithT(c.t, func(t *assert.CollectT) { // It fails until all nodes listen.
-		require.NoError(t, server.StartEmpty(c.t.Context(), c.Configs[0]))
+		_, err := server.StartEmpty(c.t.Context(), c.Configs[0])
+		require.NoError(t, err)
 	}, startTimeout, 10*time.Millisecond)
 	waitUntilServing()
 }
