@@ -50,15 +50,12 @@ func (m *Member) GetMinKeyNumber(name string) int {
 	return max(listed.KeyNumber, state.MinKeyNumbers[name])
 }
 
-// SetRevokedKeyNumbers records the key numbers of all removed and replaced nodes, also of those that this member has never known.
-func (m *Member) SetRevokedKeyNumbers(numbers []int) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+// addRevokedKeyNumbers needs m.mutex. The caller saves the state if isChanged.
+func (m *Member) addRevokedKeyNumbers(numbers []int) (isChanged bool) {
 	merged := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.stored.RevokedKeyNumbers, numbers))))
-	if len(merged) > len(m.stored.RevokedKeyNumbers) {
-		m.stored.RevokedKeyNumbers = merged
-		m.saveState()
-	}
+	isChanged = len(merged) > len(m.stored.RevokedKeyNumbers)
+	m.stored.RevokedKeyNumbers = merged
+	return isChanged
 }
 
 // raiseMinKeyNumbers takes a list from this member's own metadata. It needs m.mutex.

@@ -12,11 +12,12 @@ import (
 func (m *Member) ListNodes() []metadata.Node { return slices.Clone(m.publishedState.Load().Nodes) }
 
 // SetNodes records the current nodes of the cluster. Only the started ones are admitted, and a recovery waits for them.
-func (m *Member) SetNodes(nodes []metadata.Node) {
+// revokedKeyNumbers are those of all removed and replaced nodes, also of ones that this member has never known.
+func (m *Member) SetNodes(nodes []metadata.Node, revokedKeyNumbers ...int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.hasNodeSource = true
-	m.storeNodes(nodes)
+	m.storeNodes(nodes, revokedKeyNumbers...)
 }
 
 func selectStartedNodes(nodes []metadata.Node) []metadata.Node {
@@ -24,11 +25,12 @@ func selectStartedNodes(nodes []metadata.Node) []metadata.Node {
 }
 
 // storeNodes records the current list, so each known node that it lacks was removed. It needs m.mutex.
-func (m *Member) storeNodes(nodes []metadata.Node) {
+func (m *Member) storeNodes(nodes []metadata.Node, revokedKeyNumbers ...int) {
 	m.raiseMinKeyNumbers(nodes)
+	hasNewRevocation := m.addRevokedKeyNumbers(revokedKeyNumbers)
 	started := selectStartedNodes(nodes)
 	unstartedNames := selectUnlistedNames(started, metadata.ListNodeNames(nodes))
-	if !slices.Equal(started, m.stored.Nodes) || !slices.Equal(unstartedNames, m.stored.OmittedNames) {
+	if hasNewRevocation || !slices.Equal(started, m.stored.Nodes) || !slices.Equal(unstartedNames, m.stored.OmittedNames) {
 		m.stored.RemovedNames = selectUnlistedNames(nodes, metadata.ListNodeNames(m.stored.Nodes), m.stored.OmittedNames, m.stored.RemovedNames)
 		m.stored.Nodes, m.stored.OmittedNames = started, unstartedNames
 		m.saveState()

@@ -3,9 +3,11 @@ package metadata
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
@@ -119,15 +121,34 @@ func (s *NodeStore) listRevokedNumbers() (numbers []int, revision int64) {
 	return numbers, revision
 }
 
-// FollowRevokedNumbers calls apply with the revoked key numbers, now and after each change, until the store closes.
-func (s *NodeStore) FollowRevokedNumbers(apply func([]int)) {
+// mirrorAlignmentTimeout bounds the wait of one mirror for another, whose watch may have failed.
+const mirrorAlignmentTimeout = 250 * time.Millisecond
+
+// FollowMembership calls apply with the nodes and the revoked key numbers, now and after each change, until the store closes.
+// A removal changes both in one transaction, and normally causes one call.
+func (s *NodeStore) FollowMembership(ctx context.Context, apply func(nodes []Node, revokedNumbers []int)) error {
+	mirror, err := kv.NewMirror(ctx, s.nodes)
+	if err != nil {
+		return err
+	}
 	s.db.StartTask(func(ctx context.Context) {
-		_ = s.formerKeyMirror.WaitUntil(ctx, func() bool { // The only error is that of ctx.
+		for ctx.Err() == nil {
+			nodesChanged, keysChanged := mirror.Changed(), s.formerKeyMirror.Changed()
+			revision := max(mirror.Revision(), s.formerKeyMirror.Revision())
+			alignment, cancel := context.WithTimeout(ctx, mirrorAlignmentTimeout)
+			_ = errors.Join(mirror.WaitForRevision(alignment, revision), s.formerKeyMirror.WaitForRevision(alignment, revision)) // The late mirror causes another call.
+			cancel()
+
 			numbers, _ := s.listRevokedNumbers()
-			apply(numbers)
-			return false
-		})
+			apply(listMirroredNodes(mirror), numbers)
+			select {
+			case <-nodesChanged:
+			case <-keysChanged:
+			case <-ctx.Done():
+			}
+		}
 	})
+	return nil
 }
 
 // recoverRevokedKeys repeats the revocations of a verified list from before a loss of writes.

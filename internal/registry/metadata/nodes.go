@@ -140,13 +140,16 @@ func (s *NodeStore) FollowNodes(ctx context.Context, apply func([]Node)) error {
 	}
 	s.db.StartTask(func(ctx context.Context) {
 		_ = mirror.WaitUntil(ctx, func() bool { // The only error is that of ctx.
-			var nodes []Node
-			for _, record := range mirror.List() {
-				nodes = append(nodes, record.Value)
-			}
-			apply(nodes)
+			apply(listMirroredNodes(mirror))
 			return false
 		})
 	})
 	return nil
+}
+
+func listMirroredNodes(mirror *kv.Mirror[Node]) (nodes []Node) {
+	for _, record := range mirror.List() {
+		nodes = append(nodes, record.Value)
+	}
+	return nodes
 }

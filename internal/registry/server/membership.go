@@ -34,10 +34,9 @@ func (n *Node) registerNode(ctx context.Context) error {
 	}
 	n.deferStop(n.pollAddedNodes())
 
-	n.Metadata.Nodes.FollowRevokedNumbers(n.member.SetRevokedKeyNumbers)
-	return n.Metadata.Nodes.FollowNodes(ctx, func(nodes []metadata.Node) {
+	return n.Metadata.Nodes.FollowMembership(ctx, func(nodes []metadata.Node, revokedNumbers []int) {
 		n.nodes.Store(&nodes)
-		n.member.SetNodes(nodes)
+		n.member.SetNodes(nodes, revokedNumbers...)
 	})
 }
 
