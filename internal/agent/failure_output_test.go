@@ -27,7 +27,9 @@ func (s *testSite) requireFailedWait(arguments ...string) failedWaitResult {
 
 func TestFailedRolloutWaitPrintsJSON(t *testing.T) {
 	s := startSite(t)
-	require.Contains(t, s.requireFailedWait(followedTag).Error, "not found")
+	output, err := s.runCommand(s.cluster.Nodes[0].Endpoint, s.cluster.AdminToken, "rollout", "wait", "--json", followedTag)
+	require.ErrorContains(t, err, "not found")
+	require.Empty(t, output, "an object without a status")
 
 	s.pushImage(followedTag, fileSizes{"broken": 100})
 	require.Contains(t, s.requireFailedWait(followedTag, "--timeout", "1s").Error, "timeout of 1s")

@@ -102,11 +102,13 @@ func waitForRollout(command *cobra.Command, tag protocol.Reference, goal rollout
 	}
 }
 
-// printRolloutFailure prints status, which may be nil, and the message of failure. It prints nothing without --json.
+// printRolloutFailure prints status and the message of failure. It prints nothing without --json, or if status is nil,
+// so that every output has the fields of a status.
 func printRolloutFailure(command *cobra.Command, status *protocol.RolloutStatus, failure error) error {
-	if status != nil {
-		status.Behind = replaceNil(status.Behind)
+	if status == nil {
+		return nil
 	}
+	status.Behind = replaceNil(status.Behind)
 	return printResult(command, struct {
 		*protocol.RolloutStatus
 		Error string `json:"error"`

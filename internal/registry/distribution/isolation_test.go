@@ -27,7 +27,8 @@ import (
 
 // routesWithoutDigest take no digest. A session passes its bases to the handler of "plan", and answers no other digest.
 var routesWithoutDigest = []string{
-	"ping", "node/readiness", "identity/renew", "enroll", "session", "lease/check", "standby", "trust", "trust/chain", "tags/list", "images/list", "fleet/status",
+	"ping", "node/readiness", "identity/renew", "enroll", "session", "lease/check", "standby", "trust", "trust/chain", "trust/return",
+	"trust/revoked-nodes", "tags/list", "images/list", "fleet/status",
 }
 
 // TestLimitedTokenCannotTellHiddenContentFromAbsentContent sends the same requests, which name content of other/app by
@@ -208,6 +209,7 @@ func (p *prober) probeReferenceRoutes() {
 	for _, repository := range []string{"acme/app", "other/app"} {
 		named := protocol.Reference{Repository: repository, Digest: p.version}
 		probeRoute(p, protocol.Resolve, named)
+		probeRoute(p, protocol.FindWithdrawals, protocol.WithdrawalQuery{Tag: protocol.Reference{Repository: named.Repository, Tag: "own"}, Versions: []object.Digest{p.version}})
 		probeRoute(p, protocol.GetTagHistory, named)
 		probeRoute(p, protocol.DescribeTagHistory, named)
 		probeRoute(p, protocol.GetRolloutStatus, named)

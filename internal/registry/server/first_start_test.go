@@ -18,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
@@ -235,4 +236,17 @@ func TestMovedNodesWithoutTheirDisksAcceptNoVersion(t *testing.T) {
 	cluster.DataDirectories = mounted
 	cluster.StartStoppedNodes()
 	require.NoError(t, commitVersion(2))
+}
+
+func TestKnownIssueNodeWithoutItsDataAndMarkerFormsANewCluster(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	replaceDataDirectories(t, cluster)
+	removeNodeFiles(t, cluster, 0, "first-start-*.used")
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var err error
+	cluster.Nodes[0], err = server.Start(ctx, cluster.Configs[0], cluster.DataDirectories[0], slog.New(slog.DiscardHandler))
+	testenv.ExpectFailure(t, err != nil, "the node serves an empty cluster")
 }
