@@ -201,7 +201,11 @@ func (f *writeFixture) reserveNode() protocol.AddNodeRequest {
 		return placeholder.Listener.Addr().String()
 	}
 	request := protocol.AddNodeRequest{Name: f.getName(), Address: reserveAddress(), RaftAddress: reserveAddress()}
-	request.KeyNumber = getClusterStatus(f.t, f.Cluster).MaxKeyNumber + 1
+	require.Eventually(f.t, func() bool { // A status has the number only with a quorum, which a slow node may fail to confirm.
+		status := getClusterStatus(f.t, f.Cluster)
+		request.KeyNumber = status.MaxKeyNumber + 1
+		return status.HasQuorum
+	}, time.Minute, 10*time.Millisecond)
 	f.t.Cleanup(func() {
 		require.NoError(f.t, f.Nodes[0].Metadata.Nodes.UpdateNodes(context.Background(), func(nodes []metadata.Node) ([]metadata.Node, error) {
 			return slices.DeleteFunc(nodes, func(node metadata.Node) bool { return node.Name == request.Name }), nil
