@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -106,4 +108,26 @@ func TestSessionOfASupersededLeaderEnds(t *testing.T) {
 	}()
 	f.addRobot("leader")
 	require.True(t, protocol.HasCode(<-result, protocol.CodeUnauthenticated))
+}
+
+func TestWipeAndRevocationWorkInTheFormatOfRelease3(t *testing.T) {
+	t.Parallel()
+	f := openTestFleet(t, metadatatest.NewStore(t), "node")
+	f.addRobot("picker")
+	present := f.addRobot("picker")
+	records, _, err := kv.NewTable[metadata.Robot](f.store.KV, "robots").List(t.Context(), "depot/")
+	require.NoError(t, err)
+	require.Len(t, records, 2, "release 3 stores robots under their sites and names")
+
+	f.openSession(present, 1).HandleMessage(buildReport(buildState(1), present))
+	f.flushReports()
+	observed, err := f.observeRobots(t.Context(), f.store.Robots.ListRobots("depot"))
+	require.NoError(t, err)
+	for _, robot := range observed {
+		require.Equal(t, robot.KeyID == present.getKeyID(), robot.isOnline, robot.Name)
+	}
+
+	revoked, err := f.revokeRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "picker"})
+	require.NoError(t, err)
+	require.Len(t, revoked, 2)
 }
