@@ -63,7 +63,7 @@ An independent tester (a model) found these.
 | A copy of a release 3 disk shared its original's entry | Its disk had no ID to compare, and the registry discarded the contradicting one without saying so | The registry refuses the request and writes nothing, and the agent takes a new key. Whichever copy reports first keeps the entry |
 | After `--hardware-id-file` was set, a wipe gave a second entry | The agent compared IDs by source, but sent none | Both use `protocol.HardwareIDs` |
 | A revocation locked out another machine, or the present disk | Overlap was tested only against the named key, and disks were ordered by last use, which a thief decides | The rule above. Ordering by first enrollment alone was rejected: the older disk may be the present one |
-| Reboots and a rename listed a wiped disk again | The location had the boot ID despite a hardware ID, and each boot added a claim that only repeated the current name | The ID replaces the boot ID, and such a claim is dropped |
+| Reboots and a rename listed a wiped disk again | The location had the boot ID despite a hardware ID, and each boot added a claim that only repeated the current name | Such a claim is dropped. Replacing the boot ID by the hardware ID was reverted: robots of a series with one ID then unlisted each other, and `rollout wait` succeeded without one. A stale entry is the safer error |
 
 ## What is inherent
 

@@ -107,6 +107,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 		return nil, err
 	}
 	if enrolled != nil {
+		recordSiteName(config.DataDirectory, enrolled.Enrollment.Site)
 		err = r.joinSite(config, enrolled, objects)
 	} else {
 		err = r.connectDirectly(ctx, config)

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -86,7 +85,8 @@ func isSameFile(leftPath, rightPath string) bool {
 }
 
 // computeStoreLocation returns protocol.EnrollRequest.StoreLocation, or zero if it is unknown. A machine without a
-// globally unique MAC address is identified by its hardware ID or, without one, by its boot ID.
+// globally unique MAC address is identified by its boot ID. Its hardware ID may be that of a whole series, whose
+// robots would then replace each other's entries.
 func computeStoreLocation(config Config) object.Digest {
 	current, inspectError := inspectInstallation(config)
 	bootID, readError := os.ReadFile("/proc/sys/kernel/random/boot_id")
@@ -98,11 +98,7 @@ func computeStoreLocation(config Config) object.Digest {
 }
 
 func (n installation) computeLocation(robotName, bootID string) object.Digest {
-	hardwareID := ""
-	if n.HardwareIDs != (protocol.HardwareIDs{}) {
-		hardwareID = fmt.Sprint(n.HardwareIDs)
-	}
-	machine := cmp.Or(strings.Join(n.HardwareAddresses, ","), hardwareID, bootID)
+	machine := cmp.Or(strings.Join(n.HardwareAddresses, ","), bootID)
 	return object.ComputeDigest(protocol.Marshal([]string{machine, getDefaultName(), robotName, n.Directory}))
 }
 

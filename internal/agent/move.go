@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
@@ -25,11 +26,27 @@ func getMoveMarkerPath(dataDirectory string) string {
 	return filepath.Join(getStateDirectory(dataDirectory), "moved")
 }
 
-// describeHoldings has no site for a robot that is not enrolled. Its store may be from anywhere.
+// getSiteNamePath returns the file with the name of the site whose images the store holds. It outlasts the identity.
+func getSiteNamePath(dataDirectory string) string {
+	return filepath.Join(getStateDirectory(dataDirectory), "site")
+}
+
+// recordSiteName may fail silently, as on a full disk. A later enrollment without the identity then counts as a move.
+func recordSiteName(dataDirectory, site string) {
+	path := getSiteNamePath(dataDirectory)
+	if stored, _ := os.ReadFile(path); string(stored) != site {
+		_ = os.Remove(path)
+		_ = durable.WriteFile(path, []byte(site), 0o600)
+	}
+}
+
+// describeHoldings has no site for a store that no enrolled robot has used. It may be from anywhere.
 func (i *identity) describeHoldings(dataDirectory string) (protocol.Holdings, error) {
+	storedSite, _ := os.ReadFile(getSiteNamePath(dataDirectory))
+	site := cmp.Or(i.Enrollment.Site, strings.ToValidUTF8(string(storedSite), ""))
 	imageStore, err := store.OpenExisting(dataDirectory)
 	if err != nil { // A store without a readable state has no references.
-		return protocol.Holdings{Site: i.Enrollment.Site}, nil
+		return protocol.Holdings{Site: site}, nil
 	}
 	references, err := imageStore.ListReferences()
 	var repositories []string
@@ -39,7 +56,7 @@ func (i *identity) describeHoldings(dataDirectory string) (protocol.Holdings, er
 		}
 	}
 	slices.Sort(repositories)
-	return protocol.Holdings{Site: i.Enrollment.Site, Repositories: slices.Compact(repositories)}, err
+	return protocol.Holdings{Site: site, Repositories: slices.Compact(repositories)}, err
 }
 
 // recordMove writes the marker if enrollment takes a robot with holdings to a site with limited access. Call it before storing
@@ -71,7 +88,7 @@ func removeFormerSiteContent(ctx context.Context, dataDirectory string, imageSto
 			return err
 		}
 	}
-	if _, err := imageStore.Collect(ctx, store.CollectOptions{EvictsAll: true}); err != nil {
+	if _, err := imageStore.Collect(ctx, store.CollectOptions{EvictsAll: true, DiscardsUnreferenced: true}); err != nil {
 		return err
 	}
 	if isInUse, err := imageStore.HasOlderImage(); err != nil || isInUse {

@@ -1,11 +1,15 @@
 package agent_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
 )
 
 func TestTokenCannotWidenTheAccessOfItsSite(t *testing.T) {
@@ -74,4 +78,43 @@ func TestMovedRobotCarriesNoImageThatItsNewSiteMayNotRead(t *testing.T) {
 	output, err := s.runCommand("", "", "prune", "--data-dir", robot.directory)
 	require.NoError(t, err)
 	require.Regexp(t, `removed objects\s+0\n`, output, "the move has left files of the former site")
+}
+
+func TestMoveRemovesTheFilesOfAnInterruptedDownload(t *testing.T) {
+	s := startSite(t)
+	s.pushImage(followedTag, firstBuild)
+	robot := s.newRobot()
+	robot.pullImage(followedTag)
+	imageStore, err := store.OpenExisting(robot.directory)
+	require.NoError(t, err)
+	batch, err := imageStore.NewBatch()
+	require.NoError(t, err)
+	secret, err := batch.PutObject(t.Context(), strings.NewReader("secret"))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(batch.Commit(t.Context()), batch.Close()))
+	require.FileExists(t, imageStore.GetObjectPath(secret.Digest))
+
+	robot.token = s.createToken("--site", "harbor", "--repository", "app")
+	s.pushImage(followedTag, secondBuild)
+	robot.pullImage(followedTag)
+	require.NoFileExists(t, imageStore.GetObjectPath(secret.Digest))
+}
+
+func TestEnrollmentAtTheSameSiteWithoutTheIdentityIsNoMove(t *testing.T) {
+	s := startSite(t)
+	robot := s.newRobot()
+	robot.token = s.createToken("--site", "harbor", "--repository", "app")
+	s.pushImage("app:other", fileSizes{"older": 1000})
+	robot.pullImage("app:other")
+	_, err := s.runCommand("", "", "remove", "app:other", "--data-dir", robot.directory)
+	require.NoError(t, err)
+	for _, name := range []string{"identity", "identity.copy"} {
+		require.NoError(t, os.Remove(filepath.Join(robot.directory, "agent", name)))
+	}
+
+	s.pushImage(followedTag, firstBuild)
+	robot.pullImage(followedTag)
+	output, err := s.runCommand("", "", "prune", "--data-dir", robot.directory)
+	require.NoError(t, err)
+	require.Regexp(t, `removed images\s+1\n`, output)
 }

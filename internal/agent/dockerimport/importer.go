@@ -74,8 +74,6 @@ type Importer struct {
 	nextArchiveCheck time.Time
 	// imageDirectory is that of the latest locateStorage.
 	imageDirectory atomic.Pointer[string]
-	// restartedImages has the ID of each corrupt image for which checkContainers has requested the hook.
-	restartedImages sync.Map
 	// failures is the result of the latest Reconcile.
 	failures atomic.Pointer[failureMap]
 }

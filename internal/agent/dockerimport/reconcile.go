@@ -119,27 +119,33 @@ func (i *Importer) checkContainers(ctx context.Context, pointers map[string]stor
 	}
 	containers, err := i.engine.listAllContainers(ctx)
 	repairFailures, needsRestart := maps.Clone(failures), map[string]bool{}
+	var requestedIDs []string
 	for _, container := range containers {
 		name, found := corruptImages[container.ImageID]
 		if !found {
 			continue
 		}
 		owner := cmp.Or(pointers[name].Owner, name)
-		if repairFailures[owner] == nil {
-			_, wasRequested := i.restartedImages.LoadOrStore(container.ImageID, true)
-			needsRestart[owner] = needsRestart[owner] || !wasRequested
+		if repairFailures[owner] == nil && !slices.Contains(i.state.Load().RestartedImages, container.ImageID) {
+			needsRestart[owner], requestedIDs = true, append(requestedIDs, container.ImageID)
 		}
 		failure := fmt.Errorf("the container %.12s has a damaged copy of %s: remove it or create it again", container.ID, formatName(name))
 		err = errors.Join(err, failures.addFailure(owner, failure))
 	}
 
-	statuses, listErr := i.config.Store.ListReferences()
+	statuses, restartErr := i.config.Store.ListReferences()
 	for reference, status := range statuses {
 		if needsRestart[reference] {
-			err = errors.Join(err, i.config.Store.RestartSteps(status.Activation))
+			restartErr = errors.Join(restartErr, i.config.Store.RestartSteps(status.Activation))
 		}
 	}
-	return errors.Join(err, listErr)
+	if restartErr == nil && len(requestedIDs) > 0 {
+		i.recordFindings(func(current *state) {
+			isIntact := func(imageID string) bool { return current.CorruptImages[imageID] == "" }
+			current.RestartedImages = slices.DeleteFunc(slices.Concat(current.RestartedImages, requestedIDs), isIntact)
+		})
+	}
+	return errors.Join(err, restartErr)
 }
 
 // ListFailures returns, by reference, why the engine does not start its ready or active image as the store has it.

@@ -55,9 +55,15 @@ func (i *Importer) verifyRetainedImages(ctx context.Context, needed []store.Imag
 		return err
 	}
 
+	imageIDs, err := i.engine.listTags(ctx)
+	if err != nil {
+		return err
+	}
+
 	reader := location.newStackReader()
 	for _, record := range records {
-		if !slices.ContainsFunc(containers, func(container containerSummary) bool { return container.ImageID == record.ID }) {
+		hasContainer := slices.ContainsFunc(containers, func(container containerSummary) bool { return container.ImageID == record.ID })
+		if !hasContainer || imageIDs[record.ID] == "" { // A container can outlast its image.
 			continue
 		}
 		result, err := i.inspectImage(ctx, reader, location, record, nil)

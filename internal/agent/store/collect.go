@@ -26,6 +26,8 @@ type CollectOptions struct {
 	RequiredFree Space
 	// EvictsAll removes all older images, even those that occupy no space of their own.
 	EvictsAll bool
+	// DiscardsUnreferenced removes the files of interrupted updates.
+	DiscardsUnreferenced bool
 	// reclaimableBytes, unless nil, receives the size of the unreferenced content that remains, and that RequiredFree can remove.
 	reclaimableBytes *int64
 }

@@ -182,7 +182,8 @@ func (s *Store) planCollection(ctx context.Context, options CollectOptions) (*co
 		return nil, err
 	}
 
-	if !plan.keepsObjects && current.UnreferencedAge >= maxUnreferencedAge && plan.unreferenced.sumBytes() <= current.UnreferencedBytes {
+	isExpired := current.UnreferencedAge >= maxUnreferencedAge && plan.unreferenced.sumBytes() <= current.UnreferencedBytes
+	if !plan.keepsObjects && (isExpired || options.DiscardsUnreferenced) {
 		free = free.Add(plan.discardObjects(plan.selectUnreserved(plan.unreferenced)))
 	}
 	free = plan.evictImages(olderImages, options, free)

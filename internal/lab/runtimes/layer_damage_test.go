@@ -224,3 +224,35 @@ func TestTagDoesNotMoveToAnUnverifiedCopy(t *testing.T) {
 		require.Equal(t, "first", e.readVersion())
 	})
 }
+
+func TestRemovedImageOfAStoppedContainerIsNotVerified(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		importer := e.newImporter(e.socketPath)
+		require.NoError(t, e.importImage(importer, newDamageableImage(t, "first", "1 m/s"), reference))
+		imageID := e.runProgram(e.name, "inspect", "--format", "{{.Image}}", e.createStoppedContainer())
+		require.NoError(t, e.importImage(importer, newDamageableImage(t, "second", "2 m/s"), reference))
+		e.runProgram(e.name, "rmi", "--force", imageID)
+		e.requireRepairedCount(importer, 0)
+	})
+}
+
+func TestContainerOfACorruptImportRepeatsTheHookOnlyOnce(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startEngine("docker")
+	importer := e.newImporter(e.socketPath)
+	require.NoError(t, e.importImage(importer, newDamageableImage(t, "first", "1 m/s"), reference))
+	containerID := e.createStoppedContainer()
+	getActivation := func() store.Activation {
+		statuses, err := e.store.ListReferences()
+		require.NoError(t, err)
+		return statuses[reference].Activation
+	}
+	flipByte(t, e.findLayerFile("a/limit"))
+	_, err := importer.VerifyImages(t.Context())
+	require.ErrorContains(t, err, containerID[:12])
+	require.Equal(t, store.PhaseApplying, getActivation().Phase)
+
+	require.NoError(t, e.store.FinishStep(getActivation(), nil))
+	require.ErrorContains(t, e.newImporter(e.socketPath).Reconcile(t.Context()), containerID[:12])
+	require.NotEqual(t, store.PhaseApplying, getActivation().Phase)
+}
