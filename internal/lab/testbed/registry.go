@@ -94,7 +94,7 @@ func (t *Testbed) ReplaceCredentials(ctx context.Context) error {
 	if err := errors.Join(os.RemoveAll(previous), os.Rename(t.getPath(credentialsDirectory), previous)); err != nil {
 		return err
 	}
-	return t.createCredentials(ctx, Client{Host: t.Admin.Host, executable: t.config.Executable}, "--keys-from", previous)
+	return t.createCredentials(ctx, Client{Host: t.Admin.Host, executable: t.config.Executable}, "--announce-keys", "--keys-from", previous)
 }
 
 // addHost returns a client without credentials on a new host.

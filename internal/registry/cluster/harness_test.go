@@ -19,6 +19,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
@@ -143,14 +144,16 @@ func (c *testCluster) serveIdleMembers(indexes ...int) (members []*Member) {
 // startMembers returns once the members serve, or after timeout. Those that do not serve by then are stopped.
 func (c *testCluster) startMembers(timeout time.Duration, indexes ...int) error {
 	c.t.Cleanup(c.stopAll) // It must precede the removal of directories that the test has created since.
-	ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(c.t.Context())
+	defer cancel(nil)
 
 	var starts errgroup.Group
+	var launched []*Member
 	for _, index := range indexes {
 		member, err := NewMember(c.configs[index])
 		require.NoError(c.t, err)
 		c.serveRoutes(index, member)
+		launched = append(launched, member)
 
 		starts.Go(func() error {
 			err := member.Start(ctx)
@@ -162,6 +165,17 @@ func (c *testCluster) startMembers(timeout time.Duration, indexes ...int) error 
 			return err
 		})
 	}
+	go func() {
+		// On a busy machine, the timeout may pass before a member's first attempt has ended with a reason.
+		lacksReason := func(member *Member) bool { return member.GetWaitReason() == nil }
+		deadline := time.Now().Add(max(timeout, testTimeout))
+		for err := notify.Sleep(ctx, timeout); err == nil && time.Now().Before(deadline); err = notify.Sleep(ctx, stepInterval) {
+			if !slices.ContainsFunc(launched, lacksReason) {
+				break
+			}
+		}
+		cancel(context.DeadlineExceeded)
+	}()
 	return starts.Wait()
 }
 
