@@ -37,5 +37,6 @@ confirmation the robot finished and activated it, as it does with any superseded
 | Count every earlier version as withdrawn | No robot would have a fallback after a restore |
 
 **What remains.** A version that was active on a robot stays its fallback if neither the robot nor the snapshot knows of its withdrawal. `--dry-run` shows it while it runs.
+That is inherent only if no reachable robot knows of it either. Robots could return their withdrawals as they do revocations, which is not built.
 An agent of release 3 can still activate a version that it had downloaded completely, which `--dry-run` shows too. An operator can confirm without repeating a revocation that no robot has returned. `--dry-run` lists the pull tokens and the
 robots that have not reported, but cannot know which of them were revoked.

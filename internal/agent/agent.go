@@ -106,8 +106,8 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	if err := removeFormerSiteContent(ctx, config.DataDirectory, imageStore); err != nil {
 		return nil, err
 	}
+	recordSiteName(config.DataDirectory, enrolled)
 	if enrolled != nil {
-		recordSiteName(config.DataDirectory, enrolled.Enrollment.Site)
 		err = r.joinSite(config, enrolled, objects)
 	} else {
 		err = r.connectDirectly(ctx, config)

@@ -120,7 +120,7 @@ func (i *identity) enrollRobot(ctx context.Context, config Config) (*identity, e
 		return nil, fmt.Errorf("data directory %s belongs to registry cluster %s, not to cluster %s", config.DataDirectory, expected, actual)
 	}
 
-	if err := recordMove(config.DataDirectory, request.Holdings, enrollment); err != nil {
+	if err := i.recordMove(config.DataDirectory, request.Holdings, enrollment); err != nil {
 		return nil, err
 	}
 

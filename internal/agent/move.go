@@ -26,24 +26,36 @@ func getMoveMarkerPath(dataDirectory string) string {
 	return filepath.Join(getStateDirectory(dataDirectory), "moved")
 }
 
-// getSiteNamePath returns the file with the name of the site whose images the store holds. It outlasts the identity.
+// getSiteNamePath returns the file with the formatSiteName of the only site whose images the store holds. It outlasts the identity.
 func getSiteNamePath(dataDirectory string) string {
 	return filepath.Join(getStateDirectory(dataDirectory), "site")
 }
 
-// recordSiteName may fail silently, as on a full disk. A later enrollment without the identity then counts as a move.
-func recordSiteName(dataDirectory, site string) {
-	path := getSiteNamePath(dataDirectory)
-	if stored, _ := os.ReadFile(path); string(stored) != site {
-		_ = os.Remove(path)
-		_ = durable.WriteFile(path, []byte(site), 0o600)
+func formatSiteName(enrollment protocol.Enrollment) string {
+	return enrollment.Trust.ClusterID + "/" + enrollment.Site
+}
+
+func readSiteName(dataDirectory string) string {
+	stored, _ := os.ReadFile(getSiteNamePath(dataDirectory)) // Without the file, the site is unknown.
+	return strings.ToValidUTF8(string(stored), "")
+}
+
+// recordSiteName removes the name if enrolled is nil, because a standalone robot may pull any image. It may fail silently, as on a
+// full disk. A later enrollment without the identity then counts as a move.
+func recordSiteName(dataDirectory string, enrolled *identity) {
+	if enrolled != nil && readSiteName(dataDirectory) == formatSiteName(enrolled.Enrollment) {
+		return
+	}
+	_ = os.Remove(getSiteNamePath(dataDirectory))
+	if enrolled != nil {
+		_ = durable.WriteFile(getSiteNamePath(dataDirectory), []byte(formatSiteName(enrolled.Enrollment)), 0o600)
 	}
 }
 
-// describeHoldings has no site for a store that no enrolled robot has used. It may be from anywhere.
+// describeHoldings has no site for a store whose images may be from anywhere.
 func (i *identity) describeHoldings(dataDirectory string) (protocol.Holdings, error) {
-	storedSite, _ := os.ReadFile(getSiteNamePath(dataDirectory))
-	site := cmp.Or(i.Enrollment.Site, strings.ToValidUTF8(string(storedSite), ""))
+	_, storedSite, _ := strings.Cut(readSiteName(dataDirectory), "/")
+	site := cmp.Or(i.Enrollment.Site, storedSite)
 	imageStore, err := store.OpenExisting(dataDirectory)
 	if err != nil { // A store without a readable state has no references.
 		return protocol.Holdings{Site: site}, nil
@@ -61,7 +73,10 @@ func (i *identity) describeHoldings(dataDirectory string) (protocol.Holdings, er
 
 // recordMove writes the marker if enrollment takes a robot with holdings to a site with limited access. Call it before storing
 // enrollment. It repeats the registry's check, which nodes of release 3 lack.
-func recordMove(dataDirectory string, holdings protocol.Holdings, enrollment protocol.Enrollment) error {
+func (i *identity) recordMove(dataDirectory string, holdings protocol.Holdings, enrollment protocol.Enrollment) error {
+	if !i.isEnrolled() && holdings.Site == enrollment.Site && readSiteName(dataDirectory) != formatSiteName(enrollment) {
+		holdings.Site = "" // It is a site of another registry.
+	}
 	if holdings.Site == enrollment.Site {
 		return nil
 	}

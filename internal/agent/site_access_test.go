@@ -118,3 +118,22 @@ func TestEnrollmentAtTheSameSiteWithoutTheIdentityIsNoMove(t *testing.T) {
 	require.NoError(t, err)
 	require.Regexp(t, `removed images\s+1\n`, output)
 }
+
+func TestEnrollmentAfterAStandalonePullIsAMove(t *testing.T) {
+	s := startSite(t)
+	s.pushImage("secret:stable", fileSizes{"secret": 1000})
+	s.pushImage(followedTag, firstBuild)
+	robot, siteToken := s.newRobot(), s.createToken("--site", "harbor", "--repository", "app")
+	robot.token = siteToken
+	robot.pullImage(followedTag)
+	for _, name := range []string{"identity", "identity.copy"} {
+		require.NoError(t, os.Remove(filepath.Join(robot.directory, "agent", name)))
+	}
+	robot.token = s.createToken("--scope", "pull")
+	robot.pullImage("secret:stable")
+
+	robot.token = siteToken
+	s.pushImage(followedTag, secondBuild)
+	_, err := robot.runCommand("pull", followedTag)
+	require.ErrorContains(t, err, `holds images of "secret"`)
+}
