@@ -22,7 +22,7 @@ import (
 
 func init() {
 	registerGroup("cluster", "Run a local registry cluster, or inspect any cluster and change its nodes",
-		newClusterUpCommand, newClusterStatusCommand, newAddNodeCommand, newDrainNodeCommand, newRemoveNodeCommand, newReplaceNodeCommand)
+		newClusterUpCommand, newClusterStatusCommand, newAddNodeCommand, newDrainNodeCommand, newRemoveNodeCommand, newReplaceNodeCommand, newSetZonesCommand)
 }
 
 func newClusterUpCommand() *cobra.Command {
@@ -32,25 +32,28 @@ func newClusterUpCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	nodeCount := command.Flags().Int("nodes", localcluster.DefaultNodeCount, "number of nodes of a new cluster")
+	zoneCount := command.Flags().Int("zones", 0, "number of zones to which the nodes of a new cluster are assigned in turn, at least 3 (default none)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if !command.Flags().Changed("nodes") {
-			return runLocalCluster(command, 0)
+		options := localcluster.Options{ZoneCount: *zoneCount}
+		if command.Flags().Changed("nodes") {
+			options.NodeCount = *nodeCount
 		}
 		if err := server.ValidateNodeCount(*nodeCount); err != nil {
 			return err
 		}
-		return runLocalCluster(command, *nodeCount)
+		return runLocalCluster(command, options)
 	}
 	return command
 }
 
-func runLocalCluster(command *cobra.Command, nodeCount int) error {
+func runLocalCluster(command *cobra.Command, options localcluster.Options) error {
 	directory, directoryErr := getDataDirectory(command)
 	executable, executableErr := os.Executable()
 	if err := errors.Join(directoryErr, executableErr); err != nil {
 		return err
 	}
-	cluster, err := localcluster.Start(command.Context(), localcluster.Options{Executable: executable, Directory: directory, NodeCount: nodeCount})
+	options.Executable, options.Directory = executable, directory
+	cluster, err := localcluster.Start(command.Context(), options)
 	if err != nil {
 		return err
 	}
@@ -93,6 +96,7 @@ func formatClusterStatus(status protocol.ClusterStatus) [][]any {
 		rows = append(rows, []any{node.Name, node.Endpoint, node.State, node.TrustNumber, cmp.Or(node.Metadata.Checksum, "-"), describeNode(node)})
 	}
 	rows = append(rows, nil, []any{"Cluster:", status.ClusterID}, []any{"Quorum:", status.HasQuorum})
+	rows = append(rows, formatZones(status)...)
 	switch {
 	case status.IsRestoring:
 		rows = append(rows, []any{"Restore:", "unfinished, so writes are refused"})

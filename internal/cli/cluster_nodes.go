@@ -41,6 +41,7 @@ func newAddNodeCommand() *cobra.Command {
 		Short: "Add a node to a running cluster, and write the directory with which to start it",
 		Args:  cobra.ExactArgs(1),
 	}
+	zone := command.Flags().String("zone", "", "zone of the node; required exactly if the other nodes have zones")
 	return addClusterDirectoryFlag(command, func(directory server.ClusterDirectory, status protocol.ClusterStatus) error {
 		if len(status.Nodes) == 1 {
 			return errors.New("a cluster of 1 node cannot grow: back it up and restore it into a larger cluster")
@@ -49,6 +50,7 @@ func newAddNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		node.Zone = *zone
 		request, err := directory.WriteAddedNode(status, node)
 		if err != nil {
 			return err

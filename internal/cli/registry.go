@@ -27,6 +27,7 @@ func newRegistryInitCommand() *cobra.Command {
 	}
 	outputDirectory := command.Flags().String("output-dir", "", "empty or new directory for the generated files")
 	nodeTexts := command.Flags().StringArray("node", nil, "NAME=HOST:PORT[,RAFT_HOST:RAFT_PORT] of one node; the default Raft port is PORT+1 (repeatable)")
+	zoneTexts := command.Flags().StringArray("zone", nil, "NAME=ZONE of one node; give every node one of at least 3 zones, or none (repeatable)")
 	extraHosts := command.Flags().StringSlice("host", nil, "further DNS name or IP address that clients dial, such as a load balancer (repeatable)")
 	keySource := command.Flags().String("keys-from", "", "directory of a cluster whose ID and keys to keep, in order to restore its backup")
 	announcesKeys := command.Flags().Bool("announce-keys", false, "with --keys-from: announce further signing keys if too few are left; that directory must have the latest key change")
@@ -42,7 +43,13 @@ func newRegistryInitCommand() *cobra.Command {
 			}
 			nodes, rows = append(nodes, node), append(rows, []any{"Node " + node.Name + ":", directory.ConfigPath(node.Name)})
 		}
-		var err error
+		zonesByNode, err := parseNodeZones(*zoneTexts)
+		if err == nil {
+			err = server.AssignZones(nodes, zonesByNode)
+		}
+		if err != nil {
+			return err
+		}
 		switch source := server.ClusterDirectory(*keySource); {
 		case source == "":
 			err = directory.Initialize(nodes, *extraHosts)

@@ -40,6 +40,8 @@ type Options struct {
 	Directory string
 	// NodeCount, unless 0, must match an existing cluster.
 	NodeCount int
+	// ZoneCount, unless 0, is the number of zones to which the nodes are assigned in turn. It must match an existing cluster.
+	ZoneCount int
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -135,9 +137,17 @@ func (c *Cluster) runInitCommand(ctx context.Context, directory string) error {
 	if err != nil {
 		return err
 	}
+	if c.options.ZoneCount != 0 {
+		if err := server.AssignZonesInTurn(nodes, c.options.ZoneCount); err != nil {
+			return err
+		}
+	}
 	arguments := []string{"registry", "init", "--output-dir", directory, "--host", server.LoopbackHostName}
 	for _, node := range nodes {
 		arguments = append(arguments, "--node", node.Name+"="+node.Address+","+node.RaftAddress)
+		if node.Zone != "" {
+			arguments = append(arguments, "--zone", node.Name+"="+node.Zone)
+		}
 	}
 	if output, err := exec.CommandContext(ctx, c.options.Executable, arguments...).CombinedOutput(); err != nil {
 		return fmt.Errorf("create the cluster's credentials: %w: %s", err, output)
@@ -165,16 +175,30 @@ func (c *Cluster) loadNodes(directory server.ClusterDirectory) error {
 	if c.options.NodeCount != 0 && c.options.NodeCount != len(addresses) {
 		return fmt.Errorf("the cluster in %s has node count %d, but %d was requested", c.options.Directory, len(addresses), c.options.NodeCount)
 	}
+	if zoneCount := countZones(addresses); c.options.ZoneCount != 0 && c.options.ZoneCount != zoneCount {
+		return fmt.Errorf(`the cluster in %s was created with zone count %d, but %d was requested: "wisp cluster set-zones" changes the zones of a running cluster`,
+			c.options.Directory, zoneCount, c.options.ZoneCount)
+	}
 	for _, address := range addresses {
 		dataDirectory := filepath.Join(c.options.Directory, address.Name)
 		c.ClientConfig.Endpoints = append(c.ClientConfig.Endpoints, address.Endpoint())
 		c.Nodes = append(c.Nodes, &Node{
-			Name: address.Name, Endpoint: address.Endpoint(), DataDirectory: dataDirectory, LogFile: dataDirectory + ".log",
+			Name: address.Name, Endpoint: address.Endpoint(), Zone: address.Zone, Role: address.Role, DataDirectory: dataDirectory, LogFile: dataDirectory + ".log",
 			Command: []string{c.options.Executable, "registry", "serve", "--config", directory.ConfigPath(address.Name), "--data-dir", dataDirectory},
 			cluster: c,
 		})
 	}
 	return nil
+}
+
+func countZones(addresses []server.NodeAddress) int {
+	zones := map[string]struct{}{}
+	for _, address := range addresses {
+		if address.Zone != "" {
+			zones[address.Zone] = struct{}{}
+		}
+	}
+	return len(zones)
 }
 
 // Stop terminates the node processes that this Cluster started, and waits for them.

@@ -30,11 +30,14 @@ const (
 
 // Node is one registry process. Its methods must not be called concurrently.
 type Node struct {
-	Name          string `json:"name"`
-	Endpoint      string `json:"endpoint"`
-	PID           int    `json:"pid"`
-	DataDirectory string `json:"data_dir"`
-	LogFile       string `json:"log_file"`
+	Name     string `json:"name"`
+	Endpoint string `json:"endpoint"`
+	// Zone is that of the node's configuration, or empty.
+	Zone          string            `json:"zone"`
+	Role          protocol.NodeRole `json:"role"`
+	PID           int               `json:"pid"`
+	DataDirectory string            `json:"data_dir"`
+	LogFile       string            `json:"log_file"`
 	// Command runs the node, also after DataDirectory was emptied.
 	Command []string `json:"command"`
 

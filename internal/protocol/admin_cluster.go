@@ -11,12 +11,17 @@ var (
 	RemoveNode = NewRoute[RemoveNodeRequest, NodeRevocation]("cluster/remove", ScopeAdmin).WithRequestIDHeader()
 	// ReplaceNode gives a node's name to another machine. It fails with CodeConflict unless the others have a quorum.
 	ReplaceNode = NewRoute[ReplaceNodeRequest, NodeRevocation]("cluster/replace", ScopeAdmin).WithRequestIDHeader()
+	// SetZones changes the zones of the named nodes at once. An empty zone is valid only if no node has one afterwards.
+	SetZones = NewRoute[NodeZones, Empty]("cluster/zones", ScopeAdmin).WithRequestIDHeader()
 	// RecordKeyNumbers makes the removal or replacement of each node also revoke a number with which it has not started.
 	RecordKeyNumbers = NewRoute[KeyNumbers, Empty]("cluster/key-numbers", ScopeAdmin)
 )
 
 // KeyNumbers maps the names of nodes to the key numbers of directories that were written for them.
 type KeyNumbers map[string]int
+
+// NodeZones maps the names of nodes to their zones.
+type NodeZones map[string]string
 
 // AddNodeRequest allows a node to join. Both addresses are host:port.
 type AddNodeRequest struct {
@@ -25,6 +30,9 @@ type AddNodeRequest struct {
 	RaftAddress string `cbor:"3,keyasint"`
 	// KeyNumber must exceed ClusterStatus.MaxKeyNumber. The command of release 3 sends none.
 	KeyNumber int `cbor:"4,keyasint,omitempty"`
+	// Zone is required exactly if the other nodes have one.
+	Zone string   `cbor:"5,keyasint,omitempty"`
+	Role NodeRole `cbor:"6,keyasint,omitempty"`
 }
 
 // ReplaceNodeRequest revokes the key of a node, and allows the machine with KeyNumber to join in its place.
@@ -96,6 +104,9 @@ type NodeStatus struct {
 	KeyNumber int `cbor:"60,keyasint,omitempty" json:"key_number"`
 	// KeyError is why robots refuse the node's signatures.
 	KeyError string `cbor:"61,keyasint,omitempty" json:"key_error,omitempty"`
+	// Zone is empty in a cluster without zones.
+	Zone string   `cbor:"70,keyasint,omitempty" json:"zone"`
+	Role NodeRole `cbor:"71,keyasint,omitempty" json:"role"`
 }
 
 // ReplicationStatus counts live packs by the replicas that reachable nodes confirm.
@@ -127,4 +138,6 @@ type ClusterStatus struct {
 	MaxKeyNumber int `cbor:"60,keyasint,omitempty" json:"-"`
 	// OutdatedRobot is as in NodeRevocation, from a node's revocation until the retirement of its keys.
 	OutdatedRobot string `cbor:"61,keyasint,omitempty" json:"outdated_robot,omitempty"`
+	// ZoneWarning names a zone whose loss would leave no quorum, as while a cluster grows from three to five nodes.
+	ZoneWarning string `cbor:"70,keyasint,omitempty" json:"zone_warning,omitempty"`
 }

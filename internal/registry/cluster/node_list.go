@@ -11,7 +11,7 @@ import (
 // ListNodes returns the last known nodes of the cluster. It needs no quorum.
 func (m *Member) ListNodes() []metadata.Node { return slices.Clone(m.publishedState.Load().Nodes) }
 
-// SetNodes records the current nodes of the cluster. Only the started ones are admitted, and a recovery waits for them.
+// SetNodes records the current voters of the cluster. Only the started ones are admitted, and a recovery waits for them.
 // revokedKeyNumbers are those of all removed and replaced nodes, also of ones that this member has never known.
 func (m *Member) SetNodes(nodes []metadata.Node, revokedKeyNumbers ...int) {
 	m.mutex.Lock()
@@ -75,14 +75,14 @@ func (m *Member) listPeerAddresses() []metadata.Node {
 // adoptLoggedNodes replaces the stored list, which may be lost or outdated, with that of log. It needs m.mutex.
 func (m *Member) adoptLoggedNodes(log raftlog.Log) {
 	m.loggedNames.Store(&log.MemberNames)
-	nodes := make([]metadata.Node, len(log.NodeRecords))
+	nodes := make(metadata.Topology, len(log.NodeRecords))
 	for index, record := range log.NodeRecords {
 		if protocol.Unmarshal(record, &nodes[index]) != nil {
 			return
 		}
 	}
 	m.raiseMinKeyNumbers(nodes)
-	m.adoptNodes(selectStartedNodes(nodes))
+	m.adoptNodes(selectStartedNodes(nodes.ListVoters()))
 }
 
 // adoptNodes stores nodes unless SetNodes keeps the list current. They may be outdated, so no node that they lack counts

@@ -63,14 +63,14 @@ func (t *activityTable) listChanges(_ context.Context, cursor activityCursor) (a
 	return changes, nil
 }
 
-func (t *activityTable) setNodes(nodes []metadata.Node) {
+func (t *activityTable) setNodes(nodes metadata.Topology) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 
 	for _, node := range t.nodes {
 		node.endpoint = ""
 	}
-	for _, node := range nodes {
+	for _, node := range nodes.ListCoreNodes() {
 		t.getNodeLocked(node.Name).endpoint = node.Endpoint
 	}
 }

@@ -135,6 +135,7 @@ func getLeaseKey(caller access.Principal, isIsolated bool) string {
 // callAllNodes yields the results of the nodes that answer within timeout, in order of arrival.
 func callAllNodes[Request, Response any](ctx context.Context, s *Service, route protocol.Route[Request, Response], request Request, timeout time.Duration) (iter.Seq[Response], error) {
 	nodes, err := s.config.Metadata.Nodes.ListNodes(ctx)
+	nodes = nodes.ListCoreNodes()
 	return func(yield func(Response) bool) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()

@@ -126,7 +126,7 @@ const mirrorAlignmentTimeout = 250 * time.Millisecond
 
 // FollowMembership calls apply with the nodes and the revoked key numbers, now and after each change, until the store closes.
 // A removal changes both in one transaction, and normally causes one call.
-func (s *NodeStore) FollowMembership(ctx context.Context, apply func(nodes []Node, revokedNumbers []int)) error {
+func (s *NodeStore) FollowMembership(ctx context.Context, apply func(nodes Topology, revokedNumbers []int)) error {
 	mirror, err := kv.NewMirror(ctx, s.nodes)
 	if err != nil {
 		return err
@@ -140,7 +140,7 @@ func (s *NodeStore) FollowMembership(ctx context.Context, apply func(nodes []Nod
 			cancel()
 
 			numbers, _ := s.listRevokedNumbers()
-			apply(listMirroredNodes(mirror), numbers)
+			apply(NewTopology(mirror.List()), numbers)
 			select {
 			case <-nodesChanged:
 			case <-keysChanged:

@@ -28,6 +28,10 @@ type Node struct {
 	IsUnstarted bool `cbor:"6,keyasint,omitempty"`
 	// KeyNumber (see protocol.NodeKey) never falls. A certificate with Name and a lower number is that of a former machine.
 	KeyNumber int `cbor:"7,keyasint,omitempty"`
+	// Zone names the nodes that may fail together with this one. It is empty in a cluster without zones.
+	Zone string `cbor:"8,keyasint,omitempty"`
+	// Role is interpreted by Topology.
+	Role protocol.NodeRole `cbor:"9,keyasint,omitempty"`
 }
 
 // FindNode returns the node with the given name.
@@ -72,7 +76,7 @@ type NodeStore struct {
 func (s *NodeStore) Table() *kv.Table[Node] { return s.nodes }
 
 // ListNodes returns all nodes in name order.
-func (s *NodeStore) ListNodes(ctx context.Context) ([]Node, error) {
+func (s *NodeStore) ListNodes(ctx context.Context) (Topology, error) {
 	return kv.ListValues(ctx, s.nodes, "")
 }
 
@@ -133,23 +137,16 @@ func (s *NodeStore) prepareNodeUpdate(ctx context.Context, transaction *kv.Trans
 }
 
 // FollowNodes calls apply with the list of nodes, now and after each change, until the store closes.
-func (s *NodeStore) FollowNodes(ctx context.Context, apply func([]Node)) error {
+func (s *NodeStore) FollowNodes(ctx context.Context, apply func(Topology)) error {
 	mirror, err := kv.NewMirror(ctx, s.nodes)
 	if err != nil {
 		return err
 	}
 	s.db.StartTask(func(ctx context.Context) {
 		_ = mirror.WaitUntil(ctx, func() bool { // The only error is that of ctx.
-			apply(listMirroredNodes(mirror))
+			apply(NewTopology(mirror.List()))
 			return false
 		})
 	})
 	return nil
-}
-
-func listMirroredNodes(mirror *kv.Mirror[Node]) (nodes []Node) {
-	for _, record := range mirror.List() {
-		nodes = append(nodes, record.Value)
-	}
-	return nodes
 }

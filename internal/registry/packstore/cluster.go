@@ -11,7 +11,6 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
@@ -20,18 +19,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
-const (
-	replicationFactor = 3
-	writeQuorum       = 2
-)
-
 // cluster gives access to the replica storage of every node.
 type cluster struct {
-	lifetime  context.Context
-	localName string
-	local     *replica.Directory
-	members   *kv.Mirror[metadata.Node]
-	transport http.RoundTripper
+	lifetime     context.Context
+	localName    string
+	local        *replica.Directory
+	members      *kv.Mirror[metadata.Node]
+	transport    http.RoundTripper
+	cachedLayout atomic.Pointer[layout]
 	// conditions is the result of the latest probeNodes.
 	conditions atomic.Pointer[nodeConditions]
 	// readTimeouts maps a node name to the time.Time at which a read from it last timed out.
@@ -94,48 +89,22 @@ func (c *cluster) callNode(name string, use func(replica.Node) error) error {
 	return nil
 }
 
-// limitToNodeCount returns replicaCount, or the number of nodes if the cluster is smaller.
-func (c *cluster) limitToNodeCount(replicaCount int) int {
-	return min(replicaCount, max(1, len(c.members.List())))
-}
-
-// rankMembers returns all members in the rendezvous order of a pack.
-func (c *cluster) rankMembers(packID uuid.UUID) []kv.Record[metadata.Node] {
-	members := c.members.List()
-	slices.SortFunc(members, func(left, right kv.Record[metadata.Node]) int {
-		return computeRank(packID, left.Key).Compare(computeRank(packID, right.Key))
-	})
-	return members
-}
-
-func computeRank(id uuid.UUID, nodeName string) object.Digest {
-	return object.ComputeDigest(append(id[:], nodeName...))
-}
-
 // rankNodes returns all node names in the order in which to try them for a new replica of a pack: rendezvous
 // order, with full or unresponsive nodes later and draining nodes last.
 func (c *cluster) rankNodes(packID uuid.UUID) []string {
 	var healthy, degraded, draining []string
 	conditions := *c.conditions.Load()
-	for _, member := range c.rankMembers(packID) {
-		switch node, err := c.getNode(member.Key); {
-		case member.Value.IsDraining:
-			draining = append(draining, member.Key)
-		case err == nil && node.IsResponsive() && conditions[member.Key].health == nodeWritable:
-			healthy = append(healthy, member.Key)
+	for _, member := range c.getLayout().rankNodes(packID) {
+		switch node, err := c.getNode(member.Name); {
+		case member.IsDraining:
+			draining = append(draining, member.Name)
+		case err == nil && node.IsResponsive() && conditions[member.Name].health == nodeWritable:
+			healthy = append(healthy, member.Name)
 		default:
-			degraded = append(degraded, member.Key)
+			degraded = append(degraded, member.Name)
 		}
 	}
 	return slices.Concat(healthy, degraded, draining)
-}
-
-func (c *cluster) isDraining(name string) bool { return c.members.Get(name).Value.IsDraining }
-
-// getReplicationFactor returns the number of replicas that each pack should have on nodes that are not draining.
-func (c *cluster) getReplicationFactor() int {
-	active := slices.DeleteFunc(c.members.List(), func(member kv.Record[metadata.Node]) bool { return member.Value.IsDraining })
-	return min(replicationFactor, max(1, len(active)))
 }
 
 // nodeCall is an operation that a Store offers to every node, itself included.
@@ -170,17 +139,17 @@ func (n nodeCall[Request, Response]) invokeOnAllNodes(ctx context.Context, c *cl
 	return queryNodes(c, func(name string) (Response, error) { return n.invokeOnNode(ctx, c, name, request) })
 }
 
-// queryNodes calls query for all members in parallel, and returns the successful results by node name.
+// queryNodes calls query for all storage nodes in parallel, and returns the successful results by node name.
 func queryNodes[Response any](c *cluster, query func(name string) (Response, error)) map[string]Response {
 	responses := map[string]Response{}
 	var mutex sync.Mutex
 	var queries sync.WaitGroup
-	for _, member := range c.members.List() {
+	for _, member := range c.getLayout().nodes {
 		queries.Go(func() {
-			if response, err := query(member.Key); err == nil {
+			if response, err := query(member.Name); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
-				responses[member.Key] = response
+				responses[member.Name] = response
 			}
 		})
 	}

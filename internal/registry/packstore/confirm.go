@@ -37,8 +37,8 @@ func (s *Store) FindMissing(ctx context.Context, digests []object.Digest) ([]obj
 	})
 }
 
-// Confirm checks that each object is in live packs that 2 nodes (1 in a one-node cluster) hold now, fsynced, and read
-// intact from their disks. It copies a pack that only one reachable node holds, and fails if no second node accepts the copy. The
+// Confirm checks that each object is in live packs that 2 nodes in different failure domains (1 in a one-node cluster) hold now, fsynced, and read
+// intact from their disks. It copies a pack that only one reachable domain holds, and fails if no second domain accepts the copy. The
 // objects are kept if a reference to them is committed at the returned generation. It does not follow references.
 func (s *Store) Confirm(ctx context.Context, digests []object.Digest) (Confirmation, error) {
 	return s.confirmObjects(ctx, digests, confirmationMethod{locate: s.findLocationsWithChunks, readsContent: true})
@@ -95,7 +95,7 @@ func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest, method
 	if err := s.cluster.members.Sync(ctx); err != nil {
 		return Confirmation{}, err
 	}
-	quorum := s.cluster.limitToNodeCount(writeQuorum)
+	quorum := s.cluster.getLayout().writeQuorum
 	found, err := s.buildInventory(ctx, digests, method.locate, quorum)
 	if err != nil {
 		return Confirmation{}, err
@@ -108,7 +108,7 @@ func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest, method
 		for packID := range selected.packIDs {
 			if method.readsContent && !isVerified[packID] {
 				unverified, isVerified[packID] = append(unverified, packID), true
-			} else if len(found.holders[packID]) < quorum {
+			} else if s.cluster.getLayout().countDomains(found.holders[packID]) < quorum {
 				belowQuorum = append(belowQuorum, packID)
 			}
 		}
@@ -124,7 +124,7 @@ func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest, method
 	return Confirmation{}, err
 }
 
-// copyPacks brings each pack to quorum holders and updates found. A pack with no intact replica gets no holder.
+// copyPacks brings each pack to holders in quorum failure domains, and updates found. A pack with no intact replica gets no holder.
 func (s *Store) copyPacks(ctx context.Context, found *inventory, packIDs []uuid.UUID, quorum int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentCopies)

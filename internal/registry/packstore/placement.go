@@ -7,12 +7,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
-// replacementDelay is how long a node is unreachable before other nodes replace its replicas. A restart is shorter.
-const replacementDelay = time.Minute
+const (
+	// replacementDelay is how long a node is unreachable before other nodes replace its replicas. A restart is shorter.
+	replacementDelay = time.Minute
+	// zoneReplacementDelay applies instead while no node of the zone is reachable. Such an outage rarely damages a
+	// disk, and the copies would load the other zones while they also serve its sites.
+	zoneReplacementDelay = 6 * time.Hour
+)
 
 type nodeHealth uint8
 
@@ -22,12 +28,15 @@ const (
 	nodeFull
 	// nodeUnreachable becomes nodeFailed after replacementDelay.
 	nodeUnreachable
+	// nodeInZoneOutage is unreachable like all nodes of its zone. It becomes nodeFailed after zoneReplacementDelay.
+	nodeInZoneOutage
 	nodeFailed
 )
 
 type nodeCondition struct {
 	health           nodeHealth
 	isDraining       bool
+	zone             string
 	unreachableSince time.Time
 }
 
@@ -47,36 +56,72 @@ func (c *cluster) probeNodes(ctx context.Context) (hasChanged bool) {
 		})
 		return hasSpace, err
 	})
-	previous, current := *c.conditions.Load(), nodeConditions{}
-	for _, member := range c.members.List() {
-		condition := nodeCondition{isDraining: member.Value.IsDraining}
-		if hasSpace, isReachable := responses[member.Key]; !isReachable {
-			condition.health, condition.unreachableSince = nodeUnreachable, cmp.Or(previous[member.Key].unreachableSince, time.Now())
-			if time.Since(condition.unreachableSince) > replacementDelay {
-				condition.health = nodeFailed
-			}
-		} else if !hasSpace {
-			condition.health = nodeFull
-		}
-		current[member.Key] = condition
-	}
+	previous := *c.conditions.Load()
+	current := previous.applyProbes(c.getLayout().nodes, responses, time.Now())
 	c.conditions.Store(&current)
 	return !maps.Equal(previous, current)
 }
 
-// assignNodes returns the nodes that should hold a pack: the first in its rendezvous order that are not
-// draining and hold it, can store it, or are listed and have only recently become unreachable.
-func (c *cluster) assignNodes(value catalog.Pack, holders []string) (assigned []string) {
-	conditions := *c.conditions.Load()
-	for _, member := range c.rankMembers(value.ID) {
-		health := conditions[member.Key].health
-		isListed := slices.ContainsFunc(value.Replicas, func(listed catalog.Replica) bool { return listed.Node == member.Key })
-		isEligible := slices.Contains(holders, member.Key) || health == nodeWritable || health == nodeUnreachable && isListed
-		if isEligible && !member.Value.IsDraining && len(assigned) < replicationFactor {
-			assigned = append(assigned, member.Key)
+// applyProbes returns the conditions that follow n. hasSpaceByNode has an entry for each of nodes that has answered.
+func (n nodeConditions) applyProbes(nodes metadata.Topology, hasSpaceByNode map[string]bool, now time.Time) nodeConditions {
+	isZoneReachable := map[string]bool{}
+	for _, node := range nodes {
+		if _, isReachable := hasSpaceByNode[node.Name]; isReachable {
+			isZoneReachable[node.Zone] = true
 		}
 	}
-	return assigned
+
+	current := nodeConditions{}
+	for _, node := range nodes {
+		condition := nodeCondition{isDraining: node.IsDraining, zone: node.Zone}
+		switch hasSpace, isReachable := hasSpaceByNode[node.Name]; {
+		case !isReachable:
+			isZoneOutage := node.Zone != "" && !isZoneReachable[node.Zone]
+			condition.health, condition.unreachableSince = n[node.Name].continueOutage(isZoneOutage, now)
+		case !hasSpace:
+			condition.health = nodeFull
+		}
+		current[node.Name] = condition
+	}
+	return current
+}
+
+// continueOutage returns the state of a node that had condition c, and does not answer now.
+func (c nodeCondition) continueOutage(isZoneOutage bool, now time.Time) (health nodeHealth, unreachableSince time.Time) {
+	health, delay := nodeUnreachable, replacementDelay
+	unreachableSince = cmp.Or(c.unreachableSince, now)
+	if isZoneOutage {
+		health, delay = nodeInZoneOutage, zoneReplacementDelay
+	} else if c.health == nodeInZoneOutage {
+		unreachableSince = now // The nodes of a zone do not all return in the same second.
+	}
+	if now.Sub(unreachableSince) > delay {
+		health = nodeFailed
+	}
+	return health, unreachableSince
+}
+
+// assignNodes returns the nodes that should hold a pack, each in another failure domain: the first in its rendezvous
+// order that are not draining and hold it, can store it, or are listed and expected to return.
+func (c *cluster) assignNodes(value catalog.Pack, holders []string) []string {
+	current, conditions := c.getLayout(), *c.conditions.Load()
+	eligible := make([]string, 0, metadata.MaxNodeCount)
+	for _, node := range current.rankNodes(value.ID) {
+		var isEligible bool
+		isListed := slices.ContainsFunc(value.Replicas, func(listed catalog.Replica) bool { return listed.Node == node.Name })
+		switch conditions[node.Name].health {
+		case nodeWritable:
+			isEligible = true
+		case nodeUnreachable:
+			isEligible = isListed
+		case nodeInZoneOutage:
+			isEligible = isListed && current.countDomains(holders) >= current.writeQuorum
+		}
+		if (isEligible || slices.Contains(holders, node.Name)) && !node.IsDraining {
+			eligible = append(eligible, node.Name)
+		}
+	}
+	return current.selectOnePerDomain(eligible)
 }
 
 // selectReplicas returns one confirmed replica of a pack on each of nodes that has one.

@@ -17,7 +17,7 @@ import (
 type ReplicationSummary struct {
 	PackCount int   `json:"pack_count"`
 	PackBytes int64 `json:"pack_bytes"`
-	// ReplicationFactor is the number of replicas that each pack should have on nodes that are not draining.
+	// ReplicationFactor is the number of failure domains in which a node that is not draining should hold each pack.
 	ReplicationFactor int `json:"replication_factor"`
 	// UnderReplicatedCount includes UnavailableCount, the packs with no confirmed replica.
 	UnderReplicatedCount int `json:"under_replicated_count"`
@@ -42,24 +42,24 @@ func (s *Store) SummarizeReplication(ctx context.Context) (ReplicationSummary, e
 	if err != nil {
 		return ReplicationSummary{}, err
 	}
+	current := s.cluster.getLayout()
 	summary := ReplicationSummary{
 		PackCount:         len(records),
-		ReplicationFactor: s.cluster.getReplicationFactor(),
+		ReplicationFactor: current.replicationFactor,
 		FullNodes:         s.cluster.conditions.Load().listFullNodes(),
 		NeededPackCounts:  map[string]int{},
 		UnreachableNodes:  slices.Sorted(slices.Values(found.unreachableNodes)),
 	}
 	for _, record := range records {
-		holders := found.holders[record.Value.ID]
-		summary.addPack(record.Value, holders, slices.DeleteFunc(slices.Clone(holders), s.cluster.isDraining))
+		summary.addPack(current, record.Value, found.holders[record.Value.ID])
 	}
 	return summary, nil
 }
 
-// addPack counts a pack. activeHolders are the holders that are not draining.
-func (r *ReplicationSummary) addPack(value catalog.Pack, holders, activeHolders []string) {
+func (r *ReplicationSummary) addPack(current *layout, value catalog.Pack, holders []string) {
 	r.PackBytes += value.Summary.Size
-	if len(activeHolders) < r.ReplicationFactor {
+	activeHolders := slices.DeleteFunc(slices.Clone(holders), current.isDraining)
+	if current.countDomains(activeHolders) < r.ReplicationFactor {
 		r.UnderReplicatedCount++
 	}
 	if len(holders) == 0 {
@@ -67,11 +67,8 @@ func (r *ReplicationSummary) addPack(value catalog.Pack, holders, activeHolders 
 	}
 	isCounted := map[string]bool{}
 	for _, listed := range value.Replicas {
-		otherHolderCount := len(activeHolders)
-		if slices.Contains(activeHolders, listed.Node) {
-			otherHolderCount--
-		}
-		if otherHolderCount < r.ReplicationFactor && !isCounted[listed.Node] {
+		otherHolders := slices.DeleteFunc(slices.Clone(activeHolders), func(name string) bool { return name == listed.Node })
+		if current.countDomains(otherHolders) < r.ReplicationFactor && !isCounted[listed.Node] {
 			r.NeededPackCounts[listed.Node]++
 			isCounted[listed.Node] = true
 		}
@@ -109,7 +106,7 @@ type presenceResponse struct {
 }
 
 // checkPresence asks all nodes in parallel which listed replicas of records they hold now. It stops waiting
-// once every pack has sufficientCount holders. It fails only if ctx ends.
+// once every pack has holders in sufficientCount failure domains. It fails only if ctx ends.
 func (s *Store) checkPresence(ctx context.Context, records []catalog.Record, sufficientCount int) (presence, error) {
 	return s.queryReplicas(ctx, records, sufficientCount, replica.Node.CheckFiles)
 }
@@ -133,7 +130,10 @@ func (s *Store) queryReplicas(ctx context.Context, records []catalog.Record, suf
 		}()
 	}
 	found := presence{holders: map[uuid.UUID][]string{}, isConfirmed: map[uuid.UUID]bool{}}
-	needsHolders := func(record catalog.Record) bool { return len(found.holders[record.Value.ID]) < sufficientCount }
+	current := s.cluster.getLayout()
+	needsHolders := func(record catalog.Record) bool {
+		return current.countDomains(found.holders[record.Value.ID]) < sufficientCount
+	}
 	for range filesByNode {
 		found.addResponse(<-responses)
 		if !slices.ContainsFunc(records, needsHolders) {

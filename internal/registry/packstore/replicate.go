@@ -27,8 +27,7 @@ func (s *Store) uploadPack(ctx context.Context, created catalog.Pack, content []
 	if created.Summary, err = pack.Summarize(content); err != nil {
 		return err
 	}
-	nodes := s.cluster.rankNodes(created.ID)
-	record, err := s.catalog.Create(ctx, created, nodes[:min(s.cluster.getReplicationFactor(), len(nodes))])
+	record, err := s.catalog.Create(ctx, created, s.cluster.getLayout().selectOnePerDomain(s.cluster.rankNodes(created.ID)))
 	if err != nil {
 		return err
 	}
@@ -45,7 +44,7 @@ func (s *Store) writeAndPublish(ctx context.Context, record catalog.Record, cont
 		return err
 	}
 	_, err = retryWhileUnavailable(ctx, func() (catalog.Record, error) {
-		if holders, err = s.replicatePack(ctx, record, content, holders, s.cluster.limitToNodeCount(writeQuorum)); err != nil {
+		if holders, err = s.replicatePack(ctx, record, content, holders, s.cluster.getLayout().writeQuorum); err != nil {
 			return record, err
 		}
 		return s.catalog.Publish(ctx, record)
@@ -74,7 +73,7 @@ func (s *Store) writeInitialReplicas(ctx context.Context, created catalog.Pack, 
 		}
 		writes.Wait()
 	})
-	for quorum := s.cluster.limitToNodeCount(writeQuorum); len(holders) < quorum; {
+	for current := s.cluster.getLayout(); current.countDomains(holders) < current.writeQuorum; {
 		select {
 		case node, isOpen := <-written:
 			if !isOpen {
@@ -94,14 +93,15 @@ func (s *Store) writeInitialReplicas(ctx context.Context, created catalog.Pack, 
 	return holders, nil
 }
 
-// replicatePack copies content to nodes other than holders until replicaCount nodes hold the pack.
+// replicatePack copies content to other failure domains than those of holders until domainCount domains hold the pack.
 // It tries each node once, and returns the extended holders also on failure. That has protocol.CodeNoSpace, which
-// no client retries, only if too few nodes would have space with all of them running.
-func (s *Store) replicatePack(ctx context.Context, record catalog.Record, content []byte, holders []string, replicaCount int) ([]string, error) {
+// no client retries, only if too few domains would have space with all of them running.
+func (s *Store) replicatePack(ctx context.Context, record catalog.Record, content []byte, holders []string, domainCount int) ([]string, error) {
 	var failures error
-	code, nodes, fullCount := protocol.CodeUnavailable, s.cluster.rankNodes(record.Value.ID), 0
+	current, nodes := s.cluster.getLayout(), s.cluster.rankNodes(record.Value.ID)
+	code, nodesWithSpace := protocol.CodeUnavailable, slices.Clone(nodes)
 	for _, node := range nodes {
-		if len(holders) >= replicaCount || slices.Contains(holders, node) {
+		if current.countDomains(holders) >= domainCount || current.sharesDomain(holders, node) {
 			continue
 		}
 		err := s.addReplica(ctx, record, content, node)
@@ -111,14 +111,19 @@ func (s *Store) replicatePack(ctx context.Context, record catalog.Record, conten
 		case errors.Is(err, catalog.ErrRetired), errors.Is(err, kv.ErrUnavailable):
 			return holders, err
 		case protocol.HasCode(err, protocol.CodeNoSpace):
-			if fullCount++; len(nodes)-fullCount < replicaCount {
+			nodesWithSpace = slices.DeleteFunc(nodesWithSpace, func(name string) bool { return name == node })
+			if current.countDomains(nodesWithSpace) < domainCount {
 				code = protocol.CodeNoSpace
 			}
 		}
 		failures = errors.Join(failures, err)
 	}
-	if len(holders) < replicaCount {
-		return holders, protocol.Errorf(code, "pack %s is stored on %d of the %d required nodes: %v", record.Key, len(holders), replicaCount, failures)
+	if actualCount := current.countDomains(holders); actualCount < domainCount {
+		unit := "nodes"
+		if current.nodes.HasZones() {
+			unit = "zones"
+		}
+		return holders, protocol.Errorf(code, "pack %s is stored on %d of the %d required %s: %v", record.Key, actualCount, domainCount, unit, failures)
 	}
 	return holders, nil
 }
@@ -164,7 +169,7 @@ func isRefusal(err error) bool {
 }
 
 // copyPack is replicatePack with the content read from holders.
-func (s *Store) copyPack(ctx context.Context, record catalog.Record, holders []string, replicaCount int) ([]string, error) {
+func (s *Store) copyPack(ctx context.Context, record catalog.Record, holders []string, domainCount int) ([]string, error) {
 	source := record
 	source.Value.Replicas = slices.DeleteFunc(slices.Clone(record.Value.Replicas), func(listed catalog.Replica) bool {
 		return !slices.Contains(holders, listed.Node)
@@ -173,7 +178,7 @@ func (s *Store) copyPack(ctx context.Context, record catalog.Record, holders []s
 	if err != nil {
 		return nil, err
 	}
-	return s.replicatePack(ctx, record, content, holders, replicaCount)
+	return s.replicatePack(ctx, record, content, holders, domainCount)
 }
 
 // readPack returns the verified pack file. If no replica is intact, it combines their intact chunks, and

@@ -13,7 +13,7 @@ import (
 )
 
 // verifyPacks replaces the holders of packIDs in found with the nodes that read them intact from their disks. It stops
-// waiting once every pack has quorum such nodes. It fails if a pack has none, and a former holder did not answer.
+// waiting once every pack has such nodes in quorum failure domains. It fails if a pack has none, and a former holder did not answer.
 func (s *Store) verifyPacks(ctx context.Context, found *inventory, packIDs []uuid.UUID, quorum int) error {
 	records, recordsByID := []catalog.Record{}, map[uuid.UUID]catalog.Record{}
 	for _, packID := range packIDs {

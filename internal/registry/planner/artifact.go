@@ -130,6 +130,7 @@ func (s *Service) findOrAssign(ctx context.Context, job job) (artifact, error) {
 
 func (s *Service) rankNodes(ctx context.Context, job job) ([]metadata.Node, error) {
 	nodes, err := s.config.Metadata.Nodes.ListNodes(ctx)
+	nodes = nodes.ListCoreNodes()
 	computeRank := func(node metadata.Node) object.Digest { return object.ComputeDigest(append(job.Key[:], node.Name...)) }
 	slices.SortFunc(nodes, func(left, right metadata.Node) int { return computeRank(left).Compare(computeRank(right)) })
 

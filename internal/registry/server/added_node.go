@@ -10,7 +10,7 @@ import (
 // WriteAddedNode writes the directory of a node that is to join the cluster of status, and returns the request that adds it.
 // A repetition keeps the node's key number.
 func (d ClusterDirectory) WriteAddedNode(status protocol.ClusterStatus, added NodeAddress) (protocol.AddNodeRequest, error) {
-	request := protocol.AddNodeRequest{Name: added.Name, Address: added.Address, RaftAddress: added.RaftAddress}
+	request := protocol.AddNodeRequest{Name: added.Name, Address: added.Address, RaftAddress: added.RaftAddress, Zone: added.Zone, Role: added.Role}
 	secrets, err := d.readCurrentSecrets(status)
 	if err != nil {
 		return request, err

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -58,13 +59,28 @@ type NodeAddress struct {
 	Name        string `toml:"name"`
 	Address     string `toml:"address"`
 	RaftAddress string `toml:"raft_address"`
+	// Zone and Role apply when the nodes form a new cluster. Afterwards, those in the metadata count.
+	Zone string            `toml:"zone,omitempty"`
+	Role protocol.NodeRole `toml:"role,omitempty"`
 }
 
 // Endpoint returns the node's https://host:port.
 func (a NodeAddress) Endpoint() string { return "https://" + a.Address }
 
 func (a NodeAddress) toNode() metadata.Node {
-	return metadata.Node{Name: a.Name, Endpoint: a.Endpoint(), RaftAddress: a.RaftAddress, FormatVersion: metadata.FormatVersion}
+	return metadata.Node{Name: a.Name, Endpoint: a.Endpoint(), RaftAddress: a.RaftAddress, Zone: a.Zone, Role: a.Role, FormatVersion: metadata.FormatVersion}
+}
+
+func toTopology(addresses []NodeAddress) (nodes metadata.Topology) {
+	for _, address := range addresses {
+		nodes = append(nodes, address.toNode())
+	}
+	return nodes
+}
+
+// hasSameAddresses reports whether a and other differ at most in their zones and roles.
+func (a NodeAddress) hasSameAddresses(other NodeAddress) bool {
+	return a.Name == other.Name && a.Address == other.Address && a.RaftAddress == other.RaftAddress
 }
 
 // LoadConfig reads and validates a configuration file. Unknown keys are errors.
@@ -122,6 +138,9 @@ func validateNodes(nodes []NodeAddress) error {
 		if node.Name == adminTokenFileName || node.Name == secretsFileName || filepath.Ext(node.Name) == ".pem" {
 			return fmt.Errorf("node name %q is reserved for a credentials file", node.Name)
 		}
+		if node.Role != protocol.RoleCore {
+			return fmt.Errorf("node %s has role %s: this release supports only role %s", node.Name, node.Role, protocol.RoleCore)
+		}
 		for _, address := range []string{node.Address, node.RaftAddress} {
 			if _, _, err := splitAddress(address); err != nil {
 				return fmt.Errorf("node %s: %w", node.Name, err)
@@ -134,7 +153,8 @@ func validateNodes(nodes []NodeAddress) error {
 			isUsed[value] = true
 		}
 	}
-	return ValidateNodeCount(len(nodes))
+	topology := toTopology(nodes)
+	return cmp.Or(ValidateNodeCount(len(topology.ListVoters())), topology.ValidateZones())
 }
 
 func splitAddress(address string) (host string, port int, err error) {
@@ -153,9 +173,4 @@ func validateHost(host string) error {
 	return nil
 }
 
-func (c Config) listNodes() (nodes []metadata.Node) {
-	for _, address := range c.Nodes {
-		nodes = append(nodes, address.toNode())
-	}
-	return nodes
-}
+func (c Config) listNodes() metadata.Topology { return toTopology(c.Nodes) }

@@ -100,7 +100,7 @@ func (d ClusterDirectory) InitializeFromLatest(source ClusterDirectory, nodes []
 }
 
 func (d ClusterDirectory) initializeWithKeys(secrets clusterSecrets, nodes []NodeAddress, isForRestore bool) error {
-	failures := []error{validateNodes(nodes)}
+	failures := []error{validateNewCluster(nodes)}
 	for _, host := range secrets.ExtraHosts {
 		failures = append(failures, validateHost(host))
 	}
@@ -189,7 +189,7 @@ func (d ClusterDirectory) writeNode(secrets clusterSecrets, nodes []NodeAddress,
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if !slices.Contains(config.Nodes, node) {
+	if !slices.ContainsFunc(config.Nodes, node.hasSameAddresses) {
 		config = Config{
 			Version: configVersion, ClusterID: secrets.Keys.Trust.ClusterID, AdminTokenHash: secrets.AdminTokenHash,
 			Name: node.Name, Listen: chooseListenAddress(host, port), RaftListen: chooseListenAddress(raftHost, raftPort),

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"sync"
 	"syscall"
+
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // Loopback ports lie below Linux's ephemeral range, so no outgoing connection takes the port of a stopped node.
@@ -26,6 +28,17 @@ func (d ClusterDirectory) InitializeOnLoopback(nodeCount int) error {
 		return err
 	}
 	return d.Initialize(nodes, []string{LoopbackHostName})
+}
+
+// AssignZonesInTurn gives nodes the zones zone1 to zoneN, for N = zoneCount, and then starts again with zone1.
+func AssignZonesInTurn(nodes []NodeAddress, zoneCount int) error {
+	if zoneCount < metadata.MinZoneCount || zoneCount > len(nodes) {
+		return fmt.Errorf("invalid zone count %d: expected at least %d, and at most the node count %d", zoneCount, metadata.MinZoneCount, len(nodes))
+	}
+	for index := range nodes {
+		nodes[index].Zone = "zone" + strconv.Itoa(index%zoneCount+1)
+	}
+	return validateNewCluster(nodes)
 }
 
 // FindLoopbackNodes returns nodes named node1, node2 and so on, with free ports of 127.0.0.1.

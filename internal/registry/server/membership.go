@@ -15,13 +15,20 @@ import (
 
 func listAddresses(status protocol.ClusterStatus) (addresses []NodeAddress) {
 	for _, node := range status.Nodes {
-		addresses = append(addresses, toAddress(metadata.Node{Name: node.Name, Endpoint: node.Endpoint, RaftAddress: node.RaftAddress}))
+		addresses = append(addresses, toAddress(metadata.Node{Name: node.Name, Endpoint: node.Endpoint, RaftAddress: node.RaftAddress, Zone: node.Zone, Role: node.Role}))
 	}
 	return addresses
 }
 
 func toAddress(node metadata.Node) NodeAddress {
-	return NodeAddress{Name: node.Name, Address: strings.TrimPrefix(node.Endpoint, "https://"), RaftAddress: node.RaftAddress}
+	return NodeAddress{Name: node.Name, Address: strings.TrimPrefix(node.Endpoint, "https://"), RaftAddress: node.RaftAddress, Zone: node.Zone, Role: node.Role}
+}
+
+func toAddresses(nodes []metadata.Node) (addresses []NodeAddress) {
+	for _, node := range nodes {
+		addresses = append(addresses, toAddress(node))
+	}
+	return addresses
 }
 
 // registerNode records this node's address and release, and follows the list of nodes from then on.
@@ -34,9 +41,9 @@ func (n *Node) registerNode(ctx context.Context) error {
 	}
 	n.deferStop(n.pollAddedNodes())
 
-	return n.Metadata.Nodes.FollowMembership(ctx, func(nodes []metadata.Node, revokedNumbers []int) {
+	return n.Metadata.Nodes.FollowMembership(ctx, func(nodes metadata.Topology, revokedNumbers []int) {
 		n.nodes.Store(&nodes)
-		n.member.SetNodes(nodes, revokedNumbers...)
+		n.member.SetNodes(nodes.ListVoters(), revokedNumbers...)
 	})
 }
 
@@ -78,7 +85,7 @@ func (n *Node) pollAddedNodes() (stop func()) {
 func (n *Node) recordStartedNodes(ctx context.Context) {
 	var queries sync.WaitGroup
 	defer queries.Wait()
-	for _, added := range *cmp.Or(n.nodes.Load(), new([]metadata.Node)) {
+	for _, added := range *cmp.Or(n.nodes.Load(), new(metadata.Topology)) {
 		queries.Go(func() {
 			if !added.IsUnstarted || n.queryNodeStatus(ctx, added).State == protocol.NodeUnreachable {
 				return
@@ -114,7 +121,7 @@ func (n *Node) recordOwnAddress(nodes []metadata.Node) ([]metadata.Node, error) 
 		if self.KeyNumber < nodes[index].KeyNumber {
 			return nil, metadata.NewReplacedNodeError(self.Name, nodes[index].KeyNumber, self.KeyNumber)
 		}
-		self.IsDraining = nodes[index].IsDraining
+		self.IsDraining, self.Zone, self.Role = nodes[index].IsDraining, nodes[index].Zone, nodes[index].Role
 		nodes[index] = self
 	}
 	return nodes, nil
@@ -127,11 +134,7 @@ func (n *Node) updateNodes(ctx context.Context, modify func([]metadata.Node) ([]
 		if err != nil {
 			return nil, err
 		}
-		var addresses []NodeAddress
-		for _, node := range nodes {
-			addresses = append(addresses, toAddress(node))
-		}
-		if err := validateNodes(addresses); err != nil {
+		if err := cmp.Or(validateNodes(toAddresses(nodes)), metadata.Topology(nodes).ValidateZones()); err != nil {
 			return nil, protocol.Errorf(protocol.CodeInvalid, "%w", err)
 		}
 		return nodes, nil
@@ -139,7 +142,7 @@ func (n *Node) updateNodes(ctx context.Context, modify func([]metadata.Node) ([]
 }
 
 func (n *Node) addNode(ctx context.Context, request protocol.AddNodeRequest) error {
-	added := NodeAddress{Name: request.Name, Address: request.Address, RaftAddress: request.RaftAddress}
+	added := NodeAddress{Name: request.Name, Address: request.Address, RaftAddress: request.RaftAddress, Zone: request.Zone, Role: request.Role}
 	return n.updateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
 		if existing, _ := metadata.FindNode(nodes, added.Name); existing.Name != "" && toAddress(existing) == added {
 			return nodes, nil
@@ -160,15 +163,12 @@ func (n *Node) drainNode(ctx context.Context, request protocol.DrainNodeRequest)
 		if _, isFound := metadata.FindNode(nodes, request.Name); !isFound {
 			return nil, protocol.Errorf(protocol.CodeNotFound, "node %q not found", request.Name)
 		}
-		activeCount := 0
 		for index := range nodes {
 			if nodes[index].Name == request.Name {
 				nodes[index].IsDraining = request.IsDraining
 			}
-			if !nodes[index].IsDraining {
-				activeCount++
-			}
 		}
+		activeCount := len(metadata.Topology(nodes).ListStorageNodes().ListActiveNodes())
 		if request.IsDraining && activeCount < minReplicatedNodeCount {
 			return nil, protocol.Errorf(protocol.CodeConflict, "draining node %s would leave %d nodes for %d replicas: add a node first", request.Name, activeCount, minReplicatedNodeCount)
 		}

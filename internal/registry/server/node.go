@@ -61,7 +61,7 @@ type Node struct {
 	handshakes, downloads *stepQueue
 
 	// nodes is the current list of nodes, or nil until the metadata is open.
-	nodes atomic.Pointer[[]metadata.Node]
+	nodes atomic.Pointer[metadata.Topology]
 	// services is nil unless all services are open.
 	services atomic.Pointer[serviceSet]
 	// epoch is that of the metadata on which the services were opened.
@@ -161,11 +161,11 @@ func (n *Node) createMember(router *access.Router, isFormerMember bool) (err err
 		IsFormerMember:   isFormerMember,
 		HandleFatalError: n.config.HandleFatalError,
 	}
-	for _, node := range n.config.Nodes {
+	for _, node := range n.config.listNodes().ListVoters() {
 		if node.Name == n.config.Name {
 			config.Self = n.getOwnRecord()
 		} else {
-			config.Peers = append(config.Peers, node.toNode())
+			config.Peers = append(config.Peers, node)
 		}
 	}
 	if n.member, err = cluster.NewMember(config); err == nil {

@@ -44,6 +44,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.RemoveRobot, withEmptyResponse(store.Robots.RemoveRobot))
 	access.Register(router, protocol.AddNode, withEmptyResponse(n.addNode))
 	access.Register(router, protocol.DrainNode, withEmptyResponse(n.drainNode))
+	access.Register(router, protocol.SetZones, withEmptyResponse(n.setZones))
 	access.Register(router, protocol.RemoveNode, n.removeNode)
 	access.Register(router, protocol.ReplaceNode, n.replaceNode)
 	access.Register(router, protocol.RecordKeyNumbers, withEmptyResponse(store.Nodes.RecordKeyNumbers))

@@ -56,7 +56,7 @@ func (n *Node) getNodeStatus(ctx context.Context, _ protocol.Empty) (protocol.No
 }
 
 // listNodes returns the last known nodes with its error.
-func (n *Node) listNodes(ctx context.Context) ([]metadata.Node, error) {
+func (n *Node) listNodes(ctx context.Context) (metadata.Topology, error) {
 	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
 	defer cancel()
 	nodes, err := n.Metadata.Nodes.ListNodes(ctx)
@@ -126,6 +126,9 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 	if status.HasQuorum = status.HasQuorum && err == nil; !status.HasQuorum {
 		return status, nil
 	}
+	if err := nodes.CheckZoneTolerance(); err != nil {
+		status.ZoneWarning = err.Error()
+	}
 	_, restoreErr := n.Metadata.Backups.ExcludeRestore(ctx)
 	status.IsRestoring = errors.Is(restoreErr, metadata.ErrRestoring)
 	if status.IsRestoreHeld, err = n.Metadata.Backups.IsHeld(ctx); err != nil {
@@ -178,6 +181,6 @@ func (n *Node) queryNodeStatus(ctx context.Context, node metadata.Node) (status 
 		status = protocol.NodeStatus{State: protocol.NodeUnreachable, Error: err.Error()}
 	}
 	status.Name, status.Endpoint, status.RaftAddress, status.IsDraining = node.Name, node.Endpoint, node.RaftAddress, node.IsDraining
-	status.KeyNumber = node.KeyNumber
+	status.KeyNumber, status.Zone, status.Role = node.KeyNumber, node.Zone, node.Role
 	return status
 }

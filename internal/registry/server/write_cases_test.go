@@ -117,6 +117,10 @@ var writeCases = map[string]func(*writeFixture) testWrite{
 		bindChange(f, protocol.AddNode, f.reserveNode())()
 		return bindPair(f, protocol.DrainNode, protocol.DrainNodeRequest{Name: f.getName(), IsDraining: true}, protocol.DrainNodeRequest{Name: f.getName()})
 	},
+	"cluster/zones": func(f *writeFixture) testWrite {
+		zoned, unzoned := protocol.NodeZones{"node1": "a", "node2": "b", "node3": "c"}, protocol.NodeZones{"node1": "", "node2": "", "node3": ""}
+		return bindPair(f, protocol.SetZones, zoned, unzoned)
+	},
 	"cluster/remove": func(f *writeFixture) testWrite {
 		addNode := func() { bindChange(f, protocol.AddNode, f.reserveNode())() }
 		addNode()
