@@ -67,7 +67,7 @@ func (i *Importer) Reconcile(ctx context.Context) error {
 
 	_ = i.registerOwners(ctx, pointers, failureMap{}) // It precedes the long imports. The second call reports a failure.
 	err := errors.Join(listErr, i.verifyAfterRejections(ctx), i.importAll(ctx, pointers, failures), i.registerOwners(ctx, pointers, failures), i.retryRepairedImages(ctx))
-	err = errors.Join(err, i.verifyRetainedImages(ctx, listImages(pointers)), i.removeCorruptTags(ctx), i.checkContainers(ctx, pointers, failures))
+	err = errors.Join(err, i.verifyRetainedImages(ctx, listImages(pointers)), i.removeCorruptTags(ctx), i.checkCorruptImageUses(ctx, pointers, failures))
 	i.failures.Store(&failures)
 
 	i.importMutex.Lock()
@@ -110,26 +110,47 @@ func (i *Importer) importAll(ctx context.Context, pointers map[string]store.Name
 	return err
 }
 
-// checkContainers reports each container of a corrupt image, because no repair changes an existing container.
-// Once the image is repaired, it has the activation hook run again, which normally replaces the container.
-func (i *Importer) checkContainers(ctx context.Context, pointers map[string]store.NamedPointer, failures failureMap) error {
-	corruptImages := i.state.Load().CorruptImages
-	if len(corruptImages) == 0 {
+// corruptImageUse is a container or a user's tag of a corrupt image. No repair changes either.
+type corruptImageUse struct {
+	imageID string
+	// description names the container or the tag.
+	description string
+}
+
+func (i *Importer) listCorruptImageUses(ctx context.Context, current *state) (uses []corruptImageUse, err error) {
+	containers, containerErr := i.engine.listAllContainers(ctx)
+	for _, container := range containers {
+		if current.CorruptImages[container.ImageID] != "" {
+			uses = append(uses, corruptImageUse{container.ImageID, fmt.Sprintf("the container %.12s", container.ID)})
+		}
+	}
+
+	imageIDs, tagErr := i.engine.listTags(ctx)
+	for _, imageID := range slices.Sorted(maps.Keys(current.CorruptImages)) {
+		for _, name := range current.listUserTags(imageIDs, imageID) {
+			uses = append(uses, corruptImageUse{imageID, "the tag " + name})
+		}
+	}
+	return uses, errors.Join(containerErr, tagErr)
+}
+
+// checkCorruptImageUses reports each corruptImageUse. Once the image is repaired, it has the activation hook run again,
+// which normally replaces the container or moves the tag.
+func (i *Importer) checkCorruptImageUses(ctx context.Context, pointers map[string]store.NamedPointer, failures failureMap) error {
+	previous := i.state.Load()
+	if len(previous.CorruptImages) == 0 {
 		return nil
 	}
-	containers, err := i.engine.listAllContainers(ctx)
+	uses, err := i.listCorruptImageUses(ctx, previous)
 	repairFailures, needsRestart := maps.Clone(failures), map[string]bool{}
 	var requestedIDs []string
-	for _, container := range containers {
-		name, found := corruptImages[container.ImageID]
-		if !found {
-			continue
-		}
+	for _, use := range uses {
+		name := previous.CorruptImages[use.imageID]
 		owner := cmp.Or(pointers[name].Owner, name)
-		if repairFailures[owner] == nil && !slices.Contains(i.state.Load().RestartedImages, container.ImageID) {
-			needsRestart[owner], requestedIDs = true, append(requestedIDs, container.ImageID)
+		if repairFailures[owner] == nil && !slices.Contains(i.state.Load().RestartedImages, use.imageID) {
+			needsRestart[owner], requestedIDs = true, append(requestedIDs, use.imageID)
 		}
-		failure := fmt.Errorf("the container %.12s has a damaged copy of %s: remove it or create it again", container.ID, formatName(name))
+		failure := fmt.Errorf("%s has a damaged copy of %s: remove it or create it again", use.description, formatName(name))
 		err = errors.Join(err, failures.addFailure(owner, failure))
 	}
 

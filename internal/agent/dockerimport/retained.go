@@ -37,7 +37,7 @@ func (i *Importer) listUnverifiedRetained(needed []store.Image) []imageRecord {
 	})
 }
 
-// verifyRetainedImages reads each retained image that has a container, once after each mount and each expireRetainedImages.
+// verifyRetainedImages reads each retained image that has a container or a user's tag, once after each mount and each expireRetainedImages.
 func (i *Importer) verifyRetainedImages(ctx context.Context, needed []store.Image) error {
 	i.importMutex.Lock()
 	defer i.importMutex.Unlock()
@@ -63,7 +63,8 @@ func (i *Importer) verifyRetainedImages(ctx context.Context, needed []store.Imag
 	reader := location.newStackReader()
 	for _, record := range records {
 		hasContainer := slices.ContainsFunc(containers, func(container containerSummary) bool { return container.ImageID == record.ID })
-		if !hasContainer || imageIDs[record.ID] == "" { // A container can outlast its image.
+		isUsed := hasContainer || len(i.state.Load().listUserTags(imageIDs, record.ID)) > 0
+		if !isUsed || imageIDs[record.ID] == "" { // A container can outlast its image.
 			continue
 		}
 		result, err := i.inspectImage(ctx, reader, location, record, nil)
@@ -71,7 +72,7 @@ func (i *Importer) verifyRetainedImages(ctx context.Context, needed []store.Imag
 			return fmt.Errorf("verify the earlier copy %s of %s: %w", record.ID, record.Reference, err)
 		}
 		if result.condition == conditionCorrupt {
-			i.config.Logger.Warn("the engine's copy of a container's image is damaged", "reference", record.Reference, "image", record.ID, "cause", result.description)
+			i.config.Logger.Warn("the engine's copy of an earlier image is damaged", "reference", record.Reference, "image", record.ID, "cause", result.description)
 			i.recordFindings(func(current *state) { current.CorruptImages[record.ID] = record.Reference })
 		}
 	}

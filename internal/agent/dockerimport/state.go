@@ -41,7 +41,7 @@ type state struct {
 	DamagedPaths map[object.Digest][][]byte `json:"damaged_paths,omitempty"`
 	// CorruptImages has, by image ID, the reference of each image that was found corrupt, while the engine has it.
 	CorruptImages map[string]string `json:"corrupt_images,omitempty"`
-	// RestartedImages has the IDs of the corrupt images for whose containers the activation hook was requested.
+	// RestartedImages has the IDs of the corrupt images for whose containers or tags the activation hook was requested.
 	RestartedImages []string `json:"restarted_images,omitempty"`
 	// Rejections has, by reference, the first verification after its ready image was rejected.
 	Rejections map[string]rejectionRecord `json:"rejections,omitempty"`

@@ -130,6 +130,20 @@ func (i *Importer) removeCorruptTags(ctx context.Context) error {
 	return err
 }
 
+// listUserTags returns the sorted tags of imageID that the importer has not created. imageIDs is the result of listTags.
+func (s *state) listUserTags(imageIDs map[string]string, imageID string) (names []string) {
+	for name, taggedID := range imageIDs {
+		if taggedID != imageID || name == imageID || name == "<none>:<none>" || strings.HasPrefix(name, holdingRepository+":") {
+			continue
+		}
+		if !slices.ContainsFunc(s.References, func(reference string) bool { return formatName(reference) == name }) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // flushTags makes the tags that the engine lists durable, unless they are known to be. It requires tagMutex.
 func (i *Importer) flushTags(ctx context.Context, imageIDs map[string]string) error {
 	for root := range i.state.Load().Images {

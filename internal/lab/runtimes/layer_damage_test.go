@@ -60,6 +60,22 @@ func TestStoppedContainerOfACorruptImportIsReported(t *testing.T) {
 	})
 }
 
+func TestUserTagOfACorruptImportIsReported(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		const userTag = "localhost/copy:latest"
+		importer := e.newImporter(e.socketPath)
+		require.NoError(t, e.importImage(importer, newDamageableImage(t, "first", "1 m/s"), reference))
+		e.runProgram(e.name, "tag", containerdName, userTag)
+		flipByte(t, e.findLayerFile("a/limit"))
+		_, err := importer.VerifyImages(t.Context())
+		require.ErrorContains(t, err, "the tag "+userTag)
+		require.Contains(t, importer.ListFailures(t.Context())[reference], userTag)
+
+		e.runProgram(e.name, "tag", containerdName, userTag)
+		e.requireRepairedCount(importer, 0)
+	})
+}
+
 func TestContainerOfAnEarlierVersionIsVerifiedAfterABoot(t *testing.T) {
 	forEachEngine(t, func(t *testing.T, e *engine) {
 		importer := e.newImporter(e.socketPath)
