@@ -42,6 +42,9 @@ type daemon struct {
 
 // Run runs the agent of config.DataDirectory until ctx ends. An enrolled agent needs no registry to start.
 func Run(ctx context.Context, config Config) error {
+	if err := checkHardwareIDFile(config.HardwareIDFile); err != nil { // The robot must still get its updates.
+		config.Logger.Warn("the robot has no hardware ID, because --hardware-id-file is unusable", "error", err)
+	}
 	err := runDaemon(ctx, config)
 	for errors.Is(err, errIdentityChanged) {
 		err = runDaemon(ctx, config)

@@ -3,6 +3,7 @@ package agent
 import (
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -45,6 +46,18 @@ func readHardwareID(config Config) protocol.HardwareIDs {
 		return readFirstHardwareID([]hardwareIDFile{{protocol.HardwareSourceFile, config.HardwareIDFile}})
 	}
 	return readFirstHardwareID(defaultHardwareIDFiles)
+}
+
+// checkHardwareIDFile returns why path, a Config.HardwareIDFile, yields no ID. os.DevNull is the documented way to have none.
+func checkHardwareIDFile(path string) error {
+	if path == "" || path == os.DevNull {
+		return nil
+	}
+	content, err := readFilePrefix(path, maxHardwareIDFileSize)
+	if err == nil && isPlaceholder(normalizeHardwareID(string(content))) {
+		return fmt.Errorf("%s holds a placeholder: expected a unique value with a digit and at least %d distinct characters", path, minDistinctCharacterCount)
+	}
+	return err
 }
 
 // readFirstHardwareID skips absent files and placeholders. An unreadable file ends the search, so that all users of one

@@ -70,3 +70,13 @@ func TestKnownIssueWipedRobotWithoutAMACAddressGetsANewEntryAfterAReboot(t *test
 	machine := installation{HardwareIDs: protocol.HardwareIDs{1}}
 	testenv.ExpectFailure(t, machine.computeLocation("robot", "boot1") == machine.computeLocation("robot", "boot2"), "the store location has changed")
 }
+
+func TestUnusableHardwareIDFileIsReported(t *testing.T) {
+	require.ErrorIs(t, checkHardwareIDFile(filepath.Join(t.TempDir(), "absent")), os.ErrNotExist)
+	for _, content := range []string{"", "picker-alpha\n", "101\n"} {
+		require.ErrorContains(t, checkHardwareIDFile(writeHardwareFile(t, content)), "placeholder")
+	}
+	for _, path := range []string{"", os.DevNull, writeHardwareFile(t, "picker-7\n")} {
+		require.NoError(t, checkHardwareIDFile(path))
+	}
+}
