@@ -3,12 +3,15 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/selfupdate"
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -25,6 +28,9 @@ var (
 	pullOperation = operation[protocol.Reference, protocol.ImageStatus]{
 		route: protocol.NewRoute[protocol.Reference, protocol.ImageStatus]("agent/pull", ""),
 		perform: func(ctx context.Context, r *robot, reference protocol.Reference) (protocol.ImageStatus, error) {
+			if err := r.checkSiteAccess(ctx, reference); err != nil {
+				return protocol.ImageStatus{}, err
+			}
 			return r.updater.Pull(ctx, reference)
 		},
 	}
@@ -35,6 +41,22 @@ var (
 		},
 	}
 )
+
+// checkSiteAccess keeps a standalone pull from adding an image to an enrolled data directory whose site may not read it.
+func (r *robot) checkSiteAccess(ctx context.Context, reference protocol.Reference) error {
+	if r.siteRegistry == nil {
+		return nil
+	}
+	_, err := client.Call(ctx, r.siteRegistry, protocol.Resolve, reference)
+	if protocol.HasCode(err, protocol.CodeForbidden) {
+		return fmt.Errorf(`the data directory is enrolled at site %s, whose robots would get %s: use another --data-dir, or run "wisp site access": %w`,
+			r.enrollment.Site, reference, err)
+	}
+	if coordinator.IsRefusal(err) { // A revoked robot shares nothing, and the pull reports an absent reference.
+		return nil
+	}
+	return err
+}
 
 // Command operates on a data directory through its agent. Without an agent it works in this process: as a
 // member of the site if the token is a site token, and directly otherwise.

@@ -31,7 +31,7 @@ func newResolver(config Config) *resolver {
 		ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 		defer cancel()
 		if config.SiteRegistry != nil && reference.IsTag() {
-			// The other token may read repositories that the robot's cannot.
+			// The robot's token may be revoked.
 			if resolution, err := client.Call(ctx, config.SiteRegistry, protocol.Resolve, reference); !IsRefusal(err) {
 				return resolution, err
 			}
