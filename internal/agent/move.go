@@ -103,7 +103,7 @@ func removeFormerSiteContent(ctx context.Context, dataDirectory string, imageSto
 			return err
 		}
 	}
-	if _, err := imageStore.Collect(ctx, store.CollectOptions{EvictsAll: true, DiscardsUnreferenced: true}); err != nil {
+	if _, err := imageStore.Collect(ctx, store.CollectOptions{EvictsAll: true, DiscardsUnreferenced: true, DiscardsUnlisted: true}); err != nil {
 		return err
 	}
 	if isInUse, err := imageStore.HasOlderImage(); err != nil || isInUse {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 )
 
 func TestTokenCannotWidenTheAccessOfItsSite(t *testing.T) {
@@ -82,11 +83,16 @@ func TestMovedRobotCarriesNoImageThatItsNewSiteMayNotRead(t *testing.T) {
 
 func TestMoveRemovesTheFilesOfAnInterruptedDownload(t *testing.T) {
 	s := startSite(t)
-	s.pushImage(followedTag, firstBuild)
 	robot := s.newRobot()
-	robot.pullImage(followedTag)
+	for _, build := range []fileSizes{{"previous": 1}, firstBuild} {
+		s.pushImage(followedTag, build)
+		robot.pullImage(followedTag)
+	}
 	imageStore, err := store.OpenExisting(robot.directory)
 	require.NoError(t, err)
+	references, err := imageStore.ListReferences()
+	require.NoError(t, err)
+	storetest.CorruptObject(t, imageStore, references[followedTag].Previous.Manifest, true) // An ordinary collection then keeps every file.
 	batch, err := imageStore.NewBatch()
 	require.NoError(t, err)
 	secret, err := batch.PutObject(t.Context(), strings.NewReader("secret"))

@@ -28,6 +28,8 @@ type CollectOptions struct {
 	EvictsAll bool
 	// DiscardsUnreferenced removes the files of interrupted updates.
 	DiscardsUnreferenced bool
+	// DiscardsUnlisted also removes the files that only an unreadable page of a previous or adopted image may list.
+	DiscardsUnlisted bool
 	// reclaimableBytes, unless nil, receives the size of the unreferenced content that remains, and that RequiredFree can remove.
 	reclaimableBytes *int64
 }

@@ -176,7 +176,7 @@ func (s *Store) planCollection(ctx context.Context, options CollectOptions) (*co
 	if err != nil {
 		return nil, err
 	}
-	plan.surplusBytes, plan.keepsObjects = imageMarker.surplusBytes, imageMarker.isPartial
+	plan.surplusBytes, plan.keepsObjects = imageMarker.surplusBytes, imageMarker.isPartial && !options.DiscardsUnlisted
 	free, _, err := s.measureFilesystem()
 	if err != nil {
 		return nil, err
