@@ -30,6 +30,8 @@ func newRegistryInitCommand() *cobra.Command {
 	zoneTexts := command.Flags().StringArray("zone", nil, "NAME=ZONE of one node; give every node one of at least 3 zones, or none (repeatable)")
 	extraHosts := command.Flags().StringSlice("host", nil, "further DNS name or IP address that clients dial, such as a load balancer (repeatable)")
 	keySource := command.Flags().String("keys-from", "", "directory of a cluster whose ID and keys to keep, in order to restore its backup")
+	// Announcing keys allows a restore without spare ones. It is off because an outdated directory forks the trust chain; use it with the
+	// latest copy only. See journal/node-keys.md.
 	announcesKeys := command.Flags().Bool("announce-keys", false, "with --keys-from: announce further signing keys if too few are left; that directory must have the latest key change")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("output-dir"), command.MarkFlagRequired("node")))
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -30,7 +30,8 @@ func (s *Source) Close() error {
 type SourceOptions struct {
 	// Platform, unless empty, selects images. For rootfs it states the platform, which is otherwise this machine's.
 	Platform string
-	// AllowsPlainHTTP lets a docker:// source be read without TLS from hosts other than loopback.
+	// AllowsPlainHTTP lets a docker:// source be read without TLS from hosts other than loopback. It is off because the network
+	// can then replace the image; use it for a source on a trusted network. See journal/bugs/remote-source-falls-back-to-plain-http.md.
 	AllowsPlainHTTP bool
 }
 

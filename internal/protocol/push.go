@@ -52,7 +52,8 @@ type CommitRequest struct {
 	IsForced bool `cbor:"5,keyasint,omitempty"`
 	// Members are those of a release. A token with repository patterns may use their files without uploading them.
 	Members []Reference `cbor:"6,keyasint,omitempty"`
-	// AllowsLargeXattrs accepts a version with xattrs that robots may omit.
+	// AllowsLargeXattrs accepts a version with xattrs that robots may omit. It is off because ext4 cannot store them; use it if the
+	// application does not need them. See journal/bugs/mount-omits-large-xattr.md.
 	AllowsLargeXattrs bool `cbor:"7,keyasint,omitempty"`
 }
 
