@@ -36,7 +36,18 @@ confirmation the robot finished and activated it, as it does with any superseded
 | The exact range of lost sequences | Each further restore adds a range. The floor alone costs one cancelled update that was superseded anyway |
 | Count every earlier version as withdrawn | No robot would have a fallback after a restore |
 
-**What remains.** A version that was active on a robot stays its fallback if neither the robot nor the snapshot knows of its withdrawal. `--dry-run` shows it while it runs.
-That is inherent only if no reachable robot knows of it either. Robots could return their withdrawals as they do revocations, which is not built.
+**Withdrawals that only other robots know.** A robot that was off during a rollback kept the withdrawn version as its fallback if the snapshot lacked the rollback too.
+
+| Option | Result |
+|---|---|
+| Add returned withdrawals to the tag's log | Every site gets a new sequence for each, and a robot's request would change a tag that the operator has reviewed |
+| Add them to the signed record at each read | One sequence would have several records |
+| **Keep them in a table of their own, which only `tags/withdrawals` reads** | Chosen. Robots already ask that route after a gap, and a loss of writes is one more gap |
+
+The evidence is the registry's own signature, so a stolen robot cannot invent a withdrawal. It can replay one that had ended, which costs at most a fallback.
+The answer of that route used to end a withdrawal that the robot knew and the restored registry did not. It now ends only doubts.
+
+**What remains.** A version that was active on a robot stays its fallback if, when that robot reconnects, neither it, the snapshot nor any robot that has connected knows of its withdrawal.
+Nothing reachable has that fact. A robot without a site does not ask, because it may get all its records from archives, and would then have no fallback. `--dry-run` shows the version while it runs.
 An agent of release 3 can still activate a version that it had downloaded completely, which `--dry-run` shows too. An operator can confirm without repeating a revocation that no robot has returned. `--dry-run` lists the pull tokens and the
 robots that have not reported, but cannot know which of them were revoked.

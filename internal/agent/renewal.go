@@ -206,6 +206,11 @@ func (k *trustStore) renewIdentity(ctx context.Context) error {
 	if renewal.IsEnrolledElsewhere {
 		return errEnrolledElsewhere
 	}
+	if renewal.CounterFloor > request.ConfirmedFloor {
+		if err := returnWithdrawals(ctx, config, renewal.CounterFloor); err != nil {
+			return err
+		}
+	}
 	return k.applyRenewal(request, renewal)
 }
 

@@ -7,8 +7,12 @@ import (
 )
 
 // FindWithdrawals is a linearizable read for the caller's site. A robot needs it if it has missed a withdrawal that
-// TagRecord.Withdrawn no longer lists.
+// TagRecord.Withdrawn no longer lists, or that the registry has lost.
 var FindWithdrawals = NewRoute[WithdrawalQuery, WithdrawalResult]("tags/withdrawals", ScopePull)
+
+// ReturnWithdrawals takes a record that the registry signed before it lost writes, so that FindWithdrawals includes its
+// withdrawals. The signature is the evidence, so the route needs no token, and works before a restore is confirmed.
+var ReturnWithdrawals = NewRoute[Signed[TagRecord], Empty]("tags/return-withdrawals", ScopePublic)
 
 // WithdrawalQuery asks which of Versions are withdrawn.
 type WithdrawalQuery struct {
@@ -41,6 +45,16 @@ func FormatVersionPrefix(version object.Digest) VersionPrefixes {
 // HasVersion reports whether p has the prefix of version.
 func (p VersionPrefixes) HasVersion(version object.Digest) bool {
 	return strings.Contains(string(p), string(FormatVersionPrefix(version)))
+}
+
+// AppendMissing returns p, followed by the versions of other that it lacks.
+func (p VersionPrefixes) AppendMissing(other VersionPrefixes) VersionPrefixes {
+	for _, prefix := range strings.Fields(strings.ReplaceAll(string(other), ",", " ")) {
+		if !strings.Contains(string(p), prefix) {
+			p += VersionPrefixes(" " + prefix)
+		}
+	}
+	return VersionPrefixes(strings.TrimSpace(string(p)))
 }
 
 // KeepLast returns the last count elements of p. count must be positive.

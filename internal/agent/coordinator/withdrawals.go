@@ -16,7 +16,7 @@ import (
 const maxWithdrawalRetryInterval = 15 * time.Minute
 
 // confirmWithdrawals asks the registry about the images whose withdrawal this robot may have missed, until ctx ends.
-// It sends nothing unless a record omits a withdrawal from after the robot's previous record.
+// It sends nothing unless a record omits a withdrawal from after the robot's previous record, or is the first after a loss of writes.
 func (c *Coordinator) confirmWithdrawals(ctx context.Context) {
 	var checked map[protocol.Reference]uint64
 	for retryInterval := tagRetryInterval; ; {
@@ -39,11 +39,11 @@ func (c *Coordinator) confirmWithdrawals(ctx context.Context) {
 	}
 }
 
-// listTruncatedRecords returns the sequence of each record that does not list all withdrawals.
+// listTruncatedRecords returns the sequence of each record that may not list all withdrawals.
 func (s Snapshot) listTruncatedRecords() map[protocol.Reference]uint64 {
 	var sequences map[protocol.Reference]uint64
 	for reference, release := range s.Tags {
-		if release.Record.GetOmittedWithdrawalSequence() == 0 {
+		if release.Record.GetOmittedWithdrawalSequence() == 0 && release.Record.CounterFloor == 0 {
 			continue
 		}
 		if sequences == nil {

@@ -18,6 +18,8 @@ type TagRecord struct {
 	Signed []byte `json:"signed"`
 	// SignedProof is an earlier record that shows the site to have no override, if Signed does not.
 	SignedProof []byte `json:"signed_proof,omitempty"`
+	// SignedBeforeLoss is the latest Signed from before the registry lost writes. The store sets it.
+	SignedBeforeLoss []byte `json:"signed_before_loss,omitempty"`
 	// UnlistedWithdrawals are the versions of the robot's images that are or may be withdrawn, and that Signed has no
 	// room for. The store sets it.
 	UnlistedWithdrawals []object.Digest `json:"unlisted_withdrawals,omitempty"`

@@ -10,15 +10,21 @@ import (
 
 // A signed record lists only the latest withdrawals. The store therefore remembers those of its own images after they have
 // left the list. If the list has lost a withdrawal that the robot never saw, any of its images may be withdrawn, and none
-// becomes active until the registry has said which are. A registry that has lost writes cannot say that: see isSuspectAfterLostWrites.
+// becomes active until the registry has said which are. A registry that has lost writes knows only the withdrawals that robots have
+// returned to it, so the store also keeps what it knew itself: see isSuspectAfterLostWrites.
 
 // decodeSigned returns the zero record if the reference has none.
-func (r TagRecord) decodeSigned() (record protocol.TagRecord) {
+func (r TagRecord) decodeSigned() protocol.TagRecord {
+	_, record := decodeTagRecord(r.Signed)
+	return record
+}
+
+func decodeTagRecord(encodedResolution []byte) (_ protocol.Signed[protocol.TagRecord], record protocol.TagRecord) {
 	var resolution protocol.Resolution
-	if protocol.Unmarshal(r.Signed, &resolution) == nil {
+	if protocol.Unmarshal(encodedResolution, &resolution) == nil {
 		record, _ = resolution.Record.DecodeUnverified() // The caller of RecordTag has decoded it.
 	}
-	return record
+	return resolution.Record, record
 }
 
 // isWithdrawn reports whether the version of image is withdrawn, or may be. A doubt does not displace the active version.
@@ -46,6 +52,13 @@ func (s *state) setUnlistedWithdrawals(reference string, next *TagRecord) {
 	}
 	hasMissedWithdrawal := signed.GetOmittedWithdrawalSequence() > knownSequence
 
+	next.SignedBeforeLoss = stored.SignedBeforeLoss
+	if followsLoss := stored.Sequence != 0 && stored.Sequence <= signed.CounterFloor && earlier.CounterFloor < signed.CounterFloor; followsLoss {
+		next.SignedBeforeLoss = stored.Signed
+		// A robot that gets its records from archives may never reach the registry, and would have no fallback.
+		hasMissedWithdrawal = hasMissedWithdrawal || (next.Site != "" && isForSite(signed))
+	}
+
 	next.UnlistedWithdrawals, next.UnconfirmedWithdrawals = nil, nil
 	for _, version := range s.listHeldVersions(reference) {
 		if version == next.Version || signed.Withdrawn.HasVersion(version) {
@@ -55,11 +68,12 @@ func (s *state) setUnlistedWithdrawals(reference string, next *TagRecord) {
 			next.UnlistedWithdrawals = append(next.UnlistedWithdrawals, version)
 			continue
 		}
-		if isComplete {
+		if isComplete && signed.CounterFloor == 0 {
 			continue
 		}
 		wasUnconfirmed := slices.Contains(stored.UnconfirmedWithdrawals, version)
-		wasWithdrawn := earlier.Withdrawn.HasVersion(version) || slices.Contains(stored.UnlistedWithdrawals, version)
+		mayHaveLeftList := !isComplete && earlier.Withdrawn.HasVersion(version)
+		wasWithdrawn := mayHaveLeftList || slices.Contains(stored.UnlistedWithdrawals, version)
 		if wasWithdrawn || hasMissedWithdrawal {
 			next.UnlistedWithdrawals = append(next.UnlistedWithdrawals, version)
 		}
@@ -112,11 +126,26 @@ func (s *state) confirmWithdrawals(reference string, versions []object.Digest, r
 		return false
 	}
 	isAnswered := func(version object.Digest) bool { return slices.Contains(versions, version) }
+	hasLostWrites := record.decodeSigned().CounterFloor != 0
 	isReleased := func(version object.Digest) bool {
-		return isAnswered(version) && !slices.Contains(result.Withdrawn, version)
+		mayBeUnknownToRegistry := hasLostWrites && !slices.Contains(record.UnconfirmedWithdrawals, version)
+		return isAnswered(version) && !slices.Contains(result.Withdrawn, version) && !mayBeUnknownToRegistry
 	}
-	record.UnconfirmedWithdrawals = slices.DeleteFunc(slices.Clone(record.UnconfirmedWithdrawals), isAnswered)
 	record.UnlistedWithdrawals = slices.DeleteFunc(slices.Clone(record.UnlistedWithdrawals), isReleased)
+	record.UnconfirmedWithdrawals = slices.DeleteFunc(slices.Clone(record.UnconfirmedWithdrawals), isAnswered)
 	s.storeTag(reference, record)
 	return true
+}
+
+// ListLostWithdrawals returns the records with withdrawals that the registry signed up to counterFloor.
+func (s *Store) ListLostWithdrawals(counterFloor uint64) (lost []protocol.Signed[protocol.TagRecord], err error) {
+	records, err := s.ListTags()
+	for _, stored := range records {
+		for _, encoded := range [][]byte{stored.SignedBeforeLoss, stored.Signed} {
+			if signed, record := decodeTagRecord(encoded); record.Withdrawn != "" && record.Sequence <= counterFloor {
+				lost = append(lost, signed)
+			}
+		}
+	}
+	return lost, err
 }

@@ -97,9 +97,15 @@ func (s *TagStore) FindWithdrawals(ctx context.Context, query protocol.Withdrawa
 	if err != nil {
 		return result, err
 	}
-	result = protocol.WithdrawalResult{Site: site, Sequence: state.Event.GetSiteRecord(site).Sequence}
+	lost, err := s.lostWithdrawals.Get(ctx, query.Tag.String())
+	if err != nil {
+		return result, err
+	}
+	record := state.Event.GetSiteRecord(site)
+	result = protocol.WithdrawalResult{Site: site, Sequence: record.Sequence}
 	for _, version := range query.Versions {
-		if state.rollouts.IsWithdrawn(site, version) {
+		wasWithdrawnBeforeLoss := lost.Value.HasVersion(version) && version != record.Version
+		if wasWithdrawnBeforeLoss || state.rollouts.IsWithdrawn(site, version) {
 			result.Withdrawn = append(result.Withdrawn, version)
 		}
 	}

@@ -21,12 +21,13 @@ const maxCachedPinCount = 1024
 // TagStore holds tags, their histories and their rollouts.
 type TagStore struct {
 	subject
-	tags           *kv.Table[tagState]
-	history        *kv.Table[historyEntry]
-	states         stateLoader
-	pinnedVersions *lru.Cache[object.Digest, []byte]
-	tagMirror      *kv.Mirror[tagState]
-	resolutions    *batch.Reader[protocol.Reference, tagState]
+	tags            *kv.Table[tagState]
+	history         *kv.Table[historyEntry]
+	lostWithdrawals *kv.Table[protocol.VersionPrefixes]
+	states          stateLoader
+	pinnedVersions  *lru.Cache[object.Digest, []byte]
+	tagMirror       *kv.Mirror[tagState]
+	resolutions     *batch.Reader[protocol.Reference, tagState]
 
 	startQuorumChecks sync.Once
 	quorumLost        notify.Signal
@@ -34,6 +35,7 @@ type TagStore struct {
 
 func newTagStore(shared subject) *TagStore {
 	s := &TagStore{subject: shared, tags: kv.NewTable[tagState](shared.db, "tags"), history: kv.NewTable[historyEntry](shared.db, "tag-history")}
+	s.lostWithdrawals = kv.NewTable[protocol.VersionPrefixes](shared.db, lostWithdrawalTableName)
 	s.resolutions = batch.NewReader(s.readResolution)
 	s.states.logs = newLogTable(shared.db)
 	s.states.sites = newSiteDirectoryStore(shared.db, s.states.logs)

@@ -33,7 +33,7 @@ var routesWithoutRequestID = []string{
 	// Epochs and step numbers order their writes, and a collection may run at any time.
 	"session", "backup/restore", "gc/run",
 	// Nothing undoes their writes.
-	"tokens/confirm", "cluster/key-numbers", "trust/return", "backup/confirm-restore",
+	"tokens/confirm", "cluster/key-numbers", "trust/return", "tags/return-withdrawals", "backup/confirm-restore",
 }
 
 // writeFixture sends the requests of clients to a node through a proxy that keeps the latest.

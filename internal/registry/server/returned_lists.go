@@ -1,6 +1,6 @@
 package server
 
-// The revocation lists that robots return after a loss of writes. One with the signature of a retired key is ignored,
+// The revocation lists and tag records that robots return after a loss of writes. One with the signature of a retired key is ignored,
 // because that key may have been stolen.
 
 import (
@@ -40,6 +40,18 @@ func (n *Node) receiveRevocations(ctx context.Context, signedLists []signedList)
 	}
 	_, err := n.recoverRevocations(metadata.WithAudit(ctx), signedLists)
 	return err
+}
+
+// receiveWithdrawals implements protocol.ReturnWithdrawals.
+func (n *Node) receiveWithdrawals(ctx context.Context, signed protocol.Signed[protocol.TagRecord]) error {
+	if err := n.Metadata.Nodes.SyncRevokedKeys(ctx); err != nil {
+		return err
+	}
+	record, err := signed.Verify(n.Metadata.Trust.GetTrust())
+	if err != nil {
+		return protocol.Errorf(protocol.CodeInvalid, "verify the returned tag record: %v", err)
+	}
+	return n.Metadata.Tags.RecoverWithdrawals(ctx, record)
 }
 
 // recoverRevocations applies the lists that a current key has signed, and returns the result of RecoverRevocations.

@@ -16,6 +16,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.FindWithdrawals, func(ctx context.Context, query protocol.WithdrawalQuery) (protocol.WithdrawalResult, error) {
 		return store.Tags.FindWithdrawals(ctx, query, access.GetPrincipal(ctx).Site)
 	})
+	access.Register(router, protocol.ReturnWithdrawals, withEmptyResponse(n.receiveWithdrawals))
 	access.Register(router, protocol.SetTag, n.platformGuard.SetTag)
 	access.Register(router, protocol.GetTagHistory, store.Tags.GetTagHistory)
 	access.Register(router, protocol.DeleteTag, withEmptyResponse(store.Tags.DeleteTag))

@@ -1,0 +1,27 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// returnWithdrawals sends the withdrawals that the registry may have lost with its writes up to counterFloor, for the robots
+// that missed them. It fails only if a repetition can help.
+func returnWithdrawals(ctx context.Context, config Config, counterFloor uint64) error {
+	imageStore, err := store.OpenExisting(config.DataDirectory)
+	if err != nil {
+		return nil // A store without a readable state has no records.
+	}
+	records, _ := imageStore.ListLostWithdrawals(counterFloor) // The same applies.
+	for _, record := range records {
+		if _, err := callRegistry(ctx, config, protocol.ReturnWithdrawals, record); isRegistryUnavailable(err) {
+			return fmt.Errorf("return the withdrawals: %w", err)
+		} else if err != nil { // The node is of release 3, or the record's key is retired.
+			config.Logger.Warn("return the withdrawals of a tag", "error", err)
+		}
+	}
+	return nil
+}

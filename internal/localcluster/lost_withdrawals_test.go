@@ -1,0 +1,65 @@
+package localcluster_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server"
+)
+
+func (r *robotProcess) waitForActiveVersion(expected tagResult) {
+	require.EventuallyWithT(r.cluster.t, func(t *assert.CollectT) {
+		imageStore, err := store.OpenExisting(r.dataDirectory)
+		require.NoError(t, err)
+		references, err := imageStore.ListReferences()
+		require.NoError(t, err)
+		require.Equal(t, expected.Digest, references["app:stable"].Active.Version.String())
+		require.Equal(t, store.PhaseHealthy, references["app:stable"].Phase)
+	}, waitTimeout, pollInterval)
+}
+
+func TestWithdrawalThatOnlyAnotherRobotKnowsAppliesAfterARestore(t *testing.T) {
+	t.Parallel()
+	root, directory, failurePath := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "failed")
+	cluster := startCluster(t, root, "--nodes", "1")
+	good := cluster.pushFile("good", "app:stable")
+	informed := cluster.startRobot("informed", cluster.requireSuccess("token", "create", "--site", "depot"))
+	absent := cluster.newRobot("absent", cluster.requireSuccess("token", "create", "--site", "field"), cluster.joinEndpoints())
+	failing := cluster.pushFile("failing", "app:next")
+	absent.arguments = append(absent.arguments, "--hook-timeout", "2s",
+		"--health-check", fmt.Sprintf(`test $WISP_DIGEST != %s || { touch %s; false; }`, failing.Digest, failurePath))
+	absent.startAgent()
+	absent.waitForActiveVersion(good)
+	cluster.createBackup(directory)
+
+	withdrawn := cluster.pushFile("withdrawn", "app:stable")
+	absent.waitForActiveVersion(withdrawn)
+	stopProcess(t, absent.command)
+	waitForImage(cluster.runTagCommand("tag", "set", "app@"+good.Digest, "app:stable"), informed)
+
+	cluster.replaceCluster(server.ClusterDirectory(filepath.Join(root, "config")))
+	cluster.requireSuccess("backup", "restore", directory)
+	released := cluster.runTagCommand("tag", "set", "app:next", "app:stable")
+	withdrawnVersion, err := object.ParseDigest(withdrawn.Digest)
+	require.NoError(t, err)
+	registry, query := cluster.newClient(), protocol.WithdrawalQuery{Tag: protocol.Reference{Repository: "app", Tag: "stable"}, Versions: []object.Digest{withdrawnVersion}}
+	require.EventuallyWithT(t, func(collected *assert.CollectT) {
+		result, err := client.Call(t.Context(), registry, protocol.FindWithdrawals, query)
+		require.NoError(collected, err)
+		require.Equal(collected, query.Versions, result.Withdrawn)
+	}, waitTimeout, pollInterval, "the informed robot returns the withdrawal before the confirmation")
+	cluster.requireSuccess("backup", "confirm")
+	waitForImage(released, informed)
+
+	absent.startAgent()
+	require.EventuallyWithT(t, func(t *assert.CollectT) { require.FileExists(t, failurePath) }, waitTimeout, pollInterval)
+	absent.waitForActiveVersion(good)
+}
