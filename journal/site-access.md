@@ -21,5 +21,10 @@ Now only stated patterns have a version, reach the list and override tokens. Oth
 The move check missed a deleted identity, an image in use and a node of release 3. The agent now treats any first enrollment as a move, repeats the check, and does not start while an
 image without a reference is in use.
 
+A second test found that the check used the collection's meaning of "older image", which excludes what containerd retains. With the snapshotter, the documented steps therefore kept
+the removed image. Counting it was not enough: containerd releases a snapshot only through the running agent, so an agent that exited would never have started again. It now waits.
+The same test found that a wrong token kept the agent from starting at its former site too, that a standalone pull made an enrolled store look new, so its adopted images survived a move,
+and that such a pull could add any image to an enrolled store. That pull now asks the registry with the robot's token first, because the certificate's patterns may be outdated.
+
 **Limit.** The robot states its own references. The check stops a mistake, not modified software, which could copy the files in any case.
 An agent of release 3 states none. The registry could use that robot's last report instead; that was not built, because it serves only the upgrade.

@@ -103,7 +103,8 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 			return nil, err
 		}
 	}
-	if err := removeFormerSiteContent(ctx, config.DataDirectory, imageStore); err != nil {
+	if err := removeFormerSiteContent(ctx, config.DataDirectory, enrolled, imageStore); err != nil {
+		r.stopWatch() // The daemon tries again.
 		return nil, err
 	}
 	recordSiteName(config.DataDirectory, enrolled)

@@ -97,7 +97,7 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("enroll with a site token: %w", err)
 	}
-	if d.robot, err = newRobot(ctx, config, enrolled, false); err != nil {
+	if d.robot, err = d.waitForMove(ctx, config, enrolled); err != nil {
 		return err
 	}
 	supervisor := activation.Supervisor{Options: config.Activation, Store: d.robot.store, Followed: config.Followed, Logger: config.Logger}
@@ -156,12 +156,34 @@ func (d *daemon) waitForEnrollment(ctx context.Context, config Config) (*identit
 			return enrolled, err
 		}
 		config.Logger.Warn("enrollment failed and will be retried", "error", err)
-		d.enrollmentErr.Store(&err)
-		d.enrollmentFailed.Broadcast()
+		d.reportEnrollmentFailure(err)
 		if err := notify.Sleep(ctx, delays.NextBackOff()); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// waitForMove builds the robot once no image of its former site is in use. The agent must not exit meanwhile, because containerd
+// releases an image only through the running snapshotter.
+func (d *daemon) waitForMove(ctx context.Context, config Config, enrolled *identity) (*robot, error) {
+	delays := backoff.NewExponentialBackOff()
+	delays.MaxInterval = maxEnrollmentInterval
+	for {
+		r, err := newRobot(ctx, config, enrolled, false)
+		if !errors.Is(err, errFormerImageInUse) {
+			return r, err
+		}
+		config.Logger.Warn("the robot waits before it joins its new site", "error", err)
+		d.reportEnrollmentFailure(err)
+		if err := notify.Sleep(ctx, delays.NextBackOff()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (d *daemon) reportEnrollmentFailure(err error) {
+	d.enrollmentErr.Store(&err)
+	d.enrollmentFailed.Broadcast()
 }
 
 // releaseIdleMemory returns the memory of each finished update to the kernel. The runtime would take minutes.

@@ -19,7 +19,11 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-var errFormerImageInUse = errors.New("an image without a reference is still in use, and the robot's new site may not read it: stop its containers, and unmount it")
+var errFormerImageInUse = errors.New("an image without a reference is still in use, and the robot's new site may not read it: " +
+	"stop its containers and unmount it; with containerd, remove its containers while the agent runs")
+
+// unknownSite replaces the site's name of a store that has been enrolled, and may now hold images from elsewhere. It is no valid name.
+const unknownSite = "?"
 
 // getMoveMarkerPath returns the file with the former site's name, which exists from a move to a limited site until removeFormerSiteContent has finished.
 func getMoveMarkerPath(dataDirectory string) string {
@@ -40,19 +44,30 @@ func readSiteName(dataDirectory string) string {
 	return strings.ToValidUTF8(string(stored), "")
 }
 
-// recordSiteName removes the name if enrolled is nil, because a standalone robot may pull any image. It may fail silently, as on a
-// full disk. A later enrollment without the identity then counts as a move.
+// recordSiteName replaces a stored name with unknownSite if enrolled is nil, because a standalone robot may pull any image. It may
+// fail silently, as on a full disk. A later enrollment without the identity then counts as a move.
 func recordSiteName(dataDirectory string, enrolled *identity) {
-	if enrolled != nil && readSiteName(dataDirectory) == formatSiteName(enrolled.Enrollment) {
+	stored, name := readSiteName(dataDirectory), "/"+unknownSite
+	if enrolled != nil {
+		name = formatSiteName(enrolled.Enrollment)
+	}
+	if stored == name || (stored == "" && enrolled == nil) {
 		return
 	}
 	_ = os.Remove(getSiteNamePath(dataDirectory))
-	if enrolled != nil {
-		_ = durable.WriteFile(getSiteNamePath(dataDirectory), []byte(formatSiteName(enrolled.Enrollment)), 0o600)
-	}
+	_ = durable.WriteFile(getSiteNamePath(dataDirectory), []byte(name), 0o600)
 }
 
-// describeHoldings has no site for a store whose images may be from anywhere.
+// readSitePatterns returns those in the certificate of enrollment, which has none at a site without limits.
+func readSitePatterns(enrollment protocol.Enrollment) (protocol.RepositoryPatterns, error) {
+	certificate, err := x509.ParseCertificate(enrollment.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	return certificate.Subject.Organization, nil
+}
+
+// describeHoldings has no site for a store that has never been enrolled.
 func (i *identity) describeHoldings(dataDirectory string) (protocol.Holdings, error) {
 	_, storedSite, _ := strings.Cut(readSiteName(dataDirectory), "/")
 	site := cmp.Or(i.Enrollment.Site, storedSite)
@@ -75,28 +90,44 @@ func (i *identity) describeHoldings(dataDirectory string) (protocol.Holdings, er
 // enrollment. It repeats the registry's check, which nodes of release 3 lack.
 func (i *identity) recordMove(dataDirectory string, holdings protocol.Holdings, enrollment protocol.Enrollment) error {
 	if !i.isEnrolled() && holdings.Site == enrollment.Site && readSiteName(dataDirectory) != formatSiteName(enrollment) {
-		holdings.Site = "" // It is a site of another registry.
+		holdings.Site = unknownSite // It is a site of another registry.
 	}
 	if holdings.Site == enrollment.Site {
 		return nil
 	}
-	certificate, err := x509.ParseCertificate(enrollment.Certificate)
-	if err != nil || len(certificate.Subject.Organization) == 0 {
+	patterns, err := readSitePatterns(enrollment)
+	if err != nil || len(patterns) == 0 {
 		return err
 	}
-	if err := holdings.CheckMove(enrollment.Site, certificate.Subject.Organization); err != nil {
+	if err := holdings.CheckMove(enrollment.Site, patterns); err != nil {
 		return err
+	}
+	if _, err := os.Stat(getMoveMarkerPath(dataDirectory)); err == nil { // The images are still those from before an unfinished move.
+		return nil
 	}
 	return durable.WriteFile(getMoveMarkerPath(dataDirectory), []byte(holdings.Site), 0o600)
 }
 
+// isMoveCancelled reports whether enrolled is at a site without limits, or is back at formerSite, from which an unfinished move began.
+func isMoveCancelled(dataDirectory string, enrolled *identity, formerSite string) bool {
+	if enrolled == nil {
+		return false
+	}
+	patterns, err := readSitePatterns(enrolled.Enrollment)
+	hasReturned := formerSite == enrolled.Enrollment.Site && readSiteName(dataDirectory) == formatSiteName(enrolled.Enrollment)
+	return hasReturned || (err == nil && len(patterns) == 0)
+}
+
 // removeFormerSiteContent deletes, after recordMove, the older images and the downloads, whose repositories are unknown.
 // No component of the robot may run yet.
-func removeFormerSiteContent(ctx context.Context, dataDirectory string, imageStore *store.Store) error {
+func removeFormerSiteContent(ctx context.Context, dataDirectory string, enrolled *identity, imageStore *store.Store) error {
 	markerPath := getMoveMarkerPath(dataDirectory)
 	formerSite, err := os.ReadFile(markerPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	}
+	if isMoveCancelled(dataDirectory, enrolled, string(formerSite)) {
+		return os.Remove(markerPath)
 	}
 	if len(formerSite) > 0 { // What a robot has adopted before its first enrollment is meant for its site.
 		if err := imageStore.ReleaseAdoptedImages(); err != nil {
@@ -106,7 +137,7 @@ func removeFormerSiteContent(ctx context.Context, dataDirectory string, imageSto
 	if _, err := imageStore.Collect(ctx, store.CollectOptions{EvictsAll: true, DiscardsUnreferenced: true, DiscardsUnlisted: true}); err != nil {
 		return err
 	}
-	if isInUse, err := imageStore.HasOlderImage(); err != nil || isInUse {
+	if isInUse, err := imageStore.HasUnreferencedImage(); err != nil || isInUse {
 		return cmp.Or(err, errFormerImageInUse)
 	}
 	if err := os.RemoveAll(filepath.Join(getStateDirectory(dataDirectory), transferDirectory)); err != nil {

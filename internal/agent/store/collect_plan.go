@@ -80,6 +80,11 @@ func isRetired(image olderImage) bool { return image.IsRetired }
 
 // isOlderImage reports whether no reference, adoption or container runtime retains record.
 func (s *state) isOlderImage(record manifestRecord) bool {
+	return s.isUnreferencedImage(record) && !slices.Contains(s.RetainedVersions, record.Version)
+}
+
+// isUnreferencedImage reports whether no reference or adoption retains record.
+func (s *state) isUnreferencedImage(record manifestRecord) bool {
 	if record.AdoptionCount > 0 {
 		return false
 	}
@@ -88,7 +93,7 @@ func (s *state) isOlderImage(record manifestRecord) bool {
 			return false
 		}
 	}
-	return !slices.Contains(s.RetainedVersions, record.Version)
+	return true
 }
 
 // isRequired reports whether record is in use, or a start or rollback may select it. Such an image is repaired.
@@ -244,11 +249,11 @@ func (p *collectionPlan) applyToState(current *state) (isModified bool) {
 	return true
 }
 
-// HasOlderImage reports whether the store holds an image that no reference needs, and that is not adopted.
-func (s *Store) HasOlderImage() (bool, error) {
+// HasUnreferencedImage reports whether the store holds an image that no reference needs, and that is not adopted.
+func (s *Store) HasUnreferencedImage() (bool, error) {
 	current, err := s.readState()
 	if err != nil {
 		return false, err
 	}
-	return slices.ContainsFunc(current.Manifests, current.isOlderImage), nil
+	return slices.ContainsFunc(current.Manifests, current.isUnreferencedImage), nil
 }
