@@ -136,7 +136,7 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 				config.Logger.Warn("scrub the store", "error", err)
 			}
 			d.robot.sealStore(ctx) // A cleared flag causes no event.
-			if report := d.services.runtimes.verifyImages(ctx); report.Failure != "" && ctx.Err() == nil {
+			if report := d.services.runtimes.verifyImages(ctx, RuntimeVerification{}); report.Failure != "" && ctx.Err() == nil {
 				config.Logger.Warn("scrub the container runtimes", "error", report.Failure)
 			}
 		})

@@ -25,7 +25,13 @@ const (
 	failurePollInterval = time.Second
 )
 
-var verifyRuntimesRoute = protocol.NewRoute[protocol.Empty, RuntimeReport]("agent/verify-runtimes", "")
+var verifyRuntimesRoute = protocol.NewRoute[RuntimeVerification, RuntimeReport]("agent/verify-runtimes", "")
+
+// RuntimeVerification selects the copies to verify. The zero value rehashes all.
+type RuntimeVerification struct {
+	// IsBeforeStart selects only the active images that have not been verified since the boot.
+	IsBeforeStart bool `cbor:"1,keyasint,omitempty"`
+}
 
 // RuntimeReport is the result of verifying the copies that container runtimes keep.
 type RuntimeReport struct {
@@ -34,9 +40,13 @@ type RuntimeReport struct {
 	Failure string `cbor:"2,keyasint,omitempty"`
 }
 
-func (r runtimeSet) verifyImages(ctx context.Context) (report RuntimeReport) {
+func (r runtimeSet) verifyImages(ctx context.Context, request RuntimeVerification) (report RuntimeReport) {
 	var failure error
 	for _, runtime := range r {
+		if request.IsBeforeStart {
+			failure = errors.Join(failure, runtime.VerifyBeforeStart(ctx))
+			continue
+		}
 		repairedCount, err := runtime.VerifyImages(ctx)
 		report.RepairedCount, failure = report.RepairedCount+repairedCount, errors.Join(failure, err)
 	}
@@ -66,13 +76,13 @@ func (r runtimeSet) watchFailures(ctx context.Context, publish func(context.Cont
 }
 
 // VerifyRuntimes rehashes and repairs the copies in the engines of the running agent, or else of the latest one.
-func (c Command) VerifyRuntimes(ctx context.Context) (RuntimeReport, error) {
+func (c Command) VerifyRuntimes(ctx context.Context, request RuntimeVerification) (RuntimeReport, error) {
 	if !slices.ContainsFunc(engineNames, func(name string) bool { return hasEntry(c.DataDirectory, filepath.Join(name, importerConfigFile)) }) {
 		return RuntimeReport{}, nil
 	}
 	lock, err := lockDataDirectory(ctx, c.DataDirectory)
 	if errors.Is(err, errAgentRunning) {
-		return callAgent(ctx, c.DataDirectory, verifyRuntimesRoute, protocol.Empty{})
+		return callAgent(ctx, c.DataDirectory, verifyRuntimesRoute, request)
 	}
 	if err != nil {
 		return RuntimeReport{}, err
@@ -99,7 +109,7 @@ func (c Command) VerifyRuntimes(ctx context.Context) (RuntimeReport, error) {
 		}
 		importers = append(importers, importer)
 	}
-	return importers.verifyImages(ctx), nil
+	return importers.verifyImages(ctx, request), nil
 }
 
 // recordImporterConfig tells VerifyRuntimes whether an engine is in use, and where it is.
@@ -112,10 +122,10 @@ func recordImporterConfig(config dockerimport.Config) error {
 }
 
 // serveRuntimeVerification needs no enrollment, and so no network.
-func (d *daemon) serveRuntimeVerification(ctx context.Context, _ protocol.Empty) (RuntimeReport, error) {
+func (d *daemon) serveRuntimeVerification(ctx context.Context, request RuntimeVerification) (RuntimeReport, error) {
 	select {
 	case <-d.servicesStarted:
-		return d.services.runtimes.verifyImages(ctx), nil
+		return d.services.runtimes.verifyImages(ctx, request), nil
 	case <-ctx.Done():
 		return RuntimeReport{}, ctx.Err()
 	}

@@ -52,6 +52,8 @@ type containerRuntime interface {
 	RegisterImage(ctx context.Context, reference string) error
 	// VerifyImages rehashes the runtime's own copies, and repairs them from the store. It fails if damage may remain.
 	VerifyImages(ctx context.Context) (repairedCount int, err error)
+	// VerifyBeforeStart succeeds once the runtime's own copies of the active images have been verified since the boot.
+	VerifyBeforeStart(ctx context.Context) error
 	// ListFailures returns, by reference, why the runtime cannot start its image. It does not contact the runtime.
 	ListFailures(ctx context.Context) map[string]string
 }

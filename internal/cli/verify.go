@@ -39,12 +39,16 @@ Then rehash the copies in Docker and podman, and repair them from the store.
 The command fails if the image of a reference remains damaged, or an engine's copy cannot be verified. An intact store needs no network.`,
 		Args: cobra.NoArgs,
 	}
+	isBeforeStart := command.Flags().Bool("before-start", false, "verify only the engines' copies of the active images, once for each boot; for the unit that starts their containers")
 	return configureRobotCommand(command, func(robot agent.Command, _ []string) error {
+		if *isBeforeStart {
+			return verifyBeforeStart(command, robot)
+		}
 		result, err := verifyAndRepair(command.Context(), robot)
 		if err != nil {
 			return err
 		}
-		runtimes, err := robot.VerifyRuntimes(command.Context())
+		runtimes, err := robot.VerifyRuntimes(command.Context(), agent.RuntimeVerification{})
 		if err != nil {
 			runtimes.Failure = err.Error()
 		}
@@ -61,6 +65,17 @@ The command fails if the image of a reference remains damaged, or an engine's co
 		}
 		return err
 	})
+}
+
+func verifyBeforeStart(command *cobra.Command, robot agent.Command) error {
+	report, err := robot.VerifyRuntimes(command.Context(), agent.RuntimeVerification{IsBeforeStart: true})
+	if err != nil {
+		return err
+	}
+	if report.Failure != "" {
+		return fmt.Errorf("verify the copies in container runtimes: %s", report.Failure)
+	}
+	return printResult(command, verifyResult{})
 }
 
 func verifyAndRepair(ctx context.Context, robot agent.Command) (verifyResult, error) {

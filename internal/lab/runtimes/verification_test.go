@@ -273,6 +273,27 @@ func TestVerifyCommandRepairsAnImportWithOrWithoutAnAgent(t *testing.T) {
 	})
 }
 
+func TestVerificationBeforeAStartReadsTheCopyOnceForEachBoot(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startEngine("docker")
+	agent := e.startDaemon("wisp", "agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "error", "--docker-address", e.socketPath)
+	e.pushTree(reference, "first")
+	e.requireUpToDate()
+	e.runProgram("wisp", "verify", "--before-start")
+	killDaemon(agent)
+
+	flipByte(t, e.findLayerFile("version"))
+	e.runProgram("wisp", "verify", "--before-start")
+	require.NotEqual(t, "first", e.readVersion(), "a verified copy was read again")
+
+	e.newImporterAfterBoot(e.socketPath)
+	require.NoError(t, os.Rename(e.socketPath, e.socketPath+".hidden"))
+	require.Error(t, e.newCommand("wisp", "verify", "--before-start").Run(), "an unreachable engine counts as verified")
+	require.NoError(t, os.Rename(e.socketPath+".hidden", e.socketPath))
+	e.runProgram("wisp", "verify", "--before-start")
+	require.Equal(t, "first", e.readVersion())
+}
+
 func TestHookReplacesTheContainerOfACorruptImportAfterABoot(t *testing.T) {
 	t.Parallel()
 	e := newFixture(t).startEngine("docker")
