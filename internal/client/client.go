@@ -61,6 +61,8 @@ type Client struct {
 	hasConnected    bool
 	// failoverTime is when PrepareFailover last dialed.
 	failoverTime time.Time
+	// switchTimes has the latest success of replaceIdleConnection for each reason.
+	switchTimes [switchReasonCount]time.Time
 	// remainingBytes is the argument of the latest PrepareDownload.
 	remainingBytes int64
 }

@@ -37,6 +37,13 @@ type connection struct {
 	acceptsSlowNode bool
 	// balancedNode is the protocol.BalancedNodeHeader of the latest session or, without one, of the alerts. It may be nil.
 	balancedNode atomic.Pointer[string]
+	// placement is that of the latest session or stream of alerts. It may be nil.
+	placement        atomic.Pointer[placement]
+	placementChanged notify.Signal
+	// isStandby is dialOptions.isStandby, which options lacks because further dials copy those. isPromoted is set
+	// once the connection has replaced that of a session.
+	isStandby  bool
+	isPromoted atomic.Bool
 	// needsParallelism reports that a response had transport.ParallelHeader.
 	needsParallelism atomic.Bool
 	// striping is the latest protocol.Striping of this connection or its stripes.
@@ -52,6 +59,7 @@ type connection struct {
 
 func newConnection(options dialOptions, dialed dialedSocket, httpConnection *http.ClientConn, handshakeTime time.Duration) *connection {
 	c := &connection{options: options, target: dialed.target, baseURL: "https://" + dialed.target.address, socket: dialed.socket, wire: dialed.wire, http: httpConnection}
+	c.isStandby, c.options.isStandby = options.isStandby, false
 	c.acceptsSlowNode = dialed.target.isSlow()
 	c.minLatency.Store(int64(handshakeTime))
 	c.activeTime.Store(new(time.Now()))
@@ -83,6 +91,9 @@ func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	if node := response.Header.Get(protocol.BalancedNodeHeader); node != "" && (request.URL.Path == protocol.OpenSession.Path || c.balancedNode.Load() == nil) {
 		c.balancedNode.Store(&node)
+	}
+	if path := request.URL.Path; response.StatusCode == http.StatusOK && (path == protocol.OpenSession.Path || path == protocol.WatchNodes.Path) {
+		c.recordPlacement(response.Header)
 	}
 	if response.Header.Get(protocol.SlowNodeHeader) != "" {
 		c.target.recordSlowness()

@@ -36,6 +36,8 @@ type dialOptions struct {
 	hasSmallSegments bool
 	// heartbeatInterval is zero unless the path closes idle connections sooner than the default allows.
 	heartbeatInterval time.Duration
+	// isStandby leaves the pings of an idle connection to its node.
+	isStandby bool
 }
 
 // dialedSocket is a TCP connection to a target, before its TLS handshake.
@@ -111,6 +113,9 @@ func (o dialOptions) newTransport(dialed dialedSocket) *http.Transport {
 	// A frame is delivered only when it is complete, so a larger one would delay its first segment.
 	httpTransport.HTTP2.MaxReadFrameSize = protocol.MaxSegmentFrameSize
 	httpTransport.HTTP2.SendPingTimeout = transport.ComputePingInterval(o.heartbeatInterval)
+	if o.isStandby {
+		httpTransport.HTTP2.SendPingTimeout = transport.ComputePingInterval(transport.ServerPingInterval)
+	}
 	httpTransport.HTTP2.PingTimeout += 2 * o.roundTrip
 
 	stream, proxy := dialed.wire, dialed.target.proxy

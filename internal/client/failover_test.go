@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/standby"
 	"github.com/wisp-registry/wisp/internal/testenv"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -37,7 +38,9 @@ func openSessionWithStandby(t *testing.T) (*Session, map[string]*relay, *atomic.
 	tlsConfig := transport.NewTLSConfig()
 	tlsConfig.RootCAs = newPool(server.Certificate())
 	service, stop := standby.NewService(standby.Config{
-		Transport: transport.NewTransport(tlsConfig), ListEndpoints: func(context.Context) ([]string, error) { return endpoints, nil },
+		Transport: transport.NewTransport(tlsConfig), ListNodes: func(context.Context) (metadata.Topology, error) {
+			return metadata.Topology{{Endpoint: endpoints[0]}, {Endpoint: endpoints[1]}}, nil
+		},
 	})
 	t.Cleanup(stop)
 

@@ -37,7 +37,7 @@ func (c *Client) OpenSession(ctx context.Context, request protocol.LeaseRequest,
 		return err
 	})
 	if err == nil && session.Decision.IsGranted {
-		go c.keepStandby(session.lifetime, session.connection)
+		c.keepStandby(session.lifetime, session.connection)
 	}
 	return session, err
 }

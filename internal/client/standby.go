@@ -1,17 +1,17 @@
 package client
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -21,24 +21,54 @@ const (
 	// The first lost standby connection is replaced after standbyDelay. Later delays double until a connection lasts for
 	// maxStandbyRetryDelay, because a NAT may drop each of them. The failure of a node resets them.
 	minStandbyRetryDelay, maxStandbyRetryDelay = 30 * time.Second, 4 * time.Hour
-	// maxSameNodeCount connections to the session's node show that its address leads to no other.
-	maxSameNodeCount = 5
+	// maxCandidateCount connections show that the addresses lead to no other node or zone.
+	maxCandidateCount = 5
 )
 
 var (
 	errNodeFailed = errors.New("another node has reported the failure of this one")
 	errOneAddress = errors.New("the registry has only one address")
-	errSameNode   = errors.New("the standby connection has reached the node of the session")
+	errSameNode   = errors.New("the standby connection has reached a node that the site already uses")
 )
 
-// keepStandby holds a protocol.WatchNodes stream on another node than that of primary, until ctx ends. Only that
-// node's pings keep it open, so a path with a short idle timeout gets none.
+// standbySet has the standby connections of one session. Each is to another node than primary and the others, and to
+// another zone if the addresses lead to one. Only that node's pings keep it open, so a path with a short idle timeout gets none.
+type standbySet struct {
+	client  *Client
+	primary *connection
+	// mutex guards members, and is held while one is selected.
+	mutex   sync.Mutex
+	members [protocol.MaxStandbyCount]*connection
+}
+
+// standbyLink is a standby connection with two protocol.WatchNodes streams, on which each node reports the other's failure.
+type standbyLink struct {
+	standby                      *connection
+	primaryAlerts, standbyAlerts io.ReadCloser
+	closeStreams                 context.CancelFunc
+}
+
+// keepStandby holds as many standby connections as the node of primary asks for, until ctx ends.
 func (c *Client) keepStandby(ctx context.Context, primary *connection) {
-	for delay := standbyDelay; primary.options.heartbeatInterval == 0 && primary.waitUntilIdle(ctx) == nil; delay = min(max(2*delay, minStandbyRetryDelay), maxStandbyRetryDelay) {
+	if primary.options.heartbeatInterval != 0 {
+		return
+	}
+	set := &standbySet{client: c, primary: primary}
+	for index := range set.members {
+		go set.keepMember(ctx, index)
+	}
+}
+
+func (s *standbySet) keepMember(ctx context.Context, index int) {
+	isNeeded := func() bool { return index < s.primary.getPlacement().standbyCount }
+	for delay := standbyDelay; ; delay = min(max(2*delay, minStandbyRetryDelay), maxStandbyRetryDelay) {
+		if s.primary.placementChanged.WaitUntil(ctx, isNeeded) != nil || s.primary.waitUntilIdle(ctx) != nil {
+			return
+		}
 		startTime := time.Now()
-		err := c.watchOtherNode(ctx, primary)
+		err := s.watchNodes(ctx, index)
 		if _, isRefusal := findRefusal(err); isRefusal { // A node that is joining refuses. It now comes last.
-			err = c.watchOtherNode(ctx, primary)
+			err = s.watchNodes(ctx, index)
 		}
 		if errors.Is(err, errNodeFailed) || time.Since(startTime) > maxStandbyRetryDelay {
 			delay = standbyDelay
@@ -58,87 +88,114 @@ func (c *connection) waitUntilIdle(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// dialOtherNode fails if no target but that of current is known.
-func (c *Client) dialOtherNode(ctx context.Context, current *connection, options dialOptions) (*connection, error) {
+// dialOtherNode fails if no target but that of current and excluded is known.
+func (c *Client) dialOtherNode(ctx context.Context, current *connection, options dialOptions, excluded ...target) (*connection, error) {
 	targets, err := c.endpoints.listTargets(ctx)
-	if targets = slices.DeleteFunc(targets, func(other target) bool { return other == current.target }); len(targets) == 0 {
+	targets = slices.DeleteFunc(targets, func(other target) bool { return other == current.target || slices.Contains(excluded, other) })
+	if len(targets) == 0 {
 		return nil, cmp.Or(err, errOneAddress)
 	}
 	options.roundTrip = current.getMinRoundTrip()
 	return (&hedgedDial{options: options, targets: targets}).runDial(ctx)
 }
 
-// watchOtherNode repeats watchNodes while a load balancer selects the node of primary.
-func (c *Client) watchOtherNode(ctx context.Context, primary *connection) (err error) {
-	for range maxSameNodeCount {
-		if err = c.watchNodes(ctx, primary); !errors.Is(err, errSameNode) {
+// watchNodes holds the member with the given index until its connection fails or ctx ends. It returns the reason.
+func (s *standbySet) watchNodes(ctx context.Context, index int) error {
+	link, err := s.selectMember(ctx, index)
+	if err != nil {
+		return err
+	}
+	defer link.closeLink()
+
+	// The alerts that preceded the streams are lost.
+	go s.primary.testConnection(false)
+	go link.standby.testConnection(false)
+	go s.receivePrimaryAlerts(ctx, link)
+	return s.receiveStandbyAlerts(link)
+}
+
+// selectMember tries further nodes while it reaches the zone of s.primary, or a node that the session already uses.
+func (s *standbySet) selectMember(ctx context.Context, index int) (selected *standbyLink, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	used := []*connection{s.primary}
+	var excluded []target
+	for _, member := range s.members {
+		if member != nil && member.isOpen() {
+			used, excluded = append(used, member), append(excluded, member.target)
+		}
+	}
+
+	for range maxCandidateCount {
+		var candidate *standbyLink
+		if candidate, err = s.openLink(ctx, excluded, index == 0); err != nil {
+			break
+		}
+		excluded = append(excluded, candidate.standby.target)
+		if slices.ContainsFunc(used, candidate.standby.hasSameNode) {
+			candidate.closeLink()
+			err = errSameNode
+			continue
+		}
+		if selected != nil {
+			selected.closeLink()
+		}
+		if selected = candidate; !selected.standby.hasSameZone(s.primary) {
 			break
 		}
 	}
-	return err
+	if selected == nil {
+		return nil, err
+	}
+	s.members[index] = selected.standby
+	return selected, nil
 }
 
-// watchNodes lets primary and a standby connection each report the failure of the other's node, until the standby
-// connection fails or ctx ends. It returns the reason.
-func (c *Client) watchNodes(ctx context.Context, primary *connection) error {
-	options := primary.options
-	options.heartbeatInterval = transport.ServerPingInterval
-	standby, err := c.dialOtherNode(ctx, primary, options)
-	if errors.Is(err, errOneAddress) && primary.balancedNode.Load() != nil {
-		standby, err = options.dialConnection(ctx, primary.target)
+// openLink dials a target other than excluded or, behind a load balancer, that of s.primary.
+func (s *standbySet) openLink(ctx context.Context, excluded []target, acceptsMove bool) (*standbyLink, error) {
+	options := s.primary.options
+	options.isStandby = true
+	standby, err := s.client.dialOtherNode(ctx, s.primary, options, excluded...)
+	if errors.Is(err, errOneAddress) && s.primary.balancedNode.Load() != nil {
+		standby, err = options.dialConnection(ctx, s.primary.target)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer standby.close(net.ErrClosed)
 
-	testStandby := func(isNamed bool) {
-		if isNamed {
-			standby.target.recordFailure()
-			standby.close(errNodeFailed)
-		} else {
-			standby.testConnection(false)
-		}
-	}
-	go func() { _ = c.receiveAlerts(standby.lifetime, primary, standby, testStandby) }() // The session fails with primary.
-	err = c.receiveAlerts(ctx, standby, primary, primary.testConnection)
+	link := &standbyLink{standby: standby}
+	ctx, link.closeStreams = context.WithCancel(ctx)
+	var primaryErr error
+	var opening sync.WaitGroup
+	opening.Go(func() { link.primaryAlerts, primaryErr = s.primary.openAlerts(ctx, acceptsMove) })
+	link.standbyAlerts, err = standby.openAlerts(ctx, false)
+	opening.Wait()
 	if _, isRefusal := findRefusal(err); isRefusal {
 		standby.target.recordFailure()
 	}
-	return cmp.Or(context.Cause(standby.lifetime), err)
-}
-
-// receiveAlerts starts handleAlert for each alert from source that may concern subject: one that names its endpoint or,
-// as behind a load balancer, none of the configured ones. It also does so once at the start, for the alerts that preceded
-// the stream. It always returns an error.
-func (c *Client) receiveAlerts(ctx context.Context, source, subject *connection, handleAlert func(isNamed bool)) error {
-	body, err := protocol.WatchNodes.Open(ctx, source, source.baseURL, protocol.Empty{})
 	if err != nil {
-		return err
+		link.closeLink()
+		return nil, err
 	}
-	defer body.Close()
-	if node, other := source.balancedNode.Load(), subject.balancedNode.Load(); node != nil && other != nil && *node == *other {
-		return errSameNode
+	if primaryErr != nil { // A node that is slow refuses, but keeps its sessions.
+		link.primaryAlerts = nil
 	}
-	go handleAlert(false)
-	for input := bufio.NewReader(body); ; {
-		var alert protocol.NodeAlert
-		if err := protocol.ReadFrame(input, &alert); err != nil {
-			return err
-		}
-		isConfigured := slices.ContainsFunc(c.endpoints.endpoints, func(e *endpoint) bool { return "https://"+e.address == alert.Endpoint })
-		if isNamed := alert.Endpoint == subject.baseURL; isNamed || !isConfigured {
-			go handleAlert(isNamed)
-		}
-	}
+	return link, nil
 }
 
-// testConnection sends a ping under the watchdog. If isSuspect, the watchdog does not wait for it to be overdue.
-func (c *connection) testConnection(isSuspect bool) {
-	if isSuspect {
-		c.suspicionCount.Add(1)
-		defer c.suspicionCount.Add(-1)
-	}
+func (c *connection) openAlerts(ctx context.Context, acceptsMove bool) (io.ReadCloser, error) {
 	defer c.beginCall()()
-	c.sendPing()
+	body, err := protocol.WatchNodes.Open(ctx, c, c.baseURL, protocol.WatchNodesRequest{AcceptsMove: acceptsMove})
+	if err == nil {
+		context.AfterFunc(ctx, func() { _ = body.Close() })
+	}
+	return body, err
+}
+
+// closeLink keeps the connection if it has replaced that of the session.
+func (l *standbyLink) closeLink() {
+	l.closeStreams()
+	if !l.standby.isPromoted.Load() {
+		l.standby.close(net.ErrClosed)
+	}
 }

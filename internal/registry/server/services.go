@@ -84,13 +84,13 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	dashboard.RegisterRoutes(router, fleetService.GetStatus)
 	n.Collector.AddRootProvider(gc.ImageLister(fleetService.ListReportedVersions))
 
-	standbyService, stopStandby := standby.NewService(standby.Config{ListEndpoints: n.listEndpoints, Transport: n.transport})
+	standbyService, stopStandby := standby.NewService(standby.Config{NodeName: n.config.Name, ListNodes: n.Metadata.Nodes.ListNodes, Transport: n.transport})
 	n.deferStop(stopStandby)
 	standbyService.RegisterRoutes(router)
 
 	leaseService, err := lease.NewService(ctx, lease.Config{
 		Metadata: n.Metadata, Transport: n.transport, Fleet: fleetService, Logger: n.logger,
-		Signer: n.credentials.Signer, InitialTrust: n.credentials.Trust, WrapSession: standbyService.IdentifyNode,
+		Signer: n.credentials.Signer, InitialTrust: n.credentials.Trust, WrapSession: standbyService.WrapSession,
 	})
 	if err != nil {
 		return err
@@ -118,14 +118,6 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	plannerService.StartPrecomputation(fleetService.ListSiteVersions)
 	n.Collector.AddRootProvider(planner.ArtifactRoots{Planner: plannerService, ListPinnedPlans: leaseService.ListPinnedPlans})
 	return nil
-}
-
-func (n *Node) listEndpoints(ctx context.Context) (endpoints []string, err error) {
-	nodes, err := n.Metadata.Nodes.ListNodes(ctx)
-	for _, node := range nodes {
-		endpoints = append(endpoints, node.Endpoint)
-	}
-	return endpoints, err
 }
 
 // openMetadata opens the store and records the configured nodes and admin token, unless they are recorded.

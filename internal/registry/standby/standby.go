@@ -1,4 +1,5 @@
-// Package standby tells idle sites that a node has failed, so that they need no frequent pings of their own.
+// Package standby tells idle sites that a node has failed, so that they need no frequent pings of their own, and
+// moves some of them to a node that has returned.
 package standby
 
 import (
@@ -6,6 +7,7 @@ import (
 	"crypto/rand"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,145 +15,132 @@ import (
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-const (
-	pingInterval, pingTimeout = 250 * time.Millisecond, time.Second
-	// minAlertInterval limits what a node that fails repeatedly costs the sites: about 500 bytes for each alert.
-	minAlertInterval = 10 * time.Second
-	nodeListInterval = 10 * time.Second
-)
+const nodeListInterval = 10 * time.Second
 
 // Config holds the dependencies of a Service.
 type Config struct {
-	// ListEndpoints returns the https://host:port of every node.
-	ListEndpoints func(context.Context) ([]string, error)
+	NodeName  string
+	ListNodes func(context.Context) (metadata.Topology, error)
 	// Transport carries requests to all nodes.
 	Transport http.RoundTripper
 }
 
 // Service serves protocol.WatchNodes. It is safe for concurrent use.
 type Service struct {
-	config  Config
-	alerted notify.Signal
+	config Config
 	// processID is the value of protocol.BalancedNodeHeader.
 	processID string
-	// endpoints is the latest result of Config.ListEndpoints, or nil.
-	endpoints atomic.Pointer[[]string]
-
-	mutex sync.Mutex
-	// failures has the latest failure of each endpoint.
-	failures   map[string]failure
-	alertCount uint64
+	// nodes is the latest result of Config.ListNodes. It is never nil.
+	nodes    atomic.Pointer[metadata.Topology]
+	failures failureLog
+	balancer balancer
+	// changed wakes the streams after a failure, and after a change of nodes.
+	changed notify.Signal
 }
 
-type failure struct {
-	number uint64
-	time   time.Time
+// placement is what a leader needs to know to choose its standby connections.
+type placement struct {
+	zone         string
+	standbyCount int
 }
 
 // NewService returns a Service, which pings the nodes until stop is called.
 func NewService(config Config) (service *Service, stop func()) {
-	service = &Service{config: config, processID: rand.Text(), failures: map[string]failure{}}
+	service = &Service{config: config, processID: rand.Text(), failures: newFailureLog(), balancer: newBalancer()}
+	service.nodes.Store(new(metadata.Topology))
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { service.monitorNodes(ctx, &group) })
+	group.Go(func() { service.runBalanceLoop(ctx) })
 	return service, func() { cancel(); group.Wait() }
 }
 
-// RegisterRoutes serves protocol.WatchNodes.
+// RegisterRoutes serves protocol.WatchNodes, and the route through which nodes compare their sessions.
 func (s *Service) RegisterRoutes(router *access.Router) {
 	router.Handle(protocol.WatchNodes.Pattern(), protocol.WatchNodes.Scope, s.NewHandler())
+	access.Register(router, getSessionCount, func(context.Context, protocol.Empty) (int64, error) { return s.balancer.sessionCount.Load(), nil })
 }
 
 // NewHandler returns the handler of protocol.WatchNodes.
 func (s *Service) NewHandler() http.Handler {
-	return s.IdentifyNode(protocol.WatchNodes.NewStreamHandler(s.sendAlerts))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		announced := s.describeNode(writer.Header(), request)
+		protocol.WatchNodes.NewStreamHandler(func(ctx context.Context, request protocol.WatchNodesRequest, output *protocol.ResponseStream) error {
+			return s.sendAlerts(ctx, request, announced, output)
+		}).ServeHTTP(writer, request)
+	})
 }
 
-// IdentifyNode adds protocol.BalancedNodeHeader to the responses of next.
-func (s *Service) IdentifyNode(next http.Handler) http.Handler {
+// WrapSession counts the sessions of next, and adds the headers that describe this node.
+func (s *Service) WrapSession(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if endpoints := s.endpoints.Load(); endpoints != nil && len(*endpoints) > 1 && !slices.Contains(*endpoints, "https://"+request.Host) {
-			writer.Header().Set(protocol.BalancedNodeHeader, s.processID)
-		}
+		s.describeNode(writer.Header(), request)
+		s.balancer.sessionCount.Add(1)
+		defer s.balancer.sessionCount.Add(-1)
 		next.ServeHTTP(writer, request)
 	})
 }
 
-func (s *Service) sendAlerts(ctx context.Context, _ protocol.Empty, output *protocol.ResponseStream) error {
-	_, sentCount := s.listAlerts(0)
-	for err := output.Flush(); ; {
-		if err != nil {
-			return err
+// describeNode sets the response headers for request, and returns the placement that they state.
+func (s *Service) describeNode(header http.Header, request *http.Request) placement {
+	nodes, current := *s.nodes.Load(), s.getPlacement()
+	isNamed := slices.ContainsFunc(nodes, func(node metadata.Node) bool { return node.Endpoint == "https://"+request.Host })
+	if len(nodes) > 1 && !isNamed {
+		header.Set(protocol.BalancedNodeHeader, s.processID)
+	}
+	if current.zone != "" {
+		header.Set(protocol.ZoneHeader, current.zone)
+	}
+	if current.standbyCount > 1 {
+		header.Set(protocol.StandbyCountHeader, strconv.Itoa(current.standbyCount))
+	}
+	return current
+}
+
+// getPlacement lets one of a site's connections outlast each failure that the cluster outlasts: that of a zone or,
+// without zones, that of any minority.
+func (s *Service) getPlacement() placement {
+	nodes := *s.nodes.Load()
+	if self, _ := metadata.FindNode(nodes, s.config.NodeName); self.Zone != "" {
+		return placement{zone: self.Zone, standbyCount: 1}
+	}
+	minorityCount := (len(nodes.ListVoters()) - 1) / 2
+	return placement{standbyCount: min(max(minorityCount, 1), protocol.MaxStandbyCount)}
+}
+
+// sendAlerts returns nil once announced is outdated.
+func (s *Service) sendAlerts(ctx context.Context, request protocol.WatchNodesRequest, announced placement, output *protocol.ResponseStream) error {
+	var moves <-chan string
+	if request.AcceptsMove {
+		moves = s.balancer.moves
+	}
+	_, sentCount := s.failures.listAlerts(0)
+	if err := output.Flush(); err != nil {
+		return err
+	}
+
+	for {
+		changed := s.changed.Wait()
+		if s.getPlacement() != announced {
+			return nil
 		}
 		var alerts []protocol.NodeAlert
-		err = s.alerted.WaitUntil(ctx, func() bool {
-			alerts, sentCount = s.listAlerts(sentCount)
-			return len(alerts) > 0
-		})
-		for index := 0; index < len(alerts) && err == nil; index++ {
-			err = output.SendFrame(alerts[index])
-		}
-	}
-}
-
-// listAlerts returns the alerts after the first sentCount, and the number of all alerts.
-func (s *Service) listAlerts(sentCount uint64) (alerts []protocol.NodeAlert, alertCount uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for endpoint, latest := range s.failures {
-		if latest.number > sentCount {
-			alerts = append(alerts, protocol.NodeAlert{Endpoint: endpoint})
-		}
-	}
-	return alerts, s.alertCount
-}
-
-// monitorNodes keeps one monitor running for each node. It keeps the previous list without a quorum.
-func (s *Service) monitorNodes(ctx context.Context, group *sync.WaitGroup) {
-	cancels := map[string]context.CancelFunc{}
-	for ; ctx.Err() == nil; _ = notify.Sleep(ctx, nodeListInterval) {
-		endpoints, err := s.config.ListEndpoints(ctx)
-		if err != nil {
-			continue
-		}
-
-		s.endpoints.Store(&endpoints)
-		for endpoint, cancel := range cancels {
-			if !slices.Contains(endpoints, endpoint) {
-				cancel()
-				delete(cancels, endpoint)
+		if alerts, sentCount = s.failures.listAlerts(sentCount); len(alerts) == 0 {
+			select {
+			case <-changed:
+			case endpoint := <-moves:
+				alerts, moves = []protocol.NodeAlert{{MoveEndpoint: endpoint}}, nil // A leader that stays is not asked again.
+			case <-ctx.Done():
+				return context.Cause(ctx)
 			}
 		}
-		for _, endpoint := range endpoints {
-			if cancels[endpoint] == nil {
-				monitorContext, cancel := context.WithCancel(ctx)
-				cancels[endpoint] = cancel
-				group.Go(func() { s.monitorNode(monitorContext, endpoint) })
+		for _, alert := range alerts {
+			if err := output.SendFrame(alert); err != nil {
+				return err
 			}
 		}
 	}
-}
-
-func (s *Service) monitorNode(ctx context.Context, endpoint string) {
-	for wasAlive := false; notify.Sleep(ctx, pingInterval) == nil; {
-		pingContext, cancel := context.WithTimeout(ctx, pingTimeout)
-		_, err := protocol.Ping.Invoke(pingContext, s.config.Transport, endpoint, protocol.Empty{})
-		cancel()
-		wasAlive = err == nil || wasAlive && ctx.Err() == nil && !s.recordFailure(endpoint)
-	}
-}
-
-// recordFailure reports false if the alert must wait for minAlertInterval.
-func (s *Service) recordFailure(endpoint string) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if time.Since(s.failures[endpoint].time) < minAlertInterval {
-		return false
-	}
-	s.alertCount++
-	s.failures[endpoint] = failure{s.alertCount, time.Now()}
-	s.alerted.Broadcast()
-	return true
 }
