@@ -1,6 +1,8 @@
 package localcluster_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -136,4 +138,40 @@ func TestRestoreIntoNodesOfAnUnsupportedReleaseIsRefused(t *testing.T) {
 		cluster.executable = ""
 		cluster.requireFailure("release 1 or 2", "backup", "restore", directory)
 	})
+}
+
+func TestNodeOfRelease2RefusesUpgradedDataBeforeAnyWrite(t *testing.T) {
+	t.Parallel()
+	cluster := startReleaseCluster(t, testenv.BuildRelease3(t), 1)
+	node := cluster.Nodes[0]
+	cluster.upgradeNode(node)
+	identityPath, statePath := filepath.Join(node.DataDirectory, "node-identity"), filepath.Join(node.DataDirectory, "etcd", "gate-state.v1")
+	cluster.stopNode(node)
+	readFiles := func() (contents []string) {
+		for _, path := range []string{identityPath, statePath} {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			contents = append(contents, string(content))
+		}
+		return contents
+	}
+	expected := readFiles()
+
+	earlier := &clusterProcess{t: t, executable: testenv.BuildRelease2(t)}
+	earlier.requireFailure(`actual identity "format 4,`, node.Command[1:]...)
+	require.Equal(t, expected, readFiles())
+	cluster.startNode(node)
+	cluster.waitUntilHealthy()
+}
+
+func TestKnownIssueEnrolledAgentOfRelease2IsNotRefused(t *testing.T) {
+	t.Parallel()
+	f := startReleaseFleet(t, testenv.BuildRelease2(t), 1, "a")
+	f.upgradeNodes()
+	release := f.pushData([]byte("second"))
+	isRefused := func(status robotStatus) bool {
+		return strings.Contains(status.StallReason, "install the current package")
+	}
+	status := f.robots[0].waitForStatus(func(status robotStatus) bool { return isRefused(status) || slices.Contains(status.Images, release) })
+	testenv.ExpectFailure(t, isRefused(status), "the agent has received a release")
 }

@@ -40,6 +40,23 @@ func (s *FormatStore) GetMinFormatVersion(ctx context.Context) (int, error) {
 	return record.Value, err
 }
 
+// FollowMinFormatVersion calls apply with the result of GetMinFormatVersion before it returns, and after each change until
+// the store closes.
+func (s *FormatStore) FollowMinFormatVersion(ctx context.Context, apply func(version int)) error {
+	mirror, err := kv.NewMirror(ctx, s.getFormatTable())
+	if err != nil {
+		return err
+	}
+	apply(mirror.Get(formatVersionKey).Value)
+	s.db.StartTask(func(ctx context.Context) {
+		_ = mirror.WaitUntil(ctx, func() bool { // The only error is that of ctx.
+			apply(mirror.Get(formatVersionKey).Value)
+			return false
+		})
+	})
+	return nil
+}
+
 // CheckFormatVersion refuses metadata that a later release has converted. Otherwise a node with an empty data
 // directory would take converted metadata for an empty registry.
 func (s *FormatStore) CheckFormatVersion(ctx context.Context) error {

@@ -10,6 +10,13 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// The formats in a node's identity file. Releases 1 to 3 accept only the initial one.
+const (
+	initialDirectoryFormat  = 1
+	upgradedDirectoryFormat = 4
 )
 
 var identityPattern = regexp.MustCompile(`^format \d+, cluster \S+, node \S+$`)
@@ -42,10 +49,12 @@ func (n *Node) checkIdentity() error {
 		return nil
 	})
 
-	if expected := n.formatIdentity(); err == nil && actual != expected {
-		return fmt.Errorf("data directory %s: expected identity %q, actual identity %q", n.dataDirectory, expected, actual)
-	}
 	if err == nil {
+		expected := n.formatIdentity(initialDirectoryFormat)
+		n.isDirectoryUpgraded.Store(actual == n.formatIdentity(upgradedDirectoryFormat))
+		if actual != expected && !n.isDirectoryUpgraded.Load() {
+			return fmt.Errorf("data directory %s: expected identity %q, actual identity %q", n.dataDirectory, expected, actual)
+		}
 		return nil
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
@@ -56,10 +65,25 @@ func (n *Node) checkIdentity() error {
 
 func (n *Node) getIdentityPath() string { return filepath.Join(n.dataDirectory, "node-identity") }
 
-func (n *Node) formatIdentity() string {
-	return fmt.Sprintf("format 1, cluster %s, node %s", n.config.ClusterID, n.config.Name)
+func (n *Node) formatIdentity(format int) string {
+	return fmt.Sprintf("format %d, cluster %s, node %s", format, n.config.ClusterID, n.config.Name)
 }
 
 func (n *Node) writeIdentity() error {
-	return durable.WriteChecksummed(n.getIdentityPath(), []byte(n.formatIdentity()), 0o644)
+	format := initialDirectoryFormat
+	if n.isDirectoryUpgraded.Load() {
+		format = upgradedDirectoryFormat
+	}
+	return durable.WriteChecksummed(n.getIdentityPath(), []byte(n.formatIdentity(format)), 0o644)
+}
+
+// upgradeIdentity writes upgradedDirectoryFormat once the metadata has metadata.Release4FormatVersion. Earlier releases
+// would refuse that metadata only after they have rewritten the recovery state.
+func (n *Node) upgradeIdentity(minFormatVersion int) {
+	if minFormatVersion < metadata.Release4FormatVersion || n.isDirectoryUpgraded.Swap(true) {
+		return
+	}
+	if err := n.writeIdentity(); err != nil {
+		n.logger.Warn("cannot record the format of the data directory until the next start", "error", err)
+	}
 }

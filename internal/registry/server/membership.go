@@ -39,6 +39,9 @@ func (n *Node) registerNode(ctx context.Context) error {
 	if err := n.recordNode(ctx); err != nil {
 		return err
 	}
+	if err := n.Metadata.Format.FollowMinFormatVersion(ctx, n.upgradeIdentity); err != nil {
+		return err
+	}
 	n.deferStop(n.pollAddedNodes())
 
 	return n.Metadata.Nodes.FollowMembership(ctx, func(nodes metadata.Topology, revokedNumbers []int) {

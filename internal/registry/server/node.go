@@ -45,18 +45,20 @@ type Node struct {
 
 	config        Config
 	dataDirectory string
-	permit        permit
-	logger        *slog.Logger
-	credentials   *credentials.Node
-	transport     *transport.PeerPool
-	platformGuard ingest.PlatformGuard
-	visibility    *visibility.Index
-	fleet         *fleet.Service
-	leases        *lease.Service
-	member        *cluster.Member
-	server        *http.Server
-	serveErrors   chan error
-	closers       []func() error
+	// isDirectoryUpgraded selects upgradedDirectoryFormat for the identity file.
+	isDirectoryUpgraded atomic.Bool
+	permit              permit
+	logger              *slog.Logger
+	credentials         *credentials.Node
+	transport           *transport.PeerPool
+	platformGuard       ingest.PlatformGuard
+	visibility          *visibility.Index
+	fleet               *fleet.Service
+	leases              *lease.Service
+	member              *cluster.Member
+	server              *http.Server
+	serveErrors         chan error
+	closers             []func() error
 	// Handshakes have their own queue, because a client cannot ping a node until its handshake ends.
 	handshakes, downloads *stepQueue
 
