@@ -41,14 +41,14 @@ that was off since before a rollback fails the next version at the end, and must
 
 - `HasLineage`, `AddedPlans`, `EventSequence`, `FailedReleaseSequence` and `PeerFloor` are still written, because release 3 takes their absence for release 2.
 - `releaseFormerPin` keeps the files of a container that release 1 started. Deleting its 10 lines would stop such a container at the agent's upgrade.
-- The reports of unproven key changes also cover a robot of release 3 whose connection fails between its report and its proof.
+- The [reports of unproven key changes](bugs/unproven-keys-are-forgotten.md) cover enrolled agents of release 2, and any robot whose connection fails between its report and its proof.
 - An abandoned `force-quorum` of release 1 or 2 no longer affects current nodes while its own nodes run that release. If two or more of them formed its quorum and are
   then upgraded, both epochs can have acknowledged writes, and no rule keeps both. The upgrade steps say to empty those directories.
 - Nodes that release 1 or 2 added and that never started cannot be told from stopped ones. The upgrade steps require a healthy cluster.
 - `keys rotate`, `keys retire`, `cluster add` and `init --keys-from` of releases 1 and 2 fail on a current cluster directory with `cannot unmarshal array`, and change nothing.
   The message is unclear, but those programs have no version check for `secrets.v1` that could print a better one.
-- A node of release 2 that is started on current data rewrites `gate-state.v1` and starts a generation before it refuses the format, which it reads from the metadata. An earlier refusal needs a file that release 2
-  cannot read. That is possible once release 3 need not read it either, but is not built. The current release then recovered with an intact `fsck` in three of three set-ups. None had a forced quorum or a removed node.
+- A node of release 2 rewrote `gate-state.v1` before it refused current metadata, and so dropped the revoked key numbers. A node now writes format 4 into `node-identity` once
+  the metadata has that format, which earlier releases check first. Until then release 3 must open the directory, and it checks that file exactly as release 2 does, so the rewrite remains possible.
 
 ## The reproductions of earlier fixes
 

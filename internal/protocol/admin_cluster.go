@@ -132,7 +132,7 @@ type ClusterStatus struct {
 	// IsRestoreAwaited is set while RestoreAwaitedReason applies.
 	IsRestoreAwaited bool `cbor:"51,keyasint,omitempty" json:"is_restore_awaited,omitempty"`
 	// AwaitedRobot is SITE/NAME of a robot from before the latest restore or forced quorum that has not reported since,
-	// or else, in such a cluster, one of NodeStatus.RobotsWithUnprovenKeys.
+	// or else, in such a cluster, one that has reported key changes without a proof, or whose leader has.
 	AwaitedRobot string `cbor:"41,keyasint,omitempty" json:"-"`
 	// MaxKeyNumber is the highest key number of a current or former node.
 	MaxKeyNumber int `cbor:"60,keyasint,omitempty" json:"-"`

@@ -15,4 +15,4 @@ connects again. Storing the report was not attempted.
 
 **Test.** `TestUnprovenTrustNumberBlocksARotationAfterARestore`, `TestKnownIssueNodeRestartForgetsAnUnprovenTrustNumber`.
 
-**Closed.** A robot of release 2 [cannot renew its identity](../removals.md) after a restore, so it must be upgraded in any case. Its known-issue test is removed.
+**Closed.** The report is [now stored](unproven-keys-are-forgotten.md).

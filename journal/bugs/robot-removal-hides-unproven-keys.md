@@ -8,6 +8,6 @@
 
 **Fix.** A node keeps one report per robot, and its status lists them all.
 
-**Cost.** One name per such robot in a node's memory and status. A node restart still forgets them.
+**Cost.** One name per such robot in a node's memory and status. They are [now stored too](unproven-keys-are-forgotten.md).
 
 **Test.** `TestRobotRemovalKeepsTheUnprovenTrustNumberOfAnotherRobot`.

@@ -75,6 +75,7 @@ func (c *Coordinator) runSession(ctx context.Context) {
 	})
 	defer endRequest()
 	detachSession := context.AfterFunc(requestContext, cancel)
+	chainLength := len(c.config.TrustStore.GetUpdate().Chain)
 	session, err := c.openSession(sessionContext, request)
 	if !detachSession() {
 		return
@@ -89,7 +90,10 @@ func (c *Coordinator) runSession(ctx context.Context) {
 	c.applyUplinkPolicy(session.Uplink) // It precedes the grant, so that no download starts without it.
 	c.applyLeaseDecision(session.Decision)
 	if session.Decision.IsGranted {
-		c.serveLease(ctx, session)
+		if update := session.Decision.TrustUpdate; update != nil {
+			chainLength = max(chainLength, len(update.Chain))
+		}
+		c.serveLease(ctx, session, chainLength)
 	}
 }
 
@@ -142,11 +146,12 @@ func (c *Coordinator) watchConnection(ctx context.Context) {
 	}
 }
 
-func (c *Coordinator) serveLease(ctx context.Context, session *client.Session) {
+func (c *Coordinator) serveLease(ctx context.Context, session *client.Session, chainLength int) {
 	leaseContext, endLease := c.WatchLease(ctx, session.Decision.Epoch)
 	// Closing the session also releases a Send that a dead connection blocks.
 	context.AfterFunc(leaseContext, func() { time.AfterFunc(yieldTimeout, session.Close) })
 	sendContext, stopSending := context.WithCancel(context.WithoutCancel(ctx))
+	go c.closeOnRelayedKeyChange(sendContext, session, chainLength)
 	go c.sendReports(sendContext, leaseContext.Done(), session)
 	err := c.receiveMessages(session)
 	c.config.Logger.Debug("registry session ended", "error", err)

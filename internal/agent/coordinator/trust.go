@@ -96,6 +96,24 @@ func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseReq
 	return session, nil
 }
 
+// closeOnRelayedKeyChange closes session once the robot has more than the chainLength key changes that the node knows of,
+// unless ctx ends first. The next lease request reports them. A restored registry would otherwise count the peer that
+// has relayed them as a robot without newer keys.
+func (c *Coordinator) closeOnRelayedKeyChange(ctx context.Context, session *client.Session, chainLength int) {
+	for {
+		changed := c.config.TrustStore.Changed()
+		if len(c.config.TrustStore.GetUpdate().Chain) > chainLength {
+			session.Close()
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // sendTrustChain proves the key changes from firstNumber to a node that lacks them. It outlasts a refused session. After
 // a failure, the node asks again with the next session.
 func (c *Coordinator) sendTrustChain(ctx context.Context, firstNumber int) {

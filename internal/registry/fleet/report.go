@@ -73,6 +73,9 @@ type robotRecord struct {
 	Template string `cbor:"11,keyasint,omitempty"`
 	// ReplacedImages assigns PreviousVersions to references. Use listReplacedImages: nodes of release 2 do not update it.
 	ReplacedImages []replacedImage `cbor:"12,keyasint,omitempty"`
+	// UnprovenChainLength is the TrustVersion.ChainLength of the leader that reported the robot, if the registry lacked
+	// some of those key changes. The robots of a LAN relay them to each other.
+	UnprovenChainLength int `cbor:"60,keyasint,omitempty"`
 }
 
 // matchesRobot reports whether r is about the key of enrolled, and not about an earlier robot with its name.
@@ -86,6 +89,8 @@ type robotReport struct {
 	agent       protocol.AgentInfo
 	keyID       protocol.KeyID
 	contactTime int64
+	// unprovenChainLength becomes robotRecord.UnprovenChainLength.
+	unprovenChainLength int
 	// isAbsent adds to state that the robot went out of contact after that report.
 	isAbsent bool
 	// hasReturned reports that the robot was removed before the report arrived.
@@ -251,6 +256,7 @@ func (r robotRecord) applyReport(report robotReport, leaseKey string, findLayers
 
 	next := r.applyState(state, report.contactTime, findLayers)
 	next.KeyID, next.Agent, next.LeaseKey, next.ContactTime, next.IsOutdated = report.keyID, report.agent, leaseKey, 0, false
+	next.UnprovenChainLength = report.unprovenChainLength
 	if leaseKey == refusedLeaseKey {
 		next.ContactTime = report.contactTime
 	}

@@ -45,6 +45,8 @@ type Reporter struct {
 	service        *Service
 	site, leaseKey string
 	leader         access.Principal
+	// chainLength is that of the leader's lease request.
+	chainLength int
 
 	mutex   sync.Mutex
 	session sessionActivity
@@ -57,7 +59,7 @@ type Reporter struct {
 
 // OpenReporter starts the reports of the session that ctx belongs to. The caller closes the result.
 func (s *Service) OpenReporter(ctx context.Context, caller access.Principal, grant Grant, request protocol.LeaseRequest) *Reporter {
-	r := &Reporter{service: s, site: caller.Site, leaseKey: grant.Key, leader: caller, agents: agentCache{}}
+	r := &Reporter{service: s, site: caller.Site, leaseKey: grant.Key, leader: caller, chainLength: request.TrustVersion.ChainLength, agents: agentCache{}}
 	r.session.Order = grantOrder{Epoch: grant.Epoch, SessionCount: grant.SessionCount}
 	s.meter.getTraffic(ctx, caller).reporter.Store(r)
 	if request.IsDuplicate {
@@ -111,7 +113,7 @@ func (s *Service) checkSupersession(ctx context.Context, caller access.Principal
 // ReportRefusal records the robots of a request that was refused the lease.
 func (s *Service) ReportRefusal(caller access.Principal, request protocol.LeaseRequest) {
 	if len(request.Status) > 0 {
-		s.reports.addReport(caller.Site, refusedLeaseKey, leaseReport{robots: s.expandGroups(caller.Site, request.Status, agentCache{})})
+		s.reports.addReport(caller.Site, refusedLeaseKey, leaseReport{robots: s.expandGroups(caller.Site, request.Status, agentCache{}, request.TrustVersion.ChainLength)})
 	}
 }
 
@@ -125,7 +127,7 @@ func (r *Reporter) HandleMessage(message protocol.LeaderMessage) {
 
 	now := r.service.Now()
 	if len(message.Status) > 0 {
-		report := leaseReport{order: r.session.Order, isComplete: !r.hasStatus, robots: r.service.expandGroups(r.site, message.Status, r.agents)}
+		report := leaseReport{order: r.session.Order, isComplete: !r.hasStatus, robots: r.service.expandGroups(r.site, message.Status, r.agents, r.chainLength)}
 		if report.isComplete {
 			activity := r.service.activity.sumActivity(r.site, now)
 			report.previousContactTime = validateTime(activity.Sessions[r.leaseKey].ContactTime, now)
@@ -220,8 +222,9 @@ func (r *Reporter) publishSessionLocked() {
 // agentCache holds, by robot name, the fields that a session reports only when they change.
 type agentCache map[string]robotReport
 
-// expandGroups returns the reports of groups by robot name, within the limits of a record.
-func (s *Service) expandGroups(site string, groups []protocol.StatusGroup, agents agentCache) map[string]robotReport {
+// expandGroups returns the reports of groups by robot name, within the limits of a record. chainLength is that of their sender.
+func (s *Service) expandGroups(site string, groups []protocol.StatusGroup, agents agentCache, chainLength int) map[string]robotReport {
+	isChainUnproven := s.store.Trust.IsChainUnproven(chainLength)
 	reports, enrolled, now := map[string]robotReport{}, s.store.Robots.ListRobots(site), s.Now().Unix()
 	for _, group := range groups[:min(len(groups), maxReportedRobotCount)] {
 		state, agent := group.State.Truncate(), group.Agent
@@ -242,6 +245,9 @@ func (s *Service) expandGroups(site string, groups []protocol.StatusGroup, agent
 			report.keyID = cmp.Or(report.keyID, record.KeyID) // Release 1 reports no key.
 			report.state, report.contactTime = state, now-int64(group.AbsentSeconds)
 			report.hasReturned = record.IsRemoved && !record.IsSuperseded && record.KeyID == report.keyID && !state.IsOffline
+			if isChainUnproven {
+				report.unprovenChainLength = chainLength
+			}
 			reports[name] = report
 		}
 	}

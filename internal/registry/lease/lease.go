@@ -51,7 +51,7 @@ type Service struct {
 	downloads sync.Map
 
 	createPlan PlanFunc
-	// trustClaims maps a robotID to the chain length (int) in its latest report of key changes that this node lacked.
+	// trustClaims maps a robotID to its latest trustClaim.
 	trustClaims sync.Map
 
 	processID ProcessID

@@ -82,9 +82,9 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 		return err
 	}
 	trust := s.config.Metadata.Trust.GetTrustUpdate(caller.Site)
-	if number := first.Lease.TrustVersion.ChainLength; number > max(len(trust.Chain), len(s.config.Metadata.Trust.GetRobotTrustSignatures())) {
+	if number := first.Lease.TrustVersion.ChainLength; s.config.Metadata.Trust.IsChainUnproven(number) {
 		decision.MissingTrustNumber = len(trust.Chain) + 1
-		s.trustClaims.Store(robotID{caller.Site, caller.Robot}, number)
+		s.trustClaims.Store(id, trustClaim{keyID: s.findKeyID(id), chainLength: number})
 		s.config.Logger.Warn("a robot reports key changes that this node lacks", "site", caller.Site, "robot", caller.Robot, "trust_number", number)
 	}
 	decision.TrustUpdate, current.trustVersion = trust.Subtract(first.Lease.TrustVersion), trust.Version()

@@ -9,14 +9,32 @@ import (
 // ListRobotsWithUnprovenKeys returns protocol.NodeStatus.RobotsWithUnprovenKeys.
 func (s *Service) ListRobotsWithUnprovenKeys() (names []string) {
 	store := s.config.Metadata
-	knownLength := max(len(store.Trust.GetTrustUpdate("").Chain), len(store.Trust.GetRobotTrustSignatures()))
 	for key, value := range s.trustClaims.Range {
 		robot, _ := key.(robotID)
-		if chainLength, _ := value.(int); chainLength > knownLength {
+		claim, _ := value.(trustClaim)
+		if store.Trust.IsChainUnproven(claim.chainLength) && s.findKeyID(robot) == claim.keyID {
 			names = append(names, robot.Site+"/"+robot.Robot)
 		}
 	}
 	return names
+}
+
+// trustClaim is a robot's report of key changes that this node lacked. It covers the time until the robot's status report,
+// with which the fleet service stores chainLength.
+type trustClaim struct {
+	// keyID distinguishes the robot from a later one with its name.
+	keyID       protocol.KeyID
+	chainLength int
+}
+
+// findKeyID returns the key that is enrolled under the name of id, or 0.
+func (s *Service) findKeyID(id robotID) protocol.KeyID {
+	for _, robot := range s.config.Metadata.Robots.ListRobots(id.Site) {
+		if robot.Name == id.Robot {
+			return robot.KeyID
+		}
+	}
+	return 0
 }
 
 // endOnTrustChange ends the session once the site's trust differs from known. The leader keeps its lease, and

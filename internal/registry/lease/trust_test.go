@@ -54,3 +54,12 @@ func TestRobotRemovalKeepsTheUnprovenTrustNumberOfAnotherRobot(t *testing.T) {
 	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RemoveRobot, protocol.RobotRequest{Site: "depot", Robot: "retired"})
 	require.ErrorContains(t, rotateKeys(), "/picker ")
 }
+
+func TestReplacementRobotInheritsNoUnprovenTrustNumber(t *testing.T) {
+	t.Parallel()
+	cluster, rotateKeys := startClusterWithUnprovenReport(t)
+	site := cluster.Nodes[0].Metadata.Robots.ListSites()[0]
+	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: site, Robot: "picker"})
+	cluster.EnrollRobot(site, "picker")
+	require.NoError(t, rotateKeys())
+}

@@ -170,6 +170,11 @@ func (s *TrustStore) GetRobotTrustSignatures() (signatures [][]byte) {
 	return signatures
 }
 
+// IsChainUnproven reports whether a robot's chain of chainLength has key changes that are neither published nor proved.
+func (s *TrustStore) IsChainUnproven(chainLength int) bool {
+	return chainLength > len(s.getChain()) && chainLength > len(s.GetRobotTrustSignatures())
+}
+
 func (s *TrustStore) extendsTrustChain(chain protocol.TrustChain) bool {
 	published := s.trustMirror.Get(trustChainKey).Value
 	return len(chain) > len(published) && haveCommonHistory(chain, published)
