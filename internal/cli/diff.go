@@ -35,7 +35,7 @@ The registry encodes the update if it has not yet, and keeps the result for the 
 		if err := errors.Join(oldErr, newErr); err != nil {
 			return err
 		}
-		diff, err := callRegistry(command, protocol.DiffImages, request)
+		diff, err := runRegistryJob(command, protocol.DiffJob, request)
 		if err != nil {
 			return err
 		}

@@ -31,7 +31,7 @@ func runStorageCheck(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	report, err := callRegistry(command, protocol.CheckStorage, protocol.Empty{})
+	report, err := runRegistryJob(command, protocol.StorageCheckJob, protocol.Empty{})
 	if err != nil {
 		return err
 	}

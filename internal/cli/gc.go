@@ -19,7 +19,7 @@ func newCollectionCommand() *cobra.Command {
 		Short: "Apply retention policies and free unreferenced storage, while the registry stays writable",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			report, err := callRegistry(command, protocol.CollectGarbage, request)
+			report, err := runRegistryJob(command, protocol.CollectionJob, request)
 			if err != nil {
 				return err
 			}

@@ -20,21 +20,20 @@ type Walker struct {
 	// VisitObjects, if not nil, receives the file contents and attachments that a batch of pages
 	// references. They are not read and may repeat.
 	VisitObjects func(ctx context.Context, objects []object.Info) error
+	// VisitedCapacity, unless 0, bounds the visited set as object.RecentSet.Capacity does. An evicted page is read again.
+	VisitedCapacity int
 
-	visited map[object.Digest]struct{}
+	visited object.RecentSet
 }
 
 // Walk visits everything reachable from roots, which are version digests or manifest root digests. An
 // unreadable page is an error. An error empties the visited set, because it then contains pages whose
 // descendants were not visited.
 func (w *Walker) Walk(ctx context.Context, roots ...object.Digest) error {
-	if w.visited == nil {
-		w.visited = map[object.Digest]struct{}{}
-	}
 	for level := w.appendUnvisited(nil, roots); len(level) > 0; {
 		var err error
 		if level, err = w.visitLevel(ctx, level); err != nil {
-			w.visited = nil
+			w.visited.Clear()
 			return err
 		}
 	}
@@ -43,16 +42,13 @@ func (w *Walker) Walk(ctx context.Context, roots ...object.Digest) error {
 
 // Skip makes later walks omit pages and what only they reference.
 func (w *Walker) Skip(pages []object.Digest) {
-	if w.visited == nil {
-		w.visited = make(map[object.Digest]struct{}, len(pages))
-	}
 	w.appendUnvisited(nil, pages)
 }
 
 func (w *Walker) appendUnvisited(level, pages []object.Digest) []object.Digest {
+	w.visited.Capacity = w.VisitedCapacity
 	for _, page := range pages {
-		if _, found := w.visited[page]; !found {
-			w.visited[page] = struct{}{}
+		if w.visited.Add(page) {
 			level = append(level, page)
 		}
 	}

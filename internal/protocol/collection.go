@@ -17,6 +17,10 @@ var (
 	// DeleteRetentionPolicy takes a RetentionPolicy.Pattern.
 	DeleteRetentionPolicy = NewRoute[string, Empty]("retention/delete", ScopeAdmin).WithRequestIDHeader()
 	ListRetentionPolicies = NewRoute[Empty, []RetentionPolicy]("retention/list", ScopeAdmin)
+
+	// CollectionJob and StorageCheckJob continue from a checkpoint.
+	CollectionJob   = NewJobRoute(CollectGarbage).WithCheckpoints()
+	StorageCheckJob = NewJobRoute(CheckStorage).WithCheckpoints()
 )
 
 // DefaultMinGarbagePercent is the CollectionRequest.MinGarbagePercent of scheduled collections.

@@ -8,6 +8,9 @@ const MaxDiffFileCount = 100_000
 // DiffImages blocks until the registry has encoded the update that it describes.
 var DiffImages = NewRoute[DiffRequest, ImageDiff]("diff", ScopeInspect)
 
+// DiffJob is DiffImages as a job. It needs no checkpoint, because the registry keeps what it has encoded.
+var DiffJob = NewJobRoute(DiffImages)
+
 // DiffRequest asks what New costs a site that holds only Old.
 type DiffRequest struct {
 	Old Reference `cbor:"1,keyasint"`

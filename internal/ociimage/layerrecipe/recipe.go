@@ -131,12 +131,18 @@ func decodeObject(ctx context.Context, source object.Source, digest object.Diges
 	return nil
 }
 
-// Lister accumulates the objects that recipes need. It reads a shared page once.
+// visitedPageCapacity bounds the memory of a Lister.
+const visitedPageCapacity = 1 << 18
+
+// Lister accumulates the objects that recipes need. It skips the pages that it has read recently.
 type Lister struct {
 	Source object.Source
 	// Objects may have duplicates.
-	Objects   []object.Digest
-	isVisited map[object.Digest]bool
+	Objects []object.Digest
+	// VisitFile, unless nil, receives the files of the layers instead of Objects.
+	VisitFile func(object.Info)
+
+	visited object.RecentSet
 }
 
 // AddRecipe adds root and everything that it references. After an error, Objects has the one that it could not read.
@@ -146,19 +152,25 @@ func (l *Lister) AddRecipe(ctx context.Context, root object.Digest) error {
 	if err != nil {
 		return err
 	}
-	if l.isVisited == nil {
-		l.isVisited = map[object.Digest]bool{}
-	}
+	l.visited.Capacity = visitedPageCapacity
 	l.Objects = append(l.Objects, r.framing.Digest, r.records.Digest)
 	for _, page := range r.pages {
-		if l.isVisited[page] {
+		if l.visited.Contains(page) {
 			continue
 		}
 		l.Objects = append(l.Objects, page)
-		if err := visitPage(ctx, l.Source, page, func(current member) { l.Objects = append(l.Objects, current.file.Digest) }); err != nil {
+		if err := visitPage(ctx, l.Source, page, l.addMember); err != nil {
 			return err
 		}
-		l.isVisited[page] = true
+		l.visited.Add(page)
 	}
 	return nil
+}
+
+func (l *Lister) addMember(current member) {
+	if l.VisitFile != nil {
+		l.VisitFile(current.file)
+	} else {
+		l.Objects = append(l.Objects, current.file.Digest)
+	}
 }

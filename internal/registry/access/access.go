@@ -33,10 +33,8 @@ func NewRouter(authenticate Authenticator) *Router {
 // protocol.RepositoryRequest.
 func Register[Request, Response any](router *Router, route protocol.Route[Request, Response], handle func(context.Context, Request) (Response, error)) {
 	handler := route.NewHandler(func(ctx context.Context, request Request) (response Response, err error) {
-		if named, isNamed := any(request).(protocol.RepositoryRequest); isNamed {
-			if err := GetPrincipal(ctx).CheckRepositories(named.ListRepositories()...); err != nil {
-				return response, err
-			}
+		if err := CheckRequestRepositories(ctx, request); err != nil {
+			return response, err
 		}
 		return handle(ctx, request)
 	})
@@ -48,6 +46,14 @@ func Register[Request, Response any](router *Router, route protocol.Route[Reques
 		handler = limitAnonymousRequests(handler)
 	}
 	router.Handle(route.Pattern(), route.Scope, handler)
+}
+
+// CheckRequestRepositories fails if request is a protocol.RepositoryRequest that names a repository which the caller may not use.
+func CheckRequestRepositories(ctx context.Context, request any) error {
+	if named, isNamed := request.(protocol.RepositoryRequest); isNamed {
+		return GetPrincipal(ctx).CheckRepositories(named.ListRepositories()...)
+	}
+	return nil
 }
 
 // Handle serves an http.ServeMux pattern to callers whose scope includes the given one.

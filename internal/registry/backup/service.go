@@ -11,6 +11,7 @@ import (
 	"log/slog"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage/layerrecipe"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
@@ -55,14 +56,28 @@ func (s Service) readSnapshot(ctx context.Context) (content protocol.MetadataSna
 	records, recordsErr := s.Metadata.Backups.ExportRecords(ctx)
 	roots, rootsErr := s.Collector.ListProviderRoots(ctx)
 	floor, floorErr := s.Metadata.Counters.GetCounterFloor(ctx)
-	content = protocol.MetadataSnapshot{ClusterID: s.ClusterID, CounterFloor: floor, Records: records, Objects: roots.Objects, UnreadableRecipes: roots.UnreadableRecipes}
+	content = protocol.MetadataSnapshot{ClusterID: s.ClusterID, CounterFloor: floor, Records: records}
+	content.Objects, content.UnreadableRecipes, err = s.expandRecipes(ctx, roots)
 	if chain := s.Metadata.Trust.GetTrustUpdate("").Chain; len(chain) > 0 {
 		content.TrustNumber, content.TrustSignature = len(chain), chain[len(chain)-1].Signature
 	}
 	for _, version := range kv.DecodeRecords[metadata.Version](records, "versions") {
 		content.Versions = append(content.Versions, version.Value.Reference().Digest)
 	}
-	return content, errors.Join(recordsErr, rootsErr, floorErr)
+	return content, errors.Join(recordsErr, rootsErr, floorErr, err)
+}
+
+// expandRecipes returns roots.Objects and the objects of roots.Recipes. It continues past unreadable recipes.
+func (s Service) expandRecipes(ctx context.Context, roots gc.Roots) (objects, unreadableRecipes []object.Digest, err error) {
+	lister := layerrecipe.Lister{Source: s.Packs, Objects: roots.Objects}
+	for _, root := range roots.Recipes {
+		if err := lister.AddRecipe(ctx, root); packstore.IsDataLoss(err) {
+			unreadableRecipes = append(unreadableRecipes, root)
+		} else if err != nil {
+			return nil, nil, err
+		}
+	}
+	return lister.Objects, unreadableRecipes, nil
 }
 
 func (s Service) exportMetadata(ctx context.Context, request protocol.ExportRequest, output *protocol.ResponseStream) error {

@@ -28,7 +28,7 @@ import (
 // routesWithoutDigest take no digest. A session passes its bases to the handler of "plan", and answers no other digest.
 var routesWithoutDigest = []string{
 	"ping", "node/readiness", "identity/renew", "enroll", "session", "lease/check", "standby", "trust", "trust/chain", "trust/return", "tags/return-withdrawals",
-	"trust/revoked-nodes", "tags/list", "images/list", "fleet/status",
+	"trust/revoked-nodes", "tags/list", "images/list", "fleet/status", "jobs/poll",
 }
 
 // TestLimitedTokenCannotTellHiddenContentFromAbsentContent sends the same requests, which name content of other/app by
@@ -154,6 +154,11 @@ func probeRoute[Request, Response any](p *prober, route protocol.Route[Request, 
 	p.recordAnswer(route.Path, err, received)
 }
 
+func probeJob[Request, Response any](p *prober, route protocol.JobRoute[Request, Response], request Request) {
+	received, err := client.RunJob(p.t.Context(), p.registry, route, request, func(protocol.JobProgress) {})
+	p.recordAnswer(route.Start.Path, err, received)
+}
+
 func (p *prober) uploadObjects(contents ...[]byte) {
 	var stream bytes.Buffer
 	encoder, err := zstd.NewWriter(&stream)
@@ -214,6 +219,7 @@ func (p *prober) probeReferenceRoutes() {
 		probeRoute(p, protocol.DescribeTagHistory, named)
 		probeRoute(p, protocol.GetRolloutStatus, named)
 		probeRoute(p, protocol.DiffImages, protocol.DiffRequest{Old: named, New: own})
+		probeJob(p, protocol.DiffJob, protocol.DiffRequest{Old: named, New: own})
 		probeRoute(p, protocol.BuildRelease, protocol.ReleaseRequest{Members: map[string]protocol.Reference{"member": named}})
 		probeRoute(p, protocol.SetTag, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: named, Target: own})
 		probeRoute(p, protocol.DeleteTag, protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: named})

@@ -5,11 +5,9 @@ import (
 	"errors"
 
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/ociimage/layerrecipe"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
-	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
 // ListRoots implements gc.RootProvider.
@@ -19,10 +17,9 @@ func (s *Service) ListRoots(ctx context.Context) (gc.Roots, error) {
 	if err := errors.Join(uptimeErr, graphErr); err != nil {
 		return gc.Roots{}, err
 	}
-	roots, err := listContentRoots(ctx, s.Packs, graph.values)
-	if err == nil {
-		roots.Images, err = s.listRetainedVersions(ctx, graph, uptime)
-	}
+	roots := listContentRoots(graph.values)
+	images, err := s.listRetainedVersions(ctx, graph, uptime)
+	roots.Images = images
 	return roots, err
 }
 
@@ -41,28 +38,31 @@ func (s *Service) EstimateRoots(ctx context.Context, versions []kv.Record[metada
 		}
 		remaining[key] = value
 	}
-	roots, err := listContentRoots(ctx, s.Packs, remaining)
-	if err == nil {
-		roots.Images, err = s.listRetainedVersions(ctx, graph, uptime)
-	}
+	roots := listContentRoots(remaining)
+	images, err := s.listRetainedVersions(ctx, graph, uptime)
+	roots.Images = images
 	return roots, err
 }
 
-// listContentRoots is listObjects that continues past unreadable recipes, and adds the cached listings.
-func listContentRoots(ctx context.Context, source object.Source, records closure) (roots gc.Roots, err error) {
-	lister := layerrecipe.Lister{Source: source}
+// ListContentRoots implements gc.ContentLister.
+func (s *Service) ListContentRoots(ctx context.Context) (gc.Roots, error) {
+	records, _, err := s.records.List(ctx, "")
+	return listContentRoots(newRecordGraph(nil, records).values), err
+}
+
+// listContentRoots returns the content of records and their cached listings.
+func listContentRoots(records closure) (roots gc.Roots) {
 	for _, value := range records {
 		if !value.Scan.Listing.IsZero() {
 			roots.CachedObjects = append(roots.CachedObjects, value.Scan.Listing)
 		}
-		if err := value.addObjects(ctx, &lister); packstore.IsDataLoss(err) {
-			roots.UnreadableRecipes = append(roots.UnreadableRecipes, value.Recipe)
-		} else if err != nil {
-			return roots, err
+		if value.Recipe.IsZero() {
+			roots.Objects = append(roots.Objects, object.ListDigests(value.Parts)...)
+		} else {
+			roots.Recipes = append(roots.Recipes, value.Recipe)
 		}
 	}
-	roots.Objects = lister.Objects
-	return roots, nil
+	return roots
 }
 
 // ExpireRoots implements gc.RootProvider. It also repairs generated images, and replaces layers with recipes.

@@ -4,63 +4,109 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/jobs"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
 
-const maxConcurrentObjectChecks = 8
+const (
+	maxConcurrentObjectChecks = 8
+	checkpointInterval        = time.Second
+)
 
-// storageCheck is the state of one check. It reads an object once, however many versions share it.
-type storageCheck struct {
-	*Service
-	walker     manifest.Walker
-	isVerified map[object.Digest]bool
-	// rootFailures has the error of each lost object of Roots.Objects.
-	rootFailures map[object.Digest]error
-	report       protocol.CheckReport
+// checkState is the checkpoint of a check.
+type checkState struct {
+	Replicas packstore.ReplicaCheck `cbor:"1,keyasint"`
+	// LastVersion is the position of the last version that Report includes.
+	LastVersion walkPosition         `cbor:"2,keyasint"`
+	Report      protocol.CheckReport `cbor:"3,keyasint"`
 }
 
-// CheckStorage implements protocol.CheckStorage. Damage is part of the report. An error means that the check is
+// storageCheck is one attempt at a check. It skips the objects that it has verified recently, so its memory is bounded, and it
+// may read and count an object more than once.
+type storageCheck struct {
+	*Service
+	checkState
+	checkpoints rate.Sometimes
+	walker      manifest.Walker
+	// Large objects have their own cache, because they are few and take longest to verify.
+	smallObjects, largeObjects object.RecentSet
+	// rootFailures has the error of each lost object that a provider needs.
+	rootFailures map[object.Digest]error
+}
+
+// CheckStorage implements protocol.StorageCheckJob. Damage is part of the report. An error means that the check is
 // incomplete, for example because the nodes that may hold an object are unreachable.
-func (s *Service) CheckStorage(ctx context.Context, _ protocol.Empty) (report protocol.CheckReport, err error) {
-	c := &storageCheck{Service: s, isVerified: map[object.Digest]bool{}, rootFailures: map[object.Digest]error{}}
-	c.walker = manifest.Walker{Source: s.packs, VisitObjects: c.verifyFiles}
-	c.report = protocol.CheckReport{DamagedVersions: []protocol.DamagedVersion{}, DamagedBlobs: []object.Digest{}}
-	if c.report.CorruptReplicaCount, c.report.UncheckedNodes, err = s.packs.VerifyReplicas(ctx); err != nil {
-		return report, err
+func (s *Service) CheckStorage(ctx context.Context, _ protocol.Empty) (protocol.CheckReport, error) {
+	c := &storageCheck{Service: s, checkpoints: rate.Sometimes{Interval: checkpointInterval}, rootFailures: map[object.Digest]error{}}
+	c.smallObjects.Capacity, c.largeObjects.Capacity = s.Limits.CachedObjectCount, s.Limits.CachedObjectCount
+	c.walker = manifest.Walker{Source: s.packs, VisitedCapacity: s.Limits.CachedPageCount, VisitObjects: func(ctx context.Context, files []object.Info) error {
+		return c.verifyObjects(ctx, object.ListDigests(files))
+	}}
+	c.Report = protocol.CheckReport{DamagedVersions: []protocol.DamagedVersion{}, DamagedBlobs: []object.Digest{}}
+	if err := jobs.LoadCheckpoint(ctx, &c.checkState); err != nil {
+		return protocol.CheckReport{}, err
 	}
-	if err := c.checkVersions(ctx); err != nil {
-		return report, err
+	for _, runStep := range []func(context.Context) error{c.checkReplicas, c.checkVersions, c.checkTags, c.checkProviderRoots, c.checkProviderVersions} {
+		if err := runStep(ctx); err != nil {
+			return protocol.CheckReport{}, err
+		}
 	}
-	dangling, err := s.metadata.Tags.ListDanglingVersions(ctx)
-	if err != nil {
-		return report, err
-	}
-	c.report.DamagedVersions = append(c.report.DamagedVersions, dangling...)
-	if err := c.checkProviderRoots(ctx); err != nil {
-		return report, err
-	}
-	err = c.checkProviderVersions(ctx)
-	c.report.ObjectCount = len(c.isVerified)
-	return c.report, err
+	return c.Report, nil
+}
+
+func (c *storageCheck) saveCheckpoint(ctx context.Context) {
+	c.checkpoints.Do(func() { jobs.SaveCheckpoint(ctx, c.checkState) })
+}
+
+func (c *storageCheck) checkReplicas(ctx context.Context) error {
+	jobs.SetProgress(ctx, "verifying replicas", 0, 0)
+	err := c.packs.ContinueReplicaCheck(ctx, &c.Replicas, func(doneCount, totalCount int) {
+		jobs.SetProgress(ctx, "verifying replicas", doneCount, totalCount)
+		c.saveCheckpoint(ctx)
+	})
+	c.Report.CorruptReplicaCount, c.Report.UncheckedNodes = c.Replicas.DamagedCount, c.Replicas.UncheckedNodes
+	return err
 }
 
 func (c *storageCheck) checkVersions(ctx context.Context) error {
-	records, _, err := c.metadata.Versions.Table().List(ctx, "")
-	c.report.VersionCount = len(records)
-	for _, record := range records {
+	records, err := c.listVersionsForWalk(ctx)
+	if err != nil {
+		return err
+	}
+	for index, record := range records {
+		position := getWalkPosition(record)
+		if position.compare(c.LastVersion) <= 0 {
+			continue
+		}
+		jobs.SetProgress(ctx, "verifying versions", index, len(records))
 		if err := c.checkVersion(ctx, record); packstore.IsDataLoss(err) {
-			c.report.DamagedVersions = append(c.report.DamagedVersions, protocol.DamagedVersion{Reference: record.Value.Reference(), Error: err.Error()})
+			c.Report.DamagedVersions = append(c.Report.DamagedVersions, protocol.DamagedVersion{Reference: record.Value.Reference(), Error: err.Error()})
 		} else if err != nil {
 			return fmt.Errorf("check version %s: %w", record.Key, err)
 		}
+		c.Report.VersionCount++
+		c.LastVersion = position
+		if isLast := index == len(records)-1; isLast {
+			jobs.SaveCheckpoint(ctx, c.checkState)
+		} else {
+			c.saveCheckpoint(ctx)
+		}
 	}
+	return nil
+}
+
+func (c *storageCheck) checkTags(ctx context.Context) error {
+	dangling, err := c.metadata.Tags.ListDanglingVersions(ctx)
+	c.Report.DamagedVersions = append(c.Report.DamagedVersions, dangling...)
 	return err
 }
 
@@ -83,46 +129,34 @@ func (c *storageCheck) checkVersion(ctx context.Context, record versionRecord) e
 	return nil
 }
 
-func (c *storageCheck) checkProviderRoots(ctx context.Context) error {
-	roots, err := c.ListProviderRoots(ctx)
-	for _, digest := range roots.Objects {
-		if err := c.verifyFiles(ctx, []object.Info{{Digest: digest}}); packstore.IsDataLoss(err) {
-			c.rootFailures[digest] = err
-		} else if err != nil {
-			return err
-		}
-	}
-	if len(c.rootFailures) == 0 {
-		return err
-	}
-	// A root that has expired since the first listing may have been collected.
-	roots, err = c.ListProviderRoots(ctx)
-	slices.SortFunc(roots.Objects, object.Digest.Compare)
-	c.report.DamagedBlobs = slices.DeleteFunc(slices.Compact(roots.Objects), func(digest object.Digest) bool { return c.rootFailures[digest] == nil })
-	return err
-}
-
-// verifyFiles verifies the digests of files. It ignores their stated sizes, which the commit has checked.
-func (c *storageCheck) verifyFiles(ctx context.Context, files []object.Info) error {
+// verifyObjects hashes the objects that it has not verified recently.
+func (c *storageCheck) verifyObjects(ctx context.Context, digests []object.Digest) error {
 	sizes := map[object.Digest]*int64{}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentObjectChecks)
-	for _, file := range files {
-		if !c.isVerified[file.Digest] && sizes[file.Digest] == nil {
-			size := new(int64)
-			sizes[file.Digest] = size
-			reads.Go(func() (err error) {
-				*size, err = c.verifyObject(ctx, file.Digest)
-				return err
-			})
+	for _, digest := range digests {
+		if c.smallObjects.Contains(digest) || c.largeObjects.Contains(digest) || sizes[digest] != nil {
+			continue
 		}
+		size := new(int64)
+		sizes[digest] = size
+		reads.Go(func() (err error) {
+			*size, err = c.verifyObject(ctx, digest)
+			return err
+		})
 	}
 	err := reads.Wait()
 	for digest, size := range sizes {
-		if *size >= 0 {
-			c.isVerified[digest] = true
-			c.report.ContentBytes += *size
+		switch {
+		case *size < 0:
+			continue
+		case *size > pack.ChunkSize:
+			c.largeObjects.Add(digest)
+		default:
+			c.smallObjects.Add(digest)
 		}
+		c.Report.ObjectCount++
+		c.Report.ContentBytes += *size
 	}
 	return err
 }

@@ -7,18 +7,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wisp-registry/wisp/internal/registry/gc/markset"
+	"github.com/wisp-registry/wisp/internal/registry/jobs"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
 
 const (
-	// The first batch is small enough to be repacked within a full disk's reserve. Each later one may be twice as
-	// large, up to maxBatchBytes, which bounds what a concurrent push finds missing and uploads again.
-	firstBatchBytes = 8 << 20
-	maxBatchBytes   = 128 << 20
-
-	tableBatchLength        = 32
+	tableBatchLength        = 16
 	maxConcurrentTableReads = 4
 )
 
@@ -26,7 +23,8 @@ const (
 type candidate struct {
 	record catalog.Record
 	// liveBytes estimates what must be copied first.
-	liveBytes int64
+	liveBytes  int64
+	entryCount int
 }
 
 func (c candidate) getLiveFraction() float64 {
@@ -48,44 +46,79 @@ func (c *collection) selectCandidates(ctx context.Context, records []catalog.Rec
 		return record.Value.Summary.Size
 	}
 	slices.SortStableFunc(records, func(left, right catalog.Record) int { return cmp.Compare(getPriority(right), getPriority(left)) })
-	err = c.visitTables(ctx, records, func(record catalog.Record, table packTable) {
-		liveBytes, garbageBytes := c.measureUsage(table.entries)
-		meetsGarbageThreshold := garbageBytes > 0 && garbageBytes*100 >= (liveBytes+garbageBytes)*int64(c.request.MinGarbagePercent)
-		if meetsGarbageThreshold || liveBytes == 0 || mustRemove(record.Value) {
-			candidates = append(candidates, candidate{record, liveBytes})
+	err = c.measurePacks(ctx, records, func(usage packUsage) {
+		totalBytes := usage.liveBytes + usage.garbageBytes
+		meetsGarbageThreshold := usage.garbageBytes > 0 && usage.garbageBytes*100 >= totalBytes*int64(c.request.MinGarbagePercent)
+		if meetsGarbageThreshold || usage.liveBytes == 0 || mustRemove(usage.record.Value) {
+			candidates = append(candidates, usage.candidate)
 		} else {
-			c.report.RemainingGarbageBytes += garbageBytes
+			c.report.RemainingGarbageBytes += usage.garbageBytes
 		}
 	})
 	return candidates, err
 }
 
-func (c *collection) measureUsage(entries []pack.Entry) (liveBytes, garbageBytes int64) {
-	for _, entry := range entries {
-		if flags := c.marker.marks[entry.Digest]; flags == 0 || flags&flagCounted != 0 {
-			garbageBytes += entry.PackedSize()
-		} else {
-			c.marker.marks[entry.Digest] = flags | flagCounted
-			liveBytes += entry.PackedSize()
-		}
-	}
-	return liveBytes, garbageBytes
+// packUsage divides the entries of a pack by the first mark.
+type packUsage struct {
+	candidate
+	garbageBytes int64
 }
 
-// splitIntoBatches orders candidates by the space that they free per copied byte. Packs without live objects
-// form a batch of their own, which needs no free space.
-func splitIntoBatches(candidates []candidate) (batches [][]catalog.Record) {
-	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.getLiveFraction(), right.getLiveFraction()) })
-	var batchBytes, batchLimit int64
-	for _, next := range candidates {
-		if batchBytes += next.liveBytes; batchBytes > batchLimit {
-			batches, batchBytes, batchLimit = append(batches, nil), next.liveBytes, min(max(2*batchLimit, firstBatchBytes), maxBatchBytes)
-		} else if len(batches) == 0 {
-			batches = append(batches, nil)
-		}
-		batches[len(batches)-1] = append(batches[len(batches)-1], next.record)
+// usageBatch has the entries of consecutive packs.
+type usageBatch struct {
+	packs []packUsage
+	keys  []markset.Key
+	sizes []int32
+}
+
+// measurePacks visits records in order. The first copy of a marked object counts as live, and later ones as garbage.
+func (c *collection) measurePacks(ctx context.Context, records []catalog.Record, visit func(packUsage)) error {
+	counter, err := c.marks.NewCounter()
+	if err != nil {
+		return err
 	}
-	return batches
+	c.report.KeptObjectCount = counter.GetMarkCount()
+
+	var batch usageBatch
+	doneCount := 0
+	err = c.visitTables(ctx, records, func(record catalog.Record, table packTable) error {
+		jobs.SetProgress(ctx, "measuring packs", doneCount, len(records))
+		doneCount++
+		batch.packs = append(batch.packs, packUsage{candidate: candidate{record: record, entryCount: len(table.entries)}})
+		for _, entry := range table.entries {
+			batch.keys, batch.sizes = append(batch.keys, c.marks.ComputeKey(entry.Digest)), append(batch.sizes, int32(entry.PackedSize()))
+		}
+		if len(batch.keys) < c.Limits.LookupLength {
+			return nil
+		}
+		return batch.flushPacks(counter, visit)
+	})
+	if err != nil {
+		return err
+	}
+	return batch.flushPacks(counter, visit)
+}
+
+// flushPacks visits the packs of b, and empties it.
+func (b *usageBatch) flushPacks(counter *markset.Counter, visit func(packUsage)) error {
+	flags, err := counter.CountKeys(b.keys)
+	if err != nil {
+		return err
+	}
+	start := 0
+	for _, usage := range b.packs {
+		for index := start; index < start+usage.entryCount; index++ {
+			if flags[index] == 0 {
+				usage.garbageBytes += int64(b.sizes[index])
+			} else {
+				usage.liveBytes += int64(b.sizes[index])
+			}
+		}
+		start += usage.entryCount
+		visit(usage)
+	}
+	b.packs, b.keys, b.sizes = b.packs[:0], b.keys[:0], b.sizes[:0]
+	return nil
 }
 
 // packTable is empty if the pack was removed by another collector, or if isLost is set.
@@ -95,7 +128,7 @@ type packTable struct {
 }
 
 // visitTables reads the tables of records concurrently and visits them in order.
-func (c *collection) visitTables(ctx context.Context, records []catalog.Record, visit func(catalog.Record, packTable)) error {
+func (c *collection) visitTables(ctx context.Context, records []catalog.Record, visit func(catalog.Record, packTable) error) error {
 	for batch := range slices.Chunk(records, tableBatchLength) {
 		tables := make([]packTable, len(batch))
 		reads, ctx := errgroup.WithContext(ctx)
@@ -113,7 +146,9 @@ func (c *collection) visitTables(ctx context.Context, records []catalog.Record, 
 			return err
 		}
 		for index, record := range batch {
-			visit(record, tables[index])
+			if err := visit(record, tables[index]); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

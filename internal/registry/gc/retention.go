@@ -182,7 +182,12 @@ func (c *collection) deleteExpiredVersions(ctx context.Context, hasSamePolicies 
 
 	for _, record := range expired {
 		c.report.DeletedVersions = append(c.report.DeletedVersions, record.Value.Reference())
-		c.marker.isExcluded[record.Key] = c.request.IsDryRun
+		if c.request.IsDryRun {
+			c.marker.isExcluded[record.Key] = true
+		}
+	}
+	if len(expired) > 0 {
+		c.saveCheckpoint(ctx)
 	}
 	return err
 }

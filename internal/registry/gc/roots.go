@@ -20,9 +20,9 @@ type Roots struct {
 	CachedImages []object.Digest
 	// Objects are kept with their chunks. They are not parsed as manifest pages.
 	Objects []object.Digest
-	// UnreadableRecipes are the roots of the layer recipes whose references are not all in Objects, because one of their
-	// objects is lost. No pack may be removed while there is one.
-	UnreadableRecipes []object.Digest
+	// Recipes are the roots of layer recipes, which are kept like Objects with all that they reference. No pack may be
+	// removed while one is unreadable.
+	Recipes []object.Digest
 	// CachedObjects are kept like Objects, but their absence costs only time or bytes, and is not an error.
 	CachedObjects []object.Digest
 }
@@ -43,6 +43,12 @@ type RootEstimator interface {
 	EstimateRoots(ctx context.Context, versions []kv.Record[metadata.Version]) (Roots, error)
 }
 
+// ContentLister is a RootProvider whose Roots.Images are expensive to list. A collection needs them only once.
+type ContentLister interface {
+	// ListContentRoots is ListRoots without Roots.Images.
+	ListContentRoots(ctx context.Context) (Roots, error)
+}
+
 // ImageLister is a RootProvider that has only Roots.Images, which do not expire.
 type ImageLister func(ctx context.Context) ([]object.Digest, error)
 
@@ -54,6 +60,9 @@ func (list ImageLister) ListRoots(ctx context.Context) (Roots, error) {
 	images, err := list(ctx)
 	return Roots{Images: images}, err
 }
+
+// ListContentRoots implements ContentLister.
+func (ImageLister) ListContentRoots(context.Context) (Roots, error) { return Roots{}, nil }
 
 // AddRootProvider must be called before StartScheduler and before any request is served.
 func (s *Service) AddRootProvider(provider RootProvider) { s.providers = append(s.providers, provider) }
@@ -73,6 +82,16 @@ func (s *Service) estimateProviderRoots(ctx context.Context, versions []versionR
 	})
 }
 
+// listContentRoots is ListProviderRoots that may omit Roots.Images.
+func (s *Service) listContentRoots(ctx context.Context) (Roots, error) {
+	return s.mergeRoots(func(provider RootProvider) (Roots, error) {
+		if lister, isLister := provider.(ContentLister); isLister {
+			return lister.ListContentRoots(ctx)
+		}
+		return provider.ListRoots(ctx)
+	})
+}
+
 func (s *Service) mergeRoots(listRoots func(RootProvider) (Roots, error)) (all Roots, err error) {
 	for _, provider := range s.providers {
 		roots, err := listRoots(provider)
@@ -81,7 +100,7 @@ func (s *Service) mergeRoots(listRoots func(RootProvider) (Roots, error)) (all R
 		}
 		all.Images = append(all.Images, roots.Images...)
 		all.CachedImages = append(all.CachedImages, roots.CachedImages...)
-		all.UnreadableRecipes = append(all.UnreadableRecipes, roots.UnreadableRecipes...)
+		all.Recipes = append(all.Recipes, roots.Recipes...)
 		all.Objects = append(all.Objects, roots.Objects...)
 		all.CachedObjects = append(all.CachedObjects, roots.CachedObjects...)
 	}

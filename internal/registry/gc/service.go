@@ -13,13 +13,33 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/jobs"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
+// Limits bound the memory of collections and checks. Their results are correct with any positive values.
+type Limits struct {
+	// CachedObjectCount and CachedPageCount are the numbers of recent digests that a walk skips. With fewer than one
+	// image has, a walk repeats work for each version.
+	CachedObjectCount, CachedPageCount int
+	// BufferedMarkCount is markset.Config.BufferLength.
+	BufferedMarkCount int
+	// LookupLength is the number of pack entries that are looked up in one pass over the marks.
+	LookupLength int
+	// RepackLength is the number of objects from which they are repacked.
+	RepackLength int
+}
+
+// DefaultLimits need about 300 MB.
+var DefaultLimits = Limits{CachedObjectCount: 450_000, CachedPageCount: 200_000, BufferedMarkCount: 4 << 20, LookupLength: 2 << 20, RepackLength: 64 << 10}
+
 // Service is one node's garbage collector. It is safe for concurrent use.
 type Service struct {
+	// Limits may be changed before the first call.
+	Limits Limits
+
 	metadata  *metadata.Store
 	packs     *packstore.Store
 	logger    *slog.Logger
@@ -28,6 +48,8 @@ type Service struct {
 	providers []RootProvider
 	// collectionSlot limits this node's memory to that of one collection.
 	collectionSlot *semaphore.Weighted
+	// versionMirror is nil until a collection needs it. collectionSlot protects it.
+	versionMirror *kv.Mirror[versionDigest]
 	// hasFailedCollection describes the last scheduled collection of this node.
 	hasFailedCollection atomic.Bool
 }
@@ -35,6 +57,7 @@ type Service struct {
 // NewService returns the Service of one node.
 func NewService(metadataStore *metadata.Store, packs *packstore.Store, logger *slog.Logger) *Service {
 	return &Service{
+		Limits:         DefaultLimits,
 		metadata:       metadataStore,
 		packs:          packs,
 		logger:         cmp.Or(logger, slog.Default()),
@@ -45,10 +68,10 @@ func NewService(metadataStore *metadata.Store, packs *packstore.Store, logger *s
 }
 
 // RegisterRoutes serves collections, checks and retention policies.
-func (s *Service) RegisterRoutes(router *access.Router) {
-	access.Register(router, protocol.CollectGarbage, s.CollectGarbage)
+func (s *Service) RegisterRoutes(router *access.Router, runner *jobs.Runner) {
+	jobs.Register(router, runner, protocol.CollectionJob, s.CollectGarbage)
 	access.Register(router, protocol.UpdateCollectionSchedule, s.updateSchedule)
-	access.Register(router, protocol.CheckStorage, s.CheckStorage)
+	jobs.Register(router, runner, protocol.StorageCheckJob, s.CheckStorage)
 	access.Register(router, protocol.SetRetentionPolicy, s.SetPolicy)
 	access.Register(router, protocol.DeleteRetentionPolicy, s.deletePolicy)
 	access.Register(router, protocol.ListRetentionPolicies, s.listPolicies)

@@ -2,6 +2,7 @@ package packstore
 
 import (
 	"context"
+	"os"
 
 	"github.com/google/uuid"
 
@@ -74,4 +75,9 @@ func (s *Store) IsUnlisted(ctx context.Context, digest object.Digest) bool {
 	status, statusErr := s.indexer.catchUp(ctx)
 	locations, err := s.findLocations(digest)
 	return statusErr == nil && err == nil && status.isComplete && len(locations) == 0 && countChanges() == changeCount
+}
+
+// CreateTemporaryFile is replica.Directory.CreateTemporaryFile on this node.
+func (s *Store) CreateTemporaryFile(size int64) (*os.File, error) {
+	return s.cluster.local.CreateTemporaryFile(size)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"maps"
 	"slices"
 	"time"
 
@@ -33,23 +32,11 @@ type nodeVerification struct {
 	Failure      string `cbor:"2,keyasint,omitempty"`
 }
 
-// VerifyReplicas makes every node verify all its replicas now. It returns the number of corrupt or unreadable
-// replicas, which repair then replaces, and the nodes that did not check all of theirs.
-func (s *Store) VerifyReplicas(ctx context.Context) (damagedCount int, unchecked []protocol.UncheckedNode, err error) {
-	records, err := s.ListPacks(ctx)
-	results := queryNodes(s.cluster, func(name string) (replicaCheck, error) { return s.verifyNode(ctx, name, records), nil })
-	for _, name := range slices.Sorted(maps.Keys(results)) {
-		result := results[name]
-		if damagedCount += result.damagedCount; result.unchecked.Error != "" {
-			unchecked = append(unchecked, result.unchecked)
-		}
-	}
-	return damagedCount, unchecked, cmp.Or(err, ctx.Err())
-}
-
 type replicaCheck struct {
 	damagedCount int
 	unchecked    protocol.UncheckedNode
+	// isAborted reports that the node failed as a whole, not on single replicas.
+	isAborted bool
 }
 
 func (s *Store) verifyNode(ctx context.Context, name string, records []catalog.Record) (result replicaCheck) {
@@ -59,6 +46,7 @@ func (s *Store) verifyNode(ctx context.Context, name string, records []catalog.R
 		if err != nil {
 			result.unchecked.IsUnreachable = result.unchecked.Error == "" && (!isRefusal(err) || protocol.HasCode(err, protocol.CodeUnavailable))
 			result.unchecked.Error = cmp.Or(result.unchecked.Error, err.Error())
+			result.isAborted = true
 			break
 		}
 		result.damagedCount += response.DamagedCount

@@ -16,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/jobs"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
@@ -122,14 +123,14 @@ func measureManifest(m *manifest.Chunked) int {
 func (s *Service) Close() { s.tasks.stopTasks() }
 
 // RegisterRoutes serves plans, descriptors and pages.
-func (s *Service) RegisterRoutes(router *access.Router) {
+func (s *Service) RegisterRoutes(router *access.Router, runner *jobs.Runner) {
 	access.Register(router, protocol.CreatePlan, s.CreatePlan)
 	access.Register(router, protocol.GetPlan, s.getPlan)
 	access.Register(router, protocol.GetDescriptor, addRepair(s, s.getDescriptor))
 	access.Register(router, protocol.ComparePlans, s.comparePlans)
 	access.Register(router, protocol.ReadPage, s.readPage)
 	access.Register(router, protocol.ReadManifestDiff, s.readManifestDiff)
-	access.Register(router, protocol.DiffImages, addRepair(s, s.diffImages))
+	jobs.Register(router, runner, protocol.DiffJob, addRepair(s, s.diffImages))
 	router.Handle(protocol.DescribeTagHistory.Pattern(), protocol.DescribeTagHistory.Scope, protocol.DescribeTagHistory.NewStreamHandler(s.describeHistory))
 	access.Register(router, computeRoute, s.computeForPeer)
 	access.Register(router, processRoute, func(context.Context, protocol.Empty) (string, error) { return s.attempts.processID, nil })

@@ -20,6 +20,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
+	"github.com/wisp-registry/wisp/internal/registry/jobs"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
@@ -42,6 +43,7 @@ type Node struct {
 	Metadata  *metadata.Store
 	Packs     *packstore.Store
 	Collector *gc.Service
+	jobs      *jobs.Runner
 
 	config        Config
 	dataDirectory string

@@ -13,6 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
+	"github.com/wisp-registry/wisp/internal/registry/jobs"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
@@ -33,6 +34,7 @@ func (n *Node) openServices(ctx context.Context, router *access.Router) error {
 	if err := n.openSiteServices(ctx, router); err != nil {
 		return err
 	}
+	n.deferStop(n.jobs.Close) // Jobs end before the services that they use.
 	// Collections start only after every root provider is added.
 	n.deferStop(n.Collector.StartScheduler())
 	return nil
@@ -51,7 +53,8 @@ func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (
 	n.Packs.RegisterRoutes(router)
 	n.Packs.StartMaintenance()
 	n.Collector = gc.NewService(n.Metadata, n.Packs, n.logger)
-	n.Collector.RegisterRoutes(router)
+	n.jobs = jobs.NewRunner(router, n.config.Name, n.callJobNode)
+	n.Collector.RegisterRoutes(router, n.jobs)
 	backupService := backup.Service{ClusterID: n.config.ClusterID, Metadata: n.Metadata, Packs: n.Packs, Collector: n.Collector, Logger: n.logger}
 	backupService.RegisterRoutes(router)
 	n.Collector.AddRootProvider(backupService)
@@ -108,7 +111,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	}
 	n.deferStop(plannerService.Close)
 	leaseService.SetPlanner(plannerService.StreamPlan)
-	plannerService.RegisterRoutes(router)
+	plannerService.RegisterRoutes(router, n.jobs)
 	delivery.NewService(delivery.Config{
 		BeginRead: func(ctx context.Context, epoch uint64) (delivery.SentLog, error) {
 			return leaseService.BeginRead(ctx, epoch)

@@ -157,6 +157,10 @@ func (n *node) startServices() (err error) {
 	n.router = access.NewRouter(func(*http.Request) (access.Principal, error) { return access.Principal{Scope: protocol.ScopeNode}, nil })
 	n.packs.RegisterRoutes(n.router)
 	n.ingest, n.collector = ingest.New(n.metadata, n.packs), gc.NewService(n.metadata, n.packs, logger)
+	if n.simulation.seed%3 != 0 {
+		// The smallest limits make every cache evict, and put every mark into a file.
+		n.collector.Limits = gc.Limits{CachedObjectCount: 1, CachedPageCount: 1, BufferedMarkCount: 4, LookupLength: 1, RepackLength: 1}
+	}
 	n.hasStarted.Store(true)
 	return nil
 }
