@@ -29,6 +29,8 @@ type action struct {
 	history.Effects
 	// targetCount is the number of peers that the action affects, if that is not one.
 	targetCount int
+	// affectsZone selects all nodes of one zone instead.
+	affectsZone bool
 	isSlowDisk  bool
 	// inject starts the fault, calls injection.holdFault, and ends the fault.
 	inject func(*injection, context.Context) error
@@ -64,6 +66,9 @@ var actions = map[string]action{
 	"block-outbound":   {Effects: isolation, inject: blockPeers(false, true)},
 	"disconnect":       {Effects: isolation, inject: (*injection).disconnectHost},
 	"partition-pair":   {Effects: partition, inject: (*injection).partitionPair, targetCount: 2},
+	"zone-power-loss":  {Effects: powerLoss, inject: restartWithDisk((*disk.Disk).DropUnsyncedWrites), affectsZone: true},
+	"zone-partition":   {Effects: isolation, inject: blockPeers(true, true), affectsZone: true},
+	"zone-destruction": {Effects: diskLoss, inject: (*injection).destroyZone, affectsZone: true},
 	"delay":            {Effects: history.Effects{IsDelay: true}, inject: delayPackets(receiveDelay)},
 	"slow-link":        {inject: delayPackets(slowLinkDelay)},
 	"narrow-link":      {inject: (*injection).limitRate},
@@ -94,6 +99,8 @@ type injection struct {
 	waitForPeers func(context.Context) error
 	// waitForRepair returns when a damaged target works again.
 	waitForRepair func(context.Context) error
+	// auditStorage returns when every version has been read. It is nil for a fault of a site.
+	auditStorage func(context.Context) error
 }
 
 // injectFault runs the action that i.operation names on peers[firstIndex] and its successors, and records it.
@@ -102,6 +109,9 @@ func (r *run) injectFault(ctx context.Context, i *injection, peers machines, fir
 	peers = slices.Concat(peers[firstIndex:], peers[:firstIndex])
 	targetCount := min(max(selected.targetCount, 1), len(peers))
 	i.network, i.targets, i.others = r.testbed.Network, peers[:targetCount], peers[targetCount:]
+	if selected.affectsZone {
+		i.targets, i.others = peers.splitByZone()
+	}
 	i.operation.Kind, i.operation.Outcome, i.operation.Start = history.KindFault, history.OutcomeOK, time.Now()
 	i.operation.Fault.Effects, i.operation.Fault.Targets = selected.Effects, i.targets.listNames()
 	defer func() { r.recorder.RecordOperation(i.operation) }()

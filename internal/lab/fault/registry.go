@@ -29,8 +29,12 @@ func (r *run) runRegistryFaults(ctx, load context.Context) error {
 		if actions[drawn.operation.Fault.Action].needsFilesystem() {
 			nodeIndex, drawn.waitForRepair = r.getFaultyDiskIndex(), r.registry.WaitUntilHealthy
 		}
+		drawn.auditStorage = r.registry.AuditStorage
 		isDiskLoss := actions[drawn.operation.Fault.Action].IsDiskLoss
-		if isDiskLoss && lastDiskLoss != nil && lastDiskLoss != r.nodes[nodeIndex] || r.schedule.stallLimit > 0 {
+		isSecondDiskLoss := isDiskLoss && lastDiskLoss != nil && lastDiskLoss != r.nodes[nodeIndex]
+		// A node that is still starting may have to wait for a zone that fails meanwhile, which would block the audit.
+		isZoneLoss := isDiskLoss && actions[drawn.operation.Fault.Action].affectsZone
+		if isSecondDiskLoss || isZoneLoss || r.schedule.stallLimit > 0 {
 			if err := r.registry.WaitUntilHealthy(ctx); err != nil {
 				return err
 			}

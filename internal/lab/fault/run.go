@@ -78,7 +78,7 @@ func RecordRun(ctx context.Context, options Options) (_ history.History, err err
 func (r *run) runOnTestbed(ctx context.Context) (err error) {
 	r.testbed, err = testbed.Start(ctx, testbed.Config{
 		Executable: r.Executable, Directory: r.Directory, NodeCount: cmp.Or(r.schedule.nodeCount, defaultNodeCount), Seed: r.Seed,
-		PrepareNode: r.addNode,
+		ZoneCount: r.schedule.zoneCount, PrepareNode: r.addNode,
 	})
 	if err != nil {
 		return err

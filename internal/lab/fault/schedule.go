@@ -39,6 +39,8 @@ type schedule struct {
 	hasUnsealedStores bool
 	// nodeCount defaults to defaultNodeCount.
 	nodeCount int
+	// zoneCount sets testbed.Config.ZoneCount.
+	zoneCount int
 	// These are keys of actions, for runRegistryFaults, runNodeFaults and runUpdates. Only one of the first two may be set.
 	registryActions, nodeActions, siteActions []string
 	// updatePhases defaults to all phases.
@@ -64,6 +66,7 @@ var (
 	commonActions        = slices.Concat(singleMachineActions, strings.Fields("power-loss-two power-loss-all partition partition-pair block-inbound block-outbound"))
 	allRegistryActions   = slices.Concat(commonActions, []string{"delay", "stale-majority"})
 	allSiteActions       = slices.Concat(commonActions, []string{"uplink-outage", "drop-connections", "disk-full", "corrupt-segments"})
+	zoneActions          = strings.Fields("zone-power-loss zone-partition zone-destruction")
 	damageActions        = strings.Fields("flip-bits truncate-file remove-file fail-reads fail-writes fail-syncs")
 
 	tagMix = workload.Mix{TagReadersPerNode: 3, TagWriters: 3, Pushers: 1, LeaseClients: 2}
@@ -74,8 +77,14 @@ var schedules = map[string]schedule{
 	"registry":           {mix: workload.DefaultMix, registryActions: allRegistryActions},
 	"overlapping-faults": {mix: workload.DefaultMix, nodeActions: singleMachineActions},
 	"five-nodes":         {mix: workload.DefaultMix, nodeCount: 5, registryActions: allRegistryActions},
-	"full-disks":         {mix: workload.DefaultMix, siteCount: 2, registryActions: []string{"disk-full"}, siteActions: []string{"disk-full"}},
-	"sites":              {siteCount: 3, siteActions: allSiteActions},
+	"zones": {
+		mix: workload.DefaultMix, nodeCount: 5, zoneCount: 3, siteCount: 2,
+		registryActions: slices.Concat(commonActions, slices.Repeat(zoneActions, 4)),
+	},
+	// With three nodes in a zone, a placement that ignores zones loses packs.
+	"zone-loss":  {mix: workload.Mix{TagWriters: 1, Pushers: 6, Collectors: 1}, nodeCount: 9, zoneCount: 3, registryActions: []string{"zone-destruction"}},
+	"full-disks": {mix: workload.DefaultMix, siteCount: 2, registryActions: []string{"disk-full"}, siteActions: []string{"disk-full"}},
+	"sites":      {siteCount: 3, siteActions: allSiteActions},
 	"deltas": {
 		mix: workload.DefaultMix, siteCount: 3, satelliteCount: 1, hasEdits: true,
 		registryActions: allRegistryActions, siteActions: allSiteActions,

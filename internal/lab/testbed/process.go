@@ -29,7 +29,9 @@ type Process struct {
 	Client
 	Name          string
 	DataDirectory string
-	LogPath       string
+	// Zone is that of a registry node, or empty.
+	Zone    string
+	LogPath string
 	// Niceness, unless zero, is the nice value of the process from its next start.
 	Niceness int
 	// DroppedCapabilities are removed from the bounding set of the process from its next start.

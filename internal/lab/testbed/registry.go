@@ -46,7 +46,11 @@ func (t *Testbed) initializeCluster(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		t.Nodes = append(t.Nodes, t.newNode(client, fmt.Sprintf("node%d", index+1)))
+		node := t.newNode(client, fmt.Sprintf("node%d", index+1))
+		if t.config.ZoneCount > 0 {
+			node.Zone = fmt.Sprintf("zone%d", index%t.config.ZoneCount+1)
+		}
+		t.Nodes = append(t.Nodes, node)
 	}
 	client, err := t.addHost(t.Network.DataCenter())
 	if err != nil {
@@ -74,6 +78,9 @@ func (t *Testbed) createCredentials(ctx context.Context, client Client, flags ..
 	arguments := append([]string{"registry", "init", "--output-dir", t.getPath(credentialsDirectory)}, flags...)
 	for _, node := range t.Nodes {
 		arguments = append(arguments, "--node", node.Name+"="+getNodeAddress(node))
+		if node.Zone != "" {
+			arguments = append(arguments, "--zone", node.Name+"="+node.Zone)
+		}
 	}
 	if _, err := client.RunCommand(ctx, arguments...); err != nil {
 		return err

@@ -29,6 +29,8 @@ type Config struct {
 	// Directory receives credentials, data directories and logs. The caller removes it.
 	Directory string
 	NodeCount int
+	// ZoneCount, unless 0, is the number of zones to which the nodes are assigned in turn.
+	ZoneCount int
 	Seed      uint64
 	// PrepareNode, unless nil, is called for each registry node before its first start.
 	PrepareNode func(*Process) error

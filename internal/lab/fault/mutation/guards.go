@@ -49,6 +49,10 @@ var mutations = []Mutation{
 		directory: "internal/registry/cluster", pattern: `func getSpareCount\(memberCount int\) int {`, replacement: "$0 return 1;",
 	},
 	{
+		Guard: "zone-placement", Schedule: "zone-loss", Checker: history.DurablePush,
+		directory: "internal/registry/packstore", pattern: `= node\.GetFailureDomain\(\)`, replacement: "= node.Name",
+	},
+	{
 		Guard: "lease-epoch", Schedule: "isolated-nodes", Checker: history.LeaseFencing,
 		directory: "internal/registry/lease", pattern: `func \(s \*Service\) CheckEpoch\(.*{`, replacement: returnNil,
 	},

@@ -152,10 +152,15 @@ func (r *Registry) AuditFinalState(ctx context.Context) error {
 	if err := r.AuditAnchors(ctx); err != nil {
 		return err
 	}
-	if err := r.recordCommandWait(ctx, history.KindAudit, "fsck"); err != nil {
+	if err := r.AuditStorage(ctx); err != nil {
 		return err
 	}
 	return r.WaitUntilHealthy(ctx)
+}
+
+// AuditStorage records an audit that ends when "wisp fsck" has read every version.
+func (r *Registry) AuditStorage(ctx context.Context) error {
+	return r.recordCommandWait(ctx, history.KindAudit, "fsck")
 }
 
 func (r *Registry) recordCommandWait(ctx context.Context, kind history.Kind, arguments ...string) error {

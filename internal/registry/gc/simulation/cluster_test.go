@@ -76,14 +76,16 @@ type node struct {
 
 // simulation is the state of one schedule.
 type simulation struct {
-	t          *testing.T
-	seed       uint64
-	directory  string
-	workload   *workload
-	nodes      []atomic.Pointer[node]
-	etcd       keyValueStore
-	lifetime   context.Context
-	stopActors context.CancelFunc
+	t         *testing.T
+	seed      uint64
+	directory string
+	workload  *workload
+	nodes     []atomic.Pointer[node]
+	// zonesByNode is empty in a cluster without zones.
+	zonesByNode map[string]string
+	etcd        keyValueStore
+	lifetime    context.Context
+	stopActors  context.CancelFunc
 
 	hasFaults         atomic.Bool
 	corruptsReads     atomic.Bool
@@ -98,7 +100,7 @@ type simulation struct {
 	packEntries   map[uuid.UUID][]pack.Entry
 }
 
-func newSimulation(t *testing.T, seed uint64, images *workload, nodeCount int) *simulation {
+func newSimulation(t *testing.T, seed uint64, images *workload, nodeCount int, zones string) *simulation {
 	// A memory filesystem makes the replicas' fsync calls free.
 	directory, err := os.MkdirTemp("/dev/shm", "wisp-simulation-")
 	require.NoError(t, err)
@@ -109,6 +111,10 @@ func newSimulation(t *testing.T, seed uint64, images *workload, nodeCount int) *
 	}
 	s.etcd.revision, s.etcd.values, s.etcd.checkWrites = 1, map[string]*mvccpb.KeyValue{}, s.checkWrites
 	uuid.SetRand(&lockedRandom{source: rand.NewChaCha8(object.ComputeDigest(fmt.Append(nil, seed)))})
+	s.zonesByNode = map[string]string{}
+	for index, zone := range zones {
+		s.zonesByNode[fmt.Sprint("node", index)] = string(zone)
+	}
 	s.nodes = make([]atomic.Pointer[node], nodeCount)
 	for index := range s.nodes {
 		s.nodes[index].Store(s.newNode(index, s.createDisk()))
@@ -143,7 +149,7 @@ func (n *node) startServices() (err error) {
 	}
 	t.Cleanup(n.metadata.Close)
 	if _, err = n.metadata.Nodes.Table().Update(ctx, n.name, func(member metadata.Node) metadata.Node {
-		member.Name, member.Endpoint = n.name, "https://"+n.name
+		member.Name, member.Endpoint, member.Zone = n.name, "https://"+n.name, n.simulation.zonesByNode[n.name]
 		return member
 	}); err != nil {
 		return err

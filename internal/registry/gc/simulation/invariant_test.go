@@ -57,7 +57,7 @@ func (s *simulation) checkWrites(events []*clientv3.Event) {
 }
 
 // findViolation requires that every tag names a version, and that every object of every version is in listed
-// replicas of readable packs on 2 nodes, or on 1 node after the loss of a disk.
+// replicas of readable packs in 2 failure domains, or in 1 after the loss of the disks of one.
 func (s *simulation) findViolation() string {
 	for _, tag := range listTable[tagState](s, "tags") {
 		version := protocol.Reference{Repository: tag.Event.Repository, Digest: tag.Event.Version}
@@ -69,13 +69,14 @@ func (s *simulation) findViolation() string {
 	for _, version := range listTable[metadata.Version](s, "versions") {
 		for _, digest := range s.workload.storedObjects[version.Reference().Digest] {
 			if len(holders[digest]) < 2-s.lostDiskCount {
-				return fmt.Sprintf("object %s of version %s is on nodes %v", digest, version.Reference(), holders[digest])
+				return fmt.Sprintf("object %s of version %s is in failure domains %v", digest, version.Reference(), holders[digest])
 			}
 		}
 	}
 	return ""
 }
 
+// findHolders returns the failure domains that hold each object.
 func (s *simulation) findHolders() map[object.Digest][]string {
 	holders := map[object.Digest][]string{}
 	for _, value := range listTable[catalog.Pack](s, "packs") {
@@ -84,8 +85,8 @@ func (s *simulation) findHolders() map[object.Digest][]string {
 				continue
 			}
 			for _, entry := range s.readEntries(value, listed) {
-				if !slices.Contains(holders[entry.Digest], listed.Node) {
-					holders[entry.Digest] = append(holders[entry.Digest], listed.Node)
+				if domain := s.getFailureDomain(listed.Node); !slices.Contains(holders[entry.Digest], domain) {
+					holders[entry.Digest] = append(holders[entry.Digest], domain)
 				}
 			}
 		}

@@ -29,7 +29,8 @@ var mutations = map[string]struct{ path, original, replacement string }{
 	"state change compares the revision":           {"packstore/catalog/catalog.go", "transaction.If = append(transaction.If, c.table.IfUnchanged(record))", ""},
 	"registration and repair compare the revision": {"packstore/catalog/catalog.go", "[]kv.Condition{c.table.IfUnchanged(previous)}", "nil"},
 	"retention compares the version revision":      {"gc/roots.go", "transaction.If = append(transaction.If, table.IfUnchanged(record))", ""},
-	"write quorum":                                 {"packstore/cluster.go", "writeQuorum       = 2", "writeQuorum = 1"},
+	"write quorum":                                 {"packstore/layout.go", "writeQuorum       = 2", "writeQuorum = 1"},
+	"replicas span zones":                          {"packstore/layout.go", "= node.GetFailureDomain()", "= node.Name"},
 }
 
 func TestRemovingAnyGuardViolatesAnInvariant(t *testing.T) {

@@ -38,6 +38,9 @@ var (
 	totals struct{ pushCount, collectionCount, removedPackCount, deletedVersionCount, restartCount atomic.Int64 }
 )
 
+// One seed in zoneSchedulePeriod also runs with zones. The period has no factor in common with the seed's other choices.
+const zoneSchedulePeriod = 7
+
 func TestSchedulesKeepEveryCommittedObject(t *testing.T) {
 	// On one thread, goroutines that become runnable at the same virtual time rarely change their order.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
@@ -52,16 +55,25 @@ func TestSchedulesKeepEveryCommittedObject(t *testing.T) {
 		if seed%25 == 0 {
 			images = chunked
 		}
-		synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, images) })
+		synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, images, "") })
+		if seed%zoneSchedulePeriod == 0 {
+			zones := zoneLayouts[seed/zoneSchedulePeriod%uint64(len(zoneLayouts))]
+			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, images, zones) })
+		}
 	}
 	t.Logf("%d schedules: %d pushes, %d collections, %d removed packs, %d versions deleted by retention, %d restarts", *scheduleCount,
 		totals.pushCount.Load(), totals.collectionCount.Load(), totals.removedPackCount.Load(), totals.deletedVersionCount.Load(), totals.restartCount.Load())
 }
 
-func runSchedule(t *testing.T, seed uint64, images *workload) {
+// runSchedule takes one of zoneLayouts, or "" for a cluster without zones.
+func runSchedule(t *testing.T, seed uint64, images *workload, zones string) {
 	// Shared reads outlive their callers until their own timeout, and the bubble must outlive them.
 	t.Cleanup(func() { time.Sleep(time.Minute) })
-	s := newSimulation(t, seed, images, 3+int(seed%2))
+	nodeCount, faultAction := 3+int(seed%2), injectFault
+	if zones != "" {
+		nodeCount, faultAction = len(zones), injectZoneFault
+	}
+	s := newSimulation(t, seed, images, nodeCount, zones)
 	_, err := kv.NewTable[int](s.nodes[0].Load().metadata.KV, "format").Update(t.Context(), "version", func(int) int { return metadata.FormatVersion })
 	require.NoError(t, err)
 	_, err = s.nodes[0].Load().collector.SetPolicy(t.Context(), protocol.RetentionPolicy{Pattern: "*", KeepLast: uint32(seed / 2 % 2)})
@@ -73,7 +85,7 @@ func runSchedule(t *testing.T, seed uint64, images *workload) {
 	defer s.stopActors()
 	s.hasFaults.Store(true)
 	var actors sync.WaitGroup
-	for index, act := range []action{pushVersion, pushVersion, moveTag, collectGarbage, collectGarbage, repairPacks, repairPacks, injectFault} {
+	for index, act := range []action{pushVersion, pushVersion, moveTag, collectGarbage, collectGarbage, repairPacks, repairPacks, faultAction} {
 		actors.Go(func() { s.runActor(ctx, rand.New(rand.NewPCG(seed, uint64(index))), act) })
 	}
 	actors.Wait()
