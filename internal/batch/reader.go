@@ -21,7 +21,8 @@ type pendingRead[Value any] struct {
 	err   error
 }
 
-// NewReader returns a Reader over read. No caller's cancellation reaches read, so it must set its own timeout.
+// NewReader returns a Reader over read. No caller's context reaches read, so it must set its own timeout. A value
+// of the first caller could otherwise make the read too old for a later one.
 func NewReader[Key comparable, Value any](read func(context.Context, Key) (Value, error)) *Reader[Key, Value] {
 	return &Reader[Key, Value]{read: read, queued: map[Key]*pendingRead[Value]{}}
 }
@@ -36,7 +37,7 @@ func (r *Reader[Key, Value]) Read(ctx context.Context, key Key) (Value, error) {
 	}
 	r.mutex.Unlock()
 	if !isRunning {
-		go r.runReads(context.WithoutCancel(ctx), key)
+		go r.runReads(context.Background(), key)
 	}
 	select {
 	case <-pending.done:

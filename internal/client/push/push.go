@@ -2,6 +2,7 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -47,16 +48,22 @@ func PublishImages(ctx context.Context, registry *client.Client, images []ociima
 	if options.BeginPhase == nil {
 		options.BeginPhase = func(string, int64) ociimage.Meter { return func(int64) {} }
 	}
-	// A wrong token or an unreachable registry must not wait for the scan.
-	if _, err := client.Call(ctx, registry, protocol.FindMissing, protocol.MissingRequest{}); err != nil {
-		return Result{}, err
-	}
+	// A wrong token or an unreachable registry must not wait for the scan, nor a short scan for a distant registry.
+	scanContext, cancelScan := context.WithCancel(ctx)
+	defer cancelScan()
+	checkErrors := make(chan error, 1)
+	go func() {
+		_, err := client.Call(scanContext, registry, protocol.FindMissing, protocol.MissingRequest{})
+		if checkErrors <- err; err != nil {
+			cancelScan()
+		}
+	}()
 	session := &session{registry: registry, options: options}
 	importer := ociimage.Importer{Cache: options.Cache, Meter: options.BeginPhase("scan", ociimage.MeasureLayers(images))}
 	importer.RefusesLargeXattrs = !options.AllowsLargeXattrs // The registry would refuse them only after the upload, and release 3 not at all.
 	var err error
-	if session.imported, err = importer.Import(ctx, images, &session.pages); err != nil {
-		return Result{}, err
+	if session.imported, err = importer.Import(scanContext, images, &session.pages); err != nil {
+		return Result{}, cmp.Or(<-checkErrors, err)
 	}
 	if !target.IsTag() && target.Digest != session.imported.Version {
 		return Result{}, fmt.Errorf("expected version digest %s, actual digest %s", target.Digest, session.imported.Version)

@@ -47,7 +47,12 @@ func (c currentKV) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpRe
 			return err
 		})
 
-		if read := response.Get(); err == nil && read != nil {
+		if read := response.Get(); err == nil && read != nil && operation.IsSerializable() && operation.Rev() > 0 {
+			// No later write can have changed the rows of that revision, so none needs a confirmation.
+			if err = instance.verifyRows(ctx, read.Header.Revision, read.Kvs); err == nil {
+				err = c.member.confirmState(ctx, instance, 0, operation.Rev())
+			}
+		} else if err == nil && read != nil {
 			err = c.verifyResult(ctx, instance, read.Header.Revision, read.Kvs)
 		} else if transaction := response.Txn(); err == nil && transaction != nil {
 			var rows []*mvccpb.KeyValue

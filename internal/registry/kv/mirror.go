@@ -101,6 +101,9 @@ func (m *Mirror[V]) Observe(observe func(Record[V])) {
 
 // Sync returns once the mirror includes every write completed before the call. Concurrent calls share reads.
 func (m *Mirror[V]) Sync(ctx context.Context) error {
+	if m.table.store.HasPassedBarrier(ctx) {
+		return m.waitForCurrentRevision(ctx)
+	}
 	_, err := m.syncs.Read(ctx, struct{}{})
 	return err
 }

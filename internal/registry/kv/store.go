@@ -1,6 +1,6 @@
 // Package kv stores typed tables in etcd, with transactions, mirrors and requests that apply at most once.
 //
-// Every read is linearizable unless it comes from a Mirror. Every operation retries across leader
+// Every read is linearizable unless it comes from a Mirror or follows WithBarrier. Every operation retries across leader
 // elections, and fails with ErrUnavailable if there is no quorum.
 package kv
 
@@ -70,6 +70,7 @@ type Store struct {
 	interceptCommit func(context.Context, Transaction, CommitFunc) (int64, error)
 	outcomeSlots    chan *outcomeSlot
 	unknownFields   unknownFields
+	progress        readProgress
 	// conflictRetries lets one request at a time repeat its transaction after a conflict.
 	conflictRetries *semaphore.Weighted
 
@@ -115,11 +116,11 @@ func (s *Store) IsFull() bool { return s.backend.IsFull() }
 
 // ReadRevision returns a revision that includes every write completed before the call.
 func (s *Store) ReadRevision(ctx context.Context) (int64, error) {
-	response, err := s.executeOperation(ctx, clientv3.OpGet(s.keyPrefix, clientv3.WithCountOnly()))
-	if err != nil {
-		return 0, err
+	if revision := s.getBarrierRevision(ctx); revision != 0 {
+		return revision, nil
 	}
-	return response.Get().Header.Revision, nil
+	_, revision, err := s.readLinearizably(ctx, 0, s.keyPrefix, clientv3.WithCountOnly())
+	return revision, err
 }
 
 // executeOperation sends an idempotent operation until etcd answers it.

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,11 +73,11 @@ func (t *Table[V]) Get(ctx context.Context, key string) (Record[V], error) {
 
 // GetWithValueCondition also returns a condition that holds while the record has the same value, or stays absent.
 func (t *Table[V]) GetWithValueCondition(ctx context.Context, key string) (Record[V], Condition, error) {
-	response, err := t.store.executeOperation(ctx, clientv3.OpGet(t.keyPrefix+key, clientv3.WithRev(getReadRevision(ctx))))
-	if err != nil || len(response.Get().Kvs) == 0 {
+	response, _, err := t.store.readRange(ctx, t.keyPrefix+key)
+	if err != nil || len(response.Kvs) == 0 {
 		return Record[V]{Key: key}, t.IfRevision(key, 0), err
 	}
-	stored := response.Get().Kvs[0]
+	stored := response.Kvs[0]
 	record, err := t.decodeRecord(stored)
 	return record, Condition{key: t.keyPrefix + key, revision: stored.ModRevision, value: string(stored.Value)}, err
 }
@@ -115,19 +114,19 @@ type Page[V any] struct {
 
 // ReadPage reads the records with prefix from startKey on: at most limit, unless that is 0.
 func (t *Table[V]) ReadPage(ctx context.Context, prefix, startKey string, limit int64) (Page[V], error) {
-	response, err := t.store.executeOperation(ctx, clientv3.OpGet(t.keyPrefix+startKey,
-		clientv3.WithRange(clientv3.GetPrefixRangeEnd(t.keyPrefix+prefix)), clientv3.WithLimit(limit), clientv3.WithRev(getReadRevision(ctx))))
+	response, revision, err := t.store.readRange(ctx, t.keyPrefix+startKey,
+		clientv3.WithRange(clientv3.GetPrefixRangeEnd(t.keyPrefix+prefix)), clientv3.WithLimit(limit))
 	if err != nil {
 		return Page[V]{}, err
 	}
-	page := Page[V]{Revision: cmp.Or(getReadRevision(ctx), response.Get().Header.Revision)}
-	for _, stored := range response.Get().Kvs {
+	page := Page[V]{Revision: revision}
+	for _, stored := range response.Kvs {
 		record, err := t.decodeRecord(stored)
 		if err != nil {
 			return Page[V]{}, err
 		}
 		page.Records, page.CreateRevisions = append(page.Records, record), append(page.CreateRevisions, stored.CreateRevision)
-		if response.Get().More {
+		if response.More {
 			page.NextKey = record.Key + "\x00"
 		}
 	}

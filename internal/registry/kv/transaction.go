@@ -134,6 +134,7 @@ func (s *Store) commitOnce(ctx context.Context, slot *outcomeSlot, comparisons [
 		slot.revision = 0
 		for _, stored := range results[len(results)-1].GetResponseRange().Kvs {
 			slot.revision = stored.ModRevision
+			s.progress.observeRevision(stored.ModRevision)
 			switch string(stored.Value) {
 			case committed:
 				return stored.ModRevision, nil

@@ -38,6 +38,7 @@ func (t *Table[V]) watchWithProgress(ctx context.Context, revision int64, progre
 				return fmt.Errorf("watch %s: %w", t.keyPrefix, err)
 			}
 			revision = nextRevision
+			t.store.progress.observeRevision(revision)
 			apply(changes, revision)
 		}
 	}

@@ -26,7 +26,7 @@ func (s *TagStore) Resolve(ctx context.Context, reference protocol.Reference) (p
 // ResolveForSite is Resolve with the tag's rollout and pins applied to site, which may be empty.
 func (s *TagStore) ResolveForSite(ctx context.Context, reference protocol.Reference, site string) (protocol.Resolution, error) {
 	for previousSequence := uint64(0); ; {
-		state, err := s.resolutions.Read(ctx, reference)
+		state, err := s.readSharedResolution(ctx, reference)
 		if err != nil || !state.isLive() {
 			return state.Resolution, err
 		}
@@ -36,6 +36,14 @@ func (s *TagStore) ResolveForSite(ctx context.Context, reference protocol.Refere
 		}
 		previousSequence = state.Event.Sequence
 	}
+}
+
+// readSharedResolution shares the read with concurrent callers, unless it costs no round trip.
+func (s *TagStore) readSharedResolution(ctx context.Context, reference protocol.Reference) (tagState, error) {
+	if s.db.HasPassedBarrier(ctx) {
+		return s.readResolution(ctx, reference)
+	}
+	return s.resolutions.Read(ctx, reference)
 }
 
 func (s *TagStore) readResolution(ctx context.Context, reference protocol.Reference) (tagState, error) {

@@ -111,6 +111,8 @@ func (n *Node) dispatchToServices(writer http.ResponseWriter, request *http.Requ
 	err := n.holdServices(func(router *access.Router) error {
 		ctx, cancel := n.cancelOnRevocation(ctx, request)
 		defer cancel()
+		ctx, endBarrier := n.withReadBarrier(ctx, request)
+		defer endBarrier()
 		handler := func(writer http.ResponseWriter, request *http.Request) {
 			serveUnlessSlow(n.Packs.WatchDisk(), router, writer, request)
 		}

@@ -41,7 +41,7 @@ var mutations = []Mutation{
 	{
 		// Reads use the local replica without asking the Raft leader.
 		Guard: "quorum-read", Schedule: "isolated-nodes", Checker: history.PartitionSafety,
-		directory: "internal/registry/kv", pattern: `clientv3\.OpGet\([^,()]+`, replacement: "$0, clientv3.WithSerializable()",
+		directory: "internal/registry/kv", pattern: `clientv3\.WithRev\(revision\)\)\.\.\.`, replacement: "clientv3.WithRev(revision), clientv3.WithSerializable())...",
 	},
 	{
 		// Any majority of the nodes may continue from its newest log, as in plain Raft.

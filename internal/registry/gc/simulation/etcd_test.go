@@ -38,19 +38,39 @@ func (s *keyValueStore) executeOperation(operation clientv3.Op) clientv3.OpRespo
 func (s *keyValueStore) readRange(operation clientv3.Op) *etcdserverpb.RangeResponse {
 	response := &etcdserverpb.RangeResponse{Header: &etcdserverpb.ResponseHeader{Revision: s.revision}}
 	start, end := string(operation.KeyBytes()), string(operation.RangeBytes())
+	values := s.values
+	if operation.IsSerializable() {
+		values = s.replayEvents(operation.Rev())
+	}
 	if end == "" {
-		if value := s.values[start]; value != nil {
+		if value := values[start]; value != nil {
 			response.Kvs = append(response.Kvs, value)
 		}
 		return response
 	}
-	for key, value := range s.values {
+	for key, value := range values {
 		if start <= key && key < end {
 			response.Kvs = append(response.Kvs, value)
 		}
 	}
 	slices.SortFunc(response.Kvs, func(left, right *mvccpb.KeyValue) int { return bytes.Compare(left.Key, right.Key) })
 	return response
+}
+
+// replayEvents returns the values at revision.
+func (s *keyValueStore) replayEvents(revision int64) map[string]*mvccpb.KeyValue {
+	values := map[string]*mvccpb.KeyValue{}
+	for _, event := range s.events {
+		switch {
+		case event.Kv.ModRevision > revision:
+			return values
+		case event.Type == clientv3.EventTypePut:
+			values[string(event.Kv.Key)] = event.Kv
+		default:
+			delete(values, string(event.Kv.Key))
+		}
+	}
+	return values
 }
 
 // evaluateComparison tests for equality. As in etcd, an absent key has revision 0, and equals no value.

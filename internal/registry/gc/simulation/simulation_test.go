@@ -135,6 +135,12 @@ func pushVersion(ctx context.Context, n *node, random *rand.Rand) {
 	if random.IntN(3) == 0 {
 		target = drawTag(random)
 	}
+	// One barrier for all requests of the push permits older reads than those of the server, which has one for each.
+	if len(n.simulation.zonesByNode) > 0 {
+		var endBarrier func()
+		ctx, endBarrier = n.metadata.KV.WithBarrier(ctx)
+		defer endBarrier()
+	}
 	if image.Push(ctx, n.ingest, n.packs, target) == nil {
 		totals.pushCount.Add(1)
 	}
