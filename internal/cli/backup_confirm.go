@@ -58,7 +58,7 @@ func reviewRestore(command *cobra.Command) (confirmationResult, error) {
 	if err != nil || !response.WasHeld {
 		return confirmationResult{Review: backup.BuildReview(protocol.FleetStatus{}, nil)}, err
 	}
-	status, err := callRegistry(command, protocol.GetFleetStatus, protocol.FleetQuery{})
+	status, err := readFleetStatus(command, protocol.FleetQuery{})
 	if err != nil {
 		return confirmationResult{}, err
 	}

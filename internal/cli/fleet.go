@@ -15,11 +15,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wisp-registry/wisp/internal/batch"
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// robotsPerChunk is the unit of concurrent formatting.
-const robotsPerChunk = 512
+const (
+	// robotsPerChunk is the unit of concurrent formatting.
+	robotsPerChunk = 512
+	// robotsPerPage bounds the memory that a listing takes on a node.
+	robotsPerPage = 20_000
+)
 
 func init() { registerGroup("fleet", "Inspect sites and robots", newFleetStatusCommand) }
 
@@ -31,8 +36,16 @@ func newFleetStatusCommand() *cobra.Command {
 	})
 	var query protocol.FleetQuery
 	command.Flags().StringSliceVar(&query.Sites, "site", nil, "show only these sites")
+	isSummary := command.Flags().Bool("summary", false, "show only the totals of the fleet and of each tag")
+	command.Flags().IntVar(&query.PageSize, "limit", 0, "show one page, which ends with the site at which it has this many robots (default: all pages)")
+	command.Flags().StringVar(&query.AfterSite, "after", "", "list only the sites whose names follow this one")
+	command.MarkFlagsMutuallyExclusive("summary", "limit")
+	command.MarkFlagsMutuallyExclusive("summary", "after")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		status, err := callRegistry(command, protocol.GetFleetStatus, query)
+		if *isSummary {
+			query.Detail = protocol.DetailTotals
+		}
+		status, err := readFleetStatus(command, query)
 		if err != nil {
 			return err
 		}
@@ -40,13 +53,60 @@ func newFleetStatusCommand() *cobra.Command {
 		if isJSON, _ := command.Flags().GetBool("json"); isJSON {
 			return writeFleetJSON(command.OutOrStdout(), status)
 		}
-		rows := slices.Concat(formatRobots(status), [][]any{{}}, formatSites(status))
+		rows := formatFleetSummary(status)
+		if !*isSummary {
+			rows = slices.Concat(formatRobots(status), [][]any{{}}, formatSites(status))
+		}
+		if status.LastSite != "" {
+			rows = append(rows, nil, []any{"Next page:", "--after " + status.LastSite})
+		}
 		if status.IsRestoreHeld {
 			rows = append(rows, nil, []any{"Restore:", protocol.RestoreHoldReason})
 		}
 		return printResult(command, nil, rows...)
 	}
 	return command
+}
+
+// readFleetStatus reads the page of query, or all pages if it has no PageSize. The totals are then those of the last page.
+func readFleetStatus(command *cobra.Command, query protocol.FleetQuery) (status protocol.FleetStatus, err error) {
+	registry, err := newClient(command)
+	if err != nil {
+		return status, err
+	}
+	defer registry.Close()
+
+	readsAllPages := query.PageSize == 0
+	query.PageSize = cmp.Or(query.PageSize, robotsPerPage)
+	for {
+		page, err := client.Call(command.Context(), registry, protocol.GetFleetStatus, query)
+		if err != nil {
+			return status, err
+		}
+		if page.Totals.SiteCount == 0 { // A node of release 3 has listed everything.
+			for index := range page.Sites {
+				page.Totals.AddSite(&page.Sites[index])
+			}
+			return page, nil
+		}
+		page.Robots, page.Sites = append(status.Robots, page.Robots...), append(status.Sites, page.Sites...)
+		if status, query.AfterSite = page, page.LastSite; page.LastSite == "" || !readsAllPages {
+			return status, nil
+		}
+	}
+}
+
+func formatFleetSummary(status protocol.FleetStatus) [][]any {
+	rows := [][]any{{"TAG", "ROBOTS", "UP TO DATE", "INACTIVE", "FAILED", "WITHDRAWN"}}
+	for _, tag := range status.Tags {
+		rows = append(rows, []any{tag.Tag, tag.FollowerCount, tag.UpToDateCount, tag.InactiveCount, tag.FailedFollowerCount, tag.WithdrawnCount})
+	}
+	totals := status.Totals
+	return append(rows, nil,
+		[]any{"Robots:", totals.RobotCount},
+		[]any{"Sites:", fmt.Sprintf("%d (%d offline, %d stalled, %d downloading)", totals.SiteCount, totals.OfflineSiteCount, totals.StalledSiteCount, totals.DownloadingSiteCount)},
+		[]any{"Uplink:", fmt.Sprintf("%s this month, %s in all", humanize.Bytes(uint64(totals.MonthUplinkBytes)), humanize.Bytes(uint64(totals.UplinkBytes)))},
+		[]any{"Layer pulls:", humanize.Bytes(uint64(totals.LayerPullBytes))})
 }
 
 // writeFleetJSON encodes the robots concurrently: 100,000 of them are 70 MB for each tag.

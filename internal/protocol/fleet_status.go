@@ -13,10 +13,26 @@ import (
 // median of the nodes' clocks, and 0 if they are unknown.
 var GetFleetStatus = NewRoute[FleetQuery, FleetStatus]("fleet/status", ScopeFleet)
 
-// FleetQuery selects the given sites, or all.
+// FleetQuery selects the given sites, or all. A node of release 3 ignores the other fields, and lists everything.
 type FleetQuery struct {
-	Sites []string `cbor:"1,keyasint,omitempty"`
+	Sites  []string    `cbor:"1,keyasint,omitempty"`
+	Detail FleetDetail `cbor:"2,keyasint,omitempty"`
+	// AfterSite and PageSize select a page of the lists, and change no total. A page has whole sites, and ends once it has
+	// PageSize robots, unless that is 0. A site without robots counts as one.
+	AfterSite string `cbor:"3,keyasint,omitempty"`
+	PageSize  int    `cbor:"4,keyasint,omitempty"`
 }
+
+// FleetDetail selects the lists of a FleetStatus.
+type FleetDetail uint8
+
+// The values of FleetDetail.
+const (
+	DetailRobots FleetDetail = iota
+	// DetailSites omits the robots, and DetailTotals the sites too.
+	DetailSites
+	DetailTotals
+)
 
 // FleetStatus lists sites by name, robots by site and name, and followed tags with the most followers first.
 type FleetStatus struct {
@@ -26,6 +42,41 @@ type FleetStatus struct {
 	UnixTime int64        `cbor:"4,keyasint" json:"unix_time"`
 	// IsRestoreHeld is as in ClusterStatus.
 	IsRestoreHeld bool `cbor:"50,keyasint,omitempty" json:"is_restore_held,omitempty"`
+	// Totals and Tags cover all sites of the query, whatever the page.
+	Totals FleetTotals `cbor:"51,keyasint,omitzero" json:"totals"`
+	// LastSite is the FleetQuery.AfterSite of the next page, or empty in the last one.
+	LastSite string `cbor:"52,keyasint,omitempty" json:"next_page_after,omitempty"`
+}
+
+// FleetTotals sums SiteStatus values.
+type FleetTotals struct {
+	SiteCount  int `cbor:"1,keyasint" json:"site_count"`
+	RobotCount int `cbor:"2,keyasint" json:"robot_count"`
+	// OfflineSiteCount excludes the sites without robots.
+	OfflineSiteCount     int   `cbor:"3,keyasint" json:"offline_site_count"`
+	StalledSiteCount     int   `cbor:"4,keyasint" json:"stalled_site_count"`
+	DownloadingSiteCount int   `cbor:"5,keyasint" json:"downloading_site_count"`
+	UplinkBytes          int64 `cbor:"6,keyasint" json:"uplink_bytes"`
+	MonthUplinkBytes     int64 `cbor:"7,keyasint" json:"month_uplink_bytes"`
+	LayerPullBytes       int64 `cbor:"8,keyasint" json:"layer_pull_bytes"`
+}
+
+// AddSite counts site.
+func (t *FleetTotals) AddSite(site *SiteStatus) {
+	t.SiteCount++
+	t.RobotCount += site.RobotCount
+	t.UplinkBytes += site.UplinkBytes
+	t.MonthUplinkBytes += site.MonthUplinkBytes
+	t.LayerPullBytes += site.LayerPullBytes
+	if site.IsOffline && site.RobotCount > 0 {
+		t.OfflineSiteCount++
+	}
+	if site.StallReason != "" {
+		t.StalledSiteCount++
+	}
+	if site.Download != nil {
+		t.DownloadingSiteCount++
+	}
 }
 
 // TagStatus sums the TagProgress of the robots that follow a tag.
@@ -37,6 +88,14 @@ type TagStatus struct {
 	Event        TagEvent      `cbor:"-" json:"-"`
 	Digest       object.Digest `cbor:"14,keyasint,omitzero" json:"digest,omitzero"`
 	NewestDigest object.Digest `cbor:"15,keyasint,omitzero" json:"newest_digest,omitzero"`
+	TagCounts
+	// UplinkBytes is all traffic, since the release of NewestDigest, of the sites that get it. It is nil if the node
+	// that answers has started since then.
+	UplinkBytes *int64 `cbor:"18,keyasint,omitempty" json:"uplink_bytes_since_release,omitempty"`
+}
+
+// TagCounts counts the robots that follow a tag.
+type TagCounts struct {
 	RolloutCounts
 	// FollowerCount covers all sites. UpToDateCount counts the followers that are ready with their own site's version, and
 	// whose active version is not withdrawn.
@@ -47,9 +106,8 @@ type TagStatus struct {
 	InactiveCount       int `cbor:"19,keyasint,omitempty" json:"inactive_count"`
 	WithdrawnCount      int `cbor:"20,keyasint,omitempty" json:"withdrawn_count"`
 	FailedFollowerCount int `cbor:"21,keyasint,omitempty" json:"failed_follower_count"`
-	// UplinkBytes is all traffic, since the release of NewestDigest, of the sites that get it. It is nil if the node
-	// that answers has started since then.
-	UplinkBytes *int64 `cbor:"18,keyasint,omitempty" json:"uplink_bytes_since_release,omitempty"`
+	// ReadyFollowerCount counts the followers in StateReady. It is set only within a node.
+	ReadyFollowerCount int `cbor:"-" json:"-"`
 }
 
 // ProgressState is how far a robot is with the version that its site should have.
@@ -150,6 +208,8 @@ type SiteStatus struct {
 	UplinkBytes      int64 `cbor:"7,keyasint" json:"uplink_bytes"`
 	MonthUplinkBytes int64 `cbor:"8,keyasint" json:"month_uplink_bytes"`
 	LayerPullBytes   int64 `cbor:"9,keyasint" json:"layer_pull_bytes"`
+	// RobotSummary is set only within a node.
+	RobotSummary `cbor:"-" json:"-"`
 }
 
 // FormatAge describes a time of a FleetStatus relative to now, its UnixTime, so that the reader's clock does not matter.

@@ -96,16 +96,7 @@ func (h handler) loadPage(request *http.Request, selection query) (*page, error)
 	if err != nil {
 		return nil, err
 	}
-
-	var fleetQuery protocol.FleetQuery
-	if selection.Site != "" {
-		fleetQuery.Sites = []string{selection.Site}
-	}
-	status, err := h.getStatus(request.Context(), fleetQuery)
-	if err != nil {
-		return nil, err
-	}
-	return buildPage(status, selection)
+	return loadPage(request.Context(), h.getStatus, selection)
 }
 
 func writePage(writer http.ResponseWriter, content *page, status int) {

@@ -57,7 +57,7 @@ func newSyntheticFleet(siteCount int, stallReason string) StatusSource {
 			tag.ReadyCount += site.RobotCount
 		}
 
-		status.Sites, tag.RobotCount, tag.ActiveCount = append(status.Sites, site), tag.RobotCount+site.RobotCount, tag.ReadyCount
+		tag.RobotCount, tag.ActiveCount = tag.RobotCount+site.RobotCount, tag.ReadyCount
 		tag.FollowerCount, tag.UpToDateCount = tag.RobotCount, tag.ReadyCount
 		for robotIndex := range site.RobotCount {
 			status.Robots = append(status.Robots, protocol.RobotStatus{
@@ -65,14 +65,20 @@ func newSyntheticFleet(siteCount int, stallReason string) StatusSource {
 				AgentVersion: "2.0.0", Tags: []protocol.TagProgress{progress},
 			})
 		}
+		site.RobotSummary = protocol.SummarizeRobots(status.Robots[len(status.Robots)-site.RobotCount:])
+		status.Sites = append(status.Sites, site)
+		status.Totals.AddSite(&site)
 	}
 
 	status.Tags = []protocol.TagStatus{tag}
 	return func(_ context.Context, query protocol.FleetQuery) (protocol.FleetStatus, error) {
 		selected := status
 		if len(query.Sites) > 0 {
-			selected.Sites = slices.DeleteFunc(slices.Clone(status.Sites), func(site protocol.SiteStatus) bool { return site.Name != query.Sites[0] })
-			selected.Robots = slices.DeleteFunc(slices.Clone(status.Robots), func(robot protocol.RobotStatus) bool { return robot.Site != query.Sites[0] })
+			selected.Sites = slices.DeleteFunc(slices.Clone(status.Sites), func(site protocol.SiteStatus) bool { return !slices.Contains(query.Sites, site.Name) })
+			selected.Robots = slices.DeleteFunc(slices.Clone(status.Robots), func(robot protocol.RobotStatus) bool { return !slices.Contains(query.Sites, robot.Site) })
+		}
+		if query.Detail != protocol.DetailRobots {
+			selected.Robots = nil
 		}
 		return selected, nil
 	}
@@ -239,6 +245,7 @@ func TestPageNamesTheFailedRobotsOfASiteThatHasReturnedToTheTag(t *testing.T) {
 	for _, index := range []int{17, 18} {
 		status.Robots[index].Tags[0].WithheldFailure = "the candidate failed here"
 	}
+	status.Sites[2].RobotSummary = protocol.SummarizeRobots(status.Robots[16:])
 	server, tab := startServer(t, func(context.Context, protocol.FleetQuery) (protocol.FleetStatus, error) { return status, nil }), browser.Start(t)
 	server.openPage(tab, "")
 	require.Regexp(t, `(?s)robot-17.*the candidate failed here.*robot-18.*the candidate failed here.*robot-0.*Sites.*depot-002.*2 failed.*depot-000`, tab.WaitForText("was released"))

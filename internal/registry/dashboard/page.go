@@ -1,7 +1,7 @@
 package dashboard
 
 import (
-	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -19,6 +19,8 @@ type query struct {
 	// Search selects the robots and sites whose names contain it.
 	Search string
 }
+
+func (q query) isOverview() bool { return q.Site == "" && q.Search == "" }
 
 func (q query) matchesName(name string) bool {
 	return strings.Contains(strings.ToLower(name), strings.ToLower(q.Search))
@@ -40,8 +42,7 @@ type page struct {
 	Robots table[robotRow]
 	Sites  table[siteRow]
 
-	OfflineCount                int
-	UplinkBytes, LayerPullBytes int64
+	protocol.FleetTotals
 }
 
 // table holds the first of Count rows.
@@ -72,22 +73,18 @@ type robotRow struct {
 	Progress []protocol.TagProgress
 }
 
-func hasFailed(progress protocol.TagProgress) bool {
-	return progress.State == protocol.StateFailed || progress.WithheldFailure != ""
-}
-
 // getRank orders the robots that need attention first.
 func (r robotRow) getRank() int {
 	isBehind := slices.ContainsFunc(r.Progress, func(progress protocol.TagProgress) bool { return progress.State == protocol.StateBehind })
-	return slices.Index([]bool{slices.ContainsFunc(r.Progress, hasFailed), isBehind && r.Download == nil, isBehind, true}, true)
+	return slices.Index([]bool{slices.ContainsFunc(r.Progress, protocol.TagProgress.HasFailure), isBehind && r.Download == nil, isBehind, true}, true)
 }
 
 // selectProgress returns the lines of robot, whose progress with the page's tag is given, or nil to omit it.
 func (q query) selectProgress(robot *protocol.RobotStatus, progress protocol.TagProgress) []protocol.TagProgress {
-	switch isOverview := q.Site == "" && q.Search == ""; {
-	case isOverview && cmp.Or(progress.Reason, progress.InactiveReason, progress.WithheldFailure, robot.Warning) == "", !isOverview && !q.matchesName(robot.Name):
+	switch isOverview := q.isOverview(); {
+	case isOverview && !progress.NeedsAttention() && robot.Warning == "", !isOverview && !q.matchesName(robot.Name):
 		return nil
-	case isOverview && progress.State != "" || len(robot.Tags) == 0:
+	case isOverview && progress.State != "", len(robot.Tags) == 0:
 		return []protocol.TagProgress{progress}
 	default:
 		return robot.Tags
@@ -102,6 +99,8 @@ type siteRow struct {
 	// FailedCount counts the robots on which that version, or the candidate of a paused rollout, has failed.
 	FailedCount        int
 	IsPinned, IsStaged bool
+	// attentionCount counts the robots that the overview lists.
+	attentionCount int
 }
 
 // getRank orders the sites that need attention first.
@@ -109,9 +108,42 @@ func (r siteRow) getRank() int {
 	return slices.Index([]bool{r.FailedCount > 0, r.StallReason != "", r.IsOffline && r.RobotCount > 0, r.Download != nil, r.ReadyCount < r.FollowerCount, r.IsStaged, r.IsPinned, true}, true)
 }
 
-// buildPage takes the status of the sites that selection covers.
-func buildPage(status protocol.FleetStatus, selection query) (*page, error) {
-	p := &page{Query: selection, UnixTime: status.UnixTime, Tags: status.Tags}
+// getRobotRank returns the lowest robotRow.getRank that the overview can list for the site.
+func (r siteRow) getRobotRank() int {
+	isBehind := r.ReadyCount < r.FollowerCount
+	return slices.Index([]bool{r.FailedCount > 0, isBehind && r.Download == nil, isBehind, true}, true)
+}
+
+// loadPage reads every robot only for a search. The overview reads those of the sites that most need attention.
+func loadPage(ctx context.Context, getStatus StatusSource, selection query) (*page, error) {
+	var fleetQuery protocol.FleetQuery
+	if selection.Site != "" {
+		fleetQuery.Sites = []string{selection.Site}
+	} else if selection.isOverview() {
+		fleetQuery.Detail = protocol.DetailSites
+	}
+	status, err := getStatus(ctx, fleetQuery)
+	if err != nil {
+		return nil, err
+	}
+	p, err := newPage(status, selection)
+	if err != nil {
+		return nil, err
+	}
+
+	sites := p.buildSiteRows(status.Sites)
+	p.Sites = newTable(slices.DeleteFunc(slices.Clone(sites), func(site siteRow) bool { return !selection.matchesName(site.Name) }), siteRow.getRank)
+	if !selection.isOverview() {
+		p.Robots = p.buildRobotTable(status.Robots)
+		return p, nil
+	}
+	p.Robots, err = p.loadRobotsThatNeedAttention(ctx, getStatus, sites)
+	return p, err
+}
+
+// newPage returns the page without its tables.
+func newPage(status protocol.FleetStatus, selection query) (*page, error) {
+	p := &page{Query: selection, UnixTime: status.UnixTime, Tags: status.Tags, FleetTotals: status.Totals}
 	if status.IsRestoreHeld {
 		p.HoldReason = protocol.RestoreHoldReason
 	}
@@ -123,59 +155,61 @@ func buildPage(status protocol.FleetStatus, selection query) (*page, error) {
 		return nil, protocol.Errorf(protocol.CodeNotFound, "no robot follows a tag %.400q", selection.Tag)
 	}
 
-	sites := p.buildSiteRows(status.Sites)
-	var robots []robotRow
 	var readyTimes []int64
-	siteIndex := 0
-	for index := range status.Robots {
-		robot := &status.Robots[index]
-		for sites[siteIndex].Name != robot.Site { // Both lists are sorted by site.
-			siteIndex++
-		}
-
-		progress, _ := robot.FindTag(p.Tag.Tag)
-		sites[siteIndex].countRobot(progress)
-		if progress.IsCounted && progress.State == protocol.StateReady {
-			readyTimes = append(readyTimes, min(progress.ReadyTime, status.UnixTime))
-		}
-		if lines := selection.selectProgress(robot, progress); lines != nil {
-			robots = append(robots, robotRow{robot, lines})
+	for index := range status.Sites {
+		for _, readyTime := range status.Sites[index].GetProgress(p.Tag.Tag).ReadyTimes {
+			readyTimes = append(readyTimes, min(readyTime, status.UnixTime))
 		}
 	}
-
-	sites = slices.DeleteFunc(sites, func(site siteRow) bool { return !selection.matchesName(site.Name) })
-	p.Robots, p.Sites = newTable(robots, robotRow.getRank), newTable(sites, siteRow.getRank)
 	p.Plot = buildPlot(readyTimes, p.Tag.RobotCount, p.Tag.Event.UnixTime, status.UnixTime)
 	return p, nil
 }
 
 func (p *page) buildSiteRows(sites []protocol.SiteStatus) []siteRow {
-	rows, event := make([]siteRow, len(sites)), p.Tag.Event
+	rows, event := make([]siteRow, len(sites)), &p.Tag.Event
 	for index := range sites {
 		site := &sites[index]
+		progress := site.GetProgress(p.Tag.Tag)
 		_, isPinned := event.Rollout.Pins[site.Name]
 		_, hasOverride := event.Rollout.FindOverride(site.Name)
-		rows[index] = siteRow{SiteStatus: site, Version: event.GetSiteRecord(site.Name).Version, IsPinned: isPinned, IsStaged: hasOverride && !isPinned}
-
-		p.UplinkBytes += site.UplinkBytes
-		p.LayerPullBytes += site.LayerPullBytes
-		if site.IsOffline && site.RobotCount > 0 {
-			p.OfflineCount++
+		rows[index] = siteRow{
+			SiteStatus: site, Version: event.GetSiteRecord(site.Name).Version, IsPinned: isPinned, IsStaged: hasOverride && !isPinned,
+			ReadyCount: progress.ReadyFollowerCount, FollowerCount: progress.FollowerCount, FailedCount: progress.AnyFailureCount,
+			attentionCount: progress.AttentionCount + site.WarningCount,
 		}
 	}
 	return rows
 }
 
-func (r *siteRow) countRobot(progress protocol.TagProgress) {
-	if progress.State != "" {
-		r.FollowerCount++
+func (p *page) buildRobotTable(robots []protocol.RobotStatus) table[robotRow] {
+	var rows []robotRow
+	for index := range robots {
+		progress, _ := robots[index].FindTag(p.Tag.Tag)
+		if lines := p.Query.selectProgress(&robots[index], progress); lines != nil {
+			rows = append(rows, robotRow{&robots[index], lines})
+		}
 	}
-	if progress.State == protocol.StateReady {
-		r.ReadyCount++
+	return newTable(rows, robotRow.getRank)
+}
+
+func (p *page) loadRobotsThatNeedAttention(ctx context.Context, getStatus StatusSource, sites []siteRow) (robots table[robotRow], err error) {
+	sites = slices.DeleteFunc(sites, func(site siteRow) bool { return site.attentionCount == 0 })
+	var fleetQuery protocol.FleetQuery
+	for _, site := range newTable(sites, siteRow.getRobotRank).Rows {
+		fleetQuery.Sites = append(fleetQuery.Sites, site.Name)
 	}
-	if hasFailed(progress) {
-		r.FailedCount++
+	if len(fleetQuery.Sites) == 0 {
+		return robots, nil
 	}
+
+	status, err := getStatus(ctx, fleetQuery)
+	robots = p.buildRobotTable(status.Robots)
+	for _, site := range sites {
+		if !slices.Contains(fleetQuery.Sites, site.Name) {
+			robots.Count += site.attentionCount
+		}
+	}
+	return robots, err
 }
 
 // FormatAge serves the template.

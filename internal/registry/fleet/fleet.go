@@ -47,6 +47,7 @@ type Service struct {
 	meter       meter
 	reports     reportQueue
 	releases    releaseMeter
+	summaries   summaryTable
 	// failingTags is the set of the protocol.Reference values that pauseFailingRollouts must check.
 	failingTags sync.Map
 	// pauseFailures maps a protocol.Reference to its pauseFailure.
@@ -74,6 +75,8 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 
 	s.sites.mirror.Observe(s.observeFailures)
 	s.sites.mirror.Observe(s.releases.observeSite)
+	s.sites.mirror.Observe(s.summaries.observeRecord)
+	store.Robots.ObserveListings(s.summaries.observeListing)
 	s.checkpoints.mirror.Observe(s.activity.applyCheckpoint)
 	return s, store.Nodes.FollowNodes(ctx, s.activity.setNodes)
 }

@@ -17,7 +17,7 @@ var uplinkByteCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 // readGauges reports the whole fleet, so every node gives the same values.
 func (s *Service) readGauges(ctx context.Context, gauges *telemetry.Gauges) {
 	// Without quorum the gauges are absent.
-	status, _ := s.computeStatus(ctx, protocol.FleetQuery{}, func([]protocol.RobotStatus) []protocol.RobotStatus { return nil })
+	status, _ := s.GetStatus(ctx, protocol.FleetQuery{Detail: protocol.DetailSites})
 	for _, tag := range status.Tags {
 		labels := prometheus.Labels{"tag": tag.Tag.String()}
 		gauges.Add("wisp_tag_robots", "Robots that follow a tag.", int64(tag.FollowerCount), labels)

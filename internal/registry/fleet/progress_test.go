@@ -12,9 +12,10 @@ import (
 func TestCounterFloorAboveATagLeavesItsRobotsReady(t *testing.T) {
 	t.Parallel()
 	event := protocol.TagEvent{TagRecord: protocol.TagRecord{Sequence: 6, Version: object.Digest{5}}, ReleaseSequence: 5}
-	tags, state := newTagTally(func(protocol.Reference) (protocol.TagEvent, bool) { return event, true }, 100), buildState(5)
-	tags.assessRobot(&protocol.RobotStatus{RobotState: state, ReadyTimes: []int64{1}}, member{record: robotRecord{State: state, IsReported: true}}, state.ListFollowedTags())
-	require.Equal(t, 1, tags.getStatus(stableTag).ReadyCount)
+	tags, state := newStableTagAssessor(event, 100), buildState(5)
+	robots := []protocol.RobotStatus{{RobotState: state, ReadyTimes: []int64{1}}}
+	tags.assessRobot(&robots[0], member{record: robotRecord{State: state, IsReported: true}}, state.ListFollowedTags())
+	require.Equal(t, 1, protocol.SummarizeRobots(robots).GetProgress(stableTag).ReadyCount)
 }
 
 func TestPauseLowersNeitherTheFailuresNorTheCostOfARelease(t *testing.T) {
@@ -48,9 +49,11 @@ func TestLayerPullsOfASiteOutlastItsRobots(t *testing.T) {
 	for version := range byte(2) {
 		session.HandleMessage(buildReport(buildState(version+1), leader, moved, wiped))
 		clear(f.reports.nextWriteTimes)
-		require.NoError(t, f.saveBatch(t.Context(), f.reports.takeReports(), func(version protocol.Reference) []object.Info {
+		findLayers := func(version protocol.Reference) []object.Info {
 			return []object.Info{{Digest: version.Digest, Size: 100}}
-		}))
+		}
+		_, err := f.saveTransaction(t.Context(), f.reports.takeReports(), maxBatchSize, findLayers, f.newRecordLookup())
+		require.NoError(t, err)
 	}
 
 	moved.Site = "harbor"

@@ -55,30 +55,19 @@ func (s *Service) recordBaselines(ctx context.Context, waitForUpdate func(contex
 }
 
 // addReleaseCosts sets protocol.TagStatus.UplinkBytes for the tags that have a baseline.
-func (m releaseMeter) addReleaseCosts(status protocol.FleetStatus) {
-	for index, tag := range status.Tags {
+func (m releaseMeter) addReleaseCosts(tags []protocol.TagStatus, sites []protocol.SiteStatus) {
+	for tagIndex := range tags {
+		tag := &tags[tagIndex]
 		baseline, found := m.baselines.Peek(tag.Tag)
 		if !found || tag.IsMissing || baseline.releaseSequence != tag.Event.ReleaseSequence {
 			continue
 		}
 
-		var uplinkBytes int64
-		robots := status.Robots
-		for _, site := range status.Sites {
-			if hasCountedRobot(robots[:site.RobotCount], tag.Tag) || tag.Event.Rollout.IsWithheld(site.Name) {
-				uplinkBytes += max(0, site.UplinkBytes-baseline.totalBytes[site.Name])
+		tag.UplinkBytes = new(int64)
+		for index := range sites {
+			if site := &sites[index]; site.GetProgress(tag.Tag).RobotCount > 0 || tag.Event.Rollout.IsWithheld(site.Name) {
+				*tag.UplinkBytes += max(0, site.UplinkBytes-baseline.totalBytes[site.Name])
 			}
-			robots = robots[site.RobotCount:]
-		}
-		status.Tags[index].UplinkBytes = &uplinkBytes
-	}
-}
-
-func hasCountedRobot(robots []protocol.RobotStatus, tag protocol.Reference) bool {
-	for index := range robots {
-		if progress, _ := robots[index].FindTag(tag); progress.IsCounted {
-			return true
 		}
 	}
-	return false
 }

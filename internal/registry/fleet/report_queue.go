@@ -95,25 +95,33 @@ func (s *Service) saveReports(ctx context.Context) (hasMore bool) {
 	}
 	defer s.reports.returnReports(unwritten)
 
-	if err := s.saveBatch(ctx, unwritten, s.newLayerLookup(ctx)); err != nil && !errors.Is(err, kv.ErrConflict) {
-		s.config.Logger.Debug("status reports were not saved", "site_count", len(unwritten), "error", err)
-		return false
+	// A transaction holds 120 small records, which are a fraction of maxBatchSize.
+	findLayers, findRecords := s.newLayerLookup(ctx), s.newRecordLookup()
+	for remainingSize := maxBatchSize; remainingSize > 0 && len(unwritten) > 0; {
+		size, err := s.saveTransaction(ctx, unwritten, remainingSize, findLayers, findRecords)
+		if errors.Is(err, kv.ErrConflict) {
+			break
+		} else if err != nil {
+			s.config.Logger.Debug("status reports were not saved", "site_count", len(unwritten), "error", err)
+			return false
+		}
+		remainingSize -= size
 	}
 	return len(unwritten) > 0
 }
 
-// saveBatch writes some sites of unwritten in one transaction, and deletes them from it.
-func (s *Service) saveBatch(ctx context.Context, unwritten map[string]siteReports, findLayers layerLookup) error {
+// saveTransaction writes sites of unwritten until it reaches maxSize, deletes them from it, and returns the size of their records.
+func (s *Service) saveTransaction(ctx context.Context, unwritten map[string]siteReports, maxSize int, findLayers layerLookup, findRecords recordLookup) (batchSize int, err error) {
 	counterFloor, err := s.store.Counters.GetCounterFloor(ctx)
 	if err := errors.Join(err, s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx)); err != nil {
-		return err
+		return 0, err
 	}
 
 	var transaction kv.Transaction
-	sizes, batchSize, findRecords := map[string]int{}, 0, s.newRecordLookup()
+	sizes := map[string]int{}
 	for site, reports := range unwritten {
 		if err := s.readmitRobots(ctx, site, reports); err != nil {
-			return err
+			return 0, err
 		}
 		stored := s.sites.mirror.Get(site)
 		record := s.applyReports(site, stored.Value.adjustToFloor(counterFloor), reports, findLayers, findRecords).deduplicate()
@@ -127,21 +135,21 @@ func (s *Service) saveBatch(ctx context.Context, unwritten map[string]siteReport
 			transaction.If, transaction.Then = append(transaction.If, s.sites.table.IfUnchanged(stored)), append(transaction.Then, s.sites.table.Put(site, record))
 			sizes[site], batchSize = len(encoded), batchSize+len(encoded)
 		}
-		if len(transaction.Then) == kv.MaxTransactionSize || batchSize >= maxBatchSize {
+		if len(transaction.Then) == kv.MaxTransactionSize || batchSize >= maxSize {
 			break
 		}
 	}
 
 	if len(transaction.Then) > 0 {
 		if _, err := s.store.KV.Commit(ctx, transaction); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	for site, size := range sizes {
 		delete(unwritten, site)
 		s.reports.delaySite(site, size)
 	}
-	return nil
+	return batchSize, nil
 }
 
 // readmitRobots lists removed robots again that reports name as present.

@@ -113,9 +113,11 @@ func (s *Service) observeRobots(ctx context.Context, robots []metadata.Robot) ([
 		if !record.matchesRobot(robot) {
 			record = robotRecord{}
 		}
-		session := s.activity.sumActivity(robot.Site, now).Sessions[cmp.Or(record.LeaseKey, robot.Site)]
+		activity, leaseKey := s.activity.sumActivity(robot.Site, now), cmp.Or(record.LeaseKey, robot.Site)
+		session := activity.Sessions[leaseKey]
 		session.CloseTime = 0 // Status waits for a reconnection, during which the machine may already run another disk.
-		status := describeRobot(robot.Site, member{robot, record}, session, now)
+		activity = siteActivity{Sessions: map[string]sessionActivity{leaseKey: session}}
+		status := describeRobot(robot.Site, member{robot, record}, activity, now)
 		observed[index] = observedRobot{
 			Robot: robot, isOnline: robot.IsActive() && !status.IsOffline, lastUseTime: max(status.ContactTime, robot.CreationTime),
 			isUseUnknown: robot.IsActive() && record.IsOutdated,

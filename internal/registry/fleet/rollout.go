@@ -107,8 +107,12 @@ func (s *Service) listSites(ctx context.Context, required ...string) ([]string, 
 	sites := s.store.Robots.ListSites()
 	for _, site := range required {
 		if _, found := slices.BinarySearch(sites, site); !found {
-			return nil, protocol.Errorf(protocol.CodeNotFound, "site %q not found: 'wisp token create --site' creates a site", site)
+			return nil, newSiteNotFoundError(site)
 		}
 	}
 	return sites, nil
+}
+
+func newSiteNotFoundError(site string) error {
+	return protocol.Errorf(protocol.CodeNotFound, "site %q not found: 'wisp token create --site' creates a site", site)
 }

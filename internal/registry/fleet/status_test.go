@@ -14,11 +14,16 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
+func newStableTagAssessor(event protocol.TagEvent, counterFloor uint64) *tagAssessor {
+	readTag := func(tag protocol.Reference) (protocol.TagEvent, bool, error) { return event, tag == stableTag, nil }
+	return &tagAssessor{readTag: readTag, counterFloor: counterFloor}
+}
+
 func TestEveryRobotThatIsNotReadyHasAReason(t *testing.T) {
 	t.Parallel()
 	const counterFloor = 2
 	event := protocol.TagEvent{TagRecord: protocol.TagRecord{Sequence: 5, Version: object.Digest{5}}, ReleaseSequence: 4}
-	tags := newTagTally(func(tag protocol.Reference) (protocol.TagEvent, bool) { return event, tag == stableTag }, counterFloor)
+	tags, robots := newStableTagAssessor(event, counterFloor), []protocol.RobotStatus{}
 	for expected, modify := range map[string]func(*robotRecord, *protocol.ImageStatus){
 		"ready: ":                              func(*robotRecord, *protocol.ImageStatus) {},
 		"ready: the version awaits activation": func(_ *robotRecord, image *protocol.ImageStatus) { image.ActiveDigest = object.Digest{1} },
@@ -42,26 +47,28 @@ func TestEveryRobotThatIsNotReadyHasAReason(t *testing.T) {
 		robot := protocol.RobotStatus{RobotState: record.State, ReadyTimes: []int64{1}}
 		tags.assessRobot(&robot, member{record: record}, record.State.ListFollowedTags())
 		require.Contains(t, fmt.Sprint(robot.Tags[0].State, ": ", robot.BehindReason, robot.Tags[0].InactiveReason), expected)
+		robots = append(robots, robot)
 	}
-	require.Equal(t, protocol.RolloutCounts{RobotCount: 9, ReadyCount: 3, ActiveCount: 1, FailedCount: 1}, tags.getStatus(stableTag).RolloutCounts)
+	require.Equal(t, protocol.RolloutCounts{RobotCount: 9, ReadyCount: 3, ActiveCount: 1, FailedCount: 1}, protocol.SummarizeRobots(robots).GetProgress(stableTag).RolloutCounts)
 }
 
 func TestCountsCoverOnlyFollowersWithReportsSinceTheRestore(t *testing.T) {
 	t.Parallel()
 	event := protocol.TagEvent{TagRecord: protocol.TagRecord{Sequence: 101, Version: object.Digest{5}}, ReleaseSequence: 5}
 	event.Rollout.Pins = map[string]object.Digest{"pinned": {1}}
-	tags := newTagTally(func(protocol.Reference) (protocol.TagEvent, bool) { return event, true }, 100)
+	tags, robots := newStableTagAssessor(event, 100), []protocol.RobotStatus{}
 	assess := func(site string, version byte, sequence uint64, unfollowed ...protocol.Reference) {
 		state := buildState(version)
 		state.Images[0].Sequence, state.UnfollowedTags = sequence, unfollowed
-		tags.assessRobot(&protocol.RobotStatus{Site: site, RobotState: state, ReadyTimes: []int64{1}}, member{record: robotRecord{State: state, IsReported: true}}, state.ListFollowedTags())
+		robots = append(robots, protocol.RobotStatus{Site: site, RobotState: state, ReadyTimes: []int64{1}})
+		tags.assessRobot(&robots[len(robots)-1], member{record: robotRecord{State: state, IsReported: true}}, state.ListFollowedTags())
 	}
 	assess("depot", 5, 101)
 	assess("depot", 5, 5)
 	assess("depot", 5, 101, stableTag)
 	assess("pinned", 1, 102)
 
-	actual := tags.getStatus(stableTag)
+	actual := protocol.SummarizeRobots(robots).GetProgress(stableTag)
 	require.Equal(t, protocol.RolloutCounts{RobotCount: 2, ReadyCount: 1, ActiveCount: 1}, actual.RolloutCounts)
 	require.Equal(t, []int{3, 2}, []int{actual.FollowerCount, actual.UpToDateCount})
 }

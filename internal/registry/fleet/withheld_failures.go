@@ -9,7 +9,7 @@ import (
 
 // describeWithheldFailure returns protocol.TagProgress.WithheldFailure. The robot no longer reports that failure, so it
 // comes from the keys that the pause has stored.
-func (t *tagTally) describeWithheldFailure(site string, robot member, rollout protocol.Rollout) string {
+func (t *tagAssessor) describeWithheldFailure(site string, robot member, rollout protocol.Rollout) string {
 	isRobot := func(key protocol.KeyID) bool {
 		return key == robot.record.KeyID || t.getLatestKeyID(key) == robot.enrollment.KeyID
 	}

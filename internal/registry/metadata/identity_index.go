@@ -59,6 +59,8 @@ type identityIndex struct {
 	// revokedNames has the protocol.RevocationList.Names of each site.
 	revokedNames map[string]map[string]kv.Record[nameRevocation]
 	counterFloor uint64
+	// listingObservers are those of ObserveListings.
+	listingObservers []func(site string)
 }
 
 func (s *RobotStore) openIdentityIndex(ctx context.Context) (err error) {
@@ -91,6 +93,21 @@ func (x *identityIndex) observeRobot(record kv.Record[Robot]) {
 	defer x.mutex.Unlock()
 	for _, site := range x.robots.applyChange(record) {
 		x.siteChanged.Get(site).Broadcast()
+		x.reportListingChangeLocked(site)
+	}
+}
+
+// ObserveListings calls observe after each change of a site's ListRobots, or of its presence in ListSites, and before
+// SyncRobots reflects it. An empty site stands for all. observe must not block or call s.
+func (s *RobotStore) ObserveListings(observe func(site string)) {
+	s.identities.mutex.Lock()
+	defer s.identities.mutex.Unlock()
+	s.identities.listingObservers = append(s.identities.listingObservers, observe)
+}
+
+func (x *identityIndex) reportListingChangeLocked(site string) {
+	for _, observe := range x.listingObservers {
+		observe(site)
 	}
 }
 
@@ -99,12 +116,17 @@ func (x *identityIndex) observeToken(record kv.Record[tokenState]) {
 	defer x.mutex.Unlock()
 
 	token := record.Value
-	delete(x.siteTokens, record.Key)
+	if site, found := x.siteTokens[record.Key]; found {
+		delete(x.siteTokens, record.Key)
+		x.reportListingChangeLocked(site)
+	}
 	if token.Info.Site != "" && token.RobotKey.IsZero() && !token.Info.IsRevoked {
 		x.siteTokens[record.Key] = token.Info.Site
+		x.reportListingChangeLocked(token.Info.Site)
 	}
 	if token.Info.IsRevoked {
 		x.addRevocationLocked(record)
+		x.reportListingChangeLocked("") // A token does not show where its robot is now.
 	}
 }
 

@@ -1,0 +1,125 @@
+package fleet
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
+)
+
+// The scale target: most sites have one robot, and every 250th has 251.
+const (
+	targetSiteCount, targetTagCount = 50_000, 50
+	largeSiteInterval               = 250
+)
+
+func formatTargetSite(siteIndex int) string { return fmt.Sprintf("warehouse-%05d", siteIndex) }
+
+func formatTargetTag(siteIndex int) protocol.Reference {
+	return protocol.Reference{Repository: "robot/application", Tag: fmt.Sprint("channel-", siteIndex%targetTagCount)}
+}
+
+// buildTargetSite returns the writes that enroll the robots of a site, and store their reports.
+func buildTargetSite(store *metadata.Store, siteIndex int) (writes []kv.Operation) {
+	site, tag, robotCount := formatTargetSite(siteIndex), formatTargetTag(siteIndex), 1
+	if siteIndex%largeSiteInterval == 0 {
+		robotCount += largeSiteInterval
+	}
+	version := byte(siteIndex % (2 * targetTagCount))
+	record := siteRecord{Robots: map[string]robotRecord{}, Grants: map[string][]grantRecord{site: {{TokenID: "0123456789abcdef"}}}}
+	for index := range robotCount {
+		name := fmt.Sprintf("picker-%05d-%03d", siteIndex, index)
+		key := object.ComputeDigest([]byte(name))
+		robot := metadata.NewRobot(site, protocol.EnrollRequest{Robot: name, PublicKey: key[:], StoreLocation: key, FollowedTags: []protocol.Reference{tag}})
+		robot.TokenID = key.Hex()[:protocol.TokenIDLength]
+		token := map[int]any{1: protocol.TokenInfo{ID: robot.TokenID, Scope: protocol.ScopeSite, Site: site, Robot: name}, 2: key, 3: robot.KeyDigest()}
+		writes = append(writes, kv.NewTable[metadata.Robot](store.KV, "robots").Put(robot.KeyDigest().Hex()[:32], robot), kv.NewTable[any](store.KV, "tokens").Put(robot.TokenID, token))
+		record.Robots[name] = robotRecord{
+			State:      protocol.RobotState{Images: []protocol.ImageStatus{{Reference: tag, Digest: object.Digest{1, version}, Sequence: 1}}},
+			ReadyTimes: []int64{time.Now().Unix()}, LayerPullBytes: int64(siteIndex), IsReported: true, KeyID: protocol.ComputeKeyID(key[:]),
+			Agent:            protocol.AgentInfo{Version: "4.0.0", Platform: "linux/arm64", Codecs: protocol.ListCodecIDs(bundle.SupportedCodecs())},
+			PreviousVersions: []protocol.Reference{{Repository: tag.Repository, Digest: object.Digest{2, version}}},
+		}
+	}
+	return append(writes, kv.NewTable[siteRecord](store.KV, "site-status").Put(site, record.deduplicate()))
+}
+
+func storeTargetFleet(b *testing.B, backend kv.Backend) {
+	store := metadatatest.OpenStore(b, backend, "writer")
+	defer store.Close()
+	require.NoError(b, store.Format.CompleteUpgrade(b.Context()))
+	var writes []kv.Operation
+	for siteIndex := range targetSiteCount {
+		writes = append(writes, buildTargetSite(store, siteIndex)...)
+	}
+	for batch := range slices.Chunk(writes, kv.MaxTransactionSize) {
+		_, err := store.KV.Commit(b.Context(), kv.Transaction{Then: batch})
+		require.NoError(b, err)
+	}
+}
+
+func measureHeapMegabytes() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc) / 1e6
+}
+
+// BenchmarkTargetFleet measures what 100,000 robots in 50,000 sites cost a node without connections.
+func BenchmarkTargetFleet(b *testing.B) {
+	backend := metadatatest.StartBackend(b)
+	storeTargetFleet(b, backend)
+
+	emptyHeap, startTime := measureHeapMegabytes(), time.Now()
+	store := metadatatest.OpenStore(b, backend, "node")
+	identityDuration, identityHeap := time.Since(startTime), measureHeapMegabytes()
+	startTime = time.Now()
+	f := openTestFleet(b, store, "node")
+	statusDuration, statusHeap := time.Since(startTime), measureHeapMegabytes()
+
+	for _, view := range []struct {
+		name  string
+		query protocol.FleetQuery
+		// changedSiteCount sites report before each query.
+		changedSiteCount int
+	}{
+		{"totals/all-changed", protocol.FleetQuery{Detail: protocol.DetailTotals}, targetSiteCount},
+		{"totals/5000-changed", protocol.FleetQuery{Detail: protocol.DetailTotals}, 5000},
+		{"totals/unchanged", protocol.FleetQuery{Detail: protocol.DetailTotals}, 0},
+		{"page-of-1000", protocol.FleetQuery{PageSize: 1000}, 0},
+	} {
+		b.Run(view.name, func(b *testing.B) {
+			for b.Loop() {
+				for siteIndex := range view.changedSiteCount {
+					f.summaries.recordChange(formatTargetSite(siteIndex), false)
+				}
+				status, err := f.GetStatus(b.Context(), view.query)
+				require.NoError(b, err)
+				require.Equal(b, 100_000, status.Totals.RobotCount)
+			}
+		})
+	}
+	b.Run("tag-counts", func(b *testing.B) {
+		for b.Loop() {
+			fleet, err := f.summarizeFleet(b.Context())
+			require.NoError(b, err)
+			require.Len(b, fleet.totals, targetTagCount)
+		}
+		b.ReportMetric(identityHeap-emptyHeap, "identity-MB")
+		b.ReportMetric(statusHeap-identityHeap, "records-MB")
+		b.ReportMetric(measureHeapMegabytes()-statusHeap, "summaries-MB")
+		b.ReportMetric((identityDuration + statusDuration).Seconds(), "load-s")
+	})
+	runtime.KeepAlive(f)
+}
