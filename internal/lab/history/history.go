@@ -105,7 +105,7 @@ type Operation struct {
 	Content string `json:"content,omitempty"`
 	// MissingBytes is the size of the files that Site lacked before an update.
 	MissingBytes int64 `json:"missing_bytes,omitempty"`
-	// PayloadBytes is the TCP payload that the uplink carried to Site during an update.
+	// PayloadBytes is the payload that the uplink carried to Site during an update.
 	PayloadBytes int64 `json:"payload_bytes,omitempty"`
 	// FirstReady and AllReady, unless zero, are times at which one robot and all robots had the image of an update.
 	FirstReady time.Time `json:"first_ready,omitzero"`

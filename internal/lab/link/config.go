@@ -34,6 +34,9 @@ type Conditions struct {
 	BurstLoss float64
 	// BurstLength is the mean number of consecutive packets in a burst.
 	BurstLength float64
+	// Reordering is the probability that a packet is delayed by ReorderDelay, so that later ones overtake it.
+	Reordering   float64
+	ReorderDelay time.Duration
 	// PolicerBytes, unless zero, replaces the queue with a token bucket of that size, which drops and never delays.
 	PolicerBytes int64
 	// Phases repeat in order. The queue then holds a constant number of bytes: Queue at BitsPerSecond.
@@ -49,6 +52,8 @@ func (c Conditions) Validate() error {
 		return fmt.Errorf("delay %s, jitter %s and queue %s must not be negative", c.Delay, c.Jitter, c.Queue)
 	case !isInRange(c.Loss, 0, 1):
 		return fmt.Errorf("loss %g%% is not between 0%% and 100%%", 100*c.Loss)
+	case !isInRange(c.Reordering, 0, 1) || c.ReorderDelay < 0:
+		return fmt.Errorf("reordering %g%% is not between 0%% and 100%%, or its delay %s is negative", 100*c.Reordering, c.ReorderDelay)
 	case !isInRange(c.BurstLoss, 0, 0.5):
 		return fmt.Errorf("burst loss %g%% is not between 0%% and 50%%", 100*c.BurstLoss)
 	case c.BurstLoss > 0 && !isInRange(c.BurstLength, 1, 1e6):
@@ -81,11 +86,26 @@ type UplinkConfig struct {
 	Down, Up Conditions
 	// MTU defaults to 1500, which is also its maximum.
 	MTU int
+	UDP UDPConfig
+}
+
+// UDPConfig describes how a carrier treats UDP. The zero value treats it like TCP.
+type UDPConfig struct {
+	IsBlocked bool
+	// BitsPerSecond, unless zero, polices the datagrams toward the site.
+	BitsPerSecond float64
+	// MappingTimeout, unless zero, expires a NAT mapping without an outbound datagram.
+	MappingTimeout time.Duration
+}
+
+func (c UDPConfig) buildPolicer() Conditions {
+	return Conditions{BitsPerSecond: c.BitsPerSecond, PolicerBytes: 32_000}
 }
 
 // Validate returns an error if a value is out of range.
 func (c UplinkConfig) Validate() error {
-	return cmp.Or(c.Down.Validate(), c.Up.Validate(), validateMTU(c.MTU, maxUplinkMTU))
+	udp := Conditions{BitsPerSecond: c.UDP.BitsPerSecond, Delay: c.UDP.MappingTimeout}
+	return cmp.Or(c.Down.Validate(), c.Up.Validate(), udp.Validate(), validateMTU(c.MTU, maxUplinkMTU))
 }
 
 // LANConfig describes the network between the hosts of one site.

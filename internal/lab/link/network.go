@@ -57,11 +57,16 @@ func (n *Network) AddSite(uplink UplinkConfig, lan LANConfig) (*LAN, error) {
 	if index >= maxLANCount {
 		return nil, fmt.Errorf("add site: the limit is %d sites", maxLANCount-1)
 	}
-	return n.newLAN(index, lan, &Uplink{
+	added := &Uplink{
 		down: n.newShaper(uplink.Down),
 		up:   n.newShaper(uplink.Up),
 		mtu:  cmp.Or(uplink.MTU, maxUplinkMTU),
-	}), nil
+		udp:  udpTranslator{timeout: uplink.UDP.MappingTimeout},
+
+		udpPolicer: newShaper(uplink.UDP.buildPolicer(), 0, 0),
+	}
+	added.SetUDPBlocked(uplink.UDP.IsBlocked)
+	return n.newLAN(index, lan, added), nil
 }
 
 func (n *Network) newShaper(conditions Conditions) *shaper {

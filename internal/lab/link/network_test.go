@@ -193,10 +193,12 @@ func TestPartitionsAndOutages(t *testing.T) {
 	network := newTestNetwork(t)
 	site := addSite(t, network, UplinkConfig{}, LANConfig{})
 	robot, neighbor, server := addHost(t, site), addHost(t, site), addHost(t, network.DataCenter())
+	paths := map[*Host]*datagramExchange{neighbor: openExchange(t, robot, neighbor), server: openExchange(t, robot, server)}
 	requireReachability := func(other *Host, isOutboundExpected, isInboundExpected bool) {
 		t.Helper()
-		requireDelivery(t, robot, other, other.Address(), isOutboundExpected)
-		requireDelivery(t, other, robot, robot.Address(), isInboundExpected)
+		path := paths[other]
+		path.requireOutbound(t, isOutboundExpected)
+		path.requireInbound(t, isInboundExpected)
 	}
 
 	network.SetPartitioned([]*Host{robot}, []*Host{neighbor}, true)

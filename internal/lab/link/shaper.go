@@ -69,13 +69,13 @@ func (s *shaper) readCounters() Counters {
 	return s.counters
 }
 
-func (s *shaper) readQueueDelay() time.Duration {
+func (s *shaper) readQueueDelay(now time.Time) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.conditions.PolicerBytes > 0 {
 		return 0
 	}
-	return max(time.Until(s.busyUntil), 0)
+	return max(s.busyUntil.Sub(now), 0)
 }
 
 // sendPacket passes p to deliver at its delivery time, unless p is dropped or lost. It does not wait.
@@ -83,6 +83,11 @@ func (s *shaper) sendPacket(p packet, deliver func(packet)) {
 	s.mutex.Lock()
 	now := time.Now()
 	deliveryTime, isDelivered := s.schedulePacket(p, now)
+	if isDelivered && s.drawReordering() {
+		late := p
+		late.data, isDelivered = bytes.Clone(p.data), false
+		time.AfterFunc(deliveryTime.Sub(now)+s.conditions.ReorderDelay, func() { deliver(late) })
+	}
 	isImmediate := len(s.pending) == 0 && !deliveryTime.After(now)
 	if isDelivered && !isImmediate {
 		p.data = bytes.Clone(p.data)
@@ -104,6 +109,9 @@ func (s *shaper) countPacket(p packet) *Counters {
 	}
 	s.counters.Packets++
 	s.counters.IPBytes += int64(len(p.data))
+	if p.isUDP {
+		s.counters.DatagramBytes += int64(len(p.data))
+	}
 	return &s.counters
 }
 
@@ -124,6 +132,9 @@ func (s *shaper) schedulePacket(p packet, now time.Time) (time.Time, bool) {
 	if s.drawLoss() || phase.Loss > 0 && s.random.Float64() < phase.Loss {
 		counters.LostPackets++
 		return time.Time{}, false
+	}
+	if p.isUDP {
+		counters.PayloadBytes += int64(p.payloadSize)
 	}
 	jitter := time.Duration(s.random.Float64() * float64(s.conditions.Jitter))
 	return finishTime.Add(s.conditions.Delay + phase.ExtraDelay + jitter), true
@@ -154,6 +165,18 @@ func (s *shaper) enqueuePacket(size int64, now time.Time) (finishTime time.Time,
 		s.busyUntil = finishTime
 	}
 	return finishTime, isAccepted
+}
+
+// admitPacket reports whether the queue or the policer has room for p.
+func (s *shaper) admitPacket(p packet) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, isAccepted := s.enqueuePacket(int64(len(p.data)), time.Now())
+	return isAccepted
+}
+
+func (s *shaper) drawReordering() bool {
+	return s.conditions.Reordering > 0 && s.random.Float64() < s.conditions.Reordering
 }
 
 // drawLoss decides whether the next packet is lost. Bursts follow the Gilbert

@@ -34,6 +34,7 @@ var faultActions = map[string]faultAction{
 	"kill-node-silently":   {selectProcess: (*runner).selectNode, set: faultTarget.setKilledSilently},
 	"pause-node":           {selectProcess: (*runner).selectNode, set: faultTarget.setPaused},
 	"stop-node":            {selectProcess: (*runner).selectNode, set: faultTarget.setStopped},
+	"block-udp":            {set: faultTarget.setUDPBlocked},
 	"drop-connections":     {set: faultTarget.dropConnections},
 	"outage":               {set: faultTarget.setOutage, requiresDuration: true},
 	"split-lan":            {set: faultTarget.setLANSplit, requiresDuration: true},
@@ -178,6 +179,11 @@ func (t faultTarget) dropConnections(_ context.Context, isInjected bool) error {
 	if isInjected {
 		t.site.Uplink().DropConnections()
 	}
+	return nil
+}
+
+func (t faultTarget) setUDPBlocked(_ context.Context, isBlocked bool) error {
+	t.site.Uplink().SetUDPBlocked(isBlocked)
 	return nil
 }
 

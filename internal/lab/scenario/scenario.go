@@ -41,16 +41,18 @@ type SiteGroup struct {
 
 // LinkSettings are the keys that uplinks and LANs have in common.
 type LinkSettings struct {
-	Mbps               float64 `toml:"mbps"`
-	RTTMilliseconds    float64 `toml:"rtt_ms"`
-	JitterMilliseconds float64 `toml:"jitter_ms"`
-	QueueMilliseconds  float64 `toml:"queue_ms"`
-	LossPercent        float64 `toml:"loss_percent"`
-	BurstLossPercent   float64 `toml:"burst_loss_percent"`
-	BurstLength        float64 `toml:"burst_packets"`
-	MTU                int     `toml:"mtu"`
-	PolicerKilobytes   int64   `toml:"policer_kb"`
-	Phases             []Phase `toml:"phases"`
+	Mbps                float64 `toml:"mbps"`
+	RTTMilliseconds     float64 `toml:"rtt_ms"`
+	JitterMilliseconds  float64 `toml:"jitter_ms"`
+	QueueMilliseconds   float64 `toml:"queue_ms"`
+	LossPercent         float64 `toml:"loss_percent"`
+	BurstLossPercent    float64 `toml:"burst_loss_percent"`
+	BurstLength         float64 `toml:"burst_packets"`
+	ReorderPercent      float64 `toml:"reorder_percent"`
+	ReorderMilliseconds float64 `toml:"reorder_ms"`
+	MTU                 int     `toml:"mtu"`
+	PolicerKilobytes    int64   `toml:"policer_kb"`
+	Phases              []Phase `toml:"phases"`
 }
 
 // Uplink describes a site's bottleneck. UpMbps defaults to Mbps.
@@ -61,7 +63,10 @@ type Uplink struct {
 	UploadCount   int `toml:"other_uploads"`
 	DownloadCount int `toml:"other_downloads"`
 	// RebindSeconds, unless zero, is how often the NAT drops all connections during each step.
-	RebindSeconds float64 `toml:"rebind_seconds"`
+	RebindSeconds     float64 `toml:"rebind_seconds"`
+	IsUDPBlocked      bool    `toml:"udp_blocked"`
+	UDPMbps           float64 `toml:"udp_mbps"`
+	UDPTimeoutSeconds float64 `toml:"udp_timeout_seconds"`
 }
 
 // LAN describes the network inside a site.
@@ -153,13 +158,16 @@ func (s LinkSettings) buildConditions(mbps float64) link.Conditions {
 		Loss:          s.LossPercent / 100,
 		BurstLoss:     s.BurstLossPercent / 100,
 		BurstLength:   s.BurstLength,
+		Reordering:    s.ReorderPercent / 100,
+		ReorderDelay:  convertSeconds(s.ReorderMilliseconds / 1000),
 		PolicerBytes:  1000 * s.PolicerKilobytes,
 		Phases:        s.buildPhases(),
 	}
 }
 
 func (u Uplink) buildConfig() link.UplinkConfig {
-	return link.UplinkConfig{Down: u.buildConditions(u.Mbps), Up: u.buildConditions(cmp.Or(u.UpMbps, u.Mbps)), MTU: u.MTU}
+	udp := link.UDPConfig{IsBlocked: u.IsUDPBlocked, BitsPerSecond: u.UDPMbps * 1e6, MappingTimeout: convertSeconds(u.UDPTimeoutSeconds)}
+	return link.UplinkConfig{Down: u.buildConditions(u.Mbps), Up: u.buildConditions(cmp.Or(u.UpMbps, u.Mbps)), MTU: u.MTU, UDP: udp}
 }
 
 func (l LAN) buildConfig() link.LANConfig {
