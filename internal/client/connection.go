@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,11 +46,10 @@ type connection struct {
 	// needsParallelism reports that a response had transport.ParallelHeader.
 	needsParallelism atomic.Bool
 	// striping is the latest protocol.Striping of this connection or its stripes.
-	striping    atomic.Uint32
-	linkHint    protocol.LinkHint
-	streamMutex sync.Mutex
-	stream      *creditStream
-	stripes     atomic.Pointer[stripeSet]
+	striping atomic.Uint32
+	linkHint protocol.LinkHint
+	segments *streamSource
+	stripes  atomic.Pointer[stripeSet]
 	// lifetime ends, with the reason as its cause, when close is called.
 	lifetime context.Context
 	close    context.CancelCauseFunc
@@ -60,6 +58,7 @@ type connection struct {
 func newConnection(options dialOptions, dialed dialedSocket, httpConnection *http.ClientConn, handshakeTime time.Duration) *connection {
 	c := &connection{options: options, target: dialed.target, baseURL: "https://" + dialed.target.address, socket: dialed.socket, wire: dialed.wire, http: httpConnection}
 	c.isStandby, c.options.isStandby = options.isStandby, false
+	c.segments = newStreamSource(c.openStream)
 	c.acceptsSlowNode = dialed.target.isSlow()
 	c.minLatency.Store(int64(handshakeTime))
 	c.activeTime.Store(new(time.Now()))

@@ -30,7 +30,7 @@ func (c *Client) ReadCredit(ctx context.Context, credit Credit, receive func(ind
 		return nil
 	}
 
-	request := func(selected *connection) error { return selected.readCredit(ctx, download) }
+	request := func(selected *connection) error { return selected.segments.readCredit(ctx, download) }
 	return c.retryCall(ctx, func(primary *connection) error {
 		if stripes := c.openStripes(primary); stripes != nil {
 			return stripes.runRequest(ctx, int64(download.endIndex-download.index)*protocol.SegmentSize, request)

@@ -20,7 +20,20 @@ const (
 	maxBufferedSegments = 32
 )
 
-// creditStream is the protocol.StreamSegments request of one connection. It is safe for concurrent use.
+// streamSource requests credits and receives their segments, by any transport. It keeps one creditStream open while it
+// has credits. It is safe for concurrent use.
+type streamSource struct {
+	// openStream must not block.
+	openStream func() *creditStream
+
+	mutex     sync.Mutex
+	current   *creditStream
+	receivers map[uint64]*segmentReceiver
+	lastID    uint64
+	idleTimer *time.Timer
+}
+
+// creditStream is one sequence of protocol.CreditFrame values. It is safe for concurrent use.
 type creditStream struct {
 	// lifetime ends, with the reason as its cause, when the stream can deliver nothing more.
 	lifetime context.Context
@@ -29,14 +42,9 @@ type creditStream struct {
 
 	// writeMutex guards output and latestPart, the part of the latest credit unless that has failed.
 	writeMutex sync.Mutex
-	output     *io.PipeWriter
+	output     io.WriteCloser
 	latestPart *protocol.PartRequest
 	link       protocol.LinkHint
-
-	// connection.streamMutex guards the remaining fields.
-	receivers map[uint64]*segmentReceiver
-	lastID    uint64
-	idleTimer *time.Timer
 }
 
 type segmentReceiver struct {
@@ -51,75 +59,88 @@ type segmentResult struct {
 	isWithdrawn bool
 }
 
-// addReceiver returns the connection's stream, which it opens if necessary, and the ID of a new credit.
-func (c *connection) addReceiver(receiver *segmentReceiver) (*creditStream, uint64) {
-	c.streamMutex.Lock()
-	defer c.streamMutex.Unlock()
-	if c.stream == nil || c.stream.lifetime.Err() != nil {
-		c.stream = c.openStream()
-	}
-	c.stream.idleTimer.Stop()
-	c.stream.lastID++
-	c.stream.receivers[c.stream.lastID] = receiver
-	return c.stream, c.stream.lastID
+func newStreamSource(openStream func() *creditStream) *streamSource {
+	source := &streamSource{openStream: openStream, receivers: map[uint64]*segmentReceiver{}}
+	source.idleTimer = time.AfterFunc(streamIdleTimeout, source.endIdleStream)
+	source.idleTimer.Stop()
+	return source
 }
 
-func (c *connection) removeReceiver(stream *creditStream, id uint64) {
-	c.streamMutex.Lock()
-	defer c.streamMutex.Unlock()
-	close(stream.receivers[id].done)
-	if delete(stream.receivers, id); len(stream.receivers) == 0 {
-		stream.idleTimer.Reset(streamIdleTimeout)
+func newCreditStream(lifetime context.Context, output io.WriteCloser, link protocol.LinkHint) *creditStream {
+	return &creditStream{lifetime: lifetime, slots: semaphore.NewWeighted(protocol.MaxStreamCredits / 2), output: output, link: link}
+}
+
+// addReceiver returns the current stream, which it opens if necessary, and the ID of a new credit.
+func (s *streamSource) addReceiver(receiver *segmentReceiver) (*creditStream, uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.current == nil || s.current.lifetime.Err() != nil {
+		s.current = s.openStream()
+	}
+	s.idleTimer.Stop()
+	s.lastID++
+	s.receivers[s.lastID] = receiver
+	return s.current, s.lastID
+}
+
+func (s *streamSource) removeReceiver(id uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	close(s.receivers[id].done)
+	if delete(s.receivers, id); len(s.receivers) == 0 {
+		s.idleTimer.Reset(streamIdleTimeout)
 	}
 }
 
+// findReceiver returns nil if the credit's caller has returned.
+func (s *streamSource) findReceiver(id uint64) *segmentReceiver {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.receivers[id]
+}
+
+func (s *streamSource) endIdleStream() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.receivers) == 0 && s.current != nil {
+		_ = s.current.output.Close() // It fails only if the stream has ended.
+		s.current = nil
+	}
+}
+
+func (r *segmentReceiver) deliverResult(result segmentResult) {
+	select {
+	case r.results <- result:
+	case <-r.done:
+	}
+}
+
+// openStream starts a protocol.StreamSegments request.
 func (c *connection) openStream() *creditStream {
 	lifetime, cancel := context.WithCancelCause(context.Background())
 	requestBody, output := io.Pipe()
-	stream := &creditStream{
-		lifetime: lifetime, slots: semaphore.NewWeighted(protocol.MaxStreamCredits / 2),
-		output: output, link: c.linkHint, receivers: map[uint64]*segmentReceiver{},
-	}
-	stream.idleTimer = time.AfterFunc(streamIdleTimeout, func() { c.endIdleStream(stream) })
-
 	go func() {
 		// The transport notices a failed connection only after its read of the request body has returned.
 		defer context.AfterFunc(c.lifetime, func() { output.CloseWithError(io.ErrClosedPipe) })()
 		err := c.postRequest(c.lifetime, protocol.StreamSegments.Path, requestBody, func(body io.Reader) error {
-			return c.receiveSegments(stream, bufio.NewReaderSize(deferWindowUpdates(c.wire, body), protocol.MaxSegmentFrameSize))
+			return c.receiveSegments(bufio.NewReaderSize(deferWindowUpdates(c.wire, body), protocol.MaxSegmentFrameSize))
 		})
 		cancel(err)
 		requestBody.CloseWithError(err)
 	}()
-	return stream
-}
-
-func (c *connection) endIdleStream(stream *creditStream) {
-	c.streamMutex.Lock()
-	defer c.streamMutex.Unlock()
-	if len(stream.receivers) == 0 && c.stream == stream {
-		c.stream = nil
-		_ = stream.output.Close() // It always returns nil.
-	}
+	return newCreditStream(lifetime, output, c.linkHint)
 }
 
 // receiveSegments always returns an error.
-func (c *connection) receiveSegments(stream *creditStream, input *bufio.Reader) error {
+func (c *connection) receiveSegments(input *bufio.Reader) error {
 	for {
 		frame, result, err := readSegment(input)
 		if err != nil {
 			return fmt.Errorf("read segment stream: %w", err)
 		}
 		c.applyStriping(frame.Striping)
-
-		c.streamMutex.Lock()
-		receiver := stream.receivers[frame.ID]
-		c.streamMutex.Unlock()
-		if receiver != nil {
-			select {
-			case receiver.results <- result:
-			case <-receiver.done:
-			}
+		if receiver := c.segments.findReceiver(frame.ID); receiver != nil {
+			receiver.deliverResult(result)
 		}
 	}
 }
@@ -155,7 +176,7 @@ func (s *creditStream) sendCredit(frame protocol.CreditFrame) {
 }
 
 // readCredit requests the segments that download lacks, and passes them to it.
-func (c *connection) readCredit(ctx context.Context, download *segmentDownload) error {
+func (s *streamSource) readCredit(ctx context.Context, download *segmentDownload) error {
 	select {
 	case <-download.Withdrawn:
 		return Permanent(context.Canceled)
@@ -163,9 +184,9 @@ func (c *connection) readCredit(ctx context.Context, download *segmentDownload) 
 	}
 
 	frame := download.buildFrame()
-	receiver := &segmentReceiver{make(chan segmentResult, min(frame.SegmentCount, maxBufferedSegments)), make(chan struct{})}
-	stream, id := c.addReceiver(receiver)
-	defer c.removeReceiver(stream, id)
+	receiver := &segmentReceiver{results: make(chan segmentResult, min(frame.SegmentCount, maxBufferedSegments)), done: make(chan struct{})}
+	stream, id := s.addReceiver(receiver)
+	defer s.removeReceiver(id)
 	if err := stream.slots.Acquire(ctx, 1); err != nil {
 		return err
 	}

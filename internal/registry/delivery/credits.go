@@ -15,12 +15,11 @@ import (
 
 const maxLoadCount = 16
 
-// stream is the state of one request. One goroutine receives its credits, and another sends its segments.
+// stream is the state of one sequence of credits. One goroutine receives its credits, and another sends its segments.
 type stream struct {
 	service *Service
 	site    string
-	sender  *transport.Sender
-	permit  *transport.Permit
+	sender  segmentSender
 	// wake has capacity 1. It tells the sending goroutine to select a credit again.
 	wake  chan struct{}
 	tasks sync.WaitGroup
@@ -52,25 +51,23 @@ type credit struct {
 	err     error
 }
 
-func (s *Service) serveStream(ctx context.Context, body io.Reader, output *protocol.ResponseStream) error {
-	input := bufio.NewReaderSize(body, protocol.StreamSegments.MaxRequestSize)
-	frames, err := readFrames(input)
-	if err != nil {
-		return err
-	}
-	s.streamCount.Add(1)
-	defer s.streamCount.Add(-1)
+// newStream returns a stream without a sender.
+func (s *Service) newStream(ctx context.Context) *stream {
+	return &stream{service: s, site: access.GetPrincipal(ctx).Site, wake: make(chan struct{}, 1), loadSlots: make(chan struct{}, maxLoadCount)}
+}
 
-	current := &stream{service: s, site: access.GetPrincipal(ctx).Site, wake: make(chan struct{}, 1), loadSlots: make(chan struct{}, maxLoadCount)}
-	current.sender = s.pacers.NewSender(ctx, current.site, frames[0].Link, current.wake)
-	current.permit = current.sender.GetPermit()
+// serveCredits serves frames, and then those of input, until the client ends the stream.
+func (s *stream) serveCredits(ctx context.Context, input *bufio.Reader, frames []protocol.CreditFrame) error {
+	s.service.streamCount.Add(1)
+	defer s.service.streamCount.Add(-1)
+
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer current.tasks.Wait()
+	defer s.tasks.Wait()
 	defer cancel(nil)
-	defer body.(io.Closer).Close() // It ends a blocked read.
+	defer s.sender.CloseInput()
 
-	current.tasks.Go(func() { cancel(current.receiveCredits(ctx, input, frames)) })
-	if err := current.sendSegments(ctx, output); !errors.Is(err, io.EOF) {
+	s.tasks.Go(func() { cancel(s.receiveCredits(ctx, input, frames)) })
+	if err := s.sendSegments(ctx); !errors.Is(err, io.EOF) {
 		return err
 	}
 	return nil

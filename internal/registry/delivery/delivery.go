@@ -60,7 +60,7 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 }
 
 // NewHandler returns the handler of protocol.StreamSegments.
-func (s *Service) NewHandler() http.Handler { return protocol.NewRawHandler(s.serveStream) }
+func (s *Service) NewHandler() http.Handler { return protocol.NewRawHandler(s.serveRequest) }
 
 // waitForCheck returns when the credits that have arrived should be checked.
 func (s *Service) waitForCheck() {

@@ -1,33 +1,46 @@
 package delivery
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
-var frameBuffers = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, protocol.MaxSegmentFrameSize)) }}
+// segmentSender carries the frames of one stream to its client, and decides when. The stream decides what may be sent.
+type segmentSender interface {
+	// RequestTurn returns zero if the caller must send byteCount bytes now. Otherwise the caller repeats the request
+	// after the returned delay or a value on stream.wake, or calls LeaveQueue.
+	RequestTurn(rank transport.Rank, byteCount int) time.Duration
+	LeaveQueue()
+	// SetRateLimit limits the IP bits per second of the uplink. Zero removes the limit.
+	SetRateLimit(bitsPerSecond int64)
+	GetPermit() *transport.Permit
+	// SendFrame sends frame and, unless that has an Error, segment, which must not change afterward.
+	SendFrame(frame protocol.SegmentFrame, segment []byte) error
+	// CloseInput ends a blocked read of the stream's credits.
+	CloseInput()
+}
 
-// sendSegments returns the first error of output, or the cause of ctx.
-func (s *stream) sendSegments(ctx context.Context, output *protocol.ResponseStream) error {
+// sendSegments returns the first error of s.sender, or the cause of ctx.
+func (s *stream) sendSegments(ctx context.Context) error {
 	defer s.sender.LeaveQueue()
+	permit := s.sender.GetPermit()
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 
 	for ctx.Err() == nil {
-		if err := s.permit.Renew(func() error { return s.service.config.WaitForCPU(ctx) }); err != nil {
+		if err := permit.Renew(func() error { return s.service.config.WaitForCPU(ctx) }); err != nil {
 			return err
 		}
-		delay, err := s.sendNextSegment(output)
+		delay, err := s.sendNextSegment()
 		if err != nil {
 			return err
 		}
 		if delay == 0 {
-			s.permit.CountSegment()
+			permit.CountSegment()
 			continue
 		}
 
@@ -42,7 +55,7 @@ func (s *stream) sendSegments(ctx context.Context, output *protocol.ResponseStre
 }
 
 // sendNextSegment sends one frame, or returns how long to wait for a wakeup.
-func (s *stream) sendNextSegment(output *protocol.ResponseStream) (time.Duration, error) {
+func (s *stream) sendNextSegment() (time.Duration, error) {
 	next := s.selectCredit()
 	if next == nil {
 		s.sender.LeaveQueue()
@@ -50,39 +63,25 @@ func (s *stream) sendNextSegment(output *protocol.ResponseStream) (time.Duration
 	}
 	segment, err := next.getSegment()
 	if err != nil {
-		return 0, s.sendError(output, next, err)
+		return 0, s.sendError(next, err)
 	}
 	if delay := s.sender.RequestTurn(next.rank, len(segment)); delay > 0 {
 		return delay, nil
 	}
 	if err := next.recordSent(); err != nil {
-		return 0, s.sendError(output, next, err)
+		return 0, s.sendError(next, err)
 	}
 
 	if next.nextSegment++; next.nextSegment == next.endSegment {
 		s.removeCredit(next.id)
 	}
-	return 0, writeSegment(output, protocol.SegmentFrame{ID: next.id, Size: uint32(len(segment)), Striping: s.sender.GetStriping()}, segment)
-}
-
-func (s *stream) sendError(output *protocol.ResponseStream, failed *credit, err error) error {
-	s.removeCredit(failed.id)
-	return output.SendFrame(protocol.SegmentFrame{ID: failed.id, Error: protocol.ConvertError(err)})
-}
-
-// writeSegment joins frame and segment, because each write becomes at least one HTTP/2 frame and one system call.
-func writeSegment(output *protocol.ResponseStream, frame protocol.SegmentFrame, segment []byte) error {
-	buffer := frameBuffers.Get().(*bytes.Buffer)
-	defer frameBuffers.Put(buffer)
-	buffer.Reset()
-	_ = protocol.WriteFrame(buffer, frame) // A Buffer never fails.
-	buffer.Write(segment)
-
-	if _, err := output.Write(buffer.Bytes()); err != nil {
-		return err
-	}
 	sentBytesCounter.Add(float64(len(segment)))
-	return output.Flush()
+	return 0, s.sender.SendFrame(protocol.SegmentFrame{ID: next.id, Size: uint32(len(segment))}, segment)
+}
+
+func (s *stream) sendError(failed *credit, err error) error {
+	s.removeCredit(failed.id)
+	return s.sender.SendFrame(protocol.SegmentFrame{ID: failed.id, Error: protocol.ConvertError(err)}, nil)
 }
 
 func (c *credit) getSegment() ([]byte, error) {
