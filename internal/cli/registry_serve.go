@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// nodeMemoryLimit keeps garbage from doubling the memory of the planner's caches and encoders.
-	nodeMemoryLimit = 3 << 30
 	// nodeGCPercent is below the default, because most of the heap is caches without pointers, which are cheap to mark.
 	nodeGCPercent = 50
 	// minRestartInterval limits the rate of restarts while a disk stays full.
@@ -27,7 +25,7 @@ const (
 
 // runNode serves until ctx ends. A full or failing disk delays or restarts the node, but does not end the process.
 func runNode(ctx context.Context, config server.Config, dataDirectory string, logger *slog.Logger) error {
-	limitMemory(nodeMemoryLimit)
+	limitMemory(computeNodeMemoryLimit(measureMachineMemory()))
 	debug.SetGCPercent(nodeGCPercent)
 	// A node dials only other nodes and etcd. etcd's transports have no proxy setting, and read this variable.
 	if err := os.Setenv("NO_PROXY", "*"); err != nil {

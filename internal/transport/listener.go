@@ -8,9 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxConnectionCount bounds the memory of a node's connections.
-const maxConnectionCount = 16_384
-
 // socketListener accepts at most cap(slots) connections, so that clients cannot use up the file descriptors
 // that storage needs. Further ones wait in the kernel's backlog.
 type socketListener struct {
@@ -29,7 +26,7 @@ func newSocketListener(listener *net.TCPListener, connectionLimit uint64) socket
 func computeConnectionLimit() (uint64, error) {
 	var limit unix.Rlimit
 	err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
-	return min(limit.Cur/2, maxConnectionCount), err
+	return min(limit.Cur/2, uint64(GetClientLimit())), err
 }
 
 // Accept reserves the last eighth of the slots for connections that receive a retry response.

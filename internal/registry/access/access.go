@@ -7,6 +7,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // Authenticator identifies a caller, or fails with protocol.CodeUnauthenticated.
@@ -24,7 +25,7 @@ type Router struct {
 
 // NewRouter returns a Router that serves only protocol.Ping.
 func NewRouter(authenticate Authenticator) *Router {
-	router := &Router{authenticate: authenticate, admission: admission{requestLimit: maxRunningRequests}}
+	router := &Router{authenticate: authenticate, admission: admission{requestLimit: transport.GetClientLimit()}}
 	Register(router, protocol.Ping, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
 	return router
 }

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// maxRunningRequests bounds the memory of handlers. A downloading site has about ten requests running.
-	maxRunningRequests = 16_384
 	// maxAnonymousRequests bounds the request bodies that callers without a token can make one route hold.
 	maxAnonymousRequests = 512
 	overloadRetryDelay   = 5 * time.Second
