@@ -105,10 +105,10 @@ func (c *clusterProcess) waitForFailure(expected string, arguments ...string) {
 	}, waitTimeout, pollInterval)
 }
 
-func (c *clusterProcess) addNode(directory server.ClusterDirectory, name string) {
+func (c *clusterProcess) addNode(directory server.ClusterDirectory, name string, flags ...string) {
 	addresses, err := server.FindFreeAddresses(2)
 	require.NoError(c.t, err)
-	c.requireSuccess("cluster", "add", fmt.Sprintf("%s=%s,%s", name, addresses[0], addresses[1]), "--cluster-dir", string(directory))
+	c.requireSuccess(append([]string{"cluster", "add", fmt.Sprintf("%s=%s,%s", name, addresses[0], addresses[1]), "--cluster-dir", string(directory)}, flags...)...)
 	node := &localcluster.Node{
 		Name: name, Endpoint: "https://" + addresses[0],
 		Command: []string{testenv.BuildWisp(c.t), "registry", "serve", "--config", directory.ConfigPath(name), "--data-dir", c.t.TempDir()},

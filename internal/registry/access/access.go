@@ -7,7 +7,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
-	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // Authenticator identifies a caller, or fails with protocol.CodeUnauthenticated.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
@@ -18,6 +19,13 @@ import (
 
 // createPlan returns the ID of the plan for image, followed by the digests of its parts.
 func (f fixture) createPlan(image gctest.Image, bases ...object.Digest) []object.Digest {
+	digests, err := f.tryCreatePlan(image, bases...)
+	require.NoError(f.t, err)
+	return digests
+}
+
+// tryCreatePlan is createPlan, and returns the failure of a part.
+func (f fixture) tryCreatePlan(image gctest.Image, bases ...object.Digest) ([]object.Digest, error) {
 	request := protocol.PlanRequest{Repository: testRepository, Version: image.Version, Manifest: image.Manifest, Bases: bases}
 	request.Codecs = protocol.ListCodecIDs(bundle.SupportedCodecs())
 	trust := callRoute(f, protocol.GetTrust, protocol.Empty{})
@@ -25,11 +33,15 @@ func (f fixture) createPlan(image gctest.Image, bases ...object.Digest) []object
 	require.NoError(f.t, err)
 	digests := []object.Digest{plan.ID}
 	for index := range plan.PartCount {
-		descriptor, err := callRoute(f, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: index}).Verify(trust)
+		signed, err := client.Call(f.t.Context(), f.admin, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: index})
+		if err != nil {
+			return nil, err
+		}
+		descriptor, err := signed.Verify(trust)
 		require.NoError(f.t, err)
 		digests = append(digests, descriptor.Part.Digest)
 	}
-	return digests
+	return digests, nil
 }
 
 func (f fixture) pinPlan(planID object.Digest) { f.recordTransfer(protocol.Transfer{Plan: planID}) }

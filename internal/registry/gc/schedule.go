@@ -15,6 +15,8 @@ import (
 const (
 	scheduleKey     = "schedule"
 	defaultInterval = 24 * time.Hour
+	// shortageInterval applies on a node whose updates stall for lack of space. A collection there also evicts cached plans.
+	shortageInterval = 5 * time.Minute
 	// schedulePollInterval is also the shortest interval between collections.
 	schedulePollInterval = metadata.UptimeStep
 	// failureDelay is how long a node whose last scheduled collection failed leaves the next to the other nodes.
@@ -66,6 +68,9 @@ func (s *Service) collectIfDue(ctx context.Context) error {
 	record, recordErr := s.schedules.Get(ctx, scheduleKey)
 	uptime, uptimeErr := s.metadata.Clock.GetUptime(ctx)
 	interval := record.Value.getInterval()
+	if s.packs.LacksSpaceForUpdates() {
+		interval = min(interval, shortageInterval)
+	}
 	if err := errors.Join(recordErr, uptimeErr); err != nil || interval == 0 || uptime-record.Value.StartUptime < interval {
 		return err
 	}

@@ -4,12 +4,15 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
+	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
@@ -66,4 +69,32 @@ func TestFullNodeCatchesUpOnceSpaceIsFreed(t *testing.T) {
 	f.requireIntact(1)
 	require.NoError(t, os.Remove(fillerPath))
 	f.waitForReplication()
+}
+
+func TestCachedPlansMakeRoomForNewUpdates(t *testing.T) {
+	f := startWithSmallDisk(t, 1)
+	var images []gctest.Image
+	for seed := range 3 {
+		image := gctest.NewImage(t, nil, testenv.GenerateContent(seed, 4<<20), testenv.GenerateContent(seed+10, 100))
+		require.NoError(t, f.tryPush(image, image.Reference(testRepository)))
+		images = append(images, image)
+	}
+	pinned, unpinned := f.createPlan(images[0]), f.createPlan(images[1])
+	f.pinPlan(pinned[0])
+	var usage unix.Statfs_t
+	require.NoError(t, unix.Statfs(f.DataDirectories[0], &usage))
+	const updateFloor = 48 << 20
+	fillerPath := filepath.Join(filepath.Dir(f.DataDirectories[0]), "filler")
+	require.NoError(t, os.WriteFile(fillerPath, make([]byte, int64(usage.Bavail)*usage.Frsize-updateFloor-2<<20), 0o600))
+
+	_, err := f.tryCreatePlan(images[2])
+	require.ErrorContains(t, err, "disk is full")
+	metadatatest.AdvanceUptime(t, f.Nodes[0].Metadata, 6*time.Minute)
+	require.NoError(t, gc.CollectIfDue(f.Nodes[0].Collector, t.Context()))
+	// The node's own scheduler may be the one that collects.
+	testenv.WaitUntil(t, func() bool { return callRoute(f, protocol.UpdateCollectionSchedule, nil).LastFreedBytes > 3<<20 })
+
+	f.createPlan(images[2])
+	require.Empty(t, f.findMissingAfterCollection(pinned))
+	require.Contains(t, f.findMissingAfterCollection(unpinned), unpinned[0])
 }

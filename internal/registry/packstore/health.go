@@ -9,7 +9,11 @@ import (
 	"github.com/wisp-registry/wisp/internal/notify"
 )
 
-const writeProbeInterval = time.Second
+const (
+	writeProbeInterval = time.Second
+	// spaceShortagePeriod outlasts the wait for the collection that a shortage starts.
+	spaceShortagePeriod = 30 * time.Minute
+)
 
 var errIndexRebuilding = errors.New("the pack index is being rebuilt")
 
@@ -34,6 +38,12 @@ func (s *Store) CheckHealth() error {
 		return err
 	}
 	return s.cluster.local.WriteFailure()
+}
+
+// LacksSpaceForUpdates reports whether this node has recently found too few nodes with space for a plan or bundle.
+func (s *Store) LacksSpaceForUpdates() bool {
+	refusalTime := s.updateRefusalTime.Load()
+	return refusalTime != nil && time.Since(*refusalTime) < spaceShortagePeriod
 }
 
 func (s *Store) runWriteProbeLoop() {

@@ -32,6 +32,9 @@ func (s *Store) uploadPack(ctx context.Context, created catalog.Pack, content []
 		return err
 	}
 	if err = s.writeAndPublish(ctx, record, content); err != nil {
+		if created.IsUpdate && protocol.HasCode(err, protocol.CodeNoSpace) {
+			s.updateRefusalTime.Store(new(time.Now()))
+		}
 		// If this fails too, the next collection removes the record.
 		s.startTask(func() { _ = s.catalog.AbortUploads(s.lifetime, []uuid.UUID{created.ID}) })
 	}

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -85,6 +86,8 @@ type Store struct {
 	suspectedReplicas sync.Map
 	// unusableFiles has each uncataloged replica.File that is not a readable pack.
 	unusableFiles sync.Map
+	// updateRefusalTime, unless nil, is when this node last found no space for a plan or bundle.
+	updateRefusalTime atomic.Pointer[time.Time]
 	// repairKeys has the catalog keys that the next repair pass examines.
 	repairKeys keySet
 

@@ -20,6 +20,8 @@ import (
 const (
 	// planLifetime is how long a plan that no lease pins stays cached.
 	planLifetime = 7 * 24 * time.Hour
+	// shortagePlanLifetime applies while updates stall for lack of space. A site pins its plan within that time.
+	shortagePlanLifetime = 2 * time.Minute
 	// maxExpiryAttempts limits the retries of bundle expiry while plans are being created.
 	maxExpiryAttempts = 5
 	latestPlanKey     = "latest"
@@ -154,6 +156,10 @@ func (r ArtifactRoots) selectExpiredPlans(ctx context.Context, records []kv.Reco
 		return nil, err
 	}
 
+	lifetime := planLifetime
+	if r.Planner.config.Packs.LacksSpaceForUpdates() {
+		lifetime = shortagePlanLifetime
+	}
 	for _, record := range records {
 		if record.Value.Plan.IsZero() || slices.Contains(pinnedIDs, record.Value.Plan) {
 			continue
@@ -162,7 +168,7 @@ func (r ArtifactRoots) selectExpiredPlans(ctx context.Context, records []kv.Reco
 		if err != nil && !isPlanLost(err) {
 			return nil, err
 		}
-		if err != nil || !isCommitted[stored.Plan.Manifest] || uptime-record.Value.Uptime > planLifetime {
+		if err != nil || !isCommitted[stored.Plan.Manifest] || uptime-record.Value.Uptime > lifetime {
 			expired = append(expired, record)
 		}
 	}
