@@ -57,11 +57,26 @@ func (m *Mirror[V]) Get(key string) Record[V] {
 
 // List returns all records in key order.
 func (m *Mirror[V]) List() []Record[V] {
-	m.mutex.RLock()
-	records := slices.Collect(maps.Values(m.records))
-	m.mutex.RUnlock()
+	records := m.ListUnordered()
+	if len(records) == 0 {
+		return nil
+	}
 	slices.SortFunc(records, func(a, b Record[V]) int { return strings.Compare(a.Key, b.Key) })
 	return records
+}
+
+// ListUnordered is List in an order that differs between calls. Sorting takes most of the time of a large table's List.
+func (m *Mirror[V]) ListUnordered() []Record[V] {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return slices.AppendSeq(make([]Record[V], 0, len(m.records)), maps.Values(m.records))
+}
+
+// CountRecords returns the length of List.
+func (m *Mirror[V]) CountRecords() int {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return len(m.records)
 }
 
 // Revision returns the revision up to which the mirror includes all writes.

@@ -26,6 +26,7 @@ type cluster struct {
 	local        *replica.Directory
 	members      *kv.Mirror[metadata.Node]
 	transport    http.RoundTripper
+	memberTable  *kv.Table[metadata.Node]
 	cachedLayout atomic.Pointer[layout]
 	// conditions is the result of the latest probeNodes.
 	conditions atomic.Pointer[nodeConditions]
@@ -48,12 +49,13 @@ func openCluster(ctx, lifetime context.Context, config Config) (*cluster, error)
 		return nil, fmt.Errorf("node %q is not a member of the cluster", config.NodeName)
 	}
 	c := &cluster{
-		lifetime:  lifetime,
-		localName: config.NodeName,
-		local:     replica.OpenDirectory(config.Directory),
-		members:   members,
-		transport: config.Transport,
-		clients:   map[string]*replica.Client{},
+		lifetime:    lifetime,
+		localName:   config.NodeName,
+		local:       replica.OpenDirectory(config.Directory),
+		members:     members,
+		memberTable: config.Metadata.Nodes.Table(),
+		transport:   config.Transport,
+		clients:     map[string]*replica.Client{},
 	}
 	c.conditions.Store(&nodeConditions{})
 	return c, nil

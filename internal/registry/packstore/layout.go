@@ -6,7 +6,9 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 )
 
 // Both constants count failure domains (see metadata.Node.GetFailureDomain): zones, or nodes in a cluster without zones.
@@ -24,6 +26,8 @@ type layout struct {
 	writeQuorum int
 	// replicationFactor is the number of domains in which a node that is not draining should hold each pack.
 	replicationFactor int
+	// records are those from which the view was built.
+	records []kv.Record[metadata.Node]
 	// changed closes when the view is outdated.
 	changed <-chan struct{}
 }
@@ -44,10 +48,22 @@ func (c *cluster) getLayout() *layout {
 	if cached := c.cachedLayout.Load(); cached != nil && cached.changed == changed {
 		return cached
 	}
-	current := newLayout(metadata.NewTopology(c.members.List()))
-	current.changed = changed
+	records := c.members.List()
+	current := newLayout(metadata.NewTopology(records))
+	current.records, current.changed = records, changed
 	c.cachedLayout.Store(current)
 	return current
+}
+
+// requireZones returns conditions that hold while the nodes of replicas are as in l. Without them, a node that has paused
+// since before a change of zones could unlist the only replica in a second zone.
+func (c *cluster) requireZones(l *layout, replicas []catalog.Replica) (conditions []kv.Condition) {
+	for _, record := range l.records {
+		if slices.Contains(listHolders(replicas), record.Key) {
+			conditions = append(conditions, c.memberTable.IfUnchanged(record))
+		}
+	}
+	return conditions
 }
 
 // countDomains returns the number of failure domains with one of nodeNames. It ignores nodes that have left the cluster.

@@ -108,7 +108,7 @@ func (c *cluster) assignNodes(value catalog.Pack, holders []string) []string {
 	eligible := make([]string, 0, metadata.MaxNodeCount)
 	for _, node := range current.rankNodes(value.ID) {
 		var isEligible bool
-		isListed := slices.ContainsFunc(value.Replicas, func(listed catalog.Replica) bool { return listed.Node == node.Name })
+		isListed := isListedOn(value, node.Name)
 		switch conditions[node.Name].health {
 		case nodeWritable:
 			isEligible = true
@@ -124,12 +124,12 @@ func (c *cluster) assignNodes(value catalog.Pack, holders []string) []string {
 	return current.selectOnePerDomain(eligible)
 }
 
-// selectReplicas returns one confirmed replica of a pack on each of nodes that has one.
-func (p *presence) selectReplicas(value catalog.Pack, nodes []string) (selected []catalog.Replica) {
+// selectNewestReplicas returns one of replicas on each of nodes that has one.
+func selectNewestReplicas(replicas []catalog.Replica, nodes ...string) (selected []catalog.Replica) {
 	for _, node := range nodes {
 		// The newest is selected because its writer may be about to unlist the others.
-		for _, listed := range slices.Backward(value.Replicas) {
-			if listed.Node == node && p.isConfirmed[listed.ID] {
+		for _, listed := range slices.Backward(replicas) {
+			if listed.Node == node {
 				selected = append(selected, listed)
 				break
 			}

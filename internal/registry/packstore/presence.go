@@ -2,13 +2,12 @@ package packstore
 
 import (
 	"context"
-	"errors"
-	"math"
 	"slices"
 
 	"github.com/google/uuid"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
@@ -26,51 +25,46 @@ type ReplicationSummary struct {
 	UnreachableNodes []string `json:"unreachable_nodes"`
 	// FullNodes names, in order, the nodes whose free space is at or near the reserve, or whose writes fail.
 	FullNodes []string `json:"full_nodes"`
-	// NeededPackCounts counts, by node, the packs listed on it that have fewer than ReplicationFactor confirmed
-	// replicas on other nodes that are not draining. A draining node can be removed once its count is zero.
+	// NeededPackCounts counts, by node, the packs listed on it that are in fewer than ReplicationFactor failure domains
+	// without it and without the draining nodes. A draining node can be removed once its count is zero.
 	NeededPackCounts map[string]int `json:"needed_pack_counts"`
 }
 
 // SummarizeReplication asks every node which replicas it holds.
 func (s *Store) SummarizeReplication(ctx context.Context) (ReplicationSummary, error) {
-	records, err := s.ListPacks(ctx)
-	if err = errors.Join(err, s.cluster.members.Sync(ctx)); err != nil {
-		return ReplicationSummary{}, err
-	}
-	records = slices.DeleteFunc(records, isUnreadable)
-	found, err := s.checkPresence(ctx, records, math.MaxInt)
+	found, err := s.surveyReplicas(ctx)
 	if err != nil {
 		return ReplicationSummary{}, err
 	}
 	current := s.cluster.getLayout()
 	summary := ReplicationSummary{
-		PackCount:         len(records),
+		PackCount:         len(found.records),
 		ReplicationFactor: current.replicationFactor,
 		FullNodes:         s.cluster.conditions.Load().listFullNodes(),
 		NeededPackCounts:  map[string]int{},
-		UnreachableNodes:  slices.Sorted(slices.Values(found.unreachableNodes)),
+		UnreachableNodes:  found.listUnreachableNodes(),
 	}
-	for _, record := range records {
-		summary.addPack(current, record.Value, found.holders[record.Value.ID])
+	for _, record := range found.records {
+		summary.addPack(current, record.Value, listHolders(found.listConfirmed(record)))
 	}
 	return summary, nil
 }
 
+// addPack modifies holders.
 func (r *ReplicationSummary) addPack(current *layout, value catalog.Pack, holders []string) {
 	r.PackBytes += value.Summary.Size
-	activeHolders := slices.DeleteFunc(slices.Clone(holders), current.isDraining)
-	if current.countDomains(activeHolders) < r.ReplicationFactor {
-		r.UnderReplicatedCount++
-	}
 	if len(holders) == 0 {
 		r.UnavailableCount++
 	}
-	isCounted := map[string]bool{}
-	for _, listed := range value.Replicas {
-		otherHolders := slices.DeleteFunc(slices.Clone(activeHolders), func(name string) bool { return name == listed.Node })
-		if current.countDomains(otherHolders) < r.ReplicationFactor && !isCounted[listed.Node] {
-			r.NeededPackCounts[listed.Node]++
-			isCounted[listed.Node] = true
+	activeHolders := slices.DeleteFunc(holders, current.isDraining)
+	if current.countDomains(activeHolders) < r.ReplicationFactor {
+		r.UnderReplicatedCount++
+	}
+	buffer := make([]string, 0, metadata.MaxNodeCount)
+	for _, name := range listHolders(value.Replicas) {
+		otherHolders := slices.DeleteFunc(append(buffer, activeHolders...), func(other string) bool { return other == name })
+		if current.countDomains(otherHolders) < r.ReplicationFactor {
+			r.NeededPackCounts[name]++
 		}
 	}
 }
@@ -96,6 +90,11 @@ type presence struct {
 	// isConfirmed has the IDs of the confirmed replicas.
 	isConfirmed      map[uuid.UUID]bool
 	unreachableNodes []string
+}
+
+// listConfirmed returns the confirmed replicas of record, in its order.
+func (p *presence) listConfirmed(record catalog.Record) []catalog.Replica {
+	return selectReplicas(record, func(listed catalog.Replica) bool { return p.isConfirmed[listed.ID] })
 }
 
 type presenceResponse struct {

@@ -37,7 +37,7 @@ func (s *Store) runRepairLoop() {
 		var err error
 		if hasChanged := s.cluster.probeNodes(ctx); hasChanged || time.Now().After(nextScanTime) {
 			if err = s.ScanPacks(ctx); err == nil {
-				nextScanTime = time.Now().Add(max(minScanInterval, time.Duration(len(s.catalog.List()))*scanIntervalPerPack))
+				nextScanTime = time.Now().Add(max(minScanInterval, time.Duration(s.catalog.CountRecords())*scanIntervalPerPack))
 			}
 		} else {
 			records := make([]catalog.Record, len(keys))
@@ -56,7 +56,7 @@ func (s *Store) runRepairLoop() {
 // ScanPacks runs one pass of this node's orphan cleanup and repair over all packs.
 func (s *Store) ScanPacks(ctx context.Context) error {
 	unknown, err := s.deleteRetiredFiles(ctx)
-	if err = errors.Join(err, s.repairPacks(ctx, s.catalog.List())); ctx.Err() != nil {
+	if err = errors.Join(err, s.repairSurveyedPacks(ctx)); ctx.Err() != nil {
 		return err
 	}
 	if err := s.adoptFiles(ctx, unknown); err != nil {
@@ -65,9 +65,22 @@ func (s *Store) ScanPacks(ctx context.Context) error {
 	return err
 }
 
+// repairSurveyedPacks calls repairPacks for the packs for which a survey shows that this node has work.
+func (s *Store) repairSurveyedPacks(ctx context.Context) error {
+	found, err := s.surveyReplicas(ctx)
+	if err != nil {
+		return err
+	}
+	records := slices.DeleteFunc(found.records, func(record catalog.Record) bool { return s.planRepair(record, found.listConfirmed(record)) == nil })
+	slices.SortFunc(records, func(left, right catalog.Record) int { return cmp.Compare(left.Key, right.Key) })
+	return s.repairPacks(ctx, slices.Clone(records)) // The clone frees the other records during a long repair.
+}
+
 // repairPacks does this node's part in bringing records to their assigned nodes, packs with fewest holders first.
 func (s *Store) repairPacks(ctx context.Context, records []catalog.Record) error {
-	records = slices.DeleteFunc(records, isUnreadable)
+	if records = slices.DeleteFunc(records, isUnreadable); len(records) == 0 {
+		return nil
+	}
 	found, err := s.checkPresence(ctx, records, math.MaxInt)
 	if err != nil {
 		return err
@@ -79,7 +92,7 @@ func (s *Store) repairPacks(ctx context.Context, records []catalog.Record) error
 	repairs.SetLimit(maxConcurrentCopies)
 	repairCount := 0
 	for _, record := range records {
-		if repair := s.planRepair(record, &found); repair != nil && repairCount < maxRepairsPerPass {
+		if repair := s.planRepair(record, found.listConfirmed(record)); repair != nil && repairCount < maxRepairsPerPass {
 			repairCount++
 			repairs.Go(func() error { return ignoreObsoleteRepair(repair(ctx)) })
 		} else if repair != nil {
@@ -92,21 +105,27 @@ func (s *Store) repairPacks(ctx context.Context, records []catalog.Record) error
 // planRepair returns this node's next action for a pack, or nil. An assigned node fetches its own replica. Once
 // replicationFactor assigned nodes have confirmed theirs, the first of them unlists all other replicas. Until
 // then, a node unlists only its own duplicates, which an interrupted copy leaves.
-func (s *Store) planRepair(record catalog.Record, found *presence) func(context.Context) error {
-	localName, holders := s.cluster.localName, found.holders[record.Value.ID]
+func (s *Store) planRepair(record catalog.Record, confirmed []catalog.Replica) func(context.Context) error {
+	localName, holders := s.cluster.localName, listHolders(confirmed)
+	current := s.cluster.getLayout()
 	assigned := s.cluster.assignNodes(record.Value, holders)
 	if slices.Contains(assigned, localName) && !slices.Contains(holders, localName) {
 		return func(ctx context.Context) error { return s.fetchReplica(ctx, record) }
 	}
-	kept := found.selectReplicas(record.Value, assigned)
+	if len(record.Value.Replicas) == len(holders) && len(holders) <= replicationFactor {
+		return nil
+	}
+	kept := selectNewestReplicas(confirmed, assigned...)
 	if len(kept) < replicationFactor || assigned[0] != localName {
-		local := found.selectReplicas(record.Value, []string{localName})
+		local := selectNewestReplicas(confirmed, localName)
 		kept = slices.DeleteFunc(slices.Clone(record.Value.Replicas), func(listed catalog.Replica) bool {
 			return len(local) > 0 && listed.Node == localName && listed != local[0]
 		})
 	}
 	if len(kept) < len(record.Value.Replicas) {
-		return func(ctx context.Context) error { return s.catalog.TrimReplicas(ctx, record, kept) }
+		return func(ctx context.Context) error {
+			return s.catalog.TrimReplicas(ctx, record, kept, s.cluster.requireZones(current, kept)...)
+		}
 	}
 	return nil
 }

@@ -102,9 +102,10 @@ type Store struct {
 }
 
 type nodeCalls struct {
-	listHeldPacks  nodeCall[protocol.Empty, []uuid.UUID]
-	deleteOrphans  nodeCall[protocol.Empty, protocol.Empty]
-	verifyReplicas nodeCall[[]uuid.UUID, nodeVerification]
+	listHeldPacks      nodeCall[protocol.Empty, []uuid.UUID]
+	listAbsentReplicas nodeCall[int64, []uuid.UUID]
+	deleteOrphans      nodeCall[protocol.Empty, protocol.Empty]
+	verifyReplicas     nodeCall[[]uuid.UUID, nodeVerification]
 }
 
 // Open returns the store in config.Directory. ctx bounds only the call. It waits for no other node.
@@ -129,9 +130,10 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		backgroundBytes: semaphore.NewWeighted(maxBackgroundBytes),
 	}
 	s.calls = nodeCalls{
-		listHeldPacks:  newNodeCall("packs/held", time.Minute, s.listLocalHeldPacks),
-		deleteOrphans:  newNodeCall("replicas/delete-orphans", 10*time.Minute, s.deleteLocalOrphans),
-		verifyReplicas: newNodeCall("replicas/verify-packs", 10*time.Minute, s.verifyLocalReplicas),
+		listHeldPacks:      newNodeCall("packs/held", time.Minute, s.listLocalHeldPacks),
+		listAbsentReplicas: newNodeCall("replicas/list-absent", time.Minute, s.listLocalAbsentReplicas),
+		deleteOrphans:      newNodeCall("replicas/delete-orphans", 10*time.Minute, s.deleteLocalOrphans),
+		verifyReplicas:     newNodeCall("replicas/verify-packs", 10*time.Minute, s.verifyLocalReplicas),
 	}
 	s.lifetime, s.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	if err := s.openComponents(ctx, config); err != nil {
@@ -173,6 +175,7 @@ func (s *Store) Close() error {
 func (s *Store) RegisterRoutes(router *access.Router) {
 	s.cluster.local.RegisterRoutes(router)
 	s.calls.listHeldPacks.registerRoute(router)
+	s.calls.listAbsentReplicas.registerRoute(router)
 	s.calls.deleteOrphans.registerRoute(router)
 	s.calls.verifyReplicas.registerRoute(router)
 }

@@ -140,11 +140,11 @@ func (c *Catalog) CancelReplica(ctx context.Context, record Record, refused Repl
 }
 
 // TrimReplicas unlists all replicas but kept, which the caller confirmed after it read record. It fails with
-// metadata.ErrConflict if the record changed.
-func (c *Catalog) TrimReplicas(ctx context.Context, record Record, kept []Replica) error {
+// metadata.ErrConflict if the record changed, or one of conditions is false.
+func (c *Catalog) TrimReplicas(ctx context.Context, record Record, kept []Replica, conditions ...kv.Condition) error {
 	trimmed := record.Value
 	trimmed.Replicas = kept
-	_, err := c.compareAndPut(ctx, record, trimmed)
+	_, err := c.compareAndPut(ctx, record, trimmed, conditions...)
 	return err
 }
 
@@ -249,9 +249,9 @@ func (c *Catalog) updatePack(ctx context.Context, record Record, modify func(*Pa
 	}
 }
 
-func (c *Catalog) compareAndPut(ctx context.Context, previous Record, value Pack) (Record, error) {
+func (c *Catalog) compareAndPut(ctx context.Context, previous Record, value Pack, conditions ...kv.Condition) (Record, error) {
 	revision, err := c.store.KV.Commit(ctx, kv.Transaction{
-		If:   []kv.Condition{c.table.IfUnchanged(previous)},
+		If:   slices.Concat(conditions, []kv.Condition{c.table.IfUnchanged(previous)}),
 		Then: append(c.retireReplicas(previous.Value, value.Replicas), c.table.Put(previous.Key, value)),
 	})
 	return Record{Key: previous.Key, Value: value, Revision: revision}, err

@@ -82,6 +82,8 @@ type Directory struct {
 	pendingBytes atomic.Int64
 	// corruptFiles has the names of the files that failed VerifyFile.
 	corruptFiles sync.Map
+	// failedFiles has the names of the existing files that FindAbsentFiles has reported.
+	failedFiles  sync.Map
 	health       writeHealth
 	hangs        hangDetector
 	checks       *checkQueue

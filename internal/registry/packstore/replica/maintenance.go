@@ -6,26 +6,27 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"strings"
 	"syscall"
 	"time"
-
-	"github.com/google/uuid"
 
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
 
-// ListFiles returns the replicas on disk in name order, with Size zero. It ignores files with other names.
-func (d *Directory) ListFiles() (files []File, err error) {
-	entries, err := accessDisk(d, diskWriteTimeout, func() ([]os.DirEntry, error) { return os.ReadDir(d.replicaDirectory) }) // It is many reads.
-	for _, entry := range entries {
-		packText, replicaText, _ := strings.Cut(strings.TrimSuffix(entry.Name(), ".pack"), ".")
-		// An invalid ID fails the comparison of the names.
-		packID, _ := uuid.Parse(packText)
-		replicaID, _ := uuid.Parse(replicaText)
-		if file := (File{PackID: packID, ReplicaID: replicaID}); file.Name() == entry.Name() {
+// ListFiles returns the replicas on disk, in no particular order and with Size zero. It ignores files with other names.
+func (d *Directory) ListFiles() ([]File, error) {
+	names, err := accessDisk(d, diskWriteTimeout, func() ([]string, error) { // It is many reads.
+		directory, err := os.Open(d.replicaDirectory)
+		if err != nil {
+			return nil, err
+		}
+		defer directory.Close()
+		return directory.Readdirnames(0)
+	})
+	files := make([]File, 0, len(names))
+	for _, name := range names {
+		if file, isValid := parseFileName(name); isValid {
 			files = append(files, file)
 		}
 	}
@@ -38,6 +39,7 @@ func (d *Directory) DeleteFile(file File) error {
 		return err
 	}
 	d.corruptFiles.Delete(file.Name())
+	d.failedFiles.Delete(file.Name())
 	return nil
 }
 
