@@ -73,6 +73,14 @@ func ReadUncached(path string) ([]byte, error) {
 // OpenUncached reads path from the disk, whatever the page cache holds, and leaves the cache as it is.
 // On a filesystem without direct I/O it evicts the file's clean, unmapped pages instead.
 func OpenUncached(path string) (io.ReadCloser, error) {
+	file, err := openDirect(path)
+	if err != nil {
+		return nil, err
+	}
+	return &directReader{file: file, buffer: directBuffers.Get().(*[directBufferSize]byte)}, nil
+}
+
+func openDirect(path string) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
 	if err == nil && mayBeInlineOnF2FS(file) {
 		err = errors.Join(unix.EINVAL, file.Close())
@@ -82,10 +90,7 @@ func OpenUncached(path string) (io.ReadCloser, error) {
 			_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // Advice does not fail on an open regular file.
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return &directReader{file: file, buffer: directBuffers.Get().(*[directBufferSize]byte)}, nil
+	return file, err
 }
 
 // mayBeInlineOnF2FS reports whether f2fs may store the content of file in its inode. Linux 5.10 then returns wrong bytes

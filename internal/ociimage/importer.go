@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -34,6 +35,9 @@ type Importer struct {
 	Meter Meter
 	// RefusesLargeXattrs applies CheckXattrSizes.
 	RefusesLargeXattrs bool
+	// Verifications runs the checks of the layers that are in Cache, which then outlast Import. The caller must wait for
+	// it before it publishes the version.
+	Verifications *errgroup.Group
 }
 
 // Result is an imported version. Its layers must stay readable for ReadFiles.
@@ -124,36 +128,51 @@ func (i Importer) scanLayers(ctx context.Context, layers []*scannedLayer) error 
 		i.Meter = discardProgress
 	}
 	var budget metadataBudget
-	group, ctx := errgroup.WithContext(ctx)
+	group, scanContext := errgroup.WithContext(ctx)
 	group.SetLimit(getConcurrency())
+	verificationSlots := semaphore.NewWeighted(int64(getConcurrency()))
 	// A large layer that started last would leave the other cores idle.
 	for _, layer := range slices.SortedStableFunc(slices.Values(layers), func(left, right *scannedLayer) int { return cmp.Compare(right.getSize(), left.getSize()) }) {
 		group.Go(func() (err error) {
-			layer.listing, err = i.loadListing(ctx, layer, &budget)
-			return err
+			var isCached bool
+			if layer.listing, isCached, err = i.loadListing(scanContext, layer, &budget); err != nil || !isCached {
+				return err
+			}
+			if i.Verifications == nil {
+				return layer.verifyContent(scanContext, i.Meter)
+			}
+			i.Verifications.Go(func() error {
+				if err := verificationSlots.Acquire(ctx, 1); err != nil {
+					return err
+				}
+				defer verificationSlots.Release(1)
+				return layer.verifyContent(ctx, i.Meter)
+			})
+			return nil
 		})
 	}
 	return group.Wait()
 }
 
-func (i Importer) loadListing(ctx context.Context, layer Layer, budget *metadataBudget) (*Listing, error) {
+// loadListing reads the layer only if its listing is not cached.
+func (i Importer) loadListing(ctx context.Context, layer Layer, budget *metadataBudget) (listing *Listing, isCached bool, err error) {
 	key := layer.getKey()
-	if i.Cache == nil || key.IsZero() {
-		return layer.scanEntries(ctx, i.Files, budget, i.Meter)
+	isCacheable := i.Cache != nil && !key.IsZero()
+	if isCacheable {
+		listing = i.Cache.GetListing(ctx, key)
 	}
-	if listing := i.Cache.GetListing(ctx, key); listing != nil {
-		for _, change := range listing.Changes {
-			if err := budget.addEntry(&change.Entry, len(change.Entry.Path)); err != nil {
-				return nil, err
-			}
+	if listing == nil {
+		if listing, err = layer.scanEntries(ctx, i.Files, budget, i.Meter); err == nil && isCacheable {
+			i.Cache.PutListing(ctx, key, listing)
 		}
-		return listing, layer.verifyContent(ctx, i.Meter)
+		return listing, false, err
 	}
-	listing, err := layer.scanEntries(ctx, i.Files, budget, i.Meter)
-	if err == nil {
-		i.Cache.PutListing(ctx, key, listing)
+	for _, change := range listing.Changes {
+		if err := budget.addEntry(&change.Entry, len(change.Entry.Path)); err != nil {
+			return nil, true, err
+		}
 	}
-	return listing, err
+	return listing, true, nil
 }
 
 // ReadFiles calls visit once for each distinct digest, concurrently. It reads

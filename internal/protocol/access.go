@@ -86,6 +86,9 @@ func (r DeleteRequest) ListRepositories() []string { return []string{r.Reference
 func (r CommitRequest) ListRepositories() []string { return []string{r.Target.Repository} }
 
 // ListRepositories implements RepositoryRequest.
+func (r PrepareRequest) ListRepositories() []string { return []string{r.Target.Repository} }
+
+// ListRepositories implements RepositoryRequest.
 func (r PlanRequest) ListRepositories() []string { return []string{r.Repository} }
 
 // ListRepositories implements RepositoryRequest.

@@ -20,6 +20,9 @@ var (
 	// UploadObjects takes a zstd-compressed object stream. Once it succeeds, the objects are durable, but
 	// garbage collection may remove them until a version references them.
 	UploadObjects = NewRoute[Stream, Empty]("push/upload", ScopePush)
+	// PrepareCommit has the holders of a similar version read it, so that the commit need not. It is optional and changes
+	// no metadata. It returns when they have finished.
+	PrepareCommit = NewRoute[PrepareRequest, Empty]("push/prepare", ScopePush)
 	// CommitVersion atomically adds a version to a repository and moves a tag to it.
 	CommitVersion = NewRoute[CommitRequest, CommitResponse]("push/commit", ScopePush).WithRequestLimit(1 << 20)
 )
@@ -36,6 +39,12 @@ type MissingRequest struct {
 	Target Reference `cbor:"2,keyasint,omitzero"`
 	// Sizes has the sizes of large files, by index in Digests. The registry searches more versions of a limited token for them.
 	Sizes map[int]int64 `cbor:"21,keyasint,omitempty"`
+}
+
+// PrepareRequest announces a CommitRequest with the same fields.
+type PrepareRequest struct {
+	RequestID string    `cbor:"1,keyasint"`
+	Target    Reference `cbor:"2,keyasint"`
 }
 
 // CommitRequest completes a push.

@@ -1,4 +1,4 @@
-// Package push uploads images to a Wisp registry. See docs/push.md.
+// Package push uploads images to a Wisp registry. See docs/reference/images.md.
 package push
 
 import (
@@ -48,82 +48,86 @@ func PublishImages(ctx context.Context, registry *client.Client, images []ociima
 	if options.BeginPhase == nil {
 		options.BeginPhase = func(string, int64) ociimage.Meter { return func(int64) {} }
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	// A wrong token or an unreachable registry must not wait for the scan, nor a short scan for a distant registry.
-	scanContext, cancelScan := context.WithCancel(ctx)
-	defer cancelScan()
 	checkErrors := make(chan error, 1)
 	go func() {
-		_, err := client.Call(scanContext, registry, protocol.FindMissing, protocol.MissingRequest{})
+		_, err := client.Call(ctx, registry, protocol.FindMissing, protocol.MissingRequest{})
 		if checkErrors <- err; err != nil {
-			cancelScan()
+			cancel()
 		}
 	}()
-	session := &session{registry: registry, options: options}
-	importer := ociimage.Importer{Cache: options.Cache, Meter: options.BeginPhase("scan", ociimage.MeasureLayers(images))}
-	importer.RefusesLargeXattrs = !options.AllowsLargeXattrs // The registry would refuse them only after the upload, and release 3 not at all.
-	var err error
-	if session.imported, err = importer.Import(scanContext, images, &session.pages); err != nil {
-		return Result{}, cmp.Or(<-checkErrors, err)
+	session := &session{registry: registry, options: options, target: target, preparation: startPreparation(ctx, registry, target)}
+	result, err := session.publishImages(ctx, images)
+	if err != nil {
+		err = cmp.Or(<-checkErrors, err)
 	}
-	if !target.IsTag() && target.Digest != session.imported.Version {
-		return Result{}, fmt.Errorf("expected version digest %s, actual digest %s", target.Digest, session.imported.Version)
-	}
-	return session.uploadAndCommit(ctx, protocol.CommitRequest{
-		RequestID: protocol.GenerateRequestID(), Target: target, Version: session.imported.Version, Layers: images[0].ListLayerSizes(),
-		IsForced: options.IsForced, AllowsLargeXattrs: options.AllowsLargeXattrs,
-	})
+	cancel()
+	_ = session.verifications.Wait() // They read the source, which the caller closes.
+	return result, err
 }
 
 type session struct {
-	registry      *client.Client
-	options       Options
+	registry    *client.Client
+	options     Options
+	target      protocol.Reference
+	preparation *preparation
+	// verifications checks the layers whose listings are cached.
+	verifications errgroup.Group
 	imported      *ociimage.Result
 	pages         pageStore
 	uploadedBytes atomic.Int64
 }
 
-func (s *session) uploadAndCommit(ctx context.Context, request protocol.CommitRequest) (Result, error) {
-	var response protocol.CommitResponse
-	for range maxCommitAttempts {
-		missing, err := s.findMissing(ctx, request.Target)
+// publishImages overlaps three activities: the scan and upload, the verification of cached layers, and the preparation.
+func (s *session) publishImages(ctx context.Context, images []ociimage.Image) (result Result, err error) {
+	importer := ociimage.Importer{Cache: s.options.Cache, Meter: s.options.BeginPhase("scan", ociimage.MeasureLayers(images)), Verifications: &s.verifications}
+	importer.RefusesLargeXattrs = !s.options.AllowsLargeXattrs // The registry would refuse them only after the upload, and release 3 not at all.
+	if s.imported, err = importer.Import(ctx, images, &s.pages); err != nil {
+		return result, err
+	}
+	if !s.target.IsTag() && s.target.Digest != s.imported.Version {
+		return result, fmt.Errorf("expected version digest %s, actual digest %s", s.target.Digest, s.imported.Version)
+	}
+
+	missing, err := s.findMissingByPage(ctx)
+	if err != nil {
+		return result, fmt.Errorf("find missing objects: %w", err)
+	}
+	if err := s.uploadObjects(ctx, missing); err != nil {
+		return result, err
+	}
+	if err := s.verifications.Wait(); err != nil {
+		return result, err
+	}
+	return s.commitVersion(ctx, protocol.CommitRequest{
+		RequestID: s.preparation.selectRequestID(), Target: s.target, Version: s.imported.Version, Layers: images[0].ListLayerSizes(),
+		IsForced: s.options.IsForced, AllowsLargeXattrs: s.options.AllowsLargeXattrs,
+	})
+}
+
+// commitVersion uploads what the commit finds missing: the rest of an interrupted push, or what was collected or damaged.
+func (s *session) commitVersion(ctx context.Context, request protocol.CommitRequest) (Result, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		response, err := client.Call(ctx, s.registry, protocol.CommitVersion, request)
+		switch {
+		case err != nil:
+			return Result{}, fmt.Errorf("commit version %s: %w", request.Version, err)
+		case len(response.Missing) == 0:
+			return Result{request.Version, response.Sequence, s.uploadedBytes.Load()}, nil
+		case attemptCount == maxCommitAttempts:
+			return Result{}, fmt.Errorf("commit version %s: object %s is still missing after %d attempts", request.Version, response.Missing[0], maxCommitAttempts)
+		}
+
+		missing, err := s.findMissing(ctx, slices.Concat(s.imported.Files, s.pages.infos))
 		if err != nil {
 			return Result{}, fmt.Errorf("find missing objects: %w", err)
 		}
 		if err := s.uploadObjects(ctx, append(missing, response.Missing...)); err != nil {
 			return Result{}, err
 		}
-		if response, err = client.Call(ctx, s.registry, protocol.CommitVersion, request); err != nil {
-			return Result{}, fmt.Errorf("commit version %s: %w", request.Version, err)
-		}
-		if len(response.Missing) == 0 {
-			return Result{request.Version, response.Sequence, s.uploadedBytes.Load()}, nil
-		}
 	}
-	return Result{}, fmt.Errorf("commit version %s: object %s is still missing after %d attempts", request.Version, response.Missing[0], maxCommitAttempts)
-}
-
-func (s *session) findMissing(ctx context.Context, target protocol.Reference) ([]object.Digest, error) {
-	const minStatedSize = 128 << 10 // A smaller file hardly extends the registry's search.
-	digests := object.ListDigests(slices.Concat(s.imported.Files, s.pages.infos))
-	chunks := slices.Collect(slices.Chunk(digests, protocol.MaxDigestCount))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(requestConcurrency)
-	for index, chunk := range chunks {
-		request := protocol.MissingRequest{Digests: chunk, Target: target, Sizes: map[int]int64{}}
-		files := s.imported.Files[min(index*protocol.MaxDigestCount, len(s.imported.Files)):]
-		for offset, file := range files[:min(len(files), len(chunk))] {
-			if file.Size >= minStatedSize && len(request.Sizes) < protocol.MaxStatedSizeCount {
-				request.Sizes[offset] = file.Size
-			}
-		}
-		group.Go(func() error {
-			response, err := client.Call(ctx, s.registry, protocol.FindMissing, request)
-			chunks[index] = response.Digests
-			return err
-		})
-	}
-	err := group.Wait()
-	return slices.Concat(chunks...), err
 }
 
 // uploadObjects uploads each distinct file and page among digests once.
@@ -137,6 +141,9 @@ func (s *session) uploadObjects(ctx context.Context, digests []object.Digest) er
 	}
 	files, fileSize := takePendingObjects(s.imported.Files, isPending)
 	pages, pageSize := takePendingObjects(s.pages.infos, isPending)
+	if 2*fileSize > measureObjects(s.imported.Files) {
+		s.preparation.cancel() // The registry is reading an unrelated version.
+	}
 	uploader := newUploader(ctx, s.registry, fileSize+pageSize, s.options.BeginPhase("upload", fileSize+pageSize), &s.uploadedBytes)
 	return uploader.runProducer(func(ctx context.Context) error {
 		for _, digest := range pages {
@@ -161,6 +168,13 @@ func takePendingObjects(candidates []object.Info, isPending map[object.Digest]bo
 		}
 	}
 	return digests, size
+}
+
+func measureObjects(infos []object.Info) (size int64) {
+	for _, info := range infos {
+		size += info.Size
+	}
+	return size
 }
 
 // pageStore is a MemoryStore that lists its objects.

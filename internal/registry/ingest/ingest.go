@@ -23,8 +23,9 @@ import (
 
 // These limits bound a node's memory: an upload buffers packs, and a commit holds a whole manifest.
 const (
-	maxConcurrentUploads     = 32
-	maxConcurrentValidations = 4
+	maxConcurrentUploads      = 32
+	maxConcurrentValidations  = 4
+	maxConcurrentPreparations = 4
 )
 
 // Service is safe for concurrent use.
@@ -34,21 +35,23 @@ type Service struct {
 	// Visibility is required for callers with repository patterns.
 	Visibility *visibility.Index
 
-	metadata    *metadata.Store
-	packs       *packstore.Store
-	uploads     *semaphore.Weighted
-	validations *semaphore.Weighted
-	pending     pendingUploads
+	metadata     *metadata.Store
+	packs        *packstore.Store
+	uploads      *semaphore.Weighted
+	validations  *semaphore.Weighted
+	preparations *semaphore.Weighted
+	pending      pendingUploads
 }
 
 // New returns the Service of one node.
 func New(metadataStore *metadata.Store, packs *packstore.Store) *Service {
 	return &Service{
-		metadata:    metadataStore,
-		packs:       packs,
-		uploads:     semaphore.NewWeighted(maxConcurrentUploads),
-		validations: semaphore.NewWeighted(maxConcurrentValidations),
-		pending:     pendingUploads{pushes: map[context.Context]*pendingPush{}},
+		metadata:     metadataStore,
+		packs:        packs,
+		uploads:      semaphore.NewWeighted(maxConcurrentUploads),
+		validations:  semaphore.NewWeighted(maxConcurrentValidations),
+		preparations: semaphore.NewWeighted(maxConcurrentPreparations),
+		pending:      pendingUploads{pushes: map[context.Context]*pendingPush{}},
 	}
 }
 
@@ -56,6 +59,7 @@ func New(metadataStore *metadata.Store, packs *packstore.Store) *Service {
 func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.FindMissing, s.FindMissing)
 	access.Register(router, protocol.BuildRelease, s.BuildRelease)
+	access.Register(router, protocol.PrepareCommit, s.PrepareCommit)
 	access.Register(router, protocol.CommitVersion, s.CommitVersion)
 	router.Handle(protocol.UploadObjects.Pattern(), protocol.UploadObjects.Scope,
 		protocol.NewRawHandler(func(ctx context.Context, input io.Reader, output *protocol.ResponseStream) error {

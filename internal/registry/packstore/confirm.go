@@ -3,6 +3,8 @@ package packstore
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
@@ -23,7 +25,7 @@ type Confirmation struct {
 	Missing []object.Digest
 	// Sizes has the size of each requested object, in request order, or -1 if it is missing.
 	Sizes   []int64
-	packIDs map[uuid.UUID]struct{}
+	packIDs []uuid.UUID
 }
 
 // FindMissing returns, in order, the digests that are not completely in live packs that a reachable node holds.
@@ -37,8 +39,8 @@ func (s *Store) FindMissing(ctx context.Context, digests []object.Digest) ([]obj
 	})
 }
 
-// Confirm checks that each object is in live packs that 2 nodes in different failure domains (1 in a one-node cluster) hold now, fsynced, and read
-// intact from their disks. It copies a pack that only one reachable domain holds, and fails if no second domain accepts the copy. The
+// Confirm checks that each object is in live packs that 2 nodes in different failure domains (1 in a one-node cluster) hold now, fsynced, and that
+// they read it and the pack's table intact from their disks. It copies a pack that only one reachable domain holds, and fails if no second domain accepts the copy. The
 // objects are kept if a reference to them is committed at the returned generation. It does not follow references.
 func (s *Store) Confirm(ctx context.Context, digests []object.Digest) (Confirmation, error) {
 	return s.confirmObjects(ctx, digests, confirmationMethod{locate: s.findLocationsWithChunks, readsContent: true})
@@ -78,7 +80,7 @@ func (s *Store) renewConfirmation(ctx context.Context, previous Confirmation) (c
 	if err := s.catalog.Sync(ctx); err != nil {
 		return current, err
 	}
-	for packID := range previous.packIDs {
+	for _, packID := range previous.packIDs {
 		if s.catalog.GetPack(packID).Value.State != catalog.Live {
 			return current, metadata.ErrGenerationChanged
 		}
@@ -100,25 +102,25 @@ func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest, method
 	if err != nil {
 		return Confirmation{}, err
 	}
-	// Each iteration verifies further packs, or leaves every selected one with a quorum or with no holder, so the loop ends.
-	isVerified := map[uuid.UUID]bool{}
+	// Each iteration verifies further chunks, or leaves every selected pack with a quorum or with no holder, so the loop ends.
+	verified := verifiedContent{}
 	for err == nil {
 		selected := found.selectCopies(digests)
 		var unverified, belowQuorum []uuid.UUID
-		for packID := range selected.packIDs {
-			if method.readsContent && !isVerified[packID] {
-				unverified, isVerified[packID] = append(unverified, packID), true
+		for packID, entries := range selected.entries {
+			if method.readsContent && verified.addEntries(found.records[packID], entries) {
+				unverified = append(unverified, packID)
 			} else if s.cluster.getLayout().countDomains(found.holders[packID]) < quorum {
 				belowQuorum = append(belowQuorum, packID)
 			}
 		}
 		switch {
 		case len(unverified) > 0:
-			err = s.verifyPacks(ctx, found, unverified, quorum)
+			err = s.verifyPacks(ctx, found, unverified, verified, quorum)
 		case len(belowQuorum) > 0:
 			err = s.copyPacks(ctx, found, belowQuorum, quorum)
 		default:
-			return Confirmation{Generation: generation, Missing: selected.missing, Sizes: selected.sizes, packIDs: selected.packIDs}, nil
+			return Confirmation{Generation: generation, Missing: selected.missing, Sizes: selected.sizes, packIDs: slices.Collect(maps.Keys(selected.entries))}, nil
 		}
 	}
 	return Confirmation{}, err

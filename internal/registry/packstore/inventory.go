@@ -21,9 +21,14 @@ type inventory struct {
 
 // selection is a choice of one copy for each requested object that is complete.
 type selection struct {
-	packIDs map[uuid.UUID]struct{}
+	// entries has the chosen copies, by pack. They may repeat.
+	entries map[uuid.UUID][]*index.Location
 	missing []object.Digest
 	sizes   []int64
+}
+
+func (s *selection) addEntry(location *index.Location) {
+	s.entries[location.PackID] = append(s.entries[location.PackID], location)
 }
 
 // locator returns the locations that an inventory of digests needs.
@@ -83,7 +88,7 @@ func (s *Store) findLocationsWithChunks(digests []object.Digest) ([]index.Locati
 // selectCopies chooses the copy with most holders of each of digests and of each of their chunks.
 func (v *inventory) selectCopies(digests []object.Digest) selection {
 	best := v.findBestCopies()
-	selected := selection{packIDs: map[uuid.UUID]struct{}{}, sizes: make([]int64, 0, len(digests))}
+	selected := selection{entries: map[uuid.UUID][]*index.Location{}, sizes: make([]int64, 0, len(digests))}
 	chunkLists := map[*index.Location]struct{}{}
 	for _, digest := range digests {
 		location := best[digest]
@@ -92,14 +97,14 @@ func (v *inventory) selectCopies(digests []object.Digest) selection {
 			continue
 		}
 		selected.sizes = append(selected.sizes, location.Size)
-		selected.packIDs[location.PackID] = struct{}{}
+		selected.addEntry(location)
 		if location.Chunks != nil {
 			chunkLists[location] = struct{}{}
 		}
 	}
 	for location := range chunkLists {
 		for _, chunk := range location.Chunks {
-			selected.packIDs[best[chunk].PackID] = struct{}{}
+			selected.addEntry(best[chunk])
 		}
 	}
 	return selected

@@ -1,7 +1,9 @@
 package packstore
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/google/uuid"
@@ -9,23 +11,61 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/index"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
-// verifyPacks replaces the holders of packIDs in found with the nodes that read them intact from their disks. It stops
+const (
+	// maxPendingChecks exceeds replica.MaxConcurrentContentChecks, so that a disk is not idle for a round trip after each pack.
+	maxPendingChecks = 4 * replica.MaxConcurrentContentChecks
+	// A pack is read whole, which needs only its checksum, if minWholeCheckPercent of its bytes are needed.
+	minWholeCheckPercent = 92
+	// maxSelectedChunkCount keeps the request for a check within the limits of a message.
+	maxSelectedChunkCount = 100_000
+)
+
+// verifiedContent has, by pack, what the holders in an inventory have read or are about to read.
+type verifiedContent map[uuid.UUID]replica.Selection
+
+// addEntries extends the selection of a pack to entries, and reports whether it has grown.
+func (v verifiedContent) addEntries(record catalog.Record, entries []*index.Location) (hasGrown bool) {
+	entries = slices.Clone(entries)
+	slices.SortFunc(entries, func(left, right *index.Location) int { return cmp.Compare(left.Offset, right.Offset) })
+	needed, neededSize := replica.Selection{IsPartial: true}, record.Value.Summary.TableSize()
+	for _, entry := range slices.Compact(entries) {
+		if entry.StoredSize > 0 {
+			needed.ChunkOffsets, neededSize = append(needed.ChunkOffsets, entry.Offset), neededSize+entry.StoredSize
+		}
+	}
+
+	if previous, isKnown := v[record.Value.ID]; isKnown {
+		if _, hasRemainder := needed.Subtract(previous); !hasRemainder {
+			return false
+		}
+		needed = needed.Add(previous)
+	}
+	if 100*neededSize >= minWholeCheckPercent*record.Value.Summary.Size || len(needed.ChunkOffsets) > maxSelectedChunkCount {
+		needed = replica.Selection{}
+	}
+	v[record.Value.ID] = needed
+	return true
+}
+
+// verifyPacks replaces the holders of packIDs in found with the nodes that read their selections intact from their disks. It stops
 // waiting once every pack has such nodes in quorum failure domains. It fails if a pack has none, and a former holder did not answer.
-func (s *Store) verifyPacks(ctx context.Context, found *inventory, packIDs []uuid.UUID, quorum int) error {
+func (s *Store) verifyPacks(ctx context.Context, found *inventory, packIDs []uuid.UUID, selections verifiedContent, quorum int) error {
 	records, recordsByID := []catalog.Record{}, map[uuid.UUID]catalog.Record{}
 	for _, packID := range packIDs {
 		records, recordsByID[packID] = append(records, found.records[packID]), found.records[packID]
 	}
+	selectionsByID := maps.Clone(selections) // The checks of a slow node outlive the call.
 	verified, err := s.queryReplicas(ctx, records, quorum, func(node replica.Node, ctx context.Context, files []replica.File) ([]bool, error) {
 		isIntact := make([]bool, len(files))
 		checks, ctx := errgroup.WithContext(ctx)
-		checks.SetLimit(replica.MaxConcurrentContentChecks)
+		checks.SetLimit(maxPendingChecks)
 		for index, file := range files {
 			checks.Go(func() (err error) {
-				isIntact[index], err = s.checkContent(ctx, node, recordsByID[file.PackID], file)
+				isIntact[index], err = s.checkContent(ctx, node, recordsByID[file.PackID], file, selectionsByID[file.PackID])
 				return err
 			})
 		}
@@ -42,11 +82,11 @@ func (s *Store) verifyPacks(ctx context.Context, found *inventory, packIDs []uui
 }
 
 // checkContent also makes node log and repair a file that is not intact.
-func (s *Store) checkContent(ctx context.Context, node replica.Node, record catalog.Record, file replica.File) (bool, error) {
+func (s *Store) checkContent(ctx context.Context, node replica.Node, record catalog.Record, file replica.File, selected replica.Selection) (bool, error) {
 	if err := ctx.Err(); err != nil {
 		return false, err
 	}
-	isIntact, err := node.CheckContent(ctx, file, record.Value.Summary)
+	isIntact, err := node.CheckContent(ctx, file, record.Value.Summary, selected)
 	if err == nil && !isIntact {
 		index := slices.IndexFunc(record.Value.Replicas, func(listed catalog.Replica) bool { return listed.ID == file.ReplicaID })
 		s.requestVerification(record, record.Value.Replicas[index])

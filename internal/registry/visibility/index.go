@@ -107,6 +107,20 @@ func (x *Index) SortByDistance(target object.Digest, roots []object.Digest) []ob
 	return slices.Concat(earlier, later, unknown)
 }
 
+// FindLatestVersion returns the version of repository that was pushed last, or zero. It may miss the latest pushes.
+func (x *Index) FindLatestVersion(repository string) object.Digest {
+	if x == nil {
+		return object.Digest{}
+	}
+	var latest version
+	for _, record := range x.versions.List() {
+		if record.Value.Repository == repository && record.Value.CompareCreation(latest.Version) >= 0 {
+			latest = record.Value
+		}
+	}
+	return latest.digest
+}
+
 // FindHiddenManifests returns, in order, those of roots that no repository of the caller of ctx has had. It returns
 // none for a caller without repository patterns, and does no I/O if the result is empty.
 func (x *Index) FindHiddenManifests(ctx context.Context, roots ...object.Digest) ([]object.Digest, error) {

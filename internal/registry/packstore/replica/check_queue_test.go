@@ -29,7 +29,7 @@ func TestContentChecksOfBusyDiskAreQueuedAndAreNoHang(t *testing.T) {
 		defer pipe.Close()
 		pipes = append(pipes, pipe)
 		checks.Go(func() {
-			_, err := directory.CheckContent(t.Context(), file, pack.Summary{Size: 1 << 20})
+			_, err := directory.CheckContent(t.Context(), file, pack.Summary{Size: 1 << 20}, Selection{})
 			assert.NoError(t, err)
 		})
 	}

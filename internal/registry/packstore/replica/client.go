@@ -96,8 +96,9 @@ func (c *Client) CheckFiles(ctx context.Context, files []File) (isPresent []bool
 }
 
 // CheckContent implements Node.
-func (c *Client) CheckContent(ctx context.Context, file File, summary pack.Summary) (bool, error) {
-	return Call(ctx, c, contentCheckTimeout, contentCheckRoute, contentCheckRequest{File: file, Summary: summary, RequestDigest: getRequestDigest(ctx)})
+func (c *Client) CheckContent(ctx context.Context, file File, summary pack.Summary, selected Selection) (bool, error) {
+	request := contentCheckRequest{File: file, Summary: summary, RequestDigest: getRequestDigest(ctx), Selection: selected}
+	return Call(ctx, c, contentCheckTimeout, contentCheckRoute, request)
 }
 
 func (c *Client) sendPing(ctx context.Context) error { return c.postBody(ctx, pingRoute.Path, nil) }

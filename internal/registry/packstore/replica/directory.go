@@ -19,6 +19,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
@@ -68,8 +69,8 @@ type Node interface {
 	// CheckFiles reports for each file whether it is present now, fsynced, of the stated size and not known
 	// to be corrupt.
 	CheckFiles(ctx context.Context, files []File) ([]bool, error)
-	// CheckContent reports whether file passes CheckFiles, and the disk returns the content of summary now.
-	CheckContent(ctx context.Context, file File, summary pack.Summary) (bool, error)
+	// CheckContent reports whether file passes CheckFiles, and the disk returns the selected content of summary now.
+	CheckContent(ctx context.Context, file File, summary pack.Summary, selected Selection) (bool, error)
 }
 
 // Directory is the Node on the local disk.
@@ -87,14 +88,16 @@ type Directory struct {
 	health       writeHealth
 	hangs        hangDetector
 	checks       *checkQueue
-	passedChecks *lru.Cache[requestCheck, struct{}]
+	progress     progressTable
+	// chunkChecksums has the CRC-32C of the stored form of chunks that have matched their digests.
+	chunkChecksums *lru.Cache[object.Digest, uint32]
 }
 
 // OpenDirectory prepares path, which no other process may be using, and discards interrupted writes. An error becomes
 // its WriteFailure, because the replicas may still be readable.
 func OpenDirectory(path string) *Directory {
 	d := &Directory{replicaDirectory: filepath.Join(path, "replicas"), temporaryDirectory: filepath.Join(path, "temporary"), checks: newCheckQueue()}
-	d.passedChecks, _ = lru.New[requestCheck, struct{}](maxPassedCheckCount) // It fails only for a size below 1.
+	d.chunkChecksums, _ = lru.New[object.Digest, uint32](maxChunkChecksumCount) // It fails only for a size below 1.
 	d.hangs.addOverdue(0)
 	_ = os.RemoveAll(d.temporaryDirectory) // A file that remains costs only its space.
 	// The previous process may have stopped between a rename and its sync.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -79,29 +78,6 @@ func (d *Directory) VerifyFile(file File, summary pack.Summary) (damage, err err
 	}
 	_ = d.modifyDisk(func() error { return os.Chtimes(d.getPath(file), time.Time{}, verificationTime) }) // A failure changes only the time of the next check.
 	return err, nil
-}
-
-// CheckContent implements Node.
-func (d *Directory) CheckContent(ctx context.Context, file File, summary pack.Summary) (bool, error) {
-	isPresent, err := d.CheckFiles(ctx, []File{file})
-	if err != nil || !isPresent[0] {
-		return false, err
-	}
-	check := requestCheck{getRequestDigest(ctx), file}
-	if d.passedChecks.Contains(check) {
-		return true, nil
-	}
-	isIntact, err := d.checks.runCheck(ctx, file, func() (bool, error) {
-		err := errors.Join(d.VerifyFile(file, summary))
-		if errors.Is(err, ErrDiskHung) {
-			return false, err
-		}
-		return err == nil, nil
-	})
-	if isIntact && !check.requestDigest.IsZero() {
-		d.passedChecks.Add(check, struct{}{})
-	}
-	return isIntact, err
 }
 
 // IsDiskError reports whether err comes from a bad sector, or from filesystem metadata that fails its checks.

@@ -31,6 +31,8 @@ type contentCheckRequest struct {
 	Summary pack.Summary `cbor:"2,keyasint"`
 	// RequestDigest is that of the argument of WithRequestID.
 	RequestDigest object.Digest `cbor:"3,keyasint,omitzero"`
+	// A node of release 3 ignores Selection, and reads the whole file.
+	Selection Selection `cbor:"4,keyasint,omitzero"`
 }
 
 type checkRequest struct {
@@ -48,7 +50,7 @@ func (d *Directory) RegisterRoutes(router *access.Router) {
 	router.Handle(readRoute.Pattern(), readRoute.Scope, readRoute.NewStreamHandler(d.handleRead))
 	access.Register(router, checkRoute, d.handleCheck)
 	access.Register(router, contentCheckRoute, func(ctx context.Context, request contentCheckRequest) (bool, error) {
-		return d.CheckContent(withRequestDigest(ctx, request.RequestDigest), request.File, request.Summary)
+		return d.CheckContent(withRequestDigest(ctx, request.RequestDigest), request.File, request.Summary, request.Selection)
 	})
 	access.Register(router, spaceRoute, func(ctx context.Context, _ protocol.Empty) (bool, error) { return d.HasSpace(ctx) })
 }

@@ -1,0 +1,40 @@
+package push
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// maxPreparationAge is how long after its end the reads of a preparation count for the commit.
+const maxPreparationAge = time.Minute
+
+// preparation is a call of protocol.PrepareCommit that runs beside the scan and the upload.
+type preparation struct {
+	requestID string
+	cancel    context.CancelFunc
+	// endTime is nil while the call runs.
+	endTime atomic.Pointer[time.Time]
+}
+
+func startPreparation(ctx context.Context, registry *client.Client, target protocol.Reference) *preparation {
+	p := &preparation{requestID: protocol.GenerateRequestID()}
+	ctx, p.cancel = context.WithCancel(ctx)
+	go func() {
+		// After a failure, as with a node of release 3, the commit reads everything itself.
+		_, _ = client.Call(ctx, registry, protocol.PrepareCommit, protocol.PrepareRequest{RequestID: p.requestID, Target: target})
+		p.endTime.Store(new(time.Now()))
+	}()
+	return p
+}
+
+// selectRequestID returns the ID for all attempts of the commit. A new one makes the registry read every replica again.
+func (p *preparation) selectRequestID() string {
+	if endTime := p.endTime.Load(); endTime != nil && time.Since(*endTime) > maxPreparationAge {
+		return protocol.GenerateRequestID()
+	}
+	return p.requestID
+}
