@@ -53,6 +53,8 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 		return record, err
 	}
 
+	go s.announceUpload(ctx, request.Target, version)
+
 	commit := metadata.VersionCommit{RequestID: request.RequestID, Repository: request.Target.Repository, Tag: request.Target.Tag, Content: version.content, Layers: request.Layers}
 	commit.Guards = s.PlatformGuard.SelectGuards(request.IsForced)
 	confirm := s.confirmObjects

@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -34,6 +35,9 @@ type Service struct {
 	PlatformGuard *PlatformGuard
 	// Visibility is required for callers with repository patterns.
 	Visibility *visibility.Index
+	// ObserveUpload is optional, and must not block. It receives a version whose objects are all stored, before the
+	// commit that may move tag to it.
+	ObserveUpload func(tag protocol.Reference, version *manifest.Version)
 
 	metadata     *metadata.Store
 	packs        *packstore.Store
@@ -107,7 +111,8 @@ func selectMembers(digests []object.Digest, isMember map[object.Digest]bool) []o
 // newWriter returns a Writer for content that the caller of ctx has supplied or may read.
 func (s *Service) newWriter(ctx context.Context) *packstore.Writer {
 	writer := s.packs.NewWriter()
-	writer.Uploader = access.GetPrincipal(ctx).TokenID
+	caller := access.GetPrincipal(ctx)
+	writer.Uploader, writer.SkipsStoredChunks = caller.TokenID, !caller.IsLimited()
 	return writer
 }
 

@@ -33,3 +33,16 @@ func (s *Service) findPredecessor(ctx context.Context, target protocol.Reference
 	}
 	return s.Visibility.FindLatestVersion(target.Repository)
 }
+
+// announceUpload calls ObserveUpload if nothing of version is missing. Encoders would cache a worse result without a file.
+func (s *Service) announceUpload(ctx context.Context, target protocol.Reference, version *validVersion) {
+	if s.ObserveUpload == nil || !target.IsTag() {
+		return
+	}
+	if missing, err := s.packs.FindMissing(ctx, version.digests); err != nil || len(missing) > 0 {
+		return
+	}
+	if decoded, err := manifest.DecodeVersion(version.content); err == nil {
+		s.ObserveUpload(target, decoded)
+	}
+}

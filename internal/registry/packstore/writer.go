@@ -37,6 +37,9 @@ type Writer struct {
 	// Uploader and IsUpdate are as in catalog.Pack. Set them before the first call.
 	Uploader string
 	IsUpdate bool
+	// SkipsStoredChunks omits the chunks of large objects that live packs have. The Writer does not protect those from
+	// collection, and its speed shows what the cluster stores.
+	SkipsStoredChunks bool
 
 	store *Store
 	// lifetime ends, with the reason as its cause, on Close and when an upload fails.
@@ -72,7 +75,7 @@ func (w *Writer) PutObject(ctx context.Context, content io.Reader) (object.Info,
 		return w.putLargeObject(ctx, buffer, content)
 	}
 	info := object.ComputeInfo(buffer.Bytes())
-	return info, w.startChunk(ctx, buffer, func([]byte) object.Info { return info })
+	return info, w.startChunk(ctx, buffer, func([]byte) (object.Info, bool) { return info, false })
 }
 
 // putLargeObject stores an object that consists of the full chunk in buffer and then remainder.
@@ -86,10 +89,10 @@ func (w *Writer) putLargeObject(ctx context.Context, buffer *bytes.Buffer, remai
 		}
 		pending := make(chan object.Digest, 1)
 		pendingDigests = append(pendingDigests, pending)
-		err := w.startChunk(ctx, buffer, func(content []byte) object.Info {
+		err := w.startChunk(ctx, buffer, func(content []byte) (object.Info, bool) {
 			info := object.ComputeInfo(content)
 			pending <- info.Digest
-			return info
+			return info, w.SkipsStoredChunks && w.isStored(info.Digest)
 		})
 		if err != nil {
 			return object.Info{}, err
@@ -108,6 +111,15 @@ func (w *Writer) putLargeObject(ctx context.Context, buffer *bytes.Buffer, remai
 	return info, nil
 }
 
+// isStored asks other nodes only for a chunk that the local index lists. It is false after any failure.
+func (w *Writer) isStored(chunk object.Digest) bool {
+	if locations, err := w.store.findLocations(chunk); err != nil || len(locations) == 0 {
+		return false
+	}
+	missing, err := w.store.FindMissing(w.lifetime, []object.Digest{chunk})
+	return err == nil && len(missing) == 0
+}
+
 func (w *Writer) addChunkList(info object.Info, pendingDigests []chan object.Digest) {
 	chunks := make([]object.Digest, len(pendingDigests))
 	for index, pending := range pendingDigests {
@@ -124,8 +136,8 @@ func readChunk(content io.Reader) (*bytes.Buffer, error) {
 	return buffer, err
 }
 
-// startChunk takes ownership of buffer and, in the background, adds it to the pack under the result of getInfo.
-func (w *Writer) startChunk(ctx context.Context, buffer *bytes.Buffer, getInfo func([]byte) object.Info) error {
+// startChunk takes ownership of buffer and, in the background, adds it to the pack under the result of identify.
+func (w *Writer) startChunk(ctx context.Context, buffer *bytes.Buffer, identify func([]byte) (info object.Info, isSkipped bool)) error {
 	if err := context.Cause(w.lifetime); err != nil {
 		return err
 	}
@@ -134,7 +146,12 @@ func (w *Writer) startChunk(ctx context.Context, buffer *bytes.Buffer, getInfo f
 	}
 	go func() {
 		defer w.chunkSlots.Release(1)
-		info, stored := getInfo(buffer.Bytes()), pack.EncodeChunk(buffer.Bytes())
+		info, isSkipped := identify(buffer.Bytes())
+		if isSkipped {
+			chunkBuffers.Put(buffer)
+			return
+		}
+		stored := pack.EncodeChunk(buffer.Bytes())
 		chunkBuffers.Put(buffer)
 		w.updatePack(func(builder *pack.Builder) { builder.AddChunk(info, stored) })
 	}()

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -48,6 +47,8 @@ type job struct {
 	// IsQuick selects the quick encoding of a deferred bundle, and IsDeferred marks its best one as background work.
 	IsQuick    bool `cbor:"7,keyasint,omitempty"`
 	IsDeferred bool `cbor:"8,keyasint,omitempty"`
+	// IsRare marks a precomputed job for few sites. It preempts nothing, and its result shares a pack with others.
+	IsRare bool `cbor:"9,keyasint,omitempty"`
 	// isChoice marks a bundle with choiceFirstReady. Any node decides that itself.
 	isChoice bool
 	// isLastResort means that no node could compute the job as specified.
@@ -290,16 +291,19 @@ func (s *Service) storeObjects(ctx context.Context, job job, contents [][]byte, 
 	writer := s.config.Packs.NewWriter()
 	writer.IsUpdate = !job.IsDeferred // No site waits for a deferred encoding.
 	defer writer.Close()
+	var err error
+	if job.IsRare && !s.workers.hasDemand(job.Key) && !s.planners.hasDemand(job.Key) {
+		err = s.sharedPacks.writeObjects(ctx, contents)
+	} else {
+		err = writeObjects(ctx, writer, contents)
+	}
+	if err != nil {
+		return metadata.Generation{}, err
+	}
+
 	digests := make([]object.Digest, len(contents))
 	for index, content := range contents {
-		info, err := writer.PutObject(ctx, bytes.NewReader(content))
-		if err != nil {
-			return metadata.Generation{}, err
-		}
-		digests[index] = info.Digest
-	}
-	if err := writer.Commit(ctx); err != nil {
-		return metadata.Generation{}, err
+		digests[index] = object.ComputeDigest(content)
 	}
 	confirmation, err := s.config.Packs.ConfirmCached(ctx, append(digests, bases...))
 	if err == nil && len(confirmation.Missing) > 0 {

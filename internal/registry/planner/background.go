@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
@@ -85,16 +86,21 @@ func (s *Service) encodeDeferredBundles(ctx context.Context, stored *storedPlan,
 // encodeDeferredBundle repeats bundleJob while updates preempt it.
 func (s *Service) encodeDeferredBundle(ctx context.Context, bundleJob job, admit func(context.Context) error) error {
 	bundleJob.IsPrecomputed, bundleJob.IsDeferred = true, true
+	return s.computeInBackground(ctx, bundleJob, s.deferredSlots, admit)
+}
+
+// computeInBackground holds one of slots during each attempt at job, and repeats it after protocol.CodeOverloaded.
+func (s *Service) computeInBackground(ctx context.Context, job job, slots *semaphore.Weighted, admit func(context.Context) error) error {
 	for {
 		if err := admit(ctx); err != nil {
 			return err
 		}
 		// The slots keep the jobs of all plans well below the length of a queue.
-		if err := s.deferredSlots.Acquire(ctx, 1); err != nil {
+		if err := slots.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		_, err := s.findOrAssign(ctx, bundleJob)
-		s.deferredSlots.Release(1)
+		_, err := s.findOrAssign(ctx, job)
+		slots.Release(1)
 
 		if !protocol.HasCode(err, protocol.CodeOverloaded) || notify.Sleep(ctx, overloadRetryDelay) != nil {
 			return err

@@ -35,6 +35,14 @@ func (g *taskGroup) runTask(task func(context.Context) (any, error)) (_ any, err
 	return task(g.lifetime)
 }
 
+// startTask runs task in the background, unless the group has stopped.
+func (g *taskGroup) startTask(task func(context.Context)) {
+	go g.runTask(func(ctx context.Context) (any, error) { //nolint:errcheck // A task reports its own errors.
+		task(ctx)
+		return nil, ctx.Err()
+	})
+}
+
 // stopTasks keeps the write lock, so that no later task starts.
 func (g *taskGroup) stopTasks() {
 	g.cancel()

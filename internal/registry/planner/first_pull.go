@@ -21,9 +21,7 @@ func (s *Service) precomputeFirstPulls(ctx context.Context, pending *sync.Map) {
 		for repository, version := range pending.Range {
 			pending.CompareAndDelete(repository, version)
 			reference, _ := version.(protocol.Reference)
-			if err := s.precomputeFirstPull(ctx, reference); err != nil && ctx.Err() == nil && !protocol.HasCode(err, protocol.CodeNotFound) {
-				s.config.Logger.Warn("precompute a first pull", "reference", reference, "error", err)
-			}
+			s.logPrecomputation(ctx, reference, s.precomputeFirstPull(ctx, reference))
 		}
 	}
 }

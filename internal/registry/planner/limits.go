@@ -107,7 +107,7 @@ func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingT
 	if s.shouldPreempt(task.job) {
 		return jobOutput{}, errPreempted
 	}
-	if !task.job.IsDeferred && !task.job.IsQuick && task.job.Request == nil {
+	if !task.job.IsDeferred && !task.job.IsQuick && !task.job.IsRare && task.job.Request == nil {
 		s.updates.recordUpdate()
 	}
 	defer s.attempts.startAttempt(ctx, task.job.Key)()

@@ -68,9 +68,11 @@ type Service struct {
 	// repairSlot admits one search for the records of a lost object.
 	repairSlot *semaphore.Weighted
 	// deferredRuns has the plans whose deferred bundles this node requests, and deferredSlots limits those requests.
-	deferredRuns  singleflight.Group
-	deferredSlots *semaphore.Weighted
-	updates       updateActivity
+	deferredRuns   singleflight.Group
+	deferredSlots  *semaphore.Weighted
+	updates        updateActivity
+	precomputation *precomputation
+	sharedPacks    *sharedPackWriter
 
 	artifacts   *cache[artifact]
 	chunks      *manifest.ChunkCache
@@ -92,22 +94,24 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 	}
 	tasks := newTaskGroup()
 	s := &Service{
-		repairSlot:    semaphore.NewWeighted(1),
-		deferredSlots: semaphore.NewWeighted(encodeAheadCount),
-		config:        config,
-		tasks:         tasks,
-		workers:       newScheduler(min(max(runtime.GOMAXPROCS(0)-1, 1), 8), encoderMemory),
-		planners:      newScheduler(2, 0),
-		artifactTable: artifactTable,
-		recordedPlans: recordedPlans,
-		artifacts:     newCache(tasks, artifactCacheSize, func(artifact) int { return entrySize }),
-		manifests:     newCache(tasks, manifestCacheSize, measureManifest),
-		chunks:        manifest.NewChunkCache(config.Packs),
-		replacements:  newCache(tasks, maxCachedReplacements, func(bool) int { return 1 }),
-		comparisons:   newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
-		plans:         newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
-		variants:      newCache(tasks, variantCacheSize, func(variant planVariant) int { return entrySize + len(variant.Choices) }),
-		objects:       newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
+		repairSlot:     semaphore.NewWeighted(1),
+		deferredSlots:  semaphore.NewWeighted(encodeAheadCount),
+		config:         config,
+		precomputation: newPrecomputation(),
+		sharedPacks:    newSharedPackWriter(tasks, config.Packs),
+		tasks:          tasks,
+		workers:        newScheduler(min(max(runtime.GOMAXPROCS(0)-1, 1), 8), encoderMemory),
+		planners:       newScheduler(2, 0),
+		artifactTable:  artifactTable,
+		recordedPlans:  recordedPlans,
+		artifacts:      newCache(tasks, artifactCacheSize, func(artifact) int { return entrySize }),
+		manifests:      newCache(tasks, manifestCacheSize, measureManifest),
+		chunks:         manifest.NewChunkCache(config.Packs),
+		replacements:   newCache(tasks, maxCachedReplacements, func(bool) int { return 1 }),
+		comparisons:    newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
+		plans:          newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
+		variants:       newCache(tasks, variantCacheSize, func(variant planVariant) int { return entrySize + len(variant.Choices) }),
+		objects:        newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
 	}
 	s.attempts = newAttemptLog(config.Metadata, config.NodeName, s.getProcessID)
 	return s, nil

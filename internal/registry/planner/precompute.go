@@ -1,9 +1,8 @@
 package planner
 
 import (
-	"cmp"
 	"context"
-	"maps"
+	"iter"
 	"slices"
 	"sync"
 
@@ -15,42 +14,37 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-const (
-	// maxPrecomputedPlanCount limits the plans for one platform of one tag update.
-	maxPrecomputedPlanCount = 8
-	// maxExaminedHistoryCount limits the distinct sets of versions that are compared with a tag's new version.
-	maxExaminedHistoryCount = 32
-)
-
 // StartPrecomputation encodes, after each tag update, the plans from the tag's previous version and from the
 // versions that sites hold. listSiteVersions returns the latter for each site. Every node does this, so that
 // no failure prevents it, and each job still runs on one node.
 func (s *Service) StartPrecomputation(listSiteVersions func(context.Context) ([][]protocol.Reference, error)) {
+	s.precomputation.listSiteVersions = listSiteVersions
 	waitForTagUpdate := s.config.Metadata.Tags.SubscribeToTags()
 	var firstPulls sync.Map
-	go s.tasks.runTask(func(ctx context.Context) (any, error) { //nolint:errcheck // It ends only with the service.
-		s.precomputeFirstPulls(ctx, &firstPulls)
-		return nil, ctx.Err()
-	})
-	go s.tasks.runTask(func(ctx context.Context) (any, error) { //nolint:errcheck // It ends only with the service.
+	s.tasks.startTask(func(ctx context.Context) { s.precomputeFirstPulls(ctx, &firstPulls) })
+	s.tasks.startTask(func(ctx context.Context) {
 		for {
 			event, err := waitForTagUpdate(ctx)
 			if err != nil {
-				return nil, err
+				return
 			}
 			s.updates.recordUpdate()
 			firstPulls.Store(event.Repository, protocol.Reference{Repository: event.Repository, Digest: event.Version})
-			if err := s.precomputeTag(ctx, event, listSiteVersions); err != nil && ctx.Err() == nil && !protocol.HasCode(err, protocol.CodeNotFound) {
-				s.config.Logger.Warn("precompute plans", "reference", event.Reference(), "error", err)
-			}
+			s.logPrecomputation(ctx, event.Reference(), s.precomputeTag(ctx, event))
 			s.recordMove(ctx, event)
 		}
 	})
 }
 
+func (s *Service) logPrecomputation(ctx context.Context, reference protocol.Reference, err error) {
+	if err != nil && ctx.Err() == nil && !protocol.HasCode(err, protocol.CodeNotFound) {
+		s.config.Logger.Warn("precompute plans", "reference", reference, "error", err)
+	}
+}
+
 // precomputeTag covers the tag's version, and the candidate and the pins of its rollout.
-func (s *Service) precomputeTag(ctx context.Context, event protocol.TagEvent, listSiteVersions func(context.Context) ([][]protocol.Reference, error)) error {
-	sites, err := listSiteVersions(ctx)
+func (s *Service) precomputeTag(ctx context.Context, event protocol.TagEvent) error {
+	histories, err := s.precomputation.listHistories(ctx, event.Repository)
 	if err != nil {
 		return err
 	}
@@ -59,75 +53,89 @@ func (s *Service) precomputeTag(ctx context.Context, event protocol.TagEvent, li
 		return err
 	}
 	for _, target := range event.ListVersions() {
-		histories, base := rankHistories(sites, event.Repository), protocol.Reference{Repository: event.Repository, Digest: event.Version}
+		base := protocol.Reference{Repository: event.Repository, Digest: event.Version}
 		if target == base {
 			base.Digest = previous
 		}
-		if !base.Digest.IsZero() {
-			histories = slices.Insert(histories, min(len(histories), 1), []protocol.Reference{base})
-		}
-		if err := s.precomputeVersion(ctx, target, histories); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Service) precomputeVersion(ctx context.Context, target protocol.Reference, histories [][]protocol.Reference) error {
-	version, err := s.resolveVersion(ctx, target)
-	if err != nil {
-		return err
-	}
-	for _, platform := range version.Platforms {
-		if err := s.precomputePlatform(ctx, platform, histories); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// rankHistories returns the distinct version lists of the sites that use repository, the most frequent first.
-func rankHistories(sites [][]protocol.Reference, repository string) (ranked [][]protocol.Reference) {
-	histories, siteCounts := map[string][]protocol.Reference{}, map[string]int{}
-	for _, versions := range sites {
-		if slices.ContainsFunc(versions, func(version protocol.Reference) bool { return version.Repository == repository }) {
-			versions = slices.Compact(slices.SortedFunc(slices.Values(versions), func(left, right protocol.Reference) int { return left.Digest.Compare(right.Digest) }))
-			key := string(protocol.Marshal(versions))
-			histories[key] = versions
-			siteCounts[key]++
-		}
-	}
-	keys := slices.SortedFunc(maps.Keys(histories), func(left, right string) int {
-		return cmp.Or(cmp.Compare(siteCounts[right], siteCounts[left]), cmp.Compare(left, right))
-	})
-	for _, key := range keys[:min(len(keys), maxExaminedHistoryCount)] {
-		ranked = append(ranked, histories[key])
-	}
-	return ranked
-}
-
-func (s *Service) precomputePlatform(ctx context.Context, platform manifest.PlatformManifest, histories [][]protocol.Reference) error {
-	isComputed := map[object.Digest]bool{}
-	for _, history := range histories {
-		bases := s.listManifests(ctx, history, platform.Platform)
-		if len(bases) == 0 || slices.Contains(bases, platform.Manifest) {
-			continue
-		}
-		planJob, err := s.newPlanJob(ctx, newPlanRequest(platform.Manifest, bases))
+		version, err := s.resolveVersion(ctx, target)
 		if err != nil {
 			return err
 		}
-		if planJob.IsPrecomputed = true; !isComputed[planJob.Key] {
-			// findOrAssign bypasses the shared load of getArtifact, which must send a client's job with its priority.
-			if _, _, err := s.computeAllParts(ctx, planJob, s.findOrAssign); err != nil {
+		if err := s.precomputeCommonPlans(ctx, version, insertBase(histories, base)); err != nil {
+			return err
+		}
+		s.startRarePlans(target, version, histories)
+	}
+	return nil
+}
+
+// PrecomputeUpload starts the plans that precomputeTag will need once tag has moved to version, whose objects are all
+// stored. The encoders thus work while the push waits for its confirmation. A plan expires if its version is never
+// committed. It requires StartPrecomputation.
+func (s *Service) PrecomputeUpload(tag protocol.Reference, version *manifest.Version) {
+	if !s.precomputation.uploadSlots.TryAcquire(1) {
+		return
+	}
+	s.tasks.startTask(func(ctx context.Context) {
+		defer s.precomputation.uploadSlots.Release(1)
+		base := protocol.Reference{Repository: tag.Repository}
+		if resolution, err := s.config.Metadata.Tags.Resolve(ctx, tag); err == nil {
+			base.Digest = object.ComputeDigest(resolution.Version)
+		}
+		// precomputeTag repeats the work after a failure, and reports it.
+		if histories, err := s.precomputation.listHistories(ctx, tag.Repository); err == nil {
+			_ = s.precomputeCommonPlans(ctx, version, insertBase(histories, base))
+		}
+	})
+}
+
+// insertBase returns histories with that of a site which holds only base, unless that is zero, in the second position.
+func insertBase(histories [][]protocol.Reference, base protocol.Reference) [][]protocol.Reference {
+	if base.Digest.IsZero() {
+		return histories
+	}
+	return slices.Insert(slices.Clone(histories), min(len(histories), 1), []protocol.Reference{base})
+}
+
+// precomputeCommonPlans computes the first distinct plans of histories, one at a time, so that the most frequent is ready first.
+func (s *Service) precomputeCommonPlans(ctx context.Context, version *manifest.Version, histories [][]protocol.Reference) error {
+	for _, platform := range version.Platforms {
+		planCount := 0
+		for planJob, err := range s.listPlanJobs(ctx, platform, histories[:min(len(histories), maxCommonHistoryCount)]) {
+			if err == nil {
+				// findOrAssign bypasses the shared load of getArtifact, which must send a client's job with its priority.
+				_, _, err = s.computeAllParts(ctx, planJob, s.findOrAssign)
+			}
+			if err != nil {
 				return err
 			}
-		}
-		if isComputed[planJob.Key] = true; len(isComputed) == maxPrecomputedPlanCount {
-			break
+			if planCount++; planCount == maxCommonPlanCount {
+				break
+			}
 		}
 	}
 	return nil
+}
+
+// listPlanJobs yields the distinct jobs, with IsPrecomputed, for the plans from histories to platform.
+func (s *Service) listPlanJobs(ctx context.Context, platform manifest.PlatformManifest, histories [][]protocol.Reference) iter.Seq2[job, error] {
+	return func(yield func(job, error) bool) {
+		isListed := map[object.Digest]bool{}
+		for _, history := range histories {
+			bases := s.listManifests(ctx, history, platform.Platform)
+			if len(bases) == 0 || slices.Contains(bases, platform.Manifest) {
+				continue
+			}
+			planJob, err := s.newPlanJob(ctx, newPlanRequest(platform.Manifest, bases))
+			planJob.IsPrecomputed = true
+			if err == nil && isListed[planJob.Key] {
+				continue
+			}
+			if isListed[planJob.Key] = true; !yield(planJob, err) {
+				return
+			}
+		}
+	}
 }
 
 // listManifests returns the manifests for platform of those versions that resolve.

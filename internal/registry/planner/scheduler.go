@@ -20,6 +20,8 @@ const (
 	partOrderStep = 20 * time.Millisecond
 	// planOrderStep delays the rank of a job for each MiB of its plan. Small updates go first, and none starves.
 	planOrderStep = 100 * time.Millisecond
+	// rareOrderDelay puts a job with IsRare after the common plans of later builds.
+	rareOrderDelay = time.Hour
 	// A job may exceed the workers by maxExtraWorkerCount, and the memory by a third, if the plans of all running jobs
 	// are minPlanSizeRatio times as large as its own. One of those can take a minute.
 	maxExtraWorkerCount, minPlanSizeRatio = 2, 4
@@ -88,6 +90,9 @@ func (s *scheduler) hasDemand(key object.Digest) bool {
 // whose memory exceeds the budget runs alone.
 func (s *scheduler) acquireWorker(ctx context.Context, job job, memory int64) (*worker, error) {
 	delay := partOrderStep*time.Duration(min(job.Index, encodeAheadCount)) + planOrderStep*time.Duration(job.planSize>>20)
+	if job.IsRare {
+		delay += rareOrderDelay
+	}
 	queued := &worker{s, job.Key, min(memory, s.memoryBudget), job.planSize, time.Now().Add(delay), job.IsDeferred}
 	if !s.enqueueJob(queued) {
 		return nil, &protocol.Error{Code: protocol.CodeOverloaded, Message: fmt.Sprintf("%d jobs are queued", maxQueueLength), RetryAfter: overloadRetryDelay}

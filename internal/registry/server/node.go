@@ -54,6 +54,7 @@ type Node struct {
 	credentials         *credentials.Node
 	transport           *transport.PeerPool
 	platformGuard       ingest.PlatformGuard
+	ingest              *ingest.Service
 	visibility          *visibility.Index
 	fleet               *fleet.Service
 	leases              *lease.Service

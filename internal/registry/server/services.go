@@ -61,9 +61,9 @@ func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (
 	if n.visibility, err = visibility.NewIndex(ctx, n.Metadata, n.Packs); err != nil {
 		return err
 	}
-	ingestService := ingest.New(n.Metadata, n.Packs)
-	ingestService.PlatformGuard, ingestService.Visibility = &n.platformGuard, n.visibility
-	ingestService.RegisterRoutes(router)
+	n.ingest = ingest.New(n.Metadata, n.Packs)
+	n.ingest.PlatformGuard, n.ingest.Visibility = &n.platformGuard, n.visibility
+	n.ingest.RegisterRoutes(router)
 	ociService := distribution.NewService(distribution.Config{PlatformGuard: &n.platformGuard, Metadata: n.Metadata, Packs: n.Packs, Logger: n.logger, KeepsOriginalLayers: n.config.KeepsOriginalLayers})
 	n.deferStop(ociService.Close)
 	ociService.RegisterRoutes(router)
@@ -119,6 +119,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 		LoadPart: plannerService.LoadPart, GetUplinkPolicy: fleetService.GetUplinkPolicy, WaitForCPU: n.downloads.waitForCPU,
 	}).RegisterRoutes(router)
 	plannerService.StartPrecomputation(fleetService.ListSiteVersions)
+	n.ingest.ObserveUpload = plannerService.PrecomputeUpload
 	n.Collector.AddRootProvider(planner.ArtifactRoots{Planner: plannerService, ListPinnedPlans: leaseService.ListPinnedPlans})
 	return nil
 }

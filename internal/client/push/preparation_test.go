@@ -1,0 +1,84 @@
+package push
+
+import (
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/ociimage"
+	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+)
+
+// corruptLargeFiles inverts the middle byte of each file below directory that has suffix and at least minSize bytes.
+func corruptLargeFiles(t *testing.T, directory, suffix string, minSize int) {
+	corruptedCount := 0
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || !strings.HasSuffix(path, suffix) {
+			return nil //nolint:nilerr // A running node removes temporary files.
+		}
+		content, err := os.ReadFile(path)
+		if err != nil || len(content) < minSize {
+			return err
+		}
+		content[len(content)/2] ^= 0xff
+		corruptedCount++
+		return os.WriteFile(path, content, 0o600)
+	}))
+	require.Positive(t, corruptedCount)
+}
+
+func TestPushReplacesReplicasThatWereDamagedSinceTheLastPush(t *testing.T) {
+	t.Parallel()
+	for name, isPrepared := range map[string]bool{"prepared": true, "node of release 3": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := servertest.Start(t, 1)
+			registry := interceptRoute(t, cluster, protocol.PrepareCommit.Path, func(_ int32, writer http.ResponseWriter, forward func(http.ResponseWriter)) {
+				if isPrepared {
+					forward(writer)
+				} else {
+					writer.WriteHeader(http.StatusNotFound)
+				}
+			})
+			base := buildRandomLayer(t, 1, 20, 50_000)
+			pushAndVerify(t, cluster, registry, ocitest.BuildSource(t, base))
+			pushAndVerify(t, cluster, registry, ocitest.BuildSource(t, base, buildRandomLayer(t, 2, 1, 10)))
+			corruptLargeFiles(t, cluster.DataDirectories[0], ".pack", 900_000)
+			result := pushAndVerify(t, cluster, registry, ocitest.BuildSource(t, base, buildRandomLayer(t, 3, 1, 10)))
+			require.Greater(t, result.UploadedBytes, int64(50_000))
+		})
+	}
+}
+
+func TestDamagedCachedLayerMovesNoTag(t *testing.T) {
+	t.Parallel()
+	cluster, directory := servertest.Start(t, 1), t.TempDir()
+	registry, layout := cluster.NewClient(cluster.AdminToken), ocitest.NewLayout(t, directory)
+	location := layout.AddTag("1", layout.AddImage("amd64", buildRandomLayer(t, 1, 1, 100_000)))
+	cache, err := ociimage.OpenDiskCache(t.TempDir(), "secret")
+	require.NoError(t, err)
+	_, err = pushLocation(t.Context(), registry, location, protocol.Reference{Repository: "other", Tag: "first"}, Options{Cache: cache})
+	require.NoError(t, err)
+
+	corruptLargeFiles(t, directory, "", 100_000)
+	_, err = pushLocation(t.Context(), registry, location, testTarget, Options{Cache: cache})
+	require.ErrorIs(t, err, ociimage.ErrInvalid)
+	requireNoTag(t, cluster)
+}
+
+func TestCommitDoesNotRelyOnAnOldPreparation(t *testing.T) {
+	t.Parallel()
+	prepared := &preparation{requestID: "prepared"}
+	prepared.endTime.Store(new(time.Now()))
+	require.Equal(t, "prepared", prepared.selectRequestID())
+	prepared.endTime.Store(new(time.Now().Add(-2 * maxPreparationAge)))
+	require.NotEqual(t, "prepared", prepared.selectRequestID())
+}

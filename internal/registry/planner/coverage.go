@@ -1,0 +1,151 @@
+package planner
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// A history is the set of versions that a site holds. The plans of the most frequent histories are common, and come first.
+// Rare plans follow in the background until coveredSitePercent of the sites have theirs. See journal/precomputation.md.
+const (
+	// maxCommonPlanCount limits the common plans for one platform, which are among those of maxCommonHistoryCount histories.
+	maxCommonPlanCount    = 8
+	maxCommonHistoryCount = 32
+
+	coveredSitePercent = 99
+	maxHistoryCount    = 4096
+	// maxCoveredVersionCount is the number of the most recently tagged versions whose rare plans are computed.
+	maxCoveredVersionCount = 4
+	// maxRareJobCount is the number of rare jobs that one node requests at a time. It fills the workers of several nodes.
+	maxRareJobCount = 48
+	// A rare bundle with more input than maxUnpreemptedSize could keep a worker from an update for over a second.
+	maxUnpreemptedSize = 4 << 20
+	// maxUploadCount limits the concurrent calls of PrecomputeUpload.
+	maxUploadCount = 2
+)
+
+// precomputation is the state of StartPrecomputation.
+type precomputation struct {
+	listSiteVersions       func(context.Context) ([][]protocol.Reference, error)
+	uploadSlots, rareSlots *semaphore.Weighted
+	// runs has the latest computation of each version's rare plans. Only the loop over tag updates uses it.
+	runs *simplelru.LRU[protocol.Reference, coverageRun]
+}
+
+// coverageRun is the computation of one version's rare plans. ctx ends with it.
+type coverageRun struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newPrecomputation() *precomputation {
+	runs, _ := simplelru.NewLRU(maxCoveredVersionCount, func(_ protocol.Reference, run coverageRun) { run.cancel() }) // Only a count below 1 is an error.
+	return &precomputation{uploadSlots: semaphore.NewWeighted(maxUploadCount), rareSlots: semaphore.NewWeighted(maxRareJobCount), runs: runs}
+}
+
+func (p *precomputation) listHistories(ctx context.Context, repository string) ([][]protocol.Reference, error) {
+	sites, err := p.listSiteVersions(ctx)
+	return rankHistories(sites, repository), err
+}
+
+// rankHistories returns the distinct histories of coveredSitePercent of the sites that use repository, the most frequent first.
+func rankHistories(sites [][]protocol.Reference, repository string) (ranked [][]protocol.Reference) {
+	histories, siteCounts, totalCount := map[string][]protocol.Reference{}, map[string]int{}, 0
+	for _, versions := range sites {
+		if slices.ContainsFunc(versions, func(version protocol.Reference) bool { return version.Repository == repository }) {
+			versions = slices.Compact(slices.SortedFunc(slices.Values(versions), func(left, right protocol.Reference) int { return left.Digest.Compare(right.Digest) }))
+			key := string(protocol.Marshal(versions))
+			histories[key] = versions
+			siteCounts[key]++
+			totalCount++
+		}
+	}
+	keys := slices.SortedFunc(maps.Keys(histories), func(left, right string) int {
+		return cmp.Or(cmp.Compare(siteCounts[right], siteCounts[left]), cmp.Compare(left, right))
+	})
+
+	coveredCount := 0
+	for _, key := range keys[:min(len(keys), maxHistoryCount)] {
+		if len(ranked) >= maxCommonPlanCount && 100*coveredCount >= coveredSitePercent*totalCount {
+			break
+		}
+		ranked, coveredCount = append(ranked, histories[key]), coveredCount+siteCounts[key]
+	}
+	return ranked
+}
+
+// startRarePlans computes the plans from histories to target in the background, unless this node is doing so.
+func (s *Service) startRarePlans(target protocol.Reference, version *manifest.Version, histories [][]protocol.Reference) {
+	if len(histories) < maxCommonPlanCount { // With the tag's previous version, they are all common.
+		return
+	}
+	if run, found := s.precomputation.runs.Get(target); found && run.ctx.Err() == nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(s.tasks.lifetime)
+	s.precomputation.runs.Add(target, coverageRun{ctx, cancel})
+	s.tasks.startTask(func(context.Context) {
+		defer cancel()
+		s.logPrecomputation(ctx, target, s.computeRarePlans(ctx, version, histories))
+	})
+}
+
+// computeRarePlans continues after a failure, which may concern only one base, and returns the first.
+func (s *Service) computeRarePlans(ctx context.Context, version *manifest.Version, histories [][]protocol.Reference) error {
+	var group errgroup.Group
+	group.SetLimit(maxRareJobCount)
+	for _, platform := range version.Platforms {
+		for planJob, err := range s.listPlanJobs(ctx, platform, histories) {
+			if ctx.Err() != nil {
+				break
+			}
+			group.Go(func() error {
+				if err != nil {
+					return err
+				}
+				return s.computeRarePlan(ctx, planJob)
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// computeRarePlan gives deferred bundles only their quick encoding. The best one starts when a site requests the plan.
+func (s *Service) computeRarePlan(ctx context.Context, planJob job) error {
+	if err := s.computeRareJob(ctx, planJob); err != nil {
+		return err
+	}
+	_, stored, err := s.computePlan(ctx, planJob, s.findOrAssign)
+	if err != nil {
+		return err
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(encodeAheadCount)
+	for index, spec := range stored.Bundles {
+		bundleJob := stored.newBundleJob(index + 1)
+		if spec.IsDeferred() {
+			if best, err := s.artifactTable.Get(ctx, bundleJob.Key.Hex()); err == nil && best.Exists() {
+				continue
+			}
+			bundleJob = stored.newQuickJob(index + 1)
+		}
+		bundleJob.IsDeferred = spec.MeasureInput() > maxUnpreemptedSize
+		group.Go(func() error { return s.computeRareJob(ctx, bundleJob) })
+	}
+	return group.Wait()
+}
+
+func (s *Service) computeRareJob(ctx context.Context, rareJob job) error {
+	rareJob.IsPrecomputed, rareJob.IsRare = true, true
+	return s.computeInBackground(ctx, rareJob, s.precomputation.rareSlots, context.Cause)
+}

@@ -1,0 +1,63 @@
+package planner
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/batch"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
+)
+
+// sharedPackDelay is how long a pack collects results. A pack costs a catalog record, and a synced file on three nodes.
+const sharedPackDelay = 250 * time.Millisecond
+
+// sharedPackWriter stores the results of concurrent jobs in one pack. It is safe for concurrent use.
+type sharedPackWriter struct {
+	flushes *batch.Reader[struct{}, any]
+	mutex   sync.Mutex
+	pending [][]byte
+}
+
+func newSharedPackWriter(tasks *taskGroup, packs *packstore.Store) *sharedPackWriter {
+	w := &sharedPackWriter{}
+	w.flushes = batch.NewReader(func(context.Context, struct{}) (any, error) {
+		return tasks.runTask(func(ctx context.Context) (any, error) {
+			if err := notify.Sleep(ctx, sharedPackDelay); err != nil {
+				return nil, err
+			}
+			writer := packs.NewWriter()
+			writer.IsUpdate = true // A site may have begun to wait for one of the results.
+			defer writer.Close()
+			return nil, writeObjects(ctx, writer, w.takePending())
+		})
+	})
+	return w
+}
+
+// writeObjects returns after an attempt to store contents. It can miss the failure of that attempt, so the caller confirms them.
+func (w *sharedPackWriter) writeObjects(ctx context.Context, contents [][]byte) error {
+	w.mutex.Lock()
+	w.pending = append(w.pending, contents...)
+	w.mutex.Unlock()
+	_, err := w.flushes.Read(ctx, struct{}{})
+	return err
+}
+
+func (w *sharedPackWriter) takePending() (contents [][]byte) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	contents, w.pending = w.pending, nil
+	return contents
+}
+
+func writeObjects(ctx context.Context, writer *packstore.Writer, contents [][]byte) error {
+	for _, content := range contents {
+		if _, err := writer.PutObject(ctx, bytes.NewReader(content)); err != nil {
+			return err
+		}
+	}
+	return writer.Commit(ctx)
+}
