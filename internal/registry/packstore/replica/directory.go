@@ -84,11 +84,11 @@ type Directory struct {
 	// corruptFiles has the names of the files that failed VerifyFile.
 	corruptFiles sync.Map
 	// failedFiles has the names of the existing files that FindAbsentFiles has reported.
-	failedFiles  sync.Map
-	health       writeHealth
-	hangs        hangDetector
-	checks       *checkQueue
-	progress     progressTable
+	failedFiles sync.Map
+	health      writeHealth
+	hangs       hangDetector
+	checks      *checkQueue
+	progress    progressTable
 	// chunkChecksums has the CRC-32C of the stored form of chunks that have matched their digests.
 	chunkChecksums *lru.Cache[object.Digest, uint32]
 }
