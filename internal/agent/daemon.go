@@ -131,7 +131,7 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 		group.Go(func() { d.robot.keepStoreSealed(ctx) })
 		group.Go(func() { d.services.runtimes.watchFailures(ctx, d.robot.updater.PublishImages) })
 		runScrubs(ctx, func() {
-			_, err := d.robot.store.Verify(ctx)
+			_, err := d.robot.store.Scrub(ctx)
 			if err = errors.Join(err, d.robot.updater.RepairImages(ctx)); err != nil {
 				config.Logger.Warn("scrub the store", "error", err)
 			}

@@ -145,7 +145,6 @@ func (r *runtimeServices) startLayerMaintenance(ctx context.Context, config *Con
 	if err != nil {
 		return err
 	}
-	config.Activation.VerifyLayers = manager.VerifyImageLayers
 	r.tasks.Go(func() {
 		runScrubs(ctx, func() {
 			if err := manager.VerifyLayers(ctx); err != nil && ctx.Err() == nil {

@@ -38,8 +38,6 @@ type Options struct {
 	// RegisterImage, unless nil, gives the active image of reference to a container runtime. ActivationHook and HealthCheck
 	// wait for its success.
 	RegisterImage func(ctx context.Context, reference string) error
-	// VerifyLayers, unless nil, does the work of a first start after a boot that Store.VerifyImage omits.
-	VerifyLayers func(ctx context.Context, image store.Image)
 	// Runtimes are those in which a command may start a container.
 	Runtimes []Runtime
 	// TerminatorArguments, followed by the ID of a process group, make this program call TerminateProcessGroup with Runtimes.

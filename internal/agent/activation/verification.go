@@ -59,9 +59,7 @@ func (s *Supervisor) startVerification(ctx context.Context, image store.Image) *
 
 	go func() {
 		defer close(started.done)
-		if started.err = s.Store.VerifyImage(ctx, image); started.err == nil && s.VerifyLayers != nil {
-			s.VerifyLayers(ctx, image)
-		}
+		started.err = s.Store.VerifyImage(ctx, image)
 	}()
 	return started
 }

@@ -27,6 +27,17 @@ func (r *testRobot) releaseWhileLocked(name string) store.Image {
 	return image
 }
 
+// slowStore verifies no image until finished is closed.
+type slowStore struct {
+	*store.Store
+	finished chan struct{}
+}
+
+func (s slowStore) VerifyImage(ctx context.Context, image store.Image) error {
+	<-s.finished
+	return s.Store.VerifyImage(ctx, image)
+}
+
 func TestSlowVerificationPrecedesEveryHookAndHoldsNoLock(t *testing.T) {
 	t.Parallel()
 	r := newTestRobot(t)
@@ -34,7 +45,7 @@ func TestSlowVerificationPrecedesEveryHookAndHoldsNoLock(t *testing.T) {
 	r.requireRunning(first)
 	second := r.releaseWhileLocked("second")
 	finished := make(chan struct{})
-	r.supervisor.VerifyLayers = func(context.Context, store.Image) { <-finished }
+	r.supervisor.Store = slowStore{r.store, finished}
 
 	status := r.runSteps(1)
 	require.Equal(t, first, status.Active)

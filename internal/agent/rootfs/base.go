@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
-	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -42,7 +41,7 @@ type layerContent struct {
 
 // createWholeBase writes a base for the requested manifest, and returns it with the entries of that manifest's thin layer.
 func (m *Manager) createWholeBase(ctx context.Context, request layerRequest) (layerStack, []manifest.Entry, error) {
-	image, err := loadTree(ctx, m.store, request.root)
+	image, err := loadTree(ctx, request.source, request.root)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -50,7 +49,7 @@ func (m *Manager) createWholeBase(ctx context.Context, request layerRequest) (la
 	if err != nil {
 		return nil, nil, err
 	}
-	unchanged, err := manifest.LoadChanges(ctx, m.store, manifest.Counted{Root: request.root}, request.root)
+	unchanged, err := manifest.LoadChanges(ctx, request.source, manifest.Counted{Root: request.root}, request.root)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -71,8 +70,8 @@ func (m *Manager) createBase(ctx context.Context, request layerRequest, lower la
 		return lower, err
 	}
 
-	if err = base.writeOrigin(ctx, pageSource{lower, m.store}, content); err == nil {
-		err = base.commitEntries(content.entries)
+	if err = base.writeOrigin(ctx, pageSource{lower, request.source}, content); err == nil {
+		err = base.writeRecord()
 	}
 	return slices.Insert(lower, 0, base), err
 }
@@ -108,14 +107,14 @@ func (t *tree) writeOrigin(ctx context.Context, source object.Source, content la
 	return os.WriteFile(t.getPath(originFile), encoded, 0o600)
 }
 
-// pageSource reads the pages of a base and those of the store. Its users verify what they read.
+// pageSource reads the pages of a base and those of layerRequest.source. Its users verify what they read.
 type pageSource struct {
-	base  layerStack
-	store *store.Store
+	base   layerStack
+	source object.Source
 }
 
 func (s pageSource) OpenObject(ctx context.Context, digest object.Digest) (object.Reader, error) {
-	reader, err := s.store.OpenObject(ctx, digest)
+	reader, err := s.source.OpenObject(ctx, digest)
 	if err == nil {
 		return reader, nil
 	}
@@ -127,15 +126,15 @@ func (s pageSource) OpenObject(ctx context.Context, digest object.Digest) (objec
 	return nil, err
 }
 
-// computeLayer returns the layer that shows the manifest root above base. It fails if another base is better.
-func (m *Manager) computeLayer(ctx context.Context, base layerStack, root object.Digest) (layerContent, error) {
+// computeLayer returns the layer that shows the requested manifest above base. It fails if another base is better.
+func computeLayer(ctx context.Context, base layerStack, request layerRequest) (layerContent, error) {
 	var origin baseOrigin
 	for _, layer := range slices.Backward(base) { // A tree without an origin is damaged.
 		if err := durable.ReadJSON(layer.getPath(originFile), &origin); err != nil {
 			return layerContent{}, err
 		}
 	}
-	source := pageSource{base, m.store}
+	source, root := pageSource{base, request.source}, request.root
 	changes, err := manifest.LoadChanges(ctx, source, origin.Counted, root)
 	if err != nil {
 		return layerContent{}, err

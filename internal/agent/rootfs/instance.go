@@ -12,10 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
 	"github.com/wisp-registry/wisp/internal/agent/store"
-	"github.com/wisp-registry/wisp/internal/manifest"
-	"github.com/wisp-registry/wisp/internal/ociimage"
 )
 
 const (
@@ -34,20 +31,15 @@ const (
 type instance struct {
 	manager   *Manager
 	image     store.Image
+	source    *imageSource
 	directory string
 	lock      *os.File
 	// isInMemory means that the data directory cannot hold a writable layer.
 	isInMemory bool
-	// pin is the result of store.PinnedImage.GetPinFile.
-	pin *os.File
 	// lacksMarker means that store.MarkMemoryInstance has failed.
 	lacksMarker bool
 	// pinLayer, unless empty, is the directory that mountUnmarkedImage adds below the store.
 	pinLayer string
-	// largeXattrEntries is the layer of the entries that a disk may not store exactly. It is usually empty.
-	largeXattrEntries []manifest.Entry
-	// xattrProbes are read after the mount.
-	xattrProbes []xattrProbe
 	// hasStarted means that the container may have run, so its start must not be repeated.
 	hasStarted bool
 }
@@ -61,24 +53,21 @@ func (m *Manager) useInstance(ctx context.Context, reference string, allowsMemor
 	}
 	m.removeStaleInstances()
 	defer m.removeStaleInstances()
-	pinned, err := m.store.OpenImage(ctx, reference)
+	source, err := m.openSource(ctx, reference)
 	if err != nil {
 		return err
 	}
-	defer pinned.Close()
-	entries := layerdiff.SelectLayer(pinned.Manifest.Entries, ociimage.HasLargeXattrs)
-	template := instance{manager: m, image: pinned.Image, largeXattrEntries: entries, xattrProbes: listXattrProbes(pinned.Manifest.Entries)}
-	pinned.Manifest = nil // This process may live as long as a container.
+	defer source.Close()
+	template := instance{manager: m, image: source.pinned.Image, source: source}
 
 	onDisk, inMemory := m.store.InstanceDirectories()
-	if (!allowsMemory || len(entries) == 0) && canHoldLayer(filepath.Dir(onDisk), minWritableInodeCount, 0) {
+	if (!allowsMemory || len(source.largeXattrEntries) == 0) && canHoldLayer(filepath.Dir(onDisk), minWritableInodeCount, 0) {
 		created := template
 		if err := created.useDirectory(onDisk, use); created.hasStarted || !isWriteFailure(err) {
 			return err
 		}
 	}
 	created := template
-	created.pin = pinned.GetPinFile()
 	created.isInMemory = true
 	return created.useDirectory(inMemory, use)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -11,30 +12,40 @@ import (
 	"github.com/wisp-registry/wisp/internal/manifest"
 )
 
-// The layers on a disk may omit large xattrs, so a further layer in memory repeats their entries. overlayfs copies up every
-// xattr of an entry or fails, so that layer must not be below a writable one on the disk.
+// A stub image omits large xattrs, so each instance has a further layer that repeats their entries. overlayfs copies up every
+// xattr of an entry or fails, so that layer is on the disk if the writable one is.
 
-// xattrsDirectory is the temporary mount point of that layer.
+// xattrsDirectory holds that layer.
 const xattrsDirectory = "xattrs"
 
-// mountStoredLayers is mountLayers, with i.largeXattrEntries above stubDirectories where that is possible.
-func (i *instance) mountStoredLayers(ctx context.Context, mountPoint string, options MountOptions, stubDirectories []string) error {
-	if len(i.largeXattrEntries) == 0 || options.IsLowerLayer || !options.IsReadOnly && !i.isInMemory {
-		return i.mountLayers(mountPoint, options, stubDirectories...)
+// createAttributeLayer returns the directory of that layer, or nil if the image needs none or no filesystem accepts it.
+// memoryDirectory is on a tmpfs.
+func (i *instance) createAttributeLayer(ctx context.Context, memoryDirectory string, options MountOptions) []string {
+	if len(i.source.largeXattrEntries) == 0 {
+		return nil
 	}
-	return i.useTemporaryMount(xattrsDirectory, mountTmpfs, func(directory string) error {
-		if err := writeAttributeLayer(ctx, directory, i.largeXattrEntries); err == nil {
-			stubDirectories = slices.Insert(stubDirectories, 0, directory)
-		} else {
-			slog.Warn("cannot keep large xattrs in memory; the image has only those that its disk stores", "error", err)
+	parents := []string{i.directory}
+	if !options.IsLowerLayer && (options.IsReadOnly || i.isInMemory) {
+		parents = slices.Insert(parents, 0, memoryDirectory)
+	}
+
+	for _, parent := range parents {
+		directory := filepath.Join(parent, xattrsDirectory)
+		err := writeAttributeLayer(ctx, directory, i.source.largeXattrEntries)
+		if err == nil {
+			return []string{directory}
 		}
-		return i.mountLayers(mountPoint, options, stubDirectories...)
-	})
+		slog.Warn("cannot store large xattrs", "directory", directory, "error", err)
+	}
+	return nil
 }
 
-// writeAttributeLayer creates entries in the empty directory. Their content is that of the same paths in the layers below.
+// writeAttributeLayer creates entries in a new directory. Their content is that of the same paths in the layers below.
 func writeAttributeLayer(ctx context.Context, directory string, entries []manifest.Entry) error {
-	// Before Linux 6.6, the layer would hide small user xattrs too. No mount shows the xattrs of a layer's root.
+	if err := os.Mkdir(directory, 0o700); err != nil {
+		return err
+	}
+	// On a tmpfs before Linux 6.6, the layer would hide small user xattrs too. No mount shows the xattrs of a layer's root.
 	if err := unix.Setxattr(directory, "user.probe", nil, 0); err != nil {
 		return os.NewSyscallError("setxattr", err)
 	}

@@ -3,15 +3,12 @@ package rootfs
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -36,26 +33,24 @@ type layerStack []*tree
 
 func (s layerStack) Close() (err error) {
 	for _, layer := range s {
-		err = errors.Join(err, layer.lock.Close())
+		err = errors.Join(err, layer.Close())
 	}
 	return err
 }
 
-func (s layerStack) listStubDirectories() (directories []string) {
+func (s layerStack) listStubLayers() (layers []stubLayer) {
 	for _, layer := range s {
-		directories = append(directories, layer.getPath(stubsDirectory))
+		layers = append(layers, layer.stubLayer)
 	}
-	return directories
+	return layers
 }
 
-// verifyRecords begins with the lowest layer, so that a damaged base is withdrawn even if the layers above are damaged too.
-func (s layerStack) verifyRecords() error {
-	for _, layer := range slices.Backward(s) {
-		if err := layer.verifyRecord(); err != nil {
-			return fmt.Errorf("verify layer %s: %w", layer.lock.Name(), err)
-		}
+// verifyStubs withdraws every damaged layer.
+func (s layerStack) verifyStubs() (err error) {
+	for _, layer := range s {
+		err = errors.Join(err, layer.verifyStubs())
 	}
-	return nil
+	return err
 }
 
 // parseTreeName returns the manifest of a thin layer, and the name of the tree below name. Either may be empty.
@@ -94,6 +89,8 @@ func (m *Manager) listTreeNames() ([]string, error) {
 // layerRequest selects the layers of one manifest.
 type layerRequest struct {
 	root object.Digest
+	// source has the pages of root.
+	source object.Source
 	// previousRoot, unless zero, is a manifest whose base probably suits root.
 	previousRoot object.Digest
 	// isForLaterStart skips the verification of an existing base, which takes most of the time and which a start repeats.
@@ -108,7 +105,7 @@ func (m *Manager) openLayers(ctx context.Context, request layerRequest) (layerSt
 	}
 	for _, name := range names {
 		if manifestHex, _ := parseTreeName(name); manifestHex == request.root.Hex() {
-			if stack := m.lockStack(name, layerStack.verifyRecords); stack != nil {
+			if stack := m.lockStack(name, layerStack.verifyStubs); stack != nil {
 				return stack, nil
 			}
 		}
@@ -125,10 +122,9 @@ func (m *Manager) openLayers(ctx context.Context, request layerRequest) (layerSt
 func (m *Manager) lockStack(topName string, check func(layerStack) error) (stack layerStack) {
 	var err error
 	for _, name := range listStackNames(topName) {
-		lock, treeErr := lockDirectory(filepath.Join(m.treesDirectory, name), unix.LOCK_SH)
+		layer, treeErr := openTree(filepath.Join(m.treesDirectory, name))
 		if treeErr == nil {
-			stack = append(stack, &tree{lock: lock, store: m.store})
-			_, treeErr = os.Stat(filepath.Join(lock.Name(), recordFile))
+			stack = append(stack, layer)
 		}
 		err = errors.Join(err, treeErr)
 	}
@@ -162,7 +158,7 @@ func (m *Manager) createLayers(ctx context.Context, request layerRequest, treeNa
 	if err != nil {
 		return stack, err
 	}
-	return slices.Insert(stack, 0, thin), thin.commitEntries(entries)
+	return slices.Insert(stack, 0, thin), thin.writeRecord()
 }
 
 // selectBase locks the first base that is similar to the requested manifest, and returns it with the layer that shows
@@ -170,10 +166,10 @@ func (m *Manager) createLayers(ctx context.Context, request layerRequest, treeNa
 func (m *Manager) selectBase(ctx context.Context, request layerRequest, treeNames []string) (base layerStack, content layerContent) {
 	for _, name := range listBaseNames(treeNames, request.previousRoot) {
 		base = m.lockStack(name, func(stack layerStack) (err error) {
-			if content, err = m.computeLayer(ctx, stack, request.root); err != nil || request.isForLaterStart {
+			if content, err = computeLayer(ctx, stack, request); err != nil || request.isForLaterStart {
 				return err
 			}
-			return stack.verifyRecords()
+			return stack.verifyStubs()
 		})
 		if base != nil {
 			break
@@ -213,11 +209,12 @@ func (m *Manager) removeUnusedTrees() error {
 
 // isWithdrawn reports whether a tree is unfinished, or was found to be damaged.
 func (m *Manager) isWithdrawn(name string) bool {
-	_, err := os.Stat(filepath.Join(m.treesDirectory, name, recordFile))
-	if err == nil && isBaseName(name) {
-		_, err = os.Stat(filepath.Join(m.treesDirectory, name, originFile))
+	isAbsent := func(file string) bool {
+		_, err := os.Stat(filepath.Join(m.treesDirectory, name, file))
+		return errors.Is(err, fs.ErrNotExist)
 	}
-	return errors.Is(err, fs.ErrNotExist)
+	isUnfinished := isAbsent(recordFile) && isAbsent(formerRecordFile)
+	return isUnfinished || (isBaseName(name) && isAbsent(originFile))
 }
 
 func (m *Manager) isTreeUnused(name string) (bool, error) {

@@ -1,14 +1,18 @@
 package rootfs_test
 
 import (
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
@@ -23,6 +27,22 @@ func (f *fixture) listTreePaths(t require.TestingT, pattern string) []string {
 	paths, err := filepath.Glob(filepath.Join(f.dataDirectory, "trees", pattern))
 	require.NoError(t, err)
 	return paths
+}
+
+// corruptStubs replaces the first occurrence of text in the stub image that pattern matches, and keeps the file's size and mtime.
+func (f *fixture) corruptStubs(t *testing.T, pattern, text string) {
+	for _, path := range f.listTreePaths(t, pattern+"/stubs.ext4") {
+		if offset := strings.Index(readText(t, path), text); offset >= 0 {
+			info, err := os.Stat(path)
+			require.NoError(t, err)
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte{text[0] ^ 1}, int64(offset))
+			require.NoError(t, errors.Join(err, file.Close(), os.Chtimes(path, time.Time{}, info.ModTime())))
+			return
+		}
+	}
+	require.Failf(t, "no stub image has the text", "pattern %q, text %q", pattern, text)
 }
 
 // buildVersion returns an image that is similar enough to every other result to share its base.
@@ -78,10 +98,14 @@ func TestSmallUpdateAbovePatchRepeatsNoEarlierChange(t *testing.T) {
 		f.RemoveUnusedFiles()
 		return len(f.listTreePaths(t, "*")) == 3
 	})
-	require.Len(t, f.listTreePaths(t, "*-base-*/stubs/many/*/*"), 2)
+	thinDirectory := t.TempDir()
+	testenv.RunCommand(t, exec.CommandContext(t.Context(), "mount", "-o", "loop,ro", f.listTreePaths(t, "*-base-*/stubs.ext4")[0], thinDirectory))
+	repeatedPaths, err := filepath.Glob(thinDirectory + "/many/*/*")
+	require.NoError(t, errors.Join(err, unix.Unmount(thinDirectory, unix.MNT_DETACH)))
+	require.Len(t, repeatedPaths, 2)
 
-	for _, pattern := range []string{"base-*-*/stubs/many/0/0", "base-*/stubs/many/0/800"} {
-		require.NoError(t, os.Remove(f.listTreePaths(t, pattern)[0]))
+	for _, pattern := range []string{"base-*-*", "base-" + strings.Repeat("?", len(rand.Text()))} {
+		f.corruptStubs(t, pattern, "many")
 		requireExactMount()
 	}
 	f.replaceImage(t)
@@ -148,7 +172,11 @@ func TestMissingStubNeverExposesAnotherVersion(t *testing.T) {
 	expectedDirectory := f.exportImage(t)
 	requireEqualTrees(t, expectedDirectory, f.mountImage(t, rootfs.MountOptions{}))
 
-	for _, pattern := range []string{"*-base-*/stubs/removed", "*-base-*/stubs/added", "base-*/stubs/usr/lib/*/module-3/source-file-31.py", "*/record"} {
+	for _, stub := range [][2]string{{"*-base-*", "removed"}, {"*-base-*", "added"}, {"base-*", "source-file-31.py"}} {
+		f.corruptStubs(t, stub[0], stub[1])
+		requireEqualTrees(t, expectedDirectory, f.mountImage(t, rootfs.MountOptions{}))
+	}
+	for _, pattern := range []string{"*-base-*/stubs.ext4", "base-*/stubs.ext4", "*/stubs.json"} {
 		paths := f.listTreePaths(t, pattern)
 		require.NotEmpty(t, paths, pattern)
 		for _, path := range paths {
@@ -170,7 +198,7 @@ func TestLayersArePreparedBeforeReadyAndRemovedWithTheirImage(t *testing.T) {
 
 	require.NoError(t, f.PrepareImage(t.Context(), image, func() error {
 		f.RemoveUnusedFiles()
-		require.Len(t, f.listTreePaths(t, "*/record"), 2)
+		require.Len(t, f.listTreePaths(t, "*/stubs.json"), 2)
 		return f.store.SetReady(t.Context(), image)
 	}))
 	prepared := f.listTreePaths(t, "*")
@@ -183,7 +211,7 @@ func TestLayersArePreparedBeforeReadyAndRemovedWithTheirImage(t *testing.T) {
 	require.Empty(t, f.listTreePaths(t, "*"))
 }
 
-func TestCopiedDataDirectoryRebuildsItsLayers(t *testing.T) {
+func TestCopiedDataDirectoryStarts(t *testing.T) {
 	t.Parallel()
 	f := newFixtureAt(t, t.TempDir(), buildVersion("file"))
 	f.removeMount(t, f.mountImage(t, rootfs.MountOptions{}))
@@ -200,7 +228,7 @@ func TestCopiedDataDirectoryRebuildsItsLayers(t *testing.T) {
 func TestWithdrawnLayersLastAsLongAsTheirMounts(t *testing.T) {
 	t.Parallel()
 	f := newFixtureAt(t, t.TempDir(), buildVersion("file"))
-	for _, pattern := range []string{"*-base-*/record", "base-*/origin"} {
+	for _, pattern := range []string{"*-base-*/stubs.json", "base-*/origin"} {
 		mountPoint := f.mountImage(t, rootfs.MountOptions{})
 		require.NoError(t, os.Remove(f.listTreePaths(t, pattern)[0]))
 		f.RemoveUnusedFiles()
@@ -219,10 +247,11 @@ func TestVerificationReplacesBaseWithModifiedStub(t *testing.T) {
 	f := newFixtureAt(t, t.TempDir(), buildVersion("file"))
 	f.removeMount(t, f.mountImage(t, rootfs.MountOptions{}))
 	require.NoError(t, f.VerifyLayers(t.Context()))
-	require.Len(t, f.listTreePaths(t, "base-*/record"), 1)
+	require.Len(t, f.listTreePaths(t, "base-*/stubs.json"), 1)
 
-	require.NoError(t, os.Truncate(f.listTreePaths(t, "base-*/stubs/file")[0], 1))
+	f.corruptStubs(t, "base-*", "file")
 	require.NoError(t, f.VerifyLayers(t.Context()))
+	require.Empty(t, f.listTreePaths(t, "base-*/stubs.json"))
 	requireEqualTrees(t, f.exportImage(t), f.mountImage(t, rootfs.MountOptions{}))
 }
 
@@ -231,7 +260,7 @@ func TestFirstStartAfterMountVerifiesStubsAndFilesOnce(t *testing.T) {
 	filesystem := testenv.CreateLoopFilesystem(t, "16M")
 	f := newFixtureAt(t, filesystem.MountPoint, buildVersion("file"))
 	f.removeMount(t, f.mountImage(t, rootfs.MountOptions{}))
-	filesystem.MountAgain(f.listTreePaths(t, "base-*/stubs/file")...)
+	filesystem.MountAgain(f.listTreePaths(t, "base-*/stubs.ext4")...)
 
 	var fingerprints []string
 	for range 2 {
@@ -244,8 +273,8 @@ func TestFirstStartAfterMountVerifiesStubsAndFilesOnce(t *testing.T) {
 
 func TestStubsThatAreCorruptedOnTheDiskAreRebuilt(t *testing.T) {
 	t.Parallel()
-	const padding = "\x00\x00\x00"                           // It follows a value in a stub, but not in the manifest.
-	linkTarget := strings.Repeat("directory/", 8) + "target" // ext4 has no checksum for a target outside of the inode.
+	const padding = "\x00\x00\x00" // It follows a value in a stub, but not in the manifest.
+	linkTarget := strings.Repeat("directory/", 8) + "target"
 	for layer, baseCount := range map[string]int{"base": 0, "thin layer": 1} {
 		for _, content := range []string{"target" + padding, "xattr-content" + padding, store.FormatObjectPath(object.ComputeDigest([]byte("content")))} {
 			t.Run(layer+" "+content, func(t *testing.T) {

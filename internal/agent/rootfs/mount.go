@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -85,35 +84,14 @@ func (m *Manager) Unmount(directory string) error {
 	return nil
 }
 
-// mountTree mounts the image's layers from the disk or, if the disk cannot hold them, from memory.
-func (i *instance) mountTree(ctx context.Context, mountPoint string, options MountOptions) (err error) {
-	defer func() {
-		if err == nil {
-			i.reportOmittedXattrs(mountPoint)
-		}
-	}()
-	layers, diskErr := i.manager.openLayers(ctx, layerRequest{root: i.image.Manifest})
-	if diskErr == nil {
-		defer layers.Close()
-		return i.mountStoredLayers(ctx, mountPoint, options, layers.listStubDirectories())
-	}
-
-	image, err := loadTree(ctx, i.manager.store, i.image.Manifest)
-	if err != nil {
-		return err
-	}
-	slog.Info("building the root filesystem's metadata in memory, which is slower", "cause", diskErr)
-	return i.useTemporaryMount(stubsDirectory, mountTmpfs, func(directory string) error {
-		if err := writeStubs(ctx, directory, hideObjectDirectory(image.Entries)); err != nil {
-			return errors.Join(diskErr, fmt.Errorf("write metadata to tmpfs (needs CONFIG_TMPFS_XATTR): %w", err))
-		}
-		return i.mountLayers(mountPoint, options, directory)
-	})
+// needsStackedOverlay reports whether the writable layer must be in a second overlay: see reportsMetacopyExtents.
+func (i *instance) needsStackedOverlay(options MountOptions) bool {
+	return !options.IsReadOnly && !i.isInMemory && !reportsMetacopyExtents()
 }
 
-// mountLayers mounts stubDirectories, topmost first, above the store. A read-only mount also has a writable layer,
-// because isMountedAnywhere needs one.
-func (i *instance) mountLayers(mountPoint string, options MountOptions, stubDirectories ...string) error {
+// mountOverlay mounts lowerDirectories, topmost first. A read-only mount also has a writable layer, because isMountedAnywhere
+// needs one.
+func (i *instance) mountOverlay(mountPoint string, options MountOptions, lowerDirectories []string) error {
 	writable := filepath.Join(i.directory, writableDirectory)
 	err := os.Mkdir(writable, 0o700)
 	needsTmpfs := i.isInMemory && !canHoldLayer(i.directory, minWritableInodeCount, 0)
@@ -128,7 +106,7 @@ func (i *instance) mountLayers(mountPoint string, options MountOptions, stubDire
 	}
 
 	image := overlay{
-		source: formatMountSource(i.directory), features: imageFeatures, lowerDirectories: append(stubDirectories, i.manager.store.LayerDirectory()),
+		source: formatMountSource(i.directory), features: imageFeatures, lowerDirectories: lowerDirectories,
 		writableDirectory: writable, isReadOnly: options.IsReadOnly,
 	}
 	if i.lacksMarker {
@@ -143,7 +121,7 @@ func (i *instance) mountLayers(mountPoint string, options MountOptions, stubDire
 	if options.IsReadOnly {
 		return image.mountOn(mountPoint)
 	}
-	if i.isInMemory || reportsMetacopyExtents() {
+	if !i.needsStackedOverlay(options) {
 		// An index binds the upper directory to the topmost lower one, which must therefore be that of isMountedAnywhere.
 		image.features, image.lowerDirectories = indexedFeatures, slices.Insert(image.lowerDirectories, 0, filepath.Join(writable, emptyDirectory))
 		return image.mountOn(mountPoint)

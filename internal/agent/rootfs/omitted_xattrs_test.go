@@ -55,10 +55,9 @@ func TestPreparedImageHasARecordOnlyWhileItsLayersOmitAnXattr(t *testing.T) {
 				require.NoError(t, f.PrepareImage(t.Context(), image, func() error { return nil }))
 				require.Equal(t, expected, f.describeOmissions(t), "build %d", index)
 
-				f.removeFiles(t, "store/omitted-xattr.*") // Release 3 writes neither file.
-				f.removeFiles(t, "trees/*/all-xattrs")
+				f.removeFiles(t, "store/omitted-xattr.*") // Release 3 does not write that file.
 				require.NoError(t, f.PrepareImage(t.Context(), image, func() error { return nil }))
-				require.Equal(t, expected, f.describeOmissions(t), "build %d with layers of release 3", index)
+				require.Equal(t, expected, f.describeOmissions(t), "build %d with existing layers", index)
 			}
 		})
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// imageFeatures follow the redirects of stubs. xino=on gives all files one st_dev, also if a layer is in memory.
+	// imageFeatures follow the redirects of stubs. xino=on gives all files one st_dev, although each layer is another filesystem.
 	imageFeatures = "metacopy=on,redirect_dir=on,index=off,xino=on"
 	// indexedFeatures also keep the links of a file together when it is changed. The kernel omits the index if a layer has no file handles.
 	indexedFeatures = "metacopy=on,redirect_dir=on,index=on,xino=on"

@@ -76,7 +76,7 @@ func (i *instance) startPinHolder() {
 	markDescriptorsCloseOnExec()
 	command := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{pinHolderName, filepath.Dir(i.manager.treesDirectory), i.directory}, Dir: "/",
-		ExtraFiles: []*os.File{i.pin}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
+		ExtraFiles: []*os.File{i.source.pinned.GetPinFile()}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
 	if err := command.Start(); err != nil {
 		slog.Warn("only processes with this /run will keep the mounted image", "error", err)

@@ -4,10 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 
-	"github.com/containerd/containerd/v2/core/mount"
-	"golang.org/x/sys/unix"
+	"github.com/wisp-registry/wisp/internal/manifest"
 )
 
 // A collector with its own /run and PID namespace sees neither an instance in memory nor its mount table, but sysfs shows
@@ -39,20 +37,10 @@ func (i *instance) mountUnmarkedImage(ctx context.Context, mountPoint string, op
 
 // mountEmptyLoopDevice mounts an empty read-only filesystem, whose backing file is in memory and is called name.
 func mountEmptyLoopDevice(name, mountPoint string) error {
-	descriptor, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC)
-	if err != nil {
-		return os.NewSyscallError("memfd_create", err)
-	}
-	backingFile := os.NewFile(uintptr(descriptor), name)
-	defer backingFile.Close()
-	if _, err := backingFile.Write(buildEmptyExt2()); err != nil {
-		return err
-	}
-
-	device, err := mount.SetupLoop(getDescriptorPath(backingFile), mount.LoopParams{Readonly: true, Autoclear: true})
+	layer, err := createMemoryLayer(name, []manifest.Entry{rootEntry})
 	if err != nil {
 		return err
 	}
-	defer device.Close()
-	return os.NewSyscallError("mount", unix.Mount(device.Name(), mountPoint, "ext4", unix.MS_RDONLY, "")) // Most kernels have no other driver for ext2.
+	defer layer.file.Close()
+	return layer.mountOn(mountPoint)
 }

@@ -41,23 +41,31 @@ func newManager(dataDirectory string, imageStore *store.Store) (*Manager, error)
 	return &Manager{store: imageStore, treesDirectory: treesDirectory}, err
 }
 
-// PrepareImage writes the layers of image, so that its first start is as quick as any other, and then
-// calls setReady. Without root or disk space it only calls setReady, because a start can build the layers itself.
+// PrepareImage calls PrepareLayers with the store, and then setReady.
 func (m *Manager) PrepareImage(ctx context.Context, image store.Image, setReady func() error) error {
+	release := m.PrepareLayers(ctx, image, m.store)
+	defer release()
+	return setReady()
+}
+
+// PrepareLayers writes the layers of image, so that its first start is as quick as any other. It reads only the pages of the
+// manifest, from source, so it may run during the download. The layers stay until release is called, and then while the image
+// is required. Without root or disk space it does nothing, because a start can build the layers itself.
+func (m *Manager) PrepareLayers(ctx context.Context, image store.Image, source object.Source) (release func()) {
 	if requireRoot() != nil {
-		return setReady()
+		return func() {}
 	}
 
 	m.RemoveUnusedFiles()
 	references, _ := m.store.ListReferences() // The previous image is only a hint.
-	layers, err := m.openLayers(ctx, layerRequest{root: image.Manifest, previousRoot: references[image.Reference].Current.Manifest, isForLaterStart: true})
+	request := layerRequest{root: image.Manifest, source: source, previousRoot: references[image.Reference].Current.Manifest, isForLaterStart: true}
+	layers, err := m.openLayers(ctx, request)
 	if err == nil {
-		defer layers.Close()
-		m.recordOmittedXattrs(ctx, layers, image.Manifest)
+		m.recordOmittedXattrs(ctx, layers, request)
 	} else if !errors.Is(err, object.ErrNotFound) && !errors.Is(err, errNoSpaceForTree) && ctx.Err() == nil {
 		slog.Warn("cannot prepare the root filesystem; its first start will", "reference", image.Reference, "error", err)
 	}
-	return setReady()
+	return func() { _ = layers.Close() } // No file is open for writing.
 }
 
 // RemoveUnusedFiles removes ended mounts and containers, and the layers that no required image uses. It does nothing

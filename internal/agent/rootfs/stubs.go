@@ -51,7 +51,7 @@ func hideObjectDirectory(entries []manifest.Entry) []manifest.Entry {
 	return append(slices.Clip(entries), layerdiff.NewWhiteout(store.ObjectDirectoryName))
 }
 
-// writeStubs creates the layer of entries in the empty directory.
+// writeStubs creates the layer of entries in the empty directory. It is the slow alternative to a stub image.
 func writeStubs(ctx context.Context, directory string, entries []manifest.Entry) error {
 	root, err := os.OpenRoot(directory)
 	if err != nil {

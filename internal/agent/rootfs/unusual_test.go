@@ -32,7 +32,7 @@ func TestVerificationKeepsBaseWithTheLongestPath(t *testing.T) {
 	f.removeMount(t, f.mountImage(t, rootfs.MountOptions{}))
 
 	require.NoError(t, f.VerifyLayers(t.Context()))
-	require.Len(t, f.listTreePaths(t, "base-*/record"), 1)
+	require.Len(t, f.listTreePaths(t, "base-*/stubs.json"), 1)
 }
 
 func TestReadOnlyVolumeCoversTheMountsBelowIt(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -63,37 +64,63 @@ func (s *Store) VerifyObjects(ctx context.Context, digests []object.Digest) ([]o
 	return result.missing, err
 }
 
-// checkFingerprints is like FindMissing, but rehashes each object whose fingerprint is not recorded.
-func (s *Store) checkFingerprints(ctx context.Context, digests []object.Digest) (missing []object.Digest, err error) {
-	isRecorded := s.readFingerprints()
-	isTrusted := func(digest object.Digest, stat *unix.Stat_t) bool {
-		return isRecorded[s.computeFingerprint(digest, stat)]
+// checkFingerprints is like FindMissing, but rehashes each object whose fingerprint is not recorded. The result is sorted.
+func (s *Store) checkFingerprints(ctx context.Context, digests []object.Digest, recorded *fingerprintSet, mode sweepMode) (missing []object.Digest, err error) {
+	unresolved, err := s.sweepObjects(ctx, digests, recorded, mode)
+	if err != nil {
+		return nil, err
 	}
-	for batch := range slices.Chunk(digests, fingerprintBatchCount) {
+	isTrusted := func(digest object.Digest, stat *unix.Stat_t) bool {
+		return recorded.contains(s.computeFingerprint(digest, stat))
+	}
+	for batch := range slices.Chunk(unresolved, fingerprintBatchCount) {
+		recorded.refresh()
 		result, err := s.checkObjects(ctx, batch, isTrusted, readFromCache)
 		if s.recordFingerprints(result.fingerprints); err != nil {
 			return nil, err
 		}
-		if missing = append(missing, result.missing...); len(result.fingerprints) > 0 {
-			isRecorded = s.readFingerprints() // After a boot, the agent and the starts hash at the same time.
-		}
+		missing = append(missing, result.missing...)
 	}
 	return missing, nil
 }
 
-// verifyOncePerMount hashes the objects that have not been hashed since the filesystem was mounted.
+// checkImageFiles is checkFingerprints for the files of the manifest root. The error wraps object.ErrNotFound if a page is unusable.
+func (s *Store) checkImageFiles(ctx context.Context, root object.Digest, mode sweepMode) (missing []object.Digest, err error) {
+	recorded := make(chan *fingerprintSet, 1)
+	go func() { recorded <- s.readFingerprints() }()
+	var digests []object.Digest
+	walker := manifest.Walker{Source: s, VisitObjects: func(_ context.Context, objects []object.Info) error {
+		digests = append(digests, object.ListDigests(objects)...)
+		return nil
+	}}
+	if err := walker.Walk(ctx, root); err != nil {
+		return nil, err
+	}
+	return s.checkFingerprints(ctx, digests, <-recorded, mode)
+}
+
+// verifyOncePerMount hashes the objects that have not been hashed since the filesystem was mounted. It begins with those of the
+// active images, for which a start may be waiting.
 func (s *Store) verifyOncePerMount(ctx context.Context) error {
-	if s.IsMarkedVerified(s.getPath(verifiedFile)) {
+	if s.isMarkedVerified() {
 		return nil
 	}
+	references, _ := s.ListReferences() // The order is only a hint.
+	for _, status := range references {
+		_, _ = s.checkImageFiles(ctx, status.Active.Manifest, sweepInBackground)
+	}
+
 	digests, err := s.listObjects(ctx)
+	if err == nil {
+		_, err = s.checkFingerprints(ctx, digests, s.readFingerprints(), sweepInBackground)
+	}
 	if err != nil {
 		return err
 	}
-	if _, err = s.checkFingerprints(ctx, digests); err == nil && len(s.loadSuspects()) == 0 {
-		s.MarkVerified(s.getPath(verifiedFile))
+	if len(s.loadSuspects()) == 0 {
+		s.markVerified()
 	}
-	return err
+	return s.compactFingerprints(ctx, digests) // Each mount adds one for each object, and each start reads them all.
 }
 
 // trustFunc reports whether an object with the given inode state is accepted without a rehash.

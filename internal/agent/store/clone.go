@@ -44,8 +44,8 @@ func (s *Store) Clone(ctx context.Context, dataDirectory string) (*Store, error)
 	if err != nil {
 		return nil, fmt.Errorf("clone store: %w", err)
 	}
-	if s.IsMarkedVerified(s.getPath(verifiedFile)) {
-		clone.MarkVerified(clone.getPath(verifiedFile))
+	if s.isMarkedVerified() {
+		clone.markVerified()
 	}
 	return clone, clone.readStateCopies().writeState(current)
 }

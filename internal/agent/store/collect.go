@@ -98,7 +98,7 @@ func (s *Store) executeCollection(ctx context.Context, plan *collectionPlan) (Co
 	return result, errors.Join(err, s.removeEntries(quarantineDirectory, quarantined))
 }
 
-// restorePinnedImages cancels the eviction of images that have been pinned since planning. See pinImage.
+// restorePinnedImages cancels the eviction of images that have been pinned since planning. See PinUnverifiedImage.
 func (s *Store) restorePinnedImages(ctx context.Context, plan *collectionPlan) (isAnyInUse bool, err error) {
 	pinnedRoots, err := s.listPinnedManifests(plan.evicted)
 	if err != nil {
@@ -186,8 +186,8 @@ func (s *Store) compactFingerprints(ctx context.Context, digests []object.Digest
 		return nil
 	})
 	if err == nil {
-		isRecorded := s.readFingerprints()
-		s.replaceFingerprints(slices.DeleteFunc(fingerprints, func(value fingerprint) bool { return !isRecorded[value] }))
+		recorded := s.readFingerprints()
+		s.replaceFingerprints(slices.DeleteFunc(fingerprints, func(value fingerprint) bool { return !recorded.contains(value) }))
 	}
 	return err
 }

@@ -62,21 +62,6 @@ func (s *Store) statFingerprint(digest object.Digest) (fingerprint, error) {
 	return s.computeFingerprint(digest, &stat), nil
 }
 
-func (s *Store) readFingerprints() map[fingerprint]bool {
-	data, err := os.ReadFile(s.getPath(fingerprintFile))
-	if err != nil {
-		slog.Warn("cannot read fingerprints; objects will be rehashed", "error", err)
-	}
-	fingerprints := make(map[fingerprint]bool, len(data)/fingerprintSize)
-	for ; len(data) >= fingerprintSize; data = data[fingerprintSize:] {
-		fingerprints[fingerprint(binary.LittleEndian.Uint64(data))] = true
-	}
-	for value := range s.unrecordedFingerprints.Range {
-		fingerprints[value.(fingerprint)] = true
-	}
-	return fingerprints
-}
-
 // recordFingerprints appends to the fingerprint file. After a failure, such as a full disk, only this Store has them.
 func (s *Store) recordFingerprints(fingerprints []fingerprint) {
 	if len(fingerprints) == 0 {
@@ -87,7 +72,7 @@ func (s *Store) recordFingerprints(fingerprints []fingerprint) {
 		err = errors.Join(appendFingerprints(file, fingerprints), file.Close())
 	}
 	if err != nil {
-		slog.Warn("cannot record fingerprints; objects will be rehashed", "error", err)
+		s.fingerprintWarning.Do(func() { slog.Warn("cannot record fingerprints; objects will be rehashed", "error", err) })
 		for _, value := range fingerprints {
 			s.unrecordedFingerprints.Store(value, nil)
 		}

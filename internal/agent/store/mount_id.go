@@ -64,15 +64,15 @@ func ComputeMountID(path string) object.Digest {
 	return object.ComputeDigest(identity)
 }
 
-// IsMarkedVerified reports whether MarkVerified has written markerPath since the store's filesystem was mounted.
-func (s *Store) IsMarkedVerified(markerPath string) bool {
-	content, err := os.ReadFile(markerPath)
+// isMarkedVerified reports whether markVerified has been called since the store's filesystem was mounted.
+func (s *Store) isMarkedVerified() bool {
+	content, err := os.ReadFile(s.getPath(verifiedFile))
 	return err == nil && string(content) == s.getMountID().Hex()
 }
 
-// MarkVerified records a verification for other processes. A failure, such as a full disk, costs another verification.
-func (s *Store) MarkVerified(markerPath string) {
-	overwriteUnsynced(markerPath, []byte(s.getMountID().Hex()))
+// markVerified records that every object has been hashed. A failure, such as a full disk, costs another verification.
+func (s *Store) markVerified() {
+	overwriteUnsynced(s.getPath(verifiedFile), []byte(s.getMountID().Hex()))
 }
 
 // overwriteUnsynced writes a cache file of constant size in place, which needs no free block.

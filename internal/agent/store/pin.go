@@ -13,12 +13,13 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// PinnedImage is a verified image that no process collects.
+// PinnedImage is an image that no process collects.
 type PinnedImage struct {
 	Image Image
-	// Manifest is nil in a result of PinImage.
-	Manifest *manifest.Manifest
-	pin      *os.File
+	// Manifest is nil except in a result of OpenImage.
+	Manifest  *manifest.Manifest
+	reference string
+	pin       *os.File
 }
 
 // Close releases the pin.
@@ -27,52 +28,60 @@ func (p *PinnedImage) Close() error { return p.pin.Close() }
 // GetPinFile returns the file that holds the pin. A child process that inherits it keeps the pin after Close.
 func (p *PinnedImage) GetPinFile() *os.File { return p.pin }
 
-// OpenImage pins the image that reference names and verifies it: every object is present, and either
-// is unchanged since it was hashed during this mount of the filesystem, or is rehashed. It waits for no lock, so a paused
-// agent cannot block it. The error wraps ErrImageNotFound or ErrIncomplete where they apply.
+// OpenImage is PinImage, and also loads the manifest.
 func (s *Store) OpenImage(ctx context.Context, reference string) (*PinnedImage, error) {
-	pinned, err := s.pinImage(reference)
+	pinned, err := s.PinImage(ctx, reference)
 	if err != nil {
 		return nil, err
 	}
-
-	// A seal does not replace this check, because it does not show a write that follows "chattr -i".
-	if pinned.Manifest, err = (manifest.Loader{Source: s}).Load(ctx, pinned.Image.Manifest); err == nil {
-		err = s.verifyFiles(ctx, pinned.Manifest)
-	}
-	if errors.Is(err, object.ErrNotFound) {
-		s.requestRecheck()
-		err = fmt.Errorf("%w: %w; repair it with \"wisp verify\"", ErrIncomplete, err)
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open image %s: %w", reference, err), pinned.Close())
+	if pinned.Manifest, err = (manifest.Loader{Source: s}).Load(ctx, pinned.Image.Manifest); err != nil {
+		return nil, errors.Join(s.reportUnusableImage(pinned, err), pinned.Close())
 	}
 	return pinned, nil
 }
 
-// PinImage is OpenImage for a caller that must not keep the manifest in memory.
+// PinImage calls PinUnverifiedImage and VerifyPinnedImage.
 func (s *Store) PinImage(ctx context.Context, reference string) (*PinnedImage, error) {
-	pinned, err := s.OpenImage(ctx, reference)
-	if err == nil {
-		pinned.Manifest = nil
+	pinned, err := s.PinUnverifiedImage(reference)
+	if err != nil {
+		return nil, err
 	}
-	return pinned, err
+	if err := s.VerifyPinnedImage(ctx, pinned); err != nil {
+		return nil, errors.Join(err, pinned.Close())
+	}
+	return pinned, nil
 }
 
-func (s *Store) verifyFiles(ctx context.Context, image *manifest.Manifest) error {
-	missing, err := s.checkFingerprints(ctx, object.ListDigests(image.Objects()))
+// VerifyPinnedImage checks that every object of an image is present, and either is unchanged since it was hashed during this
+// mount of the filesystem, or is rehashed. A paused agent cannot block it. The error wraps ErrIncomplete where that applies.
+func (s *Store) VerifyPinnedImage(ctx context.Context, pinned *PinnedImage) error {
+	// A seal does not replace this check, because it does not show a write that follows "chattr -i".
+	missing, err := s.checkImageFiles(ctx, pinned.Image.Manifest, sweepForStart)
 	if err == nil && len(missing) > 0 {
-		return fmt.Errorf("%w: %s (%d missing, corrupt or unreadable in total)", object.ErrNotFound, missing[0], len(missing))
+		err = fmt.Errorf("%w: %s (%d missing, corrupt or unreadable in total)", object.ErrNotFound, missing[0], len(missing))
 	}
-	return err
+	if err != nil {
+		return s.reportUnusableImage(pinned, err)
+	}
+	return nil
 }
 
-// pinImage creates the pin and then rereads the state. Collect writes the state and then rereads the
-// pins. So either Collect sees the pin, or pinImage sees that the image was removed.
-func (s *Store) pinImage(reference string) (*PinnedImage, error) {
+// reportUnusableImage requests a repair if cause wraps object.ErrNotFound, and returns the error for the caller.
+func (s *Store) reportUnusableImage(pinned *PinnedImage, cause error) error {
+	if errors.Is(cause, object.ErrNotFound) {
+		s.requestRecheck()
+		cause = fmt.Errorf("%w: %w; repair it with \"wisp verify\"", ErrIncomplete, cause)
+	}
+	return fmt.Errorf("open image %s: %w", pinned.reference, cause)
+}
+
+// PinUnverifiedImage pins the image that reference names, without waiting for a lock. The error wraps ErrImageNotFound where
+// that applies. It creates the pin and then rereads the state. Collect writes the state and then rereads the pins. So either
+// Collect sees the pin, or this function sees that the image was removed.
+func (s *Store) PinUnverifiedImage(reference string) (*PinnedImage, error) {
 	image, err := s.ResolveImage(reference)
 	for err == nil {
-		pinned := &PinnedImage{Image: image}
+		pinned := &PinnedImage{Image: image, reference: reference}
 		if pinned.pin, err = s.createPin(image.Manifest); err != nil {
 			return nil, fmt.Errorf("pin image %s: %w", reference, err)
 		}

@@ -66,16 +66,13 @@ func (s *Store) setReady(ctx context.Context, image Image, modify func(*state)) 
 // verifyReusedFiles quarantines the files of image that were corrupted while the filesystem was not mounted. It may read
 // the whole image, so it holds no lock. checkReadiness reports what is missing.
 func (s *Store) verifyReusedFiles(ctx context.Context, image Image) error {
-	if s.IsMarkedVerified(s.getPath(verifiedFile)) {
+	if s.isMarkedVerified() {
 		return nil
 	}
-	files := objectSizes{}
-	if err := newSizeWalker(s, files).Walk(ctx, image.Manifest); errors.Is(err, object.ErrNotFound) {
+	_, err := s.checkImageFiles(ctx, image.Manifest, sweepForStart)
+	if errors.Is(err, object.ErrNotFound) {
 		return fmt.Errorf("%w: %w", ErrIncomplete, err)
-	} else if err != nil {
-		return err
 	}
-	_, err := s.checkFingerprints(ctx, slices.Collect(maps.Keys(files)))
 	return err
 }
 

@@ -120,13 +120,13 @@ func (s *Store) SealObjects(ctx context.Context) error {
 
 // protectObjects makes the intact objects among digests immutable. It stops at the first that cannot have the flag.
 func (s *Store) protectObjects(ctx context.Context, digests []object.Digest) error {
-	isRecorded, fingerprints := s.readFingerprints(), make([]fingerprint, len(digests))
+	recorded, fingerprints := s.readFingerprints(), make([]fingerprint, len(digests))
 	err := s.statObjects(ctx, digests, func(index int, stat *unix.Stat_t) (err error) {
 		digest := digests[index]
 		if stat != nil && stat.Nlink > 1 { // The flag would also apply to the other names, whose owner could clear it.
 			return fmt.Errorf("it has %d hardlinks", stat.Nlink)
 		}
-		if stat == nil || !isRecorded[s.computeFingerprint(digest, stat)] {
+		if stat == nil || !recorded.contains(s.computeFingerprint(digest, stat)) {
 			fingerprints[index], err = s.rehashObject(ctx, digest, readFromCache)
 			if _, isSuspect := s.findSuspect(digest); isSuspect {
 				return errors.New("it is unreadable")

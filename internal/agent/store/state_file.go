@@ -165,7 +165,7 @@ func (s *Store) rebuildState(copies stateCopies, cause error) error {
 	if rebuilt.HasUnreferencedContent {
 		slog.Error("the store's state is lost; images return when they are pulled, from the stored files", "cause", cause)
 	} else {
-		s.MarkVerified(s.getPath(verifiedFile))
+		s.markVerified()
 	}
 
 	if err := durable.SyncFilesystem(s.directory); err != nil { // The layout precedes the state.

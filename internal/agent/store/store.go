@@ -72,6 +72,7 @@ type Store struct {
 	unclaimed sync.Map
 	// unrecordedFingerprints holds those that the disk has refused.
 	unrecordedFingerprints sync.Map
+	fingerprintWarning     sync.Once
 	// verifiedImages holds each HeldManifest that SetReady or VerifyImage has checked.
 	verifiedImages sync.Map
 }

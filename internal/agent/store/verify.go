@@ -43,6 +43,15 @@ type VerifyReport struct {
 // Verify rehashes every object from the disk, quarantines the corrupt ones and then calls CheckImages. It holds no
 // lock while it hashes.
 func (s *Store) Verify(ctx context.Context) (VerifyReport, error) {
+	return s.verifyAll(ctx, sweepForCommand)
+}
+
+// Scrub is Verify with so few reads in flight that other programs hardly wait for the disk.
+func (s *Store) Scrub(ctx context.Context) (VerifyReport, error) {
+	return s.verifyAll(ctx, sweepForScrub)
+}
+
+func (s *Store) verifyAll(ctx context.Context, mode sweepMode) (VerifyReport, error) {
 	s.evictStateFiles()
 	if err := errors.Join(s.createLayout(), s.repairState()); err != nil {
 		slog.Warn("cannot repair the store's directories and state files", "error", err)
@@ -52,12 +61,16 @@ func (s *Store) Verify(ctx context.Context) (VerifyReport, error) {
 	if err != nil {
 		return VerifyReport{}, err
 	}
-	result, err := s.checkObjects(ctx, digests, nil, readFromDisk)
+	recorded := s.readFingerprints()
+	unresolved, err := s.sweepObjects(ctx, digests, recorded, mode)
 	if err != nil {
 		return VerifyReport{}, err
 	}
-	isRecorded := s.readFingerprints()
-	s.recordFingerprints(slices.DeleteFunc(result.fingerprints, func(value fingerprint) bool { return isRecorded[value] }))
+	result, err := s.checkObjects(ctx, unresolved, nil, readFromDisk)
+	if err != nil {
+		return VerifyReport{}, err
+	}
+	s.recordFingerprints(slices.DeleteFunc(result.fingerprints, recorded.contains))
 	damaged, err := s.CheckImages(ctx)
 	return VerifyReport{ObjectCount: len(digests), Quarantined: result.corrupt, Unreadable: result.unreadable, Damaged: damaged}, err
 }

@@ -61,9 +61,8 @@ var mutations = []Mutation{
 		directory: "internal/agent/store", pattern: `func \(b \*Batch\) syncStagedFiles\(.*{`, replacement: returnNil,
 	},
 	{
-		// On ext4, the sync of either the objects' directories or the image's layer commits the journal, with all names.
 		Guard: "directory-fsync", Schedule: "unsealed-power-loss", Checker: history.AtomicImage,
-		directory: "internal/agent/*", pattern: `func \((s \*Store\) syncShards|t \*tree\) syncEntries)\(.*{`, replacement: returnNil,
+		directory: "internal/agent/store", pattern: `func \(s \*Store\) syncShards\(.*{`, replacement: returnNil,
 	},
 	{
 		Guard: "state-fsync", Schedule: "robot-power-loss", Checker: history.MonotonicRobots,
