@@ -128,7 +128,7 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 		group.Go(func() { supervisor.Run(ctx) })
 		group.Go(func() { d.robot.maintainStore(ctx, config.Logger) })
 		group.Go(func() { d.robot.keepSpaceFree(ctx, config.Logger) })
-		group.Go(func() { d.robot.keepStoreSealed(ctx) })
+		group.Go(func() { d.robot.keepStoreSealed(ctx, config.Runtimes.Containerd.VerifiesOnAccess) })
 		group.Go(func() { d.services.runtimes.watchFailures(ctx, d.robot.updater.PublishImages) })
 		runScrubs(ctx, func() {
 			_, err := d.robot.store.Scrub(ctx)

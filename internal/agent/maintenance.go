@@ -95,9 +95,15 @@ func (r *robot) keepSpaceFree(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-// keepStoreSealed spares updates the lookup of each file, also after another process has changed the store.
-func (r *robot) keepStoreSealed(ctx context.Context) {
-	r.sealStore(ctx)
+// keepStoreSealed spares updates the lookup of each file, also after another process has changed the store. After a boot it
+// first verifies every file. With verifiesOnAccess, applications start meanwhile, and get the disk first.
+func (r *robot) keepStoreSealed(ctx context.Context, verifiesOnAccess bool) {
+	if verifiesOnAccess && notify.Sleep(ctx, store.BackgroundVerificationDelay) != nil {
+		return
+	}
+	if r.sealStore(ctx); verifiesOnAccess && ctx.Err() == nil {
+		r.logger.Info("the background verification of the store has ended")
+	}
 	for delay := maintenanceInterval; notify.Sleep(ctx, delay) == nil; {
 		if delay = maintenanceInterval; r.store.NeedsSealing() {
 			r.sealStore(ctx)

@@ -119,7 +119,7 @@ func startRuntimeServices(ctx context.Context, config *Config) (*runtimeServices
 	if err != nil {
 		return nil, err
 	}
-	services := &runtimeServices{}
+	services := &runtimeServices{closers: []io.Closer{imageStore.AnnounceRepairs()}}
 	ctx, services.cancel = context.WithCancel(ctx)
 	for _, start := range []func(context.Context, *Config, *store.Store) error{
 		services.startLayerMaintenance, services.startOCIEndpoint, services.startSnapshotter, services.startImporters,

@@ -2,8 +2,9 @@ package agent
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/notify"
 )
@@ -15,10 +16,19 @@ const (
 	minScrubDelay = 15 * time.Minute
 )
 
-// runScrubs calls scrub periodically until ctx ends. The first delay is random, so that a robot which is
-// powered off every night is scrubbed too.
-func runScrubs(ctx context.Context, scrub func()) {
-	for delay := minScrubDelay + rand.N(scrubInterval-minScrubDelay); notify.Sleep(ctx, delay) == nil; delay = scrubInterval {
+// runScrubs calls scrub at each multiple of scrubInterval after the boot, until ctx ends. The verification after a boot reads every
+// file from the disk too, so a robot that is powered off every night needs no other scrub.
+func runScrubs(ctx context.Context, scrub func()) { scheduleScrubs(ctx, readUptime, scrub) }
+
+func scheduleScrubs(ctx context.Context, readUptime func() time.Duration, scrub func()) {
+	for notify.Sleep(ctx, max(minScrubDelay, scrubInterval-readUptime()%scrubInterval)) == nil {
 		scrub()
 	}
+}
+
+// readUptime uses the clock of Go's timers.
+func readUptime() time.Duration {
+	var uptime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &uptime) // It fails only for an unknown clock.
+	return time.Duration(uptime.Nano())
 }

@@ -9,18 +9,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestStoreIsScrubbedDailyAndDespiteShortUptimes(t *testing.T) {
+func TestStoreIsScrubbedDailyAfterTheBootDespiteRestarts(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		countScrubs := func(startCount int, uptime time.Duration) (scrubCount int) {
+		countScrubs := func(startCount int, agentDuration time.Duration) (scrubCount int) {
+			bootTime := time.Now()
 			for range startCount {
-				ctx, cancel := context.WithTimeout(t.Context(), uptime)
-				runScrubs(ctx, func() { scrubCount++ })
+				ctx, cancel := context.WithTimeout(t.Context(), agentDuration)
+				scheduleScrubs(ctx, func() time.Duration { return time.Since(bootTime) }, func() { scrubCount++ })
 				cancel()
 			}
 			return scrubCount
 		}
-		require.Equal(t, 10, countScrubs(1, 10*scrubInterval))
-		require.InEpsilon(t, 1000, countScrubs(3000, scrubInterval/3), 0.3)
+		require.Equal(t, 10, countScrubs(1, 10*scrubInterval+time.Hour))
+		require.Equal(t, 10, countScrubs(19, 13*time.Hour))
+		require.Zero(t, countScrubs(1, scrubInterval-time.Hour))
 	})
 }

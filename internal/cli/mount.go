@@ -10,6 +10,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
+const verifyOnAccessUsage = "after a boot, verify each file at its first use instead of the whole image before the start"
+
 func init() { registerCommand(newMountCommand) }
 
 func newMountCommand() *cobra.Command {
@@ -41,6 +43,7 @@ Writes never reach the image, and "wisp unmount" discards them. Updates do not c
 	}
 	command.Flags().BoolVar(&options.IsReadOnly, "read-only", false, "refuse writes")
 	command.Flags().BoolVar(&options.AllowsNoLoopDevice, "allow-no-loop-device", false, "mount from a read-only disk without a loop device; safe only if the agent shares /run with this command")
+	command.Flags().BoolVar(&options.VerifiesOnAccess, "verify-on-access", false, verifyOnAccessUsage)
 	command.Flags().StringVar(&podmanArgumentsPath, "podman-arguments", "", "write the NUL-terminated arguments of 'podman run' that apply the image's config to `FILE`")
 	command.MarkFlagsMutuallyExclusive("read-only", "podman-arguments")
 	return addJSONFlag(addMemberFlag(command))

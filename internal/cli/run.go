@@ -57,6 +57,7 @@ func (f *runFlags) addProcessFlags(flags *pflag.FlagSet) {
 	flags.BoolP("interactive", "i", true, "pass standard input to the container")
 	flags.Bool("rm", true, "accepted for Docker's sake: a container is always removed")
 	flags.BoolVar(&f.options.IsReadOnly, "read-only", false, "make the root filesystem read-only")
+	flags.BoolVar(&f.options.VerifiesOnAccess, "verify-on-access", false, verifyOnAccessUsage)
 	flags.DurationVar(&f.options.StopTimeout, "stop-timeout", 10*time.Second, "delay from SIGINT or SIGTERM to SIGKILL")
 	flags.StringVar(&f.options.Runtime, "runtime", "runc", "OCI runtime: a program, or nvidia for nvidia-container-runtime")
 }

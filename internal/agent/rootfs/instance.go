@@ -46,25 +46,37 @@ type instance struct {
 
 // useInstance verifies an image and calls use with a new instance, which remains afterwards if it is mounted. If the
 // disk refuses a write, it repeats that in memory: statfs shows neither a filesystem error nor a lack of metadata space.
-// If allowsMemory is set, it also uses memory for an image with large xattrs.
-func (m *Manager) useInstance(ctx context.Context, reference string, allowsMemory bool, use func(*instance) error) error {
+// It also uses memory for a read-only container of an image with large xattrs.
+func (m *Manager) useInstance(ctx context.Context, request startRequest, use func(*instance) error) (err error) {
 	if err := requireRoot(); err != nil {
 		return err
 	}
 	m.removeStaleInstances()
 	defer m.removeStaleInstances()
-	source, err := m.openSource(ctx, reference)
+	source, err := m.openSource(ctx, request)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
+	defer func() {
+		if err != nil || request.container != nil {
+			source.stopVerifier()
+		}
+	}()
 	template := instance{manager: m, image: source.pinned.Image, source: source}
 
 	onDisk, inMemory := m.store.InstanceDirectories()
-	if (!allowsMemory || len(source.largeXattrEntries) == 0) && canHoldLayer(filepath.Dir(onDisk), minWritableInodeCount, 0) {
+	prefersMemory := request.container != nil && request.container.IsReadOnly && len(source.largeXattrEntries) > 0
+	if !prefersMemory && canHoldLayer(filepath.Dir(onDisk), minWritableInodeCount, 0) {
 		created := template
 		if err := created.useDirectory(onDisk, use); created.hasStarted || !isWriteFailure(err) {
 			return err
+		}
+		if source.verifier != nil { // It serves only one mount.
+			source.stopVerifier()
+			if err := m.prepareVerification(ctx, request, source); err != nil {
+				return err
+			}
 		}
 	}
 	created := template

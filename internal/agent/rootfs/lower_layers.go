@@ -22,13 +22,22 @@ func (i *instance) mountTree(ctx context.Context, mountPoint string, options Mou
 		}
 		stubs = slices.Concat(i.createAttributeLayer(ctx, parent, options), stubs)
 
+		content := []string{i.manager.store.LayerDirectory()}
+		if i.source.verifier != nil {
+			directory, err := mountInNewDirectory(parent, i.source.verifier.MountOn)
+			if err != nil {
+				return err
+			}
+			content = slices.Insert(content, 0, directory)
+		}
+
 		var padding []string
 		if options.IsLowerLayer || i.needsStackedOverlay(options) {
 			if padding, err = mountPadding(parent, len(stubs)); err != nil {
 				return err
 			}
 		}
-		return i.mountOverlay(mountPoint, options, slices.Concat(stubs, []string{i.manager.store.LayerDirectory()}, padding))
+		return i.mountOverlay(mountPoint, options, slices.Concat(stubs, content, padding))
 	})
 	if err == nil {
 		i.reportOmittedXattrs(mountPoint)

@@ -33,12 +33,17 @@ type MountOptions struct {
 	// AllowsNoLoopDevice accepts a mount that only /run, the mount table and the pin holder show to collectors. It is off
 	// because a collector may see none of them. See journal/bugs/killed-pin-holder-loses-image.md.
 	AllowsNoLoopDevice bool
+	// VerifiesOnAccess verifies each file at its first lookup, and the others in the background, instead of the whole image
+	// beforehand. That shortens the first start after a boot from the time to read the image to under a second. It is off because
+	// an image that was damaged meanwhile then starts, and gets EIO later. Turn it on where the boot time matters more than that.
+	// See journal/verification-on-access.md.
+	VerifiesOnAccess bool
 }
 
 // Mount mounts the image that reference names on directory, which must be empty or absent. It needs root.
 // The image stays pinned until the mount is removed from every mount namespace, by any means.
 func (m *Manager) Mount(ctx context.Context, reference, directory string, options MountOptions) (image store.Image, err error) {
-	err = m.useInstance(ctx, reference, false, func(created *instance) error {
+	err = m.useInstance(ctx, startRequest{reference: reference, verifiesOnAccess: options.VerifiesOnAccess}, func(created *instance) error {
 		if err := os.MkdirAll(directory, 0o755); err != nil {
 			return err
 		}

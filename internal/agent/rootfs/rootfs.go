@@ -1,5 +1,5 @@
 // Package rootfs turns a stored image into a root filesystem: an overlay mount, a plain copy or a runc
-// container. It verifies the image first, and needs no agent, network or clock. See docs/reference/runtimes.md.
+// container. It verifies each file before its use, and needs no agent, network or clock. See docs/reference/runtimes.md.
 package rootfs
 
 import (

@@ -74,6 +74,8 @@ type RunOptions struct {
 	UsesHostNetwork bool
 	// IsReadOnly makes the root filesystem read-only.
 	IsReadOnly bool
+	// VerifiesOnAccess is as in MountOptions.
+	VerifiesOnAccess bool
 	// HasTerminal gives the process a pseudoterminal.
 	HasTerminal bool
 	// Service is what the systemd unit of this process provides to the container.
@@ -94,7 +96,8 @@ func (m *Manager) Run(ctx context.Context, reference string, options RunOptions)
 	if options.Runtime, err = findRuntime(cmp.Or(options.Runtime, defaultRuntime)); err != nil {
 		return 0, err
 	}
-	err = m.useInstance(ctx, reference, options.IsReadOnly, func(created *instance) error {
+	request := startRequest{reference: reference, verifiesOnAccess: options.VerifiesOnAccess, container: &options}
+	err = m.useInstance(ctx, request, func(created *instance) error {
 		return runInMountNamespace(func() (err error) {
 			exitCode, err = created.runContainer(ctx, options)
 			return err
@@ -229,7 +232,7 @@ func (i *instance) runSupervised(ctx context.Context, config supervisorConfig, o
 		return 0, fmt.Errorf("start the supervisor in a new PID namespace: %w", err)
 	}
 	_ = creation.statusWriter.Close() // The pipe now ends with the supervisor.
-	exitCode, err = waitForSupervisor(ctx, command, control, creation, options)
+	exitCode, err = i.waitForSupervisor(ctx, command, control, creation, options)
 
 	if i.hasStarted = creation.waitForCreation(); err == nil && !i.hasStarted && !i.isInMemory {
 		if err = creation.findWriteFailure(i.directory); err != nil {
@@ -276,7 +279,7 @@ func connectStreams(command *exec.Cmd, creation *creationMonitor, options RunOpt
 	return err
 }
 
-func waitForSupervisor(ctx context.Context, command *exec.Cmd, control io.Writer, creation *creationMonitor, options RunOptions) (int, error) {
+func (i *instance) waitForSupervisor(ctx context.Context, command *exec.Cmd, control io.Writer, creation *creationMonitor, options RunOptions) (int, error) {
 	waitResult := make(chan error, 1)
 	go func() { waitResult <- command.Wait() }()
 	cancellation, creationFinished := ctx.Done(), creation.finished
@@ -297,7 +300,9 @@ func waitForSupervisor(ctx context.Context, command *exec.Cmd, control io.Writer
 		case <-cancellation:
 			cancellation, killTimer = nil, time.After(options.StopTimeout)
 		case <-killTimer:
-			_ = command.Process.Kill()
+			if _ = command.Process.Kill(); i.source.verifier != nil {
+				i.source.verifier.Kill()
+			}
 		case err := <-waitResult:
 			if command.ProcessState == nil {
 				return 0, err

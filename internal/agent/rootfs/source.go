@@ -7,6 +7,7 @@ import (
 	"log/slog"
 
 	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
+	"github.com/wisp-registry/wisp/internal/agent/rootfs/verifier"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/ociimage"
@@ -15,6 +16,8 @@ import (
 // imageSource is what the instances of one start are mounted from: a pinned image and its verified stubs.
 type imageSource struct {
 	pinned *store.PinnedImage
+	// verifier is nil if the image is verified. Otherwise it must be directly above the store in the next mount.
+	verifier *verifier.Layer
 	// layers begins with the topmost. It is empty if ext4 cannot hold the image.
 	layers []stubLayer
 	// trees holds the files of layers, unless they are in memory.
@@ -25,9 +28,9 @@ type imageSource struct {
 	xattrProbes []xattrProbe
 }
 
-// openSource verifies the files and the stubs of an image concurrently. It loads the manifest only if it has to.
-func (m *Manager) openSource(ctx context.Context, reference string) (*imageSource, error) {
-	pinned, err := m.store.PinUnverifiedImage(reference)
+// openSource calls prepareVerification, and meanwhile verifies the stubs. It loads the manifest only if it has to.
+func (m *Manager) openSource(ctx context.Context, request startRequest) (*imageSource, error) {
+	pinned, err := m.store.PinUnverifiedImage(request.reference)
 	if err != nil {
 		return nil, err
 	}
@@ -37,10 +40,11 @@ func (m *Manager) openSource(ctx context.Context, reference string) (*imageSourc
 	defer cancel()
 	layerResult := make(chan error, 1)
 	go func() { layerResult <- m.openSourceLayers(layerContext, source) }()
-	if err = m.store.VerifyPinnedImage(ctx, pinned); err != nil {
+	if err = m.prepareVerification(ctx, request, source); err != nil {
 		cancel()
 	}
 	if err = cmp.Or(err, <-layerResult); err != nil {
+		source.stopVerifier()
 		return nil, errors.Join(err, source.Close())
 	}
 	return source, nil
@@ -67,6 +71,13 @@ func (m *Manager) openSourceLayers(ctx context.Context, source *imageSource) err
 		}
 	}
 	return nil
+}
+
+// stopVerifier must not be called while a mount is in use.
+func (s *imageSource) stopVerifier() {
+	if s.verifier != nil {
+		s.verifier.Stop()
+	}
 }
 
 // Close releases the pin and the layers. Mounts hold their own references to the stub images.

@@ -45,6 +45,8 @@ type Options struct {
 	Address string
 	// Namespace receives the image records.
 	Namespace string
+	// VerifiesOnAccess is as in rootfs.MountOptions.
+	VerifiesOnAccess bool
 }
 
 // Service is a running snapshotter. Stopping it does not affect running containers.
@@ -82,6 +84,7 @@ func Start(ctx context.Context, dataDirectory string, options Options, followed 
 	if s.snapshotter, err = openSnapshotter(ctx, dataDirectory, directory); err != nil {
 		return nil, err
 	}
+	s.snapshotter.verifiesOnAccess = options.VerifiesOnAccess
 	s.members, s.refreshRequests = store.NewMemberView(s.snapshotter.store, followed), make(chan chan struct{})
 	s.latestPoll.Store(&pollResult{endTime: time.Now()})
 	s.containerd, err = newConnection(options.Address)

@@ -44,6 +44,8 @@ type snapshotter struct {
 	snapshots.Snapshotter
 	store   *store.Store
 	manager *rootfs.Manager
+	// verifiesOnAccess is Options.VerifiesOnAccess.
+	verifiesOnAccess bool
 	// mutex serializes mounting and updates of retained versions.
 	mutex sync.Mutex
 	// mountStamps has, for each mount point, its manifest and the store's quarantine stamp from before this process mounted it.
@@ -167,6 +169,10 @@ type verification struct {
 
 // verifyImage returns the manifest of reference. Requests that were waiting when a check began share it. It requires mutex.
 func (s *snapshotter) verifyImage(ctx context.Context, reference string, requestNumber uint64) (object.Digest, error) {
+	if s.verifiesOnAccess {
+		image, err := s.store.ResolveImage(reference)
+		return image.Manifest, err
+	}
 	if latest := s.verifications[reference]; latest.lastRequestNumber >= requestNumber {
 		return latest.manifest, nil
 	}
@@ -179,7 +185,7 @@ func (s *snapshotter) verifyImage(ctx context.Context, reference string, request
 	return pinned.Image.Manifest, pinned.Close()
 }
 
-// mountImage verifies an image, and mounts it unless mountPoint has a mount that is newer than every quarantine.
+// mountImage verifies an image, and mounts it unless mountPoint has a working mount that is newer than every quarantine.
 func (s *snapshotter) mountImage(ctx context.Context, reference, member, mountPoint string) error {
 	requestNumber := s.requestCount.Add(1)
 	s.mutex.Lock()
@@ -198,13 +204,14 @@ func (s *snapshotter) mountImage(ctx context.Context, reference, member, mountPo
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if isMounted && s.mountStamps[mountPoint] == stamp {
+	if isMounted && s.mountStamps[mountPoint] == stamp && rootfs.IsMountResponsive(mountPoint) {
 		return nil
 	}
 	if err := mount.UnmountAll(mountPoint, unix.MNT_DETACH); err != nil {
 		return err
 	}
-	if _, err := s.manager.SelectMember(member).Mount(ctx, reference, mountPoint, rootfs.MountOptions{IsReadOnly: true, IsLowerLayer: true}); err != nil {
+	options := rootfs.MountOptions{IsReadOnly: true, IsLowerLayer: true, VerifiesOnAccess: s.verifiesOnAccess}
+	if _, err := s.manager.SelectMember(member).Mount(ctx, reference, mountPoint, options); err != nil {
 		return err
 	}
 	s.mountStamps[mountPoint] = stamp

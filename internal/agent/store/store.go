@@ -142,11 +142,14 @@ func GetStatePath(dataDirectory string) string {
 
 func newStore(dataDirectory string) (*Store, error) {
 	directory, err := filepath.Abs(GetDirectory(dataDirectory))
-	getMountID := sync.OnceValue(func() object.Digest { return ComputeMountID(directory) })
+	return newStoreAt(directory, sync.OnceValue(func() object.Digest { return ComputeMountID(directory) })), err
+}
+
+func newStoreAt(directory string, getMountID func() object.Digest) *Store {
 	return &Store{
 		directory: directory, getMountID: getMountID, suspects: suspectSet{suspects: map[object.Digest]suspect{}},
 		reservations: spaceReservations{namePrefix: sharedSpacePrefix + rand.Text(), readClock: readMonotonicClock},
-	}, err
+	}
 }
 
 // createLayout also restores deleted directories, so that their objects can be repaired.

@@ -25,15 +25,13 @@ type sweepMode struct {
 	workerCount int
 	// rehashesAll ignores fingerprints and the work of other sweeps.
 	rehashesAll bool
-	// yieldsToAccesses slows the sweep while another process has accessClaim.
-	yieldsToAccesses bool
 }
 
 var (
 	sweepForStart     = sweepMode{workerCount: workerCount}
-	sweepInBackground = sweepMode{workerCount: 4, yieldsToAccesses: true}
+	sweepInBackground = sweepMode{workerCount: 4}
 	sweepForCommand   = sweepMode{workerCount: workerCount, rehashesAll: true}
-	sweepForScrub     = sweepMode{workerCount: 2, rehashesAll: true, yieldsToAccesses: true}
+	sweepForScrub     = sweepMode{workerCount: 2, rehashesAll: true}
 )
 
 const (
@@ -42,7 +40,7 @@ const (
 	claimPollInterval  = 10 * time.Millisecond
 	// A sweep waits for another's task for minTaskTimeout, plus the time to read it at minTaskRate bytes per second.
 	minTaskTimeout, minTaskRate = time.Second, 100e6
-	// maxYieldDelay precedes each read of a sweep that yields.
+	// maxYieldDelay precedes each read while an AccessVerifier has accessClaim.
 	maxYieldDelay = 250 * time.Millisecond
 )
 

@@ -71,9 +71,7 @@ func (s *sweep) hashBatch(ctx context.Context, reader *directread.Reader, batch 
 }
 
 func (s *sweep) waitBeforeRead(ctx context.Context) error {
-	if s.mode.yieldsToAccesses {
-		s.waitWhileClaimed(ctx, accessClaim, maxYieldDelay)
-	}
+	s.waitWhileClaimed(ctx, accessClaim, maxYieldDelay)
 	return ctx.Err()
 }
 

@@ -1,0 +1,85 @@
+package verifier
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+)
+
+// init turns this process into a layer's if it was started as one. The directory is a separate argument, because JSON would
+// change a name that is not UTF-8.
+func init() {
+	if len(os.Args) != 3 || os.Args[0] != processName {
+		return
+	}
+	status := os.NewFile(statusDescriptor, "status")
+	if err := serveLayer(os.Args[1], os.Args[2], status); err != nil {
+		_, _ = status.WriteString(err.Error()) // Start also fails without a message.
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+// serveLayer returns when the kernel ends the FUSE connection.
+func serveLayer(encodedConfig, storeDirectory string, status *os.File) error {
+	var config Config
+	if err := json.Unmarshal([]byte(encodedConfig), &config); err != nil {
+		return err
+	}
+	if signal.Ignore(unix.SIGPIPE); config.EndsWithCaller {
+		signal.Ignore(unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT)
+	}
+	if err := makeRootDirectory(storeDirectory); err != nil {
+		return err
+	}
+
+	objects := store.NewAccessVerifier(store.Location{Directory: "/", MountID: config.Store.MountID})
+	startup := newStartupSet(objects, config.StartupKey)
+	defer startup.writeChanges()
+	options := &fuse.MountOptions{DisableSplice: true, DisableReadDirPlus: true, DisableXAttrs: true}
+	server, err := fuse.NewServer(newFilesystem(objects, startup), fmt.Sprintf("/dev/fd/%d", deviceDescriptor), options)
+	if err != nil {
+		return err
+	}
+	if _, err := status.WriteString(readyStatus); err != nil {
+		return err
+	}
+	_ = status.Close() // The caller waits for the end of the pipe.
+
+	go startup.verifyPreviousSet()
+	go startup.recordAccesses()
+	time.AfterFunc(store.BackgroundVerificationDelay, func() {
+		objects.VerifyRemainingFiles(context.Background(), config.Manifest)
+		debug.FreeOSMemory()
+	})
+	server.Serve()
+	return nil
+}
+
+// makeRootDirectory leaves directory as the only mount of this process's private mount namespace. A copy of the caller's mounts
+// could keep the layer, and so this process, alive for good.
+func makeRootDirectory(directory string) error {
+	err := unix.Mount(directory, directory, "", unix.MS_BIND|unix.MS_REC, "")
+	if err == nil {
+		err = unix.Chdir(directory)
+	}
+	if err == nil {
+		err = unix.PivotRoot(".", ".") // It mounts the former root on top of the new one.
+	}
+	if err == nil {
+		err = unix.Unmount(".", unix.MNT_DETACH)
+	}
+	if err != nil {
+		return fmt.Errorf("make %s the root directory: %w", directory, err)
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const (
+	// BackgroundVerificationDelay leaves the disk to an application that has started without a verification of its image.
+	BackgroundVerificationDelay = 10 * time.Second
+	// accessClaimDuration bridges the time in which an application runs between two accesses.
+	accessClaimDuration = time.Second
+	// repairTimeout limits how long the accesses to one damaged object wait for the agent.
+	repairTimeout      = 30 * time.Second
+	repairPollInterval = 100 * time.Millisecond
+)
+
+// Location lets a process with another root directory open a store, and share fingerprints with other processes.
+type Location struct {
+	Directory string
+	MountID   object.Digest
+}
+
+// GetLocation returns the argument of NewAccessVerifier.
+func (s *Store) GetLocation() Location { return Location{s.directory, s.getMountID()} }
+
+// AnnounceRepairs makes the accesses to a damaged object wait for its repair, until the result is closed.
+func (s *Store) AnnounceRepairs() io.Closer {
+	holder := s.openClaimHolder()
+	holder.addClaim(repairClaim)
+	return holder
+}
+
+// AccessVerifier verifies single objects before an application reads them. It is safe for concurrent use, and lasts as long as
+// its process.
+type AccessVerifier struct {
+	store        *Store
+	fingerprints *fingerprintSet
+	claims       claimHolder
+	hashes       singleflight.Group
+	// repairDeadlines has a time.Time for each damaged object.Digest.
+	repairDeadlines sync.Map
+
+	mutex sync.Mutex
+	// recentHashCount counts the hashes that are running or have ended within accessClaimDuration.
+	recentHashCount int
+}
+
+// NewAccessVerifier writes nothing.
+func NewAccessVerifier(location Location) *AccessVerifier {
+	s := newStoreAt(location.Directory, func() object.Digest { return location.MountID })
+	return &AccessVerifier{store: s, fingerprints: s.readFingerprints(), claims: s.openClaimHolder()}
+}
+
+// VerifyObject succeeds if the object is intact, by the test of VerifyPinnedImage. It reads through the page cache, from which the
+// application will read. It quarantines a corrupt object.
+func (v *AccessVerifier) VerifyObject(ctx context.Context, digest object.Digest) error {
+	_, err, _ := v.hashes.Do(digest.Hex(), func() (any, error) {
+		if v.isUnchanged(digest) {
+			return nil, nil
+		}
+		return nil, v.rehashObject(ctx, digest)
+	})
+	return err
+}
+
+func (v *AccessVerifier) isUnchanged(digest object.Digest) bool {
+	var stat unix.Stat_t
+	if _, isSuspect := v.store.loadSuspects()[digest]; isSuspect || unix.Stat(v.store.GetObjectPath(digest), &stat) != nil {
+		return false
+	}
+	current := v.store.computeFingerprint(digest, &stat)
+	if !v.fingerprints.contains(current) {
+		v.fingerprints.refresh()
+	}
+	return v.fingerprints.contains(current)
+}
+
+func (v *AccessVerifier) rehashObject(ctx context.Context, digest object.Digest) error {
+	v.addRecentHashes(1)
+	defer time.AfterFunc(accessClaimDuration, func() { v.addRecentHashes(-1) })
+	verified, err := v.store.rehashObject(ctx, digest, readFromCache)
+	if err == nil {
+		v.store.recordFingerprints([]fingerprint{verified})
+	}
+	return err
+}
+
+func (v *AccessVerifier) addRecentHashes(count int) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.recentHashCount += count; v.recentHashCount == 0 {
+		v.claims.removeClaim(accessClaim)
+	} else {
+		v.claims.addClaim(accessClaim)
+	}
+}
+
+// WaitForObject is VerifyObject, but reports a damaged object and, while an agent runs, waits for its repair.
+func (v *AccessVerifier) WaitForObject(ctx context.Context, digest object.Digest) error {
+	err := v.VerifyObject(ctx, digest)
+	if errors.Is(err, object.ErrNotFound) {
+		deadline, isReported := v.repairDeadlines.LoadOrStore(digest, time.Now().Add(repairTimeout))
+		if !isReported {
+			v.store.requestRecheck()
+		}
+		for err != nil && time.Now().Before(deadline.(time.Time)) && v.claims.isClaimedByOther(repairClaim) && notify.Sleep(ctx, repairPollInterval) == nil {
+			err = v.VerifyObject(ctx, digest)
+		}
+	}
+	if err == nil {
+		v.repairDeadlines.Delete(digest)
+	}
+	return err
+}
+
+// VerifyRemainingFiles verifies all files of the manifest root, with a low priority, and reports any damage.
+func (v *AccessVerifier) VerifyRemainingFiles(ctx context.Context, root object.Digest) {
+	if missing, err := v.store.checkImageFiles(ctx, root, sweepInBackground); len(missing) > 0 || errors.Is(err, object.ErrNotFound) {
+		slog.Warn("the running image is damaged", "manifest", root, "damaged_file_count", len(missing), "error", err)
+		v.store.requestRecheck()
+	}
+}
