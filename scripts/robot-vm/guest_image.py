@@ -10,7 +10,7 @@ from pathlib import Path
 from common import run_command, write_file
 
 BOOT_MODULES = ["virtio_pci", "virtio_blk", "virtio_console", "virtio_net", "crc32c_generic", "ext4"]
-OPTIONAL_MODULES = ["overlay", "xfs", "btrfs", "f2fs", "crc32_generic", "fuse", "autofs4"]
+OPTIONAL_MODULES = ["overlay", "loop", "xfs", "btrfs", "f2fs", "crc32_generic", "fuse", "autofs4"]
 GUEST_PACKAGES = "systemd,systemd-sysv,dbus,kmod,iproute2,busybox-static,attr,e2fsprogs,procps,runc,containerd,docker.io,podman"
 
 INITRAMFS_INIT = """#!/bin/busybox sh

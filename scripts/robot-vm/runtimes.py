@@ -28,6 +28,28 @@ UNIT = f"""set -e
     systemctl stop app
     if pgrep -fx '/bin/sleep 12345' >&2; then exit 1; fi
     systemd-run --quiet --pipe -p MemoryMax=150M /payload/wisp run {REFERENCE} -- {DESCRIBE}"""
+# The verifier must refuse a file that is damaged after the mount, and the agent must repair it while the open waits.
+# The lookup of another damaged file must wait while the verifier is stopped, and fail when it is killed.
+DAMAGE = """damage_file() {
+      digest=$(sha256sum <"$1" | cut -c1-64); object=/data/wisp/store/layer/objects/$(echo $digest | cut -c1-2)/$digest
+      chattr -i $object; touch -r $object /run/time; printf X | dd of=$object conv=notrunc status=none; touch -r /run/time $object; }"""
+FAILURES = f"""set -e; {DAMAGE}
+    wisp mount {REFERENCE} /run/on-access --verify-on-access $MOUNT_FLAG >&2
+    damage_file /data/export/build
+    cmp /run/on-access/build /data/export/build >&2
+    file=$(cd /data/export; find app -type f -size +1k | head -1); ls /run/on-access/$(dirname $file) >/dev/null
+    verifier=$(pgrep -n -f '^wisp-verifier'); kill -STOP $verifier; damage_file /data/export/$file
+    cat /run/on-access/$file >/run/read & sleep 2; kill -0 $!; kill -KILL $verifier
+    if wait $! || cat /run/on-access/$file >>/run/read || [ -s /run/read ]; then echo a damaged file was read >&2; exit 1; fi
+    wisp unmount /run/on-access >&2; wisp verify >&2
+    wisp run {REFERENCE} --verify-on-access -- {ONE_DEVICE}"""
+# A container must outlive the agent that has mounted its image, and verify its files afterwards.
+AGENT_RESTART = f"""set -e; systemctl stop wisp-agent
+    systemd-run --quiet --unit on-access-agent -p KillMode=process /payload/wisp agent --verify-on-access
+    until wisp status >/dev/null && ctr run --rm --snapshotter wisp localhost/{REFERENCE} probe /bin/busybox true; do sleep 1; done
+    ctr run --detach --snapshotter wisp localhost/{REFERENCE} survivor /bin/sleep 1000; pgrep -f '^wisp-verifier' >&2
+    systemctl kill --kill-whom main --signal KILL on-access-agent; sleep 1
+    ctr tasks exec --exec-id describe survivor {ONE_DEVICE}"""
 SCRIPTS = {
     "run": f"wisp run {REFERENCE} -- {ONE_DEVICE}",
     "real-time": f"wisp run {REFERENCE} --cap-add SYS_NICE -v /usr:/usr:ro -v /lib:/lib:ro -v /lib64:/lib64:ro -e PATH=/bin "
@@ -39,6 +61,10 @@ SCRIPTS = {
     "podman mount": f"wisp mount {REFERENCE} /run/podman-app && podman run --rm --network none --rootfs /run/podman-app {DESCRIBE}",
     "podman": f"podman run --rm --network none --pull never localhost/{REFERENCE} {DESCRIBE}",
     "docker": f"docker run --rm --network none --pull never localhost/{REFERENCE} {DESCRIBE}",
+    "verification on access": "MOUNT_FLAG=; " + FAILURES,
+    "verification on access, read-only": "MOUNT_FLAG=--read-only; " + FAILURES,
+    "verification on access, snapshotter": AGENT_RESTART,
+    "kernel log": f"! dmesg | grep -E 'inode number too big|EXT4-fs error' >&2 && wisp run {REFERENCE} -- {DESCRIBE}",
 }
 
 

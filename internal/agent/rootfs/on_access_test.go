@@ -86,7 +86,7 @@ func TestMountWithVerificationOnAccessIsExactAndEndsItsVerifier(t *testing.T) {
 	t.Parallel()
 	image := buildVariedImage()
 	image.AddFile(manifest.Entry{Path: store.ObjectDirectoryName + "/00/file", Mode: 0o644}, "content")
-	f := newFixture(t, image)
+	f := newFixtureAt(t, testenv.CreateLoopFilesystem(t, "32M", "-b", "4096").MountPoint, image) // An overlay's index needs a UUID.
 	expectedDirectory := f.exportImage(t)
 	f.forgetFingerprints(t)
 	mountPoint := f.mountImage(t, onAccessOptions)
