@@ -88,15 +88,15 @@ func (s *Store) checkFingerprints(ctx context.Context, digests []object.Digest, 
 func (s *Store) checkImageFiles(ctx context.Context, root object.Digest, mode sweepMode) (missing []object.Digest, err error) {
 	recorded := make(chan *fingerprintSet, 1)
 	go func() { recorded <- s.readFingerprints() }()
-	var digests []object.Digest
+	var batches [][]object.Digest
 	walker := manifest.Walker{Source: s, VisitObjects: func(_ context.Context, objects []object.Info) error {
-		digests = append(digests, object.ListDigests(objects)...)
+		batches = append(batches, object.ListDigests(objects))
 		return nil
 	}}
 	if err := walker.Walk(ctx, root); err != nil {
 		return nil, err
 	}
-	return s.checkFingerprints(ctx, digests, <-recorded, mode)
+	return s.checkFingerprints(ctx, slices.Concat(batches...), <-recorded, mode)
 }
 
 // verifyOncePerMount hashes the objects that have not been hashed since the filesystem was mounted. It begins with those of the
