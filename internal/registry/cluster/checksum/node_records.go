@@ -20,7 +20,7 @@ func (h *History) collectNodeRecord(row *mvccpb.KeyValue) {
 	case row.Version == 0:
 		delete(h.nodeRecords, string(row.Key))
 	default:
-		h.nodeRecords[string(row.Key)] = row.Value
+		h.nodeRecords[string(row.Key)] = bytes.Clone(row.Value)
 	}
 }
 

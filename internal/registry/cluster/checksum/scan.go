@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-	"google.golang.org/protobuf/proto"
 )
 
 // ErrDamaged reports that a database does not hold what was written to it.
@@ -62,7 +61,7 @@ func readHistory(read Reader, compactedRevision int64) (*History, error) {
 	var previousKey []byte
 	var row mvccpb.KeyValue
 	err := read(schema.Key, func(key, value []byte) error {
-		if err := proto.Unmarshal(value, &row); err != nil {
+		if err := decodeRow(value, &row); err != nil {
 			return fmt.Errorf("decode row %.18x: %w", key, err)
 		}
 		if !isKeyOfRow(key, &row) || bytes.Compare(previousKey, key) >= 0 || row.ModRevision > history.revision+1 {

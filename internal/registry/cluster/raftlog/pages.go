@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"go.etcd.io/bbolt"
 
@@ -40,6 +41,8 @@ type pageChecker struct {
 	file               io.ReaderAt
 	pageSize, fileSize uint64
 	isVisited          map[uint64]bool
+	// buffers has values of type *[]byte, each of pageSize.
+	buffers *sync.Pool
 }
 
 // ReadTransaction is implemented by bbolt.Tx, and by the result of etcd's Backend.Snapshot.
@@ -53,6 +56,7 @@ type ReadTransaction interface {
 // checkPages reads the pages of transaction from file, its database. Every error is checksum.ErrDamaged.
 func checkPages(file io.ReaderAt, transaction ReadTransaction) error {
 	checker := pageChecker{file: file, pageSize: uint64(transaction.DB().Info().PageSize), fileSize: uint64(transaction.Size()), isVisited: map[uint64]bool{}}
+	checker.buffers = &sync.Pool{New: func() any { return new(make([]byte, checker.pageSize)) }}
 	if err := checker.checkTree(uint64(transaction.Cursor().Bucket().RootPage())); err != nil {
 		return fmt.Errorf("%w: %w", checksum.ErrDamaged, err)
 	}
@@ -65,11 +69,13 @@ func (c pageChecker) checkTree(pageID uint64) error {
 	}
 	c.isVisited[pageID] = true
 
-	page, offset := make([]byte, c.pageSize), pageID*c.pageSize
+	buffer := c.buffers.Get().(*[]byte)
+	defer c.buffers.Put(buffer)
+	page, offset := *buffer, pageID*c.pageSize
 	if _, err := c.file.ReadAt(page, int64(offset)); err != nil {
 		return err
 	}
-	if overflowSize := uint64(decodeHeader[pageHeader](page).OverflowPageCount) * c.pageSize; offset+c.pageSize+overflowSize > c.fileSize {
+	if overflowSize := uint64(decodePageHeader(page).OverflowPageCount) * c.pageSize; offset+c.pageSize+overflowSize > c.fileSize {
 		return errMalformedPage
 	} else if overflowSize > 0 {
 		page = append(page, make([]byte, overflowSize)...)
@@ -81,7 +87,7 @@ func (c pageChecker) checkTree(pageID uint64) error {
 }
 
 func (c pageChecker) checkPage(page []byte) (err error) {
-	header := decodeHeader[pageHeader](page)
+	header := decodePageHeader(page)
 	if header.Type != branchPageType && header.Type != leafPageType || len(page) < headerSize*(1+int(header.ElementCount)) {
 		return errMalformedPage
 	}
@@ -123,6 +129,15 @@ func (c pageChecker) checkLeafElement(remainder []byte) error {
 func decodeLeafElement(content []byte) leafElement {
 	readField := func(index int) uint32 { return binary.NativeEndian.Uint32(content[4*index:]) }
 	return leafElement{Flags: readField(0), KeyOffset: readField(1), KeySize: readField(2), ValueSize: readField(3)}
+}
+
+// decodePageHeader is decodeHeader without its reflection.
+func decodePageHeader(content []byte) pageHeader {
+	if len(content) < headerSize {
+		return pageHeader{}
+	}
+	order := binary.NativeEndian
+	return pageHeader{ID: order.Uint64(content), Type: order.Uint16(content[8:]), ElementCount: order.Uint16(content[10:]), OverflowPageCount: order.Uint32(content[12:])}
 }
 
 // decodeHeader returns the zero value if content is too short.
