@@ -3,6 +3,7 @@ package packstore
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/google/uuid"
 
@@ -44,10 +45,26 @@ func (s *Store) SummarizeReplication(ctx context.Context) (ReplicationSummary, e
 		NeededPackCounts:  map[string]int{},
 		UnreachableNodes:  found.listUnreachableNodes(),
 	}
-	for _, record := range found.records {
-		summary.addPack(current, record.Value, listHolders(found.listConfirmed(record)))
-	}
+	var mutex sync.Mutex
+	found.visitInParallel(func(records []catalog.Record) {
+		part := ReplicationSummary{ReplicationFactor: current.replicationFactor, NeededPackCounts: map[string]int{}}
+		for _, record := range records {
+			part.addPack(current, record.Value, listHolders(found.listConfirmed(record)))
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		summary.addCounts(part)
+	})
 	return summary, nil
+}
+
+func (r *ReplicationSummary) addCounts(part ReplicationSummary) {
+	r.PackBytes += part.PackBytes
+	r.UnderReplicatedCount += part.UnderReplicatedCount
+	r.UnavailableCount += part.UnavailableCount
+	for name, count := range part.NeededPackCounts {
+		r.NeededPackCounts[name] += count
+	}
 }
 
 // addPack modifies holders.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/google/uuid"
 
@@ -22,6 +23,8 @@ type survey struct {
 	// records are those of the readable packs, in no particular order.
 	records []catalog.Record
 	reports map[string]nodeReport
+	// unsupportedNames are the nodes with the outcome reportUnsupported.
+	unsupportedNames []string
 	// revision is included in every report. checked has the presence of the records that the reports do not cover.
 	revision int64
 	checked  presence
@@ -49,15 +52,20 @@ func (s *Store) listLocalAbsentReplicas(ctx context.Context, revision int64) ([]
 	if err := s.catalog.WaitForRevision(ctx, revision); err != nil {
 		return nil, err
 	}
-	var files []replica.File
-	for _, record := range s.catalog.ListUnordered() {
+	return s.cluster.local.FindAbsentFiles(s.listLocalReplicas)
+}
+
+func (s *Store) listLocalReplicas() []replica.File {
+	records := s.catalog.ListUnordered()
+	files := make([]replica.File, 0, len(records))
+	for _, record := range records {
 		for _, listed := range record.Value.Replicas {
 			if listed.Node == s.cluster.localName {
 				files = append(files, record.Value.GetFile(listed))
 			}
 		}
 	}
-	return s.cluster.local.FindAbsentFiles(files)
+	return files
 }
 
 // surveyReplicas covers a catalog and a list of nodes that are at least as new as the call.
@@ -67,6 +75,11 @@ func (s *Store) surveyReplicas(ctx context.Context) (_ *survey, err error) {
 	}
 	result := &survey{revision: s.catalog.Revision()}
 	result.reports = queryNodes(s.cluster, func(name string) (nodeReport, error) { return s.requestReport(ctx, name, result.revision), nil })
+	for name, report := range result.reports {
+		if report.outcome == reportUnsupported {
+			result.unsupportedNames = append(result.unsupportedNames, name)
+		}
+	}
 
 	// No reporter's mirror was newer than this one is now, so a record that has not changed since result.revision was in each.
 	if err := s.catalog.Sync(ctx); err != nil {
@@ -98,8 +111,7 @@ func (s *Store) requestReport(ctx context.Context, nodeName string, revision int
 }
 
 func (v *survey) isCoveredByReports(record catalog.Record) bool {
-	isUnsupported := func(listed catalog.Replica) bool { return v.reports[listed.Node].outcome == reportUnsupported }
-	return record.Revision <= v.revision && !slices.ContainsFunc(record.Value.Replicas, isUnsupported)
+	return record.Revision <= v.revision && !slices.ContainsFunc(v.unsupportedNames, func(name string) bool { return isListedOn(record.Value, name) })
 }
 
 // listConfirmed returns the replicas of record that their nodes hold, in the order of the record.
@@ -111,6 +123,16 @@ func (v *survey) listConfirmed(record catalog.Record) []catalog.Replica {
 		report := v.reports[listed.Node]
 		return report.outcome == reportReceived && !report.isAbsent[listed.ID]
 	})
+}
+
+// visitInParallel calls visit with disjoint parts of v.records. Most of a record's time is spent on cache misses.
+func (v *survey) visitInParallel(visit func([]catalog.Record)) {
+	const minPartLength, maxPartCount = 10_000, 4
+	var visits sync.WaitGroup
+	for part := range slices.Chunk(v.records, max(minPartLength, len(v.records)/maxPartCount+1)) {
+		visits.Go(func() { visit(part) })
+	}
+	visits.Wait()
 }
 
 // listUnreachableNodes returns, in order, the nodes that have listed replicas and did not answer.

@@ -3,17 +3,23 @@ package replica
 import (
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/google/uuid"
 )
 
 // maxSizeCheckCount limits the files whose size one call of FindAbsentFiles reads, at about 3 µs each.
-const maxSizeCheckCount = 20_000
+const maxSizeCheckCount = 10_000
 
-// FindAbsentFiles returns the replica IDs of those of files that fail CheckFiles, at the cost of one directory listing.
+// FindAbsentFiles returns the replica IDs of the results of listFiles that fail CheckFiles, at the cost of one directory listing, which
+// runs beside listFiles.
 // It checks the sizes of only the first maxSizeCheckCount files, and of those that have had a wrong one, so the caller
 // should vary the order.
-func (d *Directory) FindAbsentFiles(files []File) (absent []uuid.UUID, err error) {
+func (d *Directory) FindAbsentFiles(listFiles func() []File) (absent []uuid.UUID, err error) {
+	var files []File
+	var listing sync.WaitGroup
+	defer listing.Wait()
+	listing.Go(func() { files = listFiles() })
 	stored, err := d.ListFiles()
 	if err != nil {
 		return nil, err
@@ -32,6 +38,7 @@ func (d *Directory) FindAbsentFiles(files []File) (absent []uuid.UUID, err error
 	d.corruptFiles.Range(markSuspect)
 	d.failedFiles.Range(markSuspect)
 
+	listing.Wait()
 	var checked []File
 	for index, file := range files {
 		if packIDs[file.ReplicaID] != file.PackID {
@@ -61,10 +68,20 @@ func parseFileName(name string) (file File, isValid bool) {
 	const idLength = 36
 	stem, hasSuffix := strings.CutSuffix(name, ".pack")
 	packText, replicaText, _ := strings.Cut(stem, ".")
-	if !hasSuffix || len(packText) != idLength || len(replicaText) != idLength || strings.ToLower(stem) != stem {
+	if !hasSuffix || len(packText) != idLength || len(replicaText) != idLength || hasUppercaseLetter(stem) {
 		return File{}, false
 	}
 	packID, packErr := uuid.Parse(packText)
 	replicaID, replicaErr := uuid.Parse(replicaText)
 	return File{PackID: packID, ReplicaID: replicaID}, packErr == nil && replicaErr == nil
+}
+
+// hasUppercaseLetter is faster than a comparison with strings.ToLower.
+func hasUppercaseLetter(text string) bool {
+	for index := range len(text) {
+		if text[index]-'A' <= 'Z'-'A' {
+			return true
+		}
+	}
+	return false
 }
