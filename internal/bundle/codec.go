@@ -13,7 +13,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/container"
 	"github.com/wisp-registry/wisp/internal/delta/gpu"
+	"github.com/wisp-registry/wisp/internal/delta/member"
 	"github.com/wisp-registry/wisp/internal/delta/weights"
+	"github.com/wisp-registry/wisp/internal/delta/xz"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
@@ -37,6 +39,9 @@ const (
 	// CodecExecutable is one item, encoded as a window stream of package delta. A decoder that lists it also supports
 	// Spec.OtherBases.
 	CodecExecutable Codec = 6 + (deltaRevision+delta.WindowFormatVersion-1)*codecKindCount
+	// CodecArchive is CodecContainer with the framings of container.Options.IsExtended, and with the executables within items
+	// coded by package member. A decoder that lists it also lists CodecContainer.
+	CodecArchive Codec = 7 + (deltaRevision+container.FormatVersion-2+xz.FormatVersion-1+member.FormatVersion-1)*codecKindCount
 )
 
 // These codecs are only decoded. Seed archives of release 1 contain them.
@@ -56,7 +61,7 @@ const (
 const zstdDecoderMemory = 20 << 20
 
 var (
-	codecNames = [...]string{"stored", "zstd", "delta", "container", "weights", "gpu", "executable"}
+	codecNames = [codecKindCount]string{"stored", "zstd", "delta", "container", "weights", "gpu", "executable", "archive"}
 
 	fastestCompressor = wire.NewCompressor(zstd.SpeedFastest, nil)
 	bestCompressor    = wire.NewCompressor(zstd.SpeedBestCompression, nil)
@@ -69,16 +74,11 @@ var (
 )
 
 // String returns the name of c.
-func (c Codec) String() string {
-	if int(c%codecKindCount) >= len(codecNames) {
-		return fmt.Sprintf("codec %d", uint8(c))
-	}
-	return codecNames[c%codecKindCount]
-}
+func (c Codec) String() string { return codecNames[c%codecKindCount] }
 
 // SupportedCodecs returns the codecs that this build encodes and decodes.
 func SupportedCodecs() []Codec {
-	return []Codec{CodecStored, CodecZstd, CodecDelta, CodecContainer, CodecWeights, CodecExecutable, CodecGPU}
+	return []Codec{CodecStored, CodecZstd, CodecDelta, CodecContainer, CodecWeights, CodecExecutable, CodecGPU, CodecArchive}
 }
 
 // DescribeMismatch states what it costs that an agent decodes only the codecs with the given IDs, or returns "" if
@@ -120,7 +120,7 @@ func (d *decoder) decodeSection(ctx context.Context, codec Codec, items []Item, 
 		return wire.Decompress(output, payload, measureContent(items), nil)
 	case codecContainerOfRelease1:
 		return d.decodeDelta(ctx, CodecContainer, items, output, payload)
-	case CodecDelta, CodecContainer:
+	case CodecDelta, CodecContainer, CodecArchive:
 		return d.decodeDelta(ctx, codec, items, output, payload)
 	case CodecWeights, codecWeightsOfRelease1:
 		return d.decodeWeights(ctx, items, output, payload)

@@ -9,9 +9,11 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/container"
+	"github.com/wisp-registry/wisp/internal/delta/member"
 	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -43,17 +45,29 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) {
 		maxSize, joinedSize := e.expansionBudget, int(measureJoinedBase(current.Base))
 		if e.hasManyItems || joinedSize > 0 {
 			// Such an item is not decoded through a temporary file.
-			maxSize = min(maxSize, max(DecoderMemory-delta.DecoderMemory-joinedSize-len(current.target), 0)/2)
+			maxSize = min(maxSize, max(e.getExpansionMemory()-delta.DecoderMemory-joinedSize-len(current.target), 0)/2)
 		}
 		expansion, err := e.expandInput(ctx, current, maxSize)
 		if err != nil {
 			e.recordFallback(fmt.Errorf("expand object %s: %w", current.Target.Digest, err))
-		} else if expansion != nil && len(expansion.Target)+len(current.target) <= DecoderMemory && isRecordSizeAcceptable(ctx, current, expansion) {
+		} else if expansion != nil && len(expansion.Target)+len(current.target) <= e.getExpansionMemory() && isRecordSizeAcceptable(ctx, current, expansion) {
 			current.expansion = expansion
 			e.expansionBudget -= max(len(expansion.Base), len(expansion.Target))
 			e.memory.addGrowth(len(expansion.Base) + len(expansion.Target) - len(current.base) - len(current.target))
 		}
 	}
+}
+
+// getExpansionMemory returns the part of DecoderMemory that an expanded item may use.
+func (e *encoder) getExpansionMemory() int {
+	if e.isOffered(CodecArchive) {
+		return DecoderMemory - archiveMemory
+	}
+	return DecoderMemory
+}
+
+func (e *encoder) getExpansionOptions(maxSize int) container.Options {
+	return container.Options{MaxSize: maxSize, IsExtended: e.isOffered(CodecArchive), Directory: e.spoolDirectory}
 }
 
 // isRecordSizeAcceptable rejects an expansion whose record, which is large for an unknown compressor, exceeds the
@@ -69,6 +83,7 @@ func isRecordSizeAcceptable(ctx context.Context, current *input, expansion *cont
 
 func (e *encoder) expandInput(ctx context.Context, current *input, maxSize int) (_ *container.Expansion, err error) {
 	defer RecoverPanic(&err)
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // Large tables are mapped files.
 	if current.Kind != KindContainerPiece {
 		return e.expandWholeInput(ctx, current, maxSize)
 	}
@@ -89,7 +104,7 @@ func (e *encoder) expandInput(ctx context.Context, current *input, maxSize int) 
 		defer reader.Close()
 		sides[side] = container.Input{File: reader, Offset: byteRange.Offset, Length: byteRange.Length, Index: index}
 	}
-	return container.Expand(ctx, sides[1], sides[0], maxSize)
+	return container.Expand(ctx, sides[1], sides[0], e.getExpansionOptions(maxSize))
 }
 
 // expandWholeInput measures the expansion and reserves its memory first, because no Spec foresees a stream that
@@ -112,7 +127,7 @@ func (e *encoder) expandWholeInput(ctx context.Context, current *input, maxSize 
 	if err := e.memory.reserveGrowth(growth); err != nil {
 		return nil, err
 	}
-	return container.Expand(ctx, newContainerInput(current.base), newContainerInput(current.target), min(maxSize, nestedFactor*largestSize+nestedAllowance))
+	return container.Expand(ctx, newContainerInput(current.base), newContainerInput(current.target), e.getExpansionOptions(min(maxSize, nestedFactor*largestSize+nestedAllowance)))
 }
 
 // measureJoinedBase returns the bytes of base that a decoder holds beside its expansion.
@@ -170,7 +185,7 @@ func (d *decoder) decodeExpanded(ctx context.Context, stream *delta.Decoder, ite
 	if err != nil {
 		return err
 	}
-	return stream.Decode(ctx, output, expandedBase, header.expandedSize)
+	return member.Decode(ctx, stream, output, expandedBase, header.expandedSize, header.memberTable, d.spoolDirectory)
 }
 
 func (d *decoder) rebuildContainer(ctx context.Context, item Item, header itemHeader, output io.Writer, expanded []byte, buffers container.Buffers) error {
@@ -178,7 +193,7 @@ func (d *decoder) rebuildContainer(ctx context.Context, item Item, header itemHe
 	err := d.visitContainerBase(ctx, item, header, func(base container.Input) error {
 		buffers.Base, buffers.ExpandedBaseSize, buffers.Directory = base, header.expandedBaseSize, d.spoolDirectory
 		return scratch.Guard(func() (err error) {
-			content, err = buffers.Rebuild(expanded, header.record, int(item.Target.Length), header.expandedSize)
+			content, err = buffers.Rebuild(ctx, expanded, header.record, int(item.Target.Length), header.expandedSize)
 			return err
 		})
 	})
@@ -191,7 +206,11 @@ func (d *decoder) rebuildContainer(ctx context.Context, item Item, header itemHe
 // decodeLargeContainer decodes a section of one item whose expanded base and target do not fit in memory
 // together. The expanded target is in a temporary file until the base and the model are freed.
 func (d *decoder) decodeLargeContainer(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer, input *bufio.Reader) error {
-	memory := max(delta.DecoderMemory+measureJoinedBase(item.Base)+int64(header.expandedBaseSize), int64(header.expandedSize)+item.Target.Length)
+	streamMemory := delta.DecoderMemory + measureJoinedBase(item.Base) + int64(header.expandedBaseSize)
+	if len(header.memberTable) > 0 {
+		streamMemory += member.HeapMemory
+	}
+	memory := max(streamMemory, int64(header.expandedSize)+item.Target.Length+header.extraMemory)
 	if err := d.reserveMemory(ctx, memory); err != nil {
 		return err
 	}

@@ -10,13 +10,16 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/container"
+	"github.com/wisp-registry/wisp/internal/delta/member"
+	"github.com/wisp-registry/wisp/internal/delta/xz"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
 // The flags of an item in a delta or weights section.
 const (
 	flagBase     = 1 << 0 // the codec references the item's base
-	flagExpanded = 1 << 1 // CodecContainer only: two sizes and a record follow
+	flagExpanded = 1 << 1 // CodecContainer and CodecArchive only: two sizes and a record follow
+	flagMembers  = 1 << 2 // CodecArchive only: a table of package member follows
 )
 
 // maxHeaderTableSize limits the item headers of one section.
@@ -28,7 +31,13 @@ type itemHeader struct {
 	// expandedBaseSize, expandedSize and record describe a container.Expansion.
 	expandedBaseSize, expandedSize int
 	record                         []byte
+	memberTable                    []byte
+	// extraMemory is what the codec needs beyond CodecContainer.
+	extraMemory int64
 }
+
+// archiveMemory is the extraMemory of CodecArchive, whose decoder runs these packages one after the other.
+const archiveMemory = max(xz.HeapMemory, member.HeapMemory)
 
 func (i *input) getFlags() (flags int) {
 	if i.base != nil {
@@ -37,7 +46,36 @@ func (i *input) getFlags() (flags int) {
 	if i.expansion != nil {
 		flags |= flagExpanded
 	}
+	if len(i.memberTable) > 0 {
+		flags |= flagMembers
+	}
 	return flags
+}
+
+// getDeltaCodec returns the first of CodecDelta, CodecContainer and CodecArchive that can describe i.
+func (i *input) getDeltaCodec() Codec {
+	switch {
+	case len(i.memberTable) > 0, i.expansion != nil && i.expansion.IsExtended:
+		return CodecArchive
+	case i.expansion != nil:
+		return CodecContainer
+	}
+	return CodecDelta
+}
+
+// alignInput sets the alignments of current, for its expansion if it has one.
+func (e *encoder) alignInput(ctx context.Context, current *input) (err error) {
+	base, target := member.Archive{Content: current.base}, member.Archive{Content: current.target}
+	if expansion := current.expansion; expansion != nil {
+		base, target = member.Archive{Content: expansion.Base, Separators: expansion.BaseSeparators}, member.Archive{Content: expansion.Target, Separators: expansion.Separators}
+	}
+	if e.isOffered(CodecArchive) && len(base.Content) <= MaxExpandedSize-archiveMemory {
+		current.alignments, current.memberTable, err = member.Align(ctx, base, target)
+		return err
+	}
+	alignment, err := delta.Align(ctx, base.Content, target.Content)
+	current.alignments, current.memberTable = []*delta.Alignment{alignment}, nil
+	return err
 }
 
 // selectBase returns the base of item if flags has flagBase.
@@ -48,18 +86,22 @@ func selectBase(item Item, flags int) Base {
 	return item.Base
 }
 
-// encodeItemHeaders returns the start of the section's payload, and its codec: CodecContainer if any of
-// inputs is expanded, or else CodecDelta.
+// encodeItemHeaders returns the start of the section's payload, and the first codec that can describe all inputs.
 func encodeItemHeaders(inputs []*input) ([]byte, Codec) {
 	codec := CodecDelta
 	var table, block, payload wire.Writer
 	for _, current := range inputs {
 		table.WriteCount(current.getFlags())
+		if own := current.getDeltaCodec(); own != CodecDelta && codec != CodecArchive {
+			codec = own
+		}
 		if expansion := current.expansion; expansion != nil {
-			codec = CodecContainer
 			table.WriteCount(len(expansion.Base))
 			table.WriteCount(len(expansion.Target))
 			table.WriteString(string(expansion.Record))
+		}
+		if len(current.memberTable) > 0 {
+			table.WriteString(string(current.memberTable))
 		}
 	}
 	block.WriteBlock(table, nil)
@@ -81,15 +123,13 @@ func (e *encoder) encodeDelta(ctx context.Context, items run, level delta.Level)
 	stream.StreamOutput(payload.appendBytes)
 	for _, current := range items.inputs {
 		start := stream.Len()
-		if err := stream.Encode(ctx, current.alignment); err != nil {
-			return section{}, err
+		for _, alignment := range current.alignments {
+			if err := stream.Encode(ctx, alignment); err != nil {
+				return section{}, err
+			}
 		}
-		cost := ItemCost{Codec: CodecDelta, Size: int64(stream.Len() - start), UsesBase: current.base != nil}
-		if current.expansion != nil {
-			cost.Codec = CodecContainer
-		}
-		result.costs = append(result.costs, cost)
-		current.base, current.expansion, current.alignment = nil, nil, nil // No later codec needs their memory.
+		result.costs = append(result.costs, ItemCost{Codec: current.getDeltaCodec(), Size: int64(stream.Len() - start), UsesBase: current.base != nil})
+		current.base, current.expansion, current.alignments = nil, nil, nil // No later codec needs their memory.
 	}
 	payload.appendBytes(stream.Finish())
 	return result, nil
@@ -109,15 +149,24 @@ func readItemHeaders(input *bufio.Reader, codec Codec, itemCount int) ([]itemHea
 	if err := block.CheckEnd(); err != nil {
 		return nil, err
 	}
-	headers, maxFlags := make([]itemHeader, itemCount), flagBase
-	if codec == CodecContainer {
+	headers, maxFlags, extraMemory := make([]itemHeader, itemCount), flagBase, int64(0)
+	switch codec {
+	case CodecContainer:
 		maxFlags |= flagExpanded
+	case CodecArchive:
+		maxFlags, extraMemory = maxFlags|flagExpanded|flagMembers, archiveMemory
 	}
 	for index := range headers {
 		header := &headers[index]
 		if header.flags = table.ReadCount(maxFlags); header.flags&flagExpanded != 0 {
 			header.expandedBaseSize, header.expandedSize = table.ReadCount(MaxExpandedSize), table.ReadCount(MaxExpandedSize)
 			header.record = table.ReadRaw(table.ReadCount(maxHeaderTableSize))
+		}
+		if header.flags&flagMembers != 0 {
+			header.memberTable = table.ReadRaw(table.ReadCount(maxHeaderTableSize))
+		}
+		if header.flags > flagBase {
+			header.extraMemory = extraMemory
 		}
 	}
 	return headers, table.CheckEnd()
@@ -135,7 +184,7 @@ func (d *decoder) decodeDelta(ctx context.Context, codec Codec, items []Item, ou
 	}
 	var memory int64
 	for index, header := range headers {
-		memory = max(memory, header.measureDecoderMemory(stream, items[index]))
+		memory = max(memory, header.measureDecoderMemory(stream, items[index])+header.extraMemory)
 	}
 	if memory > DecoderMemory && len(items) == 1 && headers[0].flags&flagExpanded != 0 {
 		return d.decodeLargeContainer(ctx, stream, items[0], headers[0], output, input)
@@ -172,5 +221,5 @@ func (d *decoder) decodeDeltaItem(ctx context.Context, stream *delta.Decoder, it
 	if err != nil {
 		return err
 	}
-	return stream.Decode(ctx, output, base, int(item.Target.Length))
+	return member.Decode(ctx, stream, output, base, int(item.Target.Length), header.memberTable, d.spoolDirectory)
 }

@@ -45,9 +45,11 @@ type input struct {
 	// base is nil if the item has none, or if reading it failed with baseErr.
 	target, base []byte
 	baseErr      error
-	// expansion is nil unless alignment is that of the decompressed forms.
+	// expansion is nil unless alignments are those of the decompressed forms.
 	expansion *container.Expansion
-	alignment *delta.Alignment
+	// alignments and memberTable are the results of member.Align.
+	alignments  []*delta.Alignment
+	memberTable []byte
 }
 
 // run is consecutive inputs and their concatenated targets.

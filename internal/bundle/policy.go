@@ -17,6 +17,9 @@ import (
 const (
 	// linkTimePerByte is that of 5 Mbit/s, the fastest uplink that the policy assumes.
 	linkTimePerByte = 1600 * time.Nanosecond
+	// slowLinkTimePerByte is that of 1 Mbit/s. It gives the separate budget for compressing xz again, which is slower than
+	// the fastest uplink, but saves nearly all bytes.
+	slowLinkTimePerByte = 8000 * time.Nanosecond
 	// matchedTimePerByte is the budget for content that a base predicts, however well zstd compresses it.
 	matchedTimePerByte = 200 * time.Nanosecond
 	// minTimeBudget is below one round trip of an uplink.
@@ -140,7 +143,7 @@ func (e *encoder) mayDeltaBeShorter(ctx context.Context, selected selection, siz
 	if e.recordFallback(e.selectDelta(ctx, &selected)); selected.codec != CodecDelta {
 		return false
 	}
-	cost := selected.inputs[0].alignment.EstimateCost(delta.LevelFast)
+	cost := selected.estimateCost(delta.LevelFast)
 	return cost.SymbolCount+cost.ChangedBytes < size
 }
 
@@ -151,22 +154,26 @@ func isWeightsFile(content []byte) bool {
 
 // evaluateDelta aligns the inputs of selected and reports whether their delta is useful and within the budgets.
 func (e *encoder) evaluateDelta(ctx context.Context, selected selection) (isAccepted bool, err error) {
-	size := 0
+	var size int
+	var xzTime time.Duration
 	for _, current := range selected.inputs {
-		base, target := current.base, current.target
-		if current.expansion != nil {
-			base, target = current.expansion.Base, current.expansion.Target
-		}
-		if current.alignment, err = delta.Align(ctx, base, target); err != nil {
+		if err := e.alignInput(ctx, current); err != nil {
 			return false, err
 		}
-		size += len(target)
+		if current.expansion != nil {
+			size, xzTime = size+len(current.expansion.Target), xzTime+current.expansion.XZTime
+		} else {
+			size += len(current.target)
+		}
+	}
+	if xzTime > minTimeBudget+slowLinkTimePerByte*time.Duration(selected.zstdSize) {
+		return false, nil
 	}
 	cost := selected.estimateCost(delta.LevelFast)
 	if cost.IncompressibleBytes == size || e.effort != EffortFull && cost.MatchedBytes < size/minMatchedDivisor {
 		return false, nil
 	}
-	// Modelling a stream that stays compressed, such as one of xz, bzip2 or brotli, would save about 2%.
+	// Modelling a stream that stays compressed, such as one of bzip2 or brotli, would save about 2%.
 	if size == len(selected.content) && size >= smallItemSize && size-selected.zstdSize < size/minGainDivisor && cost.MatchedBytes < minMatchedSize {
 		return false, nil
 	}
@@ -190,15 +197,19 @@ func computeTimeBudget(cost delta.Cost, zstdSize, divisor int) time.Duration {
 	return minTimeBudget + max(linkTimePerByte*time.Duration(zstdSize), matchedTimePerByte*time.Duration(cost.MatchedBytes))/time.Duration(divisor)
 }
 
+// estimateCost excludes the time of xz, which has its own budget.
 func (r run) estimateCost(level delta.Level) (total delta.Cost) {
 	for _, current := range r.inputs {
-		cost := current.alignment.EstimateCost(level)
-		total.MatchedBytes += cost.MatchedBytes
-		total.IncompressibleBytes += cost.IncompressibleBytes
-		total.SymbolCount += cost.SymbolCount
-		total.Time += cost.Time
+		for _, alignment := range current.alignments {
+			cost := alignment.EstimateCost(level)
+			total.MatchedBytes += cost.MatchedBytes
+			total.ChangedBytes += cost.ChangedBytes
+			total.IncompressibleBytes += cost.IncompressibleBytes
+			total.SymbolCount += cost.SymbolCount
+			total.Time += cost.Time
+		}
 		if current.expansion != nil {
-			total.Time += current.expansion.DecodeTime
+			total.Time += current.expansion.DecodeTime - current.expansion.XZTime
 		}
 	}
 	return total

@@ -151,7 +151,7 @@ func buildBundles(ctx context.Context, source object.Source, files []*file, targ
 		if slices.Contains(codecs, bundle.CodecGPU) {
 			findGPUUnits(ctx, source, files)
 		}
-		pieces := splitter{source, slices.Contains(codecs, bundle.CodecContainer), slices.Contains(codecs, bundle.CodecExecutable), chunks}.splitFiles(ctx, orderDeltas(files))
+		pieces := newSplitter(source, codecs, chunks).splitFiles(ctx, orderDeltas(files))
 		deltas, dependents = separateDependents(files, pieces)
 	}
 	group.addDeltas(deltas)

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/delta/member"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -49,6 +50,8 @@ const ambiguousAnchor = -1
 type chunkList struct {
 	chunks       []chunk
 	isExecutable bool
+	// memberOffsets has the first member.Signature in each chunk that has one.
+	memberOffsets []int64
 	// getIndexes maps digests to their first chunk, and anchors to their only chunk or to ambiguousAnchor.
 	getIndexes func() (map[object.Digest]int, map[uint64]int)
 }
@@ -91,6 +94,7 @@ func readChunks(ctx context.Context, source object.Source, digest object.Digest,
 	isExecutable := bytes.Equal(signature, elfSignature)
 
 	var chunks []chunk
+	var memberOffsets []int64
 	for offset := int64(0); offset < reader.Size(); {
 		data, err := input.Peek(int(min(int64(maxSize), reader.Size()-offset)))
 		if err = errors.Join(err, ctx.Err()); err != nil {
@@ -98,12 +102,15 @@ func readChunks(ctx context.Context, source object.Source, digest object.Digest,
 		}
 		length, anchor := findChunkEnd(data, meanSize/2)
 		chunks = append(chunks, chunk{bundle.Extent{Offset: offset, Length: int64(length)}, object.ComputeDigest(data[:length]), anchor})
+		if index := bytes.Index(data[:min(length+len(member.Signature)-1, len(data))], []byte(member.Signature)); index >= 0 {
+			memberOffsets = append(memberOffsets, offset+int64(index))
+		}
 		offset += int64(length)
 		_, _ = input.Discard(length) // These bytes are buffered.
 	}
 
 	list := newChunkList(chunks)
-	list.isExecutable = isExecutable
+	list.isExecutable, list.memberOffsets = isExecutable, memberOffsets
 	return list, nil
 }
 
@@ -125,6 +132,16 @@ type alignedChunk struct {
 	shifts [2]int64
 	// isEqual means that the base, or with isRepeat the target itself, has the same bytes at shifts[1].
 	isEqual, isRepeat bool
+	// isJoined means that a window should not end before the chunk.
+	isJoined bool
+}
+
+// getWindowLimit returns the size that a window may reach by including c.
+func (c alignedChunk) getWindowLimit() int64 {
+	if c.isJoined {
+		return maxMemberSize
+	}
+	return maxBundleCapacity
 }
 
 // alignChunks finds each chunk of target in l: at the current shift, by its digest, or by a unique anchor.
@@ -174,7 +191,7 @@ func listAlignedPieces(target, base object.Info, chunks []alignedChunk) (pieces 
 			}
 			item.Base.Extents = []bundle.Extent{{Offset: start + chunks[0].shifts[1], Length: chunks[count-1].End() - start}}
 		} else {
-			for count = 1; count < len(chunks) && chunks[count].End()-start <= maxBundleCapacity && countCopiedChunks(chunks[count:]) == 0; {
+			for count = 1; count < len(chunks) && chunks[count].End()-start <= chunks[count].getWindowLimit() && countCopiedChunks(chunks[count:]) == 0; {
 				count++
 			}
 			item.Base.Extents = selectWindow(chunks[:count], base.Size, target.Size)
@@ -196,7 +213,7 @@ func selectWindow(chunks []alignedChunk, baseSize, targetSize int64) (window []b
 		}
 	}
 	slices.SortFunc(extents, func(left, right bundle.Extent) int { return cmp.Compare(left.Offset, right.Offset) })
-	gapBudget := maxBaseFactor*(chunks[len(chunks)-1].End()-chunks[0].Offset) + min(maxExtentGap, targetSize)
+	gapBudget := maxBaseFactor*min(chunks[len(chunks)-1].End()-chunks[0].Offset, maxBundleCapacity) + min(maxExtentGap, targetSize)
 	for _, extent := range extents {
 		// The extents themselves have at most twice the size of chunks.
 		if last := len(window) - 1; last >= 0 && extent.Offset <= window[last].End()+min(maxExtentGap, gapBudget) {

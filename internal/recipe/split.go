@@ -7,7 +7,9 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/lz"
+	"github.com/wisp-registry/wisp/internal/delta/member"
 	"github.com/wisp-registry/wisp/internal/delta/parallel"
+	"github.com/wisp-registry/wisp/internal/delta/xz"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -32,7 +34,9 @@ const (
 var (
 	elfSignature      = []byte("\x7fELF")
 	archiveSignatures = [][]byte{[]byte("\x1f\x8b\x08"), []byte("PK\x03\x04"), []byte(lz.ZstdSignature), []byte(lz.LZ4Signature)}
-	archiveTypes      = []string{".gz", ".tgz", ".zip", ".jar", ".whl", ".zst", ".lz4"}
+	archiveTypes      = []string{".gz", ".tgz", ".zip", ".jar", ".whl", ".zst", ".lz4", ".xz", ".txz", ".deb"}
+	// extendedSignatures are those of xz, deb and squashfs, which need bundle.CodecArchive.
+	extendedSignatures = [][]byte{[]byte(xz.Signature), []byte("!<arch>\ndebian"), []byte("hsqs")}
 )
 
 // piece is an item with the number of bytes that a codec processes for it.
@@ -58,10 +62,17 @@ func (p piece) measureBase() int64 {
 
 // splitter divides the files that have a base into pieces that fit the memory of a decoder.
 type splitter struct {
-	source                        object.Source
-	canExpand, hasExecutableCodec bool
+	source                                         object.Source
+	canExpand, hasExecutableCodec, hasArchiveCodec bool
 	// chunks is the result of findMovedContent.
 	chunks map[object.Digest]*chunkList
+}
+
+func newSplitter(source object.Source, codecs []bundle.Codec, chunks map[object.Digest]*chunkList) splitter {
+	return splitter{
+		source: source, chunks: chunks, canExpand: slices.Contains(codecs, bundle.CodecContainer),
+		hasExecutableCodec: slices.Contains(codecs, bundle.CodecExecutable), hasArchiveCodec: slices.Contains(codecs, bundle.CodecArchive),
+	}
 }
 
 // splitFiles returns the pieces of files, in order. It clears the base of a file that it cannot read,
@@ -135,13 +146,17 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	var signature []byte
 	hasOtherBases := current.hasOtherBases()
 	if size >= minIndexedSize || hasOtherBases {
-		header := bundle.Base{Digest: current.Digest, Extents: []bundle.Extent{{Length: min(current.Size, int64(len(elfSignature)))}}}
+		header := bundle.Base{Digest: current.Digest, Extents: []bundle.Extent{{Length: min(current.Size, member.KernelHeaderSize)}}}
 		if signature, err = bundle.ReadBase(ctx, s.source, header); err != nil {
 			return nil, err
 		}
 	}
 	isExecutable := bytes.Equal(signature, elfSignature)
-	isArchive := slices.ContainsFunc(archiveSignatures, func(prefix []byte) bool { return bytes.HasPrefix(signature, prefix) })
+	hasPrefix := func(prefix []byte) bool { return bytes.HasPrefix(signature, prefix) }
+	isArchive := slices.ContainsFunc(archiveSignatures, hasPrefix) || (s.hasArchiveCodec && slices.ContainsFunc(extendedSignatures, hasPrefix))
+	if s.hasArchiveCodec && member.IsKernelImage(signature) && size <= maxMemberBaseSize {
+		return []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: current.Size}}, nil
+	}
 	// The codecs of executables and archives need the whole file and one base.
 	if hasOtherBases && !isExecutable && !isArchive {
 		return s.splitRegions(current), nil
@@ -218,7 +233,16 @@ func (s splitter) splitByChunks(ctx context.Context, current *file) ([]piece, []
 	if err != nil {
 		return nil, nil, err
 	}
-	return splitRegion(current, region{current.base, target.chunks}, base), base.alignChunks(target.chunks), nil
+	aligned, hasMembers := base.alignChunks(target.chunks), s.hasArchiveCodec && len(target.memberOffsets) > 0 && !target.isExecutable
+	if hasMembers {
+		joinChangedMembers(aligned, s.listMembers(ctx, current.Digest, target))
+	}
+	markRepeats(target.chunks, aligned)
+	pieces := listAlignedPieces(current.Object(), current.base, aligned)
+	if hasMembers {
+		completeBaseMembers(pieces, s.listMembers(ctx, current.base.Digest, base))
+	}
+	return pieces, base.alignChunks(target.chunks), nil
 }
 
 func (f *file) hasOtherBases() bool {

@@ -37,14 +37,14 @@ func requireDecodes(t testing.TB, expansion *Expansion, base Input, expected []b
 	expandedBase, err := new(Buffers).ExpandBase(base, expansion.Record, len(expansion.Base))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expansion.Base, expandedBase), "expanded base differs")
-	actual, err := Buffers{Base: base, ExpandedBaseSize: len(expansion.Base)}.Rebuild(expansion.Target, expansion.Record, len(expected), len(expansion.Target))
+	actual, err := Buffers{Base: base, ExpandedBaseSize: len(expansion.Base)}.Rebuild(t.Context(), expansion.Target, expansion.Record, len(expected), len(expansion.Target))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, actual), "rebuilt target differs")
 }
 
 func expandFiles(t testing.TB, base, target []byte) *Expansion {
 	t.Helper()
-	expansion, err := Expand(t.Context(), newInput(base), newInput(target), testMaxSize)
+	expansion, err := Expand(t.Context(), newInput(base), newInput(target), Options{MaxSize: testMaxSize, IsExtended: true})
 	require.NoError(t, err)
 	if expansion != nil {
 		require.LessOrEqual(t, max(len(expansion.Base), len(expansion.Target)), testMaxSize)
@@ -162,7 +162,7 @@ func TestDecodersRejectOversizedAndUnknownInput(t *testing.T) {
 	expansion := expandFiles(t, base, target)
 	_, err := new(Buffers).ExpandBase(newInput(base), expansion.Record, len(expansion.Base)-1)
 	require.ErrorContains(t, err, "size limit")
-	_, err = new(Buffers).Rebuild(expansion.Target, expansion.Record, len(target)-1, testMaxSize)
+	_, err = new(Buffers).Rebuild(t.Context(), expansion.Target, expansion.Record, len(target)-1, testMaxSize)
 	require.ErrorContains(t, err, "expected size")
 	_, err = new(Buffers).ExpandBase(newInput(base), []byte{FormatVersion + 1}, testMaxSize)
 	require.ErrorContains(t, err, "version")
@@ -179,7 +179,7 @@ func expandPieces(t *testing.T, base, target []byte, limit int) (pieces []Piece,
 	pieces = Split(baseInput.Index, targetInput.Index, int64(limit), int64(2*limit))
 	for _, piece := range pieces {
 		baseInput.Offset, baseInput.Length, targetInput.Offset, targetInput.Length = piece.BaseOffset, piece.BaseLength, piece.TargetOffset, piece.TargetLength
-		expansion, err := Expand(t.Context(), baseInput, targetInput, 2*limit)
+		expansion, err := Expand(t.Context(), baseInput, targetInput, Options{MaxSize: 2 * limit, IsExtended: true})
 		require.NoError(t, err)
 		if expansion != nil {
 			requireDecodes(t, expansion, baseInput, target[:piece.TargetLength])
@@ -266,7 +266,7 @@ func FuzzDecode(f *testing.F) {
 		if expandedBase, err := new(Buffers).ExpandBase(input, record, maxSize); err == nil {
 			require.LessOrEqual(t, len(expandedBase), maxSize)
 		}
-		if target, err := (Buffers{Base: input, ExpandedBaseSize: maxSize}).Rebuild(expanded, record, size, maxSize); err == nil {
+		if target, err := (Buffers{Base: input, ExpandedBaseSize: maxSize}).Rebuild(t.Context(), expanded, record, size, maxSize); err == nil {
 			require.Len(t, target, size)
 		}
 	})

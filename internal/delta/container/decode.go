@@ -1,11 +1,13 @@
 package container
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/delta/deflate"
 	"github.com/wisp-registry/wisp/internal/delta/recompress"
+	"github.com/wisp-registry/wisp/internal/delta/xz"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
@@ -110,7 +112,7 @@ func (r *layoutReader) readBaseLayout(data []byte, inflater deflate.Inflater, de
 		start := position + r.record.ReadCount(len(data)-position)
 		streamFraming, isNested := r.readFraming()
 		var found stream
-		if inflater.BitOffset += 8 * start; streamFraming.isFrame() {
+		if inflater.BitOffset += 8 * start; !streamFraming.isDeflate() {
 			found = r.readBaseFrame(data, start, streamFraming)
 		} else {
 			found = r.readBaseStream(data, inflater, streamFraming)
@@ -147,8 +149,8 @@ func (r *layoutReader) readBaseStream(data []byte, inflater deflate.Inflater, st
 
 // Rebuild returns the size bytes of the target from Expansion.Target, which it does not modify and which has at most
 // maxSize bytes. Whatever record contains, Rebuild holds the result, at most len(expanded) bytes for each level of
-// nested archives, and the memory of deflate.Rebuild. A record has no checksum: callers verify the result.
-func (b Buffers) Rebuild(expanded, record []byte, size, maxSize int) ([]byte, error) {
+// nested archives, and the memory of deflate.Rebuild or xz.Rebuild. A record has no checksum: callers verify the result.
+func (b Buffers) Rebuild(ctx context.Context, expanded, record []byte, size, maxSize int) ([]byte, error) {
 	if size < 0 || size > len(expanded) || len(expanded) > maxSize {
 		return nil, fmt.Errorf("rebuild target: size %d, expanded size %d and limit %d are not ascending", size, len(expanded), maxSize)
 	}
@@ -156,7 +158,7 @@ func (b Buffers) Rebuild(expanded, record []byte, size, maxSize int) ([]byte, er
 	reader.buffers = b
 	historySize, hasTrailingByte := readCountAndFlag(reader.record, len(expanded))
 	fullSize := size + packFlag(0, hasTrailingByte)
-	data := reader.rebuildLayout(ensureCapacity(b.Result, fullSize), expanded, historySize, fullSize, 0)
+	data := reader.rebuildLayout(ctx, ensureCapacity(b.Result, fullSize), expanded, historySize, fullSize, 0)
 	if len(data) != fullSize {
 		reader.record.SetError(fmt.Errorf("expected size %d, actual size %d", fullSize, len(data)))
 	}
@@ -170,7 +172,7 @@ func (b Buffers) Rebuild(expanded, record []byte, size, maxSize int) ([]byte, er
 }
 
 // rebuildLayout appends the data of the next layout, whose streams must end within maxSize, to the empty output.
-func (r *layoutReader) rebuildLayout(output, expanded []byte, historySize, maxSize, depth int) []byte {
+func (r *layoutReader) rebuildLayout(ctx context.Context, output, expanded []byte, historySize, maxSize, depth int) []byte {
 	count, isMasked := r.readStreamCount(depth)
 	var spans []span
 	for ; count > 0 && r.record.Err() == nil; count, historySize = count-1, 0 {
@@ -180,13 +182,16 @@ func (r *layoutReader) rebuildLayout(output, expanded []byte, historySize, maxSi
 		output, expanded = append(output, expanded[:gapSize]...), expanded[gapSize+len(content):]
 		streamRecord, plain := r.record.ReadRaw(r.record.ReadCount(r.record.Len())), content
 		if isNested {
-			plain = r.rebuildLayout(nil, content, 0, len(content), depth+1)
+			plain = r.rebuildLayout(ctx, nil, content, 0, len(content), depth+1)
 		}
 		var extended []byte
 		var err error
-		if streamFraming.isFrame() {
-			extended, err = r.rebuildFrame(output, plain, streamRecord, streamFraming, maxSize)
-		} else {
+		switch {
+		case streamFraming.isFrame():
+			extended, err = r.rebuildFrame(ctx, output, plain, streamRecord, streamFraming, maxSize)
+		case streamFraming == framingXZ:
+			extended, err = xz.Rebuild(ctx, output, plain, streamRecord, maxSize, r.buffers.Directory)
+		default:
 			extended, err = deflate.Rebuild(output, plain, historySize, streamRecord, maxSize)
 		}
 		if err != nil {

@@ -12,8 +12,10 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/delta/deflate"
 	"github.com/wisp-registry/wisp/internal/delta/executable"
+	"github.com/wisp-registry/wisp/internal/delta/member"
 	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/delta/recompress"
+	"github.com/wisp-registry/wisp/internal/delta/xz"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
@@ -22,10 +24,26 @@ const inflateTimePerByte = 4 * time.Nanosecond
 // Expansion is a base and a target whose differing streams are replaced by their plain bytes.
 type Expansion struct {
 	Base, Target []byte
+	// BaseSeparators and Separators are those of member.Archive.
+	BaseSeparators, Separators []member.Extent
 	// Record is the argument of ExpandBase and Rebuild. It is not compressed.
 	Record []byte
 	// DecodeTime estimates the CPU time of ExpandBase and Rebuild on one server core.
 	DecodeTime time.Duration
+	// XZTime is the part of DecodeTime that compresses xz blocks.
+	XZTime time.Duration
+	// IsExtended means that Record has a framing that needs Options.IsExtended.
+	IsExtended bool
+}
+
+// Options limits an expansion.
+type Options struct {
+	// MaxSize limits each expanded form.
+	MaxSize int
+	// IsExtended permits the framings that were added after release 3, whose decoders reject them.
+	IsExtended bool
+	// Directory holds temporary files. Empty means os.TempDir().
+	Directory string
 }
 
 // side is the base or the target during Expand.
@@ -36,16 +54,16 @@ type side struct {
 	level []*layout
 }
 
-// Expand returns the expanded forms of base, which may be empty, and target, each of at most maxSize bytes.
+// Expand returns the expanded forms of base, which may be empty, and target.
 // Streams that both have, and streams that do not fit, stay compressed. The result is nil if expansion
 // would not change target. It depends only on the arguments. After ctx ends, no further stream is analyzed.
-func Expand(ctx context.Context, base, target Input, maxSize int) (*Expansion, error) {
+func Expand(ctx context.Context, base, target Input, options Options) (*Expansion, error) {
 	// A range that ends within a stream shares the last byte of its last block with the next range.
 	hasTrailingByte := target.Index.findLookback(target.Offset+target.Length) > 0
 	if hasTrailingByte {
 		target.Length++
 	}
-	if max(base.Length, target.Length) > int64(maxSize) {
+	if max(base.Length, target.Length) > int64(options.MaxSize) {
 		return nil, nil
 	}
 	baseData, baseErr := base.readRange(nil, int(base.Length))
@@ -60,11 +78,12 @@ func Expand(ctx context.Context, base, target Input, maxSize int) (*Expansion, e
 	}
 
 	var baseSide, targetSide *side
-	parallel.RunTasks(func() { baseSide, baseErr = openSide(base, baseData, maxSize) }, func() { targetSide, targetErr = openSide(target, targetData, maxSize) })
+	parallel.RunTasks(func() { baseSide, baseErr = openSide(base, baseData, options) }, func() { targetSide, targetErr = openSide(target, targetData, options) })
 	if err := cmp.Or(targetErr, baseErr); err != nil || len(targetSide.root.streams) == 0 {
 		return nil, err
 	}
-	result := &Expansion{DecodeTime: selectStreams(ctx, baseSide, targetSide, &streamAnalyzer{deflate: deflate.Analyzer{IsImage: isImage}, losses: recompress.MatcherLosses{}})}
+	result := &Expansion{}
+	result.selectStreams(ctx, baseSide, targetSide, &streamAnalyzer{deflate.Analyzer{IsImage: isImage}, recompress.MatcherLosses{}, options.Directory})
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -82,7 +101,7 @@ func Expand(ctx context.Context, base, target Input, maxSize int) (*Expansion, e
 	record.WriteString(string(baseRecord))
 	record.WriteCount(packFlag(targetSide.root.getHistorySize(), hasTrailingByte))
 	targetSide.root.writeLayout(&record, true)
-	result.Record = record
+	result.Record, result.BaseSeparators, result.Separators = record, baseSide.root.listSeparators(), targetSide.root.listSeparators()
 	parallel.RunTasks(func() { result.Base = baseSide.root.expandInPlace() }, func() { result.Target = targetSide.root.expandInPlace() })
 	return result, nil
 }
@@ -96,14 +115,16 @@ func (l *layout) getHistorySize() int {
 }
 
 // openSide finds the outermost streams in the data of input.
-func openSide(input Input, data []byte, maxSize int) (*side, error) {
-	result := &side{searcher: newSearcher(len(data), maxSize), root: layout{data: data}}
+func openSide(input Input, data []byte, options Options) (*side, error) {
+	result := &side{searcher: newSearcher(len(data), options), root: layout{data: data}}
 	if lookback := input.Index.findLookback(input.Offset); lookback > 0 && len(data) > 0 {
 		inflater, err := resumeStream(input, lookback)
 		if err != nil {
 			return nil, fmt.Errorf("resume stream at offset %d: %w", input.Offset, err)
 		}
 		result.addStream(&result.root, inflater, framingPartial, minStreamSize)
+	} else if options.IsExtended && isXZStart(data) {
+		result.addXZBlocks(&result.root, 0, minStreamSize)
 	}
 	result.level = []*layout{&result.root}
 	result.findStreams(&result.root)
@@ -112,28 +133,38 @@ func openSide(input Input, data []byte, maxSize int) (*side, error) {
 
 // streamAnalyzer has what the analysis of a stream learns from the earlier ones.
 type streamAnalyzer struct {
-	deflate deflate.Analyzer
-	losses  recompress.MatcherLosses
+	deflate   deflate.Analyzer
+	losses    recompress.MatcherLosses
+	directory string
 }
 
-// selectStreams decides, depth by depth, which streams are expanded. It returns the estimated decode time.
-func selectStreams(ctx context.Context, base, target *side, analyzer *streamAnalyzer) (decodeTime time.Duration) {
+// selectStreams decides, depth by depth, which streams are expanded. It sets the times of e and IsExtended.
+func (e *Expansion) selectStreams(ctx context.Context, base, target *side, analyzer *streamAnalyzer) {
 	for depth := range maxDepth {
 		if depth > 0 {
 			base.descendLevel()
 			target.descendLevel()
 		}
 		baseHashes, targetHashes, changedBaseCount := base.hashStreams(), target.hashStreams(), 0
+		if depth == 0 && base.isExtended {
+			base.root.markExecutableBlocks(targetHashes)
+			target.root.markExecutableBlocks(baseHashes)
+		}
 		base.retainStreams(func(data []byte, found *stream) bool {
-			if targetHashes[found.computeHash(data)] && !found.isAbbreviationTable(data) {
+			if targetHashes[found.computeHash(data)] && !found.isRequired && !found.isAbbreviationTable(data) {
 				return false
 			}
 			changedBaseCount++
-			decodeTime += time.Duration(len(found.content.data)) * inflateTimePerByte
+			e.DecodeTime += time.Duration(len(found.content.data)) * inflateTimePerByte
+			e.IsExtended = e.IsExtended || found.framing >= framingXZ
 			return true
 		})
 		target.retainStreams(func(data []byte, found *stream) bool {
-			return !baseHashes[found.computeHash(data)] || found.isAbbreviationTable(data)
+			// Without a base, compressing xz again takes longer than the download of what a stronger model saves.
+			if found.framing == framingXZ && changedBaseCount == 0 {
+				return false
+			}
+			return !baseHashes[found.computeHash(data)] || found.isRequired || found.isAbbreviationTable(data)
 		})
 		target.analyzeLargeStreams(ctx, analyzer.deflate)
 
@@ -144,11 +175,13 @@ func selectStreams(ctx context.Context, base, target *side, analyzer *streamAnal
 				oldFrame = takeFrameBase(&base.root, &nextBaseIndex, found)
 			}
 			rebuildTime, isUseful := found.computeRecord(ctx, analyzer, data, oldFrame, changedBaseCount > 0)
-			decodeTime += rebuildTime
+			if e.DecodeTime += rebuildTime; found.framing == framingXZ {
+				e.XZTime += rebuildTime
+			}
+			e.IsExtended = e.IsExtended || (isUseful && found.framing >= framingXZ)
 			return isUseful
 		})
 	}
-	return decodeTime
 }
 
 // analyzeLargeStreams works concurrently, each stream with a copy of analyzer. Small streams need its shared state.
@@ -157,7 +190,7 @@ func (s *side) analyzeLargeStreams(ctx context.Context, analyzer deflate.Analyze
 	var tasks []func()
 	for _, parent := range s.level {
 		for index := range parent.streams {
-			if found, own := &parent.streams[index], analyzer; !found.framing.isFrame() && len(found.content.data) >= minPlainSize {
+			if found, own := &parent.streams[index], analyzer; found.framing.isDeflate() && len(found.content.data) >= minPlainSize {
 				tasks = append(tasks, func() {
 					if ctx.Err() == nil {
 						_ = found.analyzeDeflate(&own, parent.data) // computeRecord gets the error again.
@@ -188,10 +221,16 @@ func (s *stream) computeRecord(ctx context.Context, analyzer *streamAnalyzer, da
 		maxRecordSize *= 8
 	}
 	var err error
-	if s.framing.isFrame() {
+	switch {
+	case s.framing.isFrame():
 		rebuildTime, err = s.computeFrameRecord(ctx, analyzer.losses, data, oldFrame, hasBase)
-	} else if err = s.analyzeDeflate(&analyzer.deflate, data); err == nil {
-		rebuildTime = deflate.EstimateRebuildTime(s.record, len(s.content.data))
+	case s.framing == framingXZ:
+		s.record, err = xz.Analyze(ctx, data[s.getStartOffset():s.getEndOffset()], s.content.data, analyzer.directory)
+		rebuildTime = xz.EstimateRebuildTime(s.getSize(), len(s.content.data))
+	default:
+		if err = s.analyzeDeflate(&analyzer.deflate, data); err == nil {
+			rebuildTime = deflate.EstimateRebuildTime(s.record, len(s.content.data))
+		}
 	}
 	if err != nil || len(s.record) > maxRecordSize {
 		return 0, false

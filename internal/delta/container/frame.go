@@ -66,25 +66,43 @@ func (b *indexBuilder) followFrame(start int64, streamFraming framing) (end int6
 	if b.plainBudget <= 0 {
 		return 0
 	}
+	size, plainSize, err := b.measureFrame(start, func(data []byte, maxPlainSize int) (int, int, error) {
+		return lz.MeasureFrame(streamFraming.getFormat(), data, min(maxPlainSize, lz.MaxPlainSize))
+	}, lz.ErrTruncated)
+	if err != nil {
+		return 0
+	}
+	b.addFrame(size, plainSize)
+	return start + int64(size)
+}
+
+// measureFrame calls measure with the bytes from start on, and again with more of them if it returns errTruncated.
+func (b *indexBuilder) measureFrame(start int64, measure func(data []byte, maxPlainSize int) (size, plainSize int, err error), errTruncated error,
+) (size, plainSize int, err error) {
+	var arena scratch.Arena
+	defer arena.Close()
 	data := b.window.readFrom(start)
-	size, plainSize, err := lz.MeasureFrame(streamFraming.getFormat(), data, int(min(b.plainBudget, lz.MaxPlainSize)))
-	if limit := min(b.window.size-start, maxFrameSize); errors.Is(err, lz.ErrTruncated) && int64(len(data)) < limit {
-		var arena scratch.Arena
-		defer arena.Close()
-		data, err = Input{File: b.window.file, Offset: start, Length: limit}.loadRange(&arena)
-		b.window.err, b.plainBudget = cmp.Or(b.window.err, err), b.plainBudget-limit
-		size, plainSize, err = lz.MeasureFrame(streamFraming.getFormat(), data, int(min(b.plainBudget, lz.MaxPlainSize)))
+	size, plainSize, err = measure(data, int(b.plainBudget))
+	for limit := min(b.window.size-start, maxFrameSize); errors.Is(err, errTruncated) && int64(len(data)) < limit; {
+		arena.Close()
+		if data, err = (Input{File: b.window.file, Offset: start, Length: min(4*int64(len(data)), limit)}).loadRange(&arena); err != nil {
+			b.window.err = cmp.Or(b.window.err, err)
+			break
+		}
+		b.plainBudget -= int64(len(data))
+		size, plainSize, err = measure(data, int(b.plainBudget))
 	}
 	if err != nil {
 		b.plainBudget -= invalidFrameCost
-		return 0
 	}
+	return size, plainSize, err
+}
 
+func (b *indexBuilder) addFrame(size, plainSize int) {
 	if b.plainBudget -= int64(plainSize); size >= minStreamSize && plainSize >= size {
 		b.hasStreams, b.growth = true, b.growth+int64(plainSize-size)
 		b.maxFrameSize = max(b.maxFrameSize, int64(plainSize))
 	}
-	return start + int64(size)
 }
 
 // loadRange returns the range in a buffer of arena.
@@ -106,10 +124,18 @@ func (r *layoutReader) readBaseFrame(data []byte, start int, streamFraming frami
 	}
 
 	found.content.data = ensureCapacity(r.scratch, plainSize)[:plainSize]
-	if err := lz.Decompress(streamFraming.getFormat(), found.content.data, data[start:start+size]); err != nil {
+	if err := streamFraming.decompressWhole(found.content.data, data[start:start+size]); err != nil {
 		r.record.SetError(fmt.Errorf("frame at offset %d: %w", start, err))
 	}
 	return found
+}
+
+// decompressWhole fills plain from a stream that is not deflate.
+func (f framing) decompressWhole(plain, data []byte) error {
+	if f == framingXZ {
+		return decompressXZBlock(plain, data)
+	}
+	return lz.Decompress(f.getFormat(), plain, data)
 }
 
 // frameBase is a frame of the base.
@@ -197,7 +223,7 @@ func takeFrameBase(base *layout, next *int, found *stream) frameBase {
 }
 
 // rebuildFrame appends the frame with the content plain to output, up to maxSize bytes in all.
-func (r *layoutReader) rebuildFrame(output, plain, record []byte, streamFraming framing, maxSize int) ([]byte, error) {
+func (r *layoutReader) rebuildFrame(ctx context.Context, output, plain, record []byte, streamFraming framing, maxSize int) ([]byte, error) {
 	arena, format, fields := scratch.Arena{Directory: r.buffers.Directory}, streamFraming.getFormat(), wire.NewReader(record)
 	defer arena.Close()
 	baseInput, basePlainSize := r.buffers.Base, 0
@@ -227,5 +253,5 @@ func (r *layoutReader) rebuildFrame(output, plain, record []byte, streamFraming 
 		r.frameCoder = new(recompress.Coder)
 	}
 	r.frameCoder.Reset(arith.NewDecoder(input), selectFrameTableSize(plain))
-	return r.frameCoder.Decode(context.Background(), description, output)
+	return r.frameCoder.Decode(ctx, description, output)
 }

@@ -124,7 +124,7 @@ func TestWorkForManySmallFramesIsBoundedAndCancelable(t *testing.T) {
 	measureAllocation := func(ctx context.Context, count int) (uint64, error) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, err := Expand(ctx, base, newInput(bytes.Repeat(frame, count)), testMaxSize)
+		_, err := Expand(ctx, base, newInput(bytes.Repeat(frame, count)), Options{MaxSize: testMaxSize, IsExtended: true})
 		runtime.ReadMemStats(&after)
 		return (after.TotalAlloc - before.TotalAlloc) / uint64(count), err
 	}

@@ -44,7 +44,7 @@ type Index struct {
 // ExpandedSize returns the size of the file with its outermost streams expanded.
 func (i *Index) ExpandedSize() int64 { return i.points[len(i.points)-1].expandedOffset }
 
-// MaxFrameSize returns the plain size of the largest zstd or LZ4 frame, which Split cannot divide.
+// MaxFrameSize returns the plain size of the largest zstd or LZ4 frame or xz block, which Split cannot divide.
 func (i *Index) MaxFrameSize() int64 { return i.maxFrameSize }
 
 // HasStreams reports whether the file contains a stream.
@@ -207,9 +207,13 @@ func BuildIndex(ctx context.Context, file io.ReaderAt, size int64) (*Index, erro
 		limit := min(pointInterval, len(data))
 		headerStart, streamStart, streamFraming := findHeader(data, 0, limit)
 		next := offset + int64(headerStart)
-		if b.addPoint(splitPoint{next, next + b.growth, 0}); headerStart < limit && !streamFraming.isFrame() {
+		switch b.addPoint(splitPoint{next, next + b.growth, 0}); {
+		case headerStart == limit:
+		case streamFraming.isDeflate():
 			next = max(next+1, b.followStream(ctx, offset+int64(streamStart)))
-		} else if headerStart < limit {
+		case streamFraming == framingXZ:
+			next = max(next+1, b.followXZBlocks(offset+int64(streamStart)))
+		default:
 			next = max(next+1, b.followFrame(next, streamFraming))
 		}
 		if err := cmp.Or(ctx.Err(), b.window.err); err != nil {

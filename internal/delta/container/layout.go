@@ -1,5 +1,5 @@
-// Package container exposes the content of the deflate, zstd and LZ4 streams in a file (gzip, zip, jar, wheel, PNG,
-// compressed ELF sections, and archives within those) to a delta codec, and rebuilds the file bit for bit.
+// Package container exposes the content of the deflate, zstd, LZ4 and xz streams in a file (gzip, zip, jar, wheel, PNG,
+// deb, squashfs, compressed ELF sections, and archives within those) to a delta codec, and rebuilds the file bit for bit.
 //
 // Only the encoder searches for streams. Its record lists those of the base and of the target, so decoding
 // depends on no heuristic. See docs/internals/archives-and-weights.md.
@@ -64,8 +64,12 @@ const (
 	framingZipDescriptor
 	framingZstd
 	framingLZ4
+	// The framings from here on need Options.IsExtended.
+	framingXZ
 	framingCount
 )
+
+func (f framing) isDeflate() bool { return f < framingZstd }
 
 // stream is a deflate stream or a frame within the data of a layout. It is never larger than its plain bytes.
 type stream struct {
@@ -77,6 +81,8 @@ type stream struct {
 	content layout
 	// record is set in a target.
 	record []byte
+	// isRequired means that the encoder expands the stream even if the other side has it too.
+	isRequired bool
 }
 
 func (s *stream) getStartOffset() int { return s.startBit / 8 }
@@ -145,7 +151,7 @@ func (l *layout) writeLayout(record *wire.Writer, isTarget bool) {
 			record.WriteString(string(current.record))
 		case current.framing == framingPartial:
 			record.WriteCount(current.endBit)
-		case current.framing.isFrame():
+		case !current.framing.isDeflate():
 			record.WriteCount(current.getSize())
 			record.WriteCount(len(current.content.data))
 		}

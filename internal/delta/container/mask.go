@@ -47,7 +47,7 @@ func newSpan(streamFraming framing, start, end int, plain []byte, expandedSize i
 	result := span{framing: streamFraming, start: start, end: end, plainSize: len(plain), expandedSize: expandedSize}
 	if streamFraming == framingZlib {
 		result.checksum = adler32.Checksum(plain)
-	} else if streamFraming != framingPartial && !streamFraming.isFrame() {
+	} else if streamFraming != framingPartial && streamFraming.isDeflate() {
 		result.checksum = crc32.ChecksumIEEE(plain)
 	}
 	return result

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/delta/deflate"
 	"github.com/wisp-registry/wisp/internal/delta/lz"
+	"github.com/wisp-registry/wisp/internal/delta/xz"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 )
 
 // isHeaderStart is indexed by two bytes in little-endian order.
-var isHeaderStart = [1 << 16]bool{0xb528: true, 0x2204: true, 0x8b1f: true, 'K'<<8 | 'P': true, 0x0178: true, 0x5e78: true, 0x9c78: true, 0xda78: true}
+var isHeaderStart = [1 << 16]bool{0xb528: true, 0x2204: true, 0x37fd: true, 0x8b1f: true, 'K'<<8 | 'P': true, 0x0178: true, 0x5e78: true, 0x9c78: true, 0xda78: true}
 
 // findHeader returns the first gzip, zlib or zip member header or frame that starts in data[position:limit], and the
 // start of its stream. If there is none, headerStart is limit. Searching for signatures, rather than following a file's
@@ -33,6 +34,8 @@ func findHeader(data []byte, position, limit int) (headerStart, streamStart int,
 			return position, position, framingZstd
 		} else if hasSignature(data, position, lz.LZ4Signature) {
 			return position, position, framingLZ4
+		} else if hasSignature(data, position, xz.Signature) {
+			return position, position + xz.StreamHeaderSize, framingXZ
 		}
 		if size, streamFraming := measureHeader(data[position:]); size > 0 && position+size < len(data) {
 			return position, position + size, streamFraming
@@ -83,10 +86,11 @@ type searcher struct {
 	streamCount  int
 	// discardBudget is the number of plain bytes that rejected candidates may still yield before the search ends.
 	discardBudget int
+	isExtended    bool
 }
 
-func newSearcher(dataSize, maxSize int) searcher {
-	return searcher{growthBudget: maxSize - dataSize, discardBudget: 3 * maxSize}
+func newSearcher(dataSize int, options Options) searcher {
+	return searcher{growthBudget: options.MaxSize - dataSize, discardBudget: 3 * options.MaxSize, isExtended: options.IsExtended}
 }
 
 // chargeStream deducts found from the budgets if sign is 1, and adds it back if sign is -1.
@@ -110,10 +114,13 @@ func (s *searcher) findStreams(parent *layout) {
 		if isELF && !parent.isInCompressedSection(streamStart, streamFraming) {
 			minSize = minEmbeddedStreamSize
 		}
-		if streamFraming.isFrame() {
+		switch {
+		case streamFraming.isFrame():
 			s.addFrame(parent, streamStart, streamFraming, minSize)
-		} else {
+		case streamFraming.isDeflate():
 			s.addStream(parent, deflate.Inflater{BitOffset: 8 * streamStart, UsesRuns: true}, streamFraming, minSize)
+		case s.isExtended:
+			s.addXZBlocks(parent, streamStart, minSize)
 		}
 		position = headerStart + 1
 	}

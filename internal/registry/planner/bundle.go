@@ -163,7 +163,7 @@ func estimatePatchSize(spec bundle.Spec, costs []bundle.ItemCost) (size int64) {
 	items := spec.RemoveCopies().Items
 	for index, cost := range costs {
 		divisor, length := int64(addressDivisor), items[index].Target.Length
-		if cost.Codec == bundle.CodecContainer || cost.Codec == bundle.CodecGPU {
+		if cost.Codec == bundle.CodecContainer || cost.Codec == bundle.CodecArchive || cost.Codec == bundle.CodecGPU {
 			divisor = streamDivisor
 		}
 		size += min(length, growthFactor*cost.Size+length/divisor)
