@@ -32,7 +32,7 @@ type Expansion struct {
 	DecodeTime time.Duration
 	// XZTime is the part of DecodeTime that compresses xz blocks.
 	XZTime time.Duration
-	// IsExtended means that Record has a framing that needs Options.IsExtended.
+	// IsExtended means that Record needs Options.IsExtended.
 	IsExtended bool
 }
 
@@ -40,7 +40,7 @@ type Expansion struct {
 type Options struct {
 	// MaxSize limits each expanded form.
 	MaxSize int
-	// IsExtended permits the framings that were added after release 3, whose decoders reject them.
+	// IsExtended permits the framings and models that were added after release 3, whose decoders reject them.
 	IsExtended bool
 	// Directory holds temporary files. Empty means os.TempDir().
 	Directory string
@@ -83,7 +83,7 @@ func Expand(ctx context.Context, base, target Input, options Options) (*Expansio
 		return nil, err
 	}
 	result := &Expansion{}
-	result.selectStreams(ctx, baseSide, targetSide, &streamAnalyzer{deflate.Analyzer{IsImage: isImage}, recompress.MatcherLosses{}, options.Directory})
+	result.selectStreams(ctx, baseSide, targetSide, &streamAnalyzer{deflate.Analyzer{IsImage: isImage}, recompress.MatcherLosses{}, options})
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -133,9 +133,9 @@ func openSide(input Input, data []byte, options Options) (*side, error) {
 
 // streamAnalyzer has what the analysis of a stream learns from the earlier ones.
 type streamAnalyzer struct {
-	deflate   deflate.Analyzer
-	losses    recompress.MatcherLosses
-	directory string
+	deflate deflate.Analyzer
+	losses  recompress.MatcherLosses
+	Options
 }
 
 // selectStreams decides, depth by depth, which streams are expanded. It sets the times of e and IsExtended.
@@ -156,7 +156,7 @@ func (e *Expansion) selectStreams(ctx context.Context, base, target *side, analy
 			}
 			changedBaseCount++
 			e.DecodeTime += time.Duration(len(found.content.data)) * inflateTimePerByte
-			e.IsExtended = e.IsExtended || found.framing >= framingXZ
+			e.IsExtended = e.IsExtended || found.isExtended()
 			return true
 		})
 		target.retainStreams(func(data []byte, found *stream) bool {
@@ -178,7 +178,7 @@ func (e *Expansion) selectStreams(ctx context.Context, base, target *side, analy
 			if e.DecodeTime += rebuildTime; found.framing == framingXZ {
 				e.XZTime += rebuildTime
 			}
-			e.IsExtended = e.IsExtended || (isUseful && found.framing >= framingXZ)
+			e.IsExtended = e.IsExtended || (isUseful && found.isExtended())
 			return isUseful
 		})
 	}
@@ -223,9 +223,9 @@ func (s *stream) computeRecord(ctx context.Context, analyzer *streamAnalyzer, da
 	var err error
 	switch {
 	case s.framing.isFrame():
-		rebuildTime, err = s.computeFrameRecord(ctx, analyzer.losses, data, oldFrame, hasBase)
+		rebuildTime, err = s.computeFrameRecord(ctx, analyzer, data, oldFrame, hasBase)
 	case s.framing == framingXZ:
-		s.record, err = xz.Analyze(ctx, data[s.getStartOffset():s.getEndOffset()], s.content.data, analyzer.directory)
+		s.record, err = xz.Analyze(ctx, data[s.getStartOffset():s.getEndOffset()], s.content.data, analyzer.Directory)
 		rebuildTime = xz.EstimateRebuildTime(s.getSize(), len(s.content.data))
 	default:
 		if err = s.analyzeDeflate(&analyzer.deflate, data); err == nil {

@@ -171,13 +171,13 @@ func selectFrameTableSize(plain []byte) int {
 }
 
 // computeFrameRecord sets s.record, unless s is not worth its description, and returns the time to rebuild s.
-func (s *stream) computeFrameRecord(ctx context.Context, losses recompress.MatcherLosses, data []byte, base frameBase, hasBase bool) (time.Duration, error) {
+func (s *stream) computeFrameRecord(ctx context.Context, analyzer *streamAnalyzer, data []byte, base frameBase, hasBase bool) (time.Duration, error) {
 	var arena scratch.Arena
 	defer arena.Close()
 	plain, output := s.content.data, arith.NewEncoder()
 	coder := recompress.NewCoder(output, selectFrameTableSize(plain))
 	description := newFrameStream(s.framing.getFormat(), plain, &arena, func() (frameBase, error) { return base, nil })
-	coder.Losses = losses
+	coder.Losses, coder.AllowsExtended = analyzer.losses, analyzer.IsExtended
 	analysis, err := coder.Analyze(description, data[s.getStartOffset():s.getEndOffset()])
 	if err != nil {
 		return 0, err
@@ -199,7 +199,7 @@ func (s *stream) computeFrameRecord(ctx context.Context, losses recompress.Match
 		record.WriteCount(len(base.plain))
 	}
 	record.WriteRaw(output.Finish())
-	s.record = record
+	s.record, s.hasExtendedRecord = record, analysis.IsExtended()
 	return frameSetupTime + timePerByte*time.Duration(len(plain)), nil
 }
 

@@ -83,8 +83,11 @@ type stream struct {
 	record []byte
 	// isRequired means that the encoder expands the stream even if the other side has it too.
 	isRequired bool
+	// hasExtendedRecord means that record needs Options.IsExtended, although framing does not.
+	hasExtendedRecord bool
 }
 
+func (s *stream) isExtended() bool    { return s.framing >= framingXZ || s.hasExtendedRecord }
 func (s *stream) getStartOffset() int { return s.startBit / 8 }
 func (s *stream) getEndOffset() int   { return (s.endBit + 7) / 8 }
 func (s *stream) getSize() int        { return s.getEndOffset() - s.getStartOffset() }

@@ -44,7 +44,7 @@ func newLazyMatcher(parameters *zstdMatcher) *lazyMatcher {
 		m.rowLog, m.tagMask, m.margin = max(m.rowLog, minRowLog), 1<<tagBits-1, 2*zstdReadSize
 		rowCountLog -= m.rowLog
 	}
-	if m.rowLog > maxRowLog || rowCountLog+m.rowLog > maxZstdTableLog {
+	if m.rowLog > maxRowLog || rowCountLog+m.rowLog > maxExtendedTableLog {
 		return nil
 	}
 	m.rowCapacity, m.hashShift = 1<<m.rowLog-arith.ToInt(m.isRecent && m.tagMask != 0), 64-tagBits-rowCountLog

@@ -32,6 +32,8 @@ const (
 const (
 	minZstdWindowLog, maxZstdWindowLog = 10, 21
 	minZstdTableLog, maxZstdTableLog   = 6, 20
+	// The extendedLevels exceed these limits.
+	maxExtendedWindowLog, maxExtendedTableLog = 22, 22
 )
 
 // zstdLevel has a shortLog only for strategyDoubleFast, and a searchLog only for the others.
@@ -59,6 +61,19 @@ var zstdLevels = []struct {
 		{strategyDoubleFast, 21, 16, 17, 0, 5}, {strategyDoubleFast, 21, 18, 18, 0, 5}, {strategyGreedy, 21, 0, 19, 3, 5},
 		{strategyLazy, 21, 0, 19, 3, 5}, {strategyLazy, 21, 0, 20, 4, 5}, {strategyLazy2, 21, 0, 20, 4, 5},
 	}},
+}
+
+// extendedLevels holds levels 9 to 11 for large inputs. Decoders of release 3 reject them. Their tables take up to 17 MiB.
+var extendedLevels = []zstdLevel{{strategyLazy2, 22, 0, 21, 4, 5}, {strategyLazy2, 22, 0, 22, 5, 5}, {strategyLazy2, 22, 0, 22, 6, 5}}
+
+// IsExtended reports whether id, of any format, exceeds the limits of release 3.
+func (id MatcherID) IsExtended() bool {
+	level := id.getZstdLevel()
+	return level.windowLog > maxZstdWindowLog || level.longLog > maxZstdTableLog
+}
+
+func (id MatcherID) getZstdLevel() zstdLevel {
+	return zstdLevel{int(id >> 21 & 3), int(id >> 16 & 31), int(id >> 11 & 31), int(id >> 6 & 31), int(id >> 23), int(id >> 3 & 7)}
 }
 
 // zstdParameters are the fields of a MatcherID.
@@ -112,14 +127,19 @@ func listZstdMatchers(frame *Frame) (ids []MatcherID) {
 	for _, level := range zstdLevels[len(zstdLevels)-1].levels {
 		addLevel(level, maxZstdWindowLog)
 	}
+	for _, level := range extendedLevels {
+		if len(sized) == 1 {
+			addLevel(level, arith.GetBitLength(size-1))
+			addLevel(level, maxExtendedWindowLog)
+		}
+	}
 	return ids
 }
 
 func newZstdMatcher(id MatcherID, plain []byte) (Matcher, error) {
-	level := zstdLevel{int(id >> 21 & 3), int(id >> 16 & 31), int(id >> 11 & 31), int(id >> 6 & 31), int(id >> 23), int(id >> 3 & 7)}
-	m := &zstdMatcher{zstdParameters: zstdParameters{level, inputMode(id >> 1 & 3), id&1 != 0}, plain: plain}
+	m := &zstdMatcher{zstdParameters: zstdParameters{id.getZstdLevel(), inputMode(id >> 1 & 3), id&1 != 0}, plain: plain}
 	switch {
-	case m.windowLog < minZstdWindowLog || m.windowLog > maxZstdWindowLog || m.longLog < minZstdTableLog || m.minMatch != 4 && m.minMatch != 5 || m.mode == modeCount:
+	case m.windowLog < minZstdWindowLog || m.windowLog > maxExtendedWindowLog || m.longLog < minZstdTableLog || m.minMatch != 4 && m.minMatch != 5 || m.mode == modeCount:
 	case m.strategy != strategyDoubleFast:
 		if lazy := newLazyMatcher(m); lazy != nil {
 			return lazy, nil

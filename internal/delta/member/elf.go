@@ -13,11 +13,8 @@ const (
 	// Signature starts a little-endian ELF64 file.
 	Signature = "\x7fELF\x02\x01\x01"
 
-	// A filesystem stores no block that has only zeros. Such holes of one member total at most maxHoleSize.
-	minBlockSize, maxBlockSize = 1 << 10, 64 << 10
-	maxHoleSize                = 4 << 20
-	maxHeaderCount             = 128
-	sectionHeaderSize          = 64
+	maxHeaderCount    = 128
+	sectionHeaderSize = 64
 )
 
 // elfReader reads an ELF file of which only the start is known.
@@ -30,24 +27,6 @@ func (r *elfReader) readValue(offset uint64, value any) bool {
 	return offset < uint64(r.Size()) && binary.Read(io.NewSectionReader(r, int64(offset), r.Size()), binary.LittleEndian, value) == nil
 }
 
-// findHoleSize returns the least total of holes before offset for which the size bytes there satisfy isExpected.
-func (r *elfReader) findHoleSize(offset, size uint64, isExpected func([]byte) bool) (holeSize int, isFound bool) {
-	if offset > uint64(r.Size())+maxHoleSize || size > maxBlockSize {
-		return 0, false
-	}
-	// Most archives have no holes, and need only the first read.
-	for _, searchSize := range [...]uint64{0, min(offset, maxHoleSize)} {
-		data := make([]byte, searchSize+size)
-		count, _ := r.ReadAt(data, int64(offset-searchSize)) // A short read shortens the search.
-		for start := int(searchSize); start >= 0; start -= minBlockSize {
-			if start+int(size) <= count && isExpected(data[start:][:size]) {
-				return int(searchSize) - start, true
-			}
-		}
-	}
-	return 0, false
-}
-
 // readSections returns the sections that have content, by offset, with the header table as one of them. holeSize is the total
 // before the last.
 func (r *elfReader) readSections() (sections []elf.Section64, holeSize int) {
@@ -56,14 +35,14 @@ func (r *elfReader) readSections() (sections []elf.Section64, holeSize int) {
 		return nil, 0
 	}
 	table := elf.Section64{Type: uint32(elf.SHT_PROGBITS), Off: r.header.Shoff, Size: uint64(count) * sectionHeaderSize}
-	holeSize, isFound := r.findHoleSize(table.Off, table.Size, func(data []byte) bool {
+	holeSize, isFound := r.findHoleSize(table.Off, table.Size, maxHoleSize, func(data []byte) bool {
 		return [sectionHeaderSize]byte(data) == [sectionHeaderSize]byte{} && binary.LittleEndian.Uint32(data[namesIndex*sectionHeaderSize+4:]) == uint32(elf.SHT_STRTAB)
 	})
 	if sections = make([]elf.Section64, count); !isFound || !r.readValue(table.Off-uint64(holeSize), sections) {
 		return nil, 0
 	}
 	if names := sections[namesIndex]; names.Off > table.Off { // Go's linker writes the table first.
-		holeSize, _ = r.findHoleSize(names.Off, names.Size, func(data []byte) bool { return bytes.Contains(data, []byte("\x00.text\x00")) && data[0] == 0 })
+		holeSize, _ = r.findHoleSize(names.Off, names.Size, maxHoleSize, func(data []byte) bool { return bytes.Contains(data, []byte("\x00.text\x00")) && data[0] == 0 })
 	}
 
 	sections = slices.DeleteFunc(append(sections, table), func(section elf.Section64) bool {
@@ -71,29 +50,6 @@ func (r *elfReader) readSections() (sections []elf.Section64, holeSize int) {
 	})
 	slices.SortStableFunc(sections, func(left, right elf.Section64) int { return cmp.Compare(left.Off, right.Off) })
 	return sections, holeSize
-}
-
-// locateHoles guesses the extents of a file that are holes of holeSize bytes in all: the blocks between its sections, and then
-// the end of its writable data. A wrong guess only impairs the prediction.
-func locateHoles(sections []elf.Section64, holeSize int) (holes []Extent) {
-	for blockSize := minBlockSize; blockSize <= maxBlockSize && holeSize > 0; blockSize *= 2 {
-		remaining, end, dataIndex, dataEnd := holeSize, int(sections[0].Off), 0, 0
-		holes = holes[:0]
-		for _, section := range sections {
-			if gap := (Extent{(end + blockSize - 1) &^ (blockSize - 1), int(section.Off) &^ (blockSize - 1)}); gap.Size() > 0 {
-				holes, remaining = append(holes, gap), remaining-gap.Size()
-			}
-			if end = max(end, int(section.Off+section.Size)); section.Flags&uint64(elf.SHF_ALLOC) != 0 {
-				dataIndex, dataEnd = len(holes), end
-			}
-		}
-		if remaining == 0 {
-			return holes
-		} else if remaining > 0 && remaining < dataEnd && (dataIndex == 0 || holes[dataIndex-1].End <= dataEnd-remaining) {
-			return slices.Insert(holes, dataIndex, Extent{dataEnd - remaining, dataEnd})
-		}
-	}
-	return nil
 }
 
 // measureSegments returns the end of the last loadable segment.
@@ -125,10 +81,11 @@ func locateELF(archive io.ReaderAt, size, offset int) (parts []part) {
 	for _, section := range sections {
 		fileSize = max(fileSize, int(section.Off+section.Size))
 	}
-	holes := locateHoles(sections, holeSize)
-	if holes == nil {
-		fileSize -= holeSize
+	holes := r.locateHoles(sections, holeSize)
+	for _, hole := range holes {
+		holeSize -= hole.Size()
 	}
+	fileSize -= holeSize
 
 	var previous Extent
 	for _, hole := range append(holes, Extent{fileSize, fileSize}) {

@@ -24,6 +24,9 @@ type Analysis struct {
 // IsCompressorKnown reports whether the stream needs no base to be described in a few bytes for each block.
 func (a *Analysis) IsCompressorKnown() bool { return a.compressor != 0 || a.matcherID != 0 }
 
+// IsExtended reports whether a needs Coder.AllowsExtended.
+func (a *Analysis) IsExtended() bool { return a.matcherID.IsExtended() }
+
 // Analyze finds how data, which decompresses to stream.Plain, was made. The error wraps lz.ErrInvalid if a decoder
 // could not rebuild it. Analyze codes nothing, and its result is valid while stream.Arena and data are.
 func (c *Coder) Analyze(stream Stream, data []byte) (*Analysis, error) {
@@ -43,7 +46,7 @@ func (c *Coder) Analyze(stream Stream, data []byte) (*Analysis, error) {
 		return nil, fmt.Errorf("%w: rewriting %d bytes changes them", lz.ErrInvalid, len(data))
 	}
 	if stream.Format != lz.FormatLZ4Frame || !c.findCompressor(stream, analysis, data, output) {
-		analysis.matcherID = findMatcher(stream, analysis.frame, c.Losses)
+		analysis.matcherID = c.findMatcher(stream, analysis.frame)
 	}
 	return analysis, nil
 }
@@ -102,11 +105,11 @@ func (l MatcherLosses) admitAttempt(id lz.MatcherID, stream Stream) bool {
 }
 
 // findMatcher returns the matcher that predicts most sequences of frame, or 0 if none predicts nearly all.
-func findMatcher(stream Stream, frame *lz.Frame, losses MatcherLosses) (best lz.MatcherID) {
+func (c *Coder) findMatcher(stream Stream, frame *lz.Frame) (best lz.MatcherID) {
 	const maxMissDivisor = 16
 	fewestMisses := len(frame.Sequences)/maxMissDivisor + 1
 	for _, id := range lz.ListMatchers(stream.Format, frame) {
-		if !losses.admitAttempt(id, stream) {
+		if (id.IsExtended() && !c.AllowsExtended) || !c.Losses.admitAttempt(id, stream) {
 			continue
 		}
 		if missCount := countMatcherMisses(stream, frame, id, fewestMisses); missCount < fewestMisses {
@@ -116,7 +119,7 @@ func findMatcher(stream Stream, frame *lz.Frame, losses MatcherLosses) (best lz.
 			break
 		}
 	}
-	delete(losses, best)
+	delete(c.Losses, best)
 	return best
 }
 

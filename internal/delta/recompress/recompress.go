@@ -63,6 +63,8 @@ type Stream struct {
 type Coder struct {
 	// Losses is optional. Analyze updates it, and skips the matchers that keep losing on small streams.
 	Losses MatcherLosses
+	// AllowsExtended lets Analyze select a matcher for which lz.MatcherID.IsExtended holds.
+	AllowsExtended bool
 
 	mixer      *arith.Mixer
 	sequences  sequenceModel
