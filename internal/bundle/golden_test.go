@@ -54,7 +54,7 @@ func FuzzDecode(f *testing.F) {
 	for _, codec := range bundle.SupportedCodecs() {
 		pair, encoded := readGoldenBundle(f, codec)
 		pairs = append(pairs, pair)
-		f.Add(uint8(codec), encoded)
+		f.Add(uint8(len(pairs)-1), encoded)
 	}
 	f.Fuzz(func(t *testing.T, pairIndex uint8, data []byte) {
 		spec, store := newDeltaSpec(pairs[int(pairIndex)%len(pairs)])

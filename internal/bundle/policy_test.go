@@ -37,6 +37,8 @@ func generatePair(t testing.TB, codec bundle.Codec, size int) (pair filePair) {
 		return filePair{text, edited}
 	case bundle.CodecContainer:
 		return filePair{archivetest.BuildGzip(t, text), archivetest.BuildGzip(t, edited)}
+	case bundle.CodecArchive:
+		return filePair{archivetest.BuildXZ(t, archivetest.BuildPackage(t, "base", text)), archivetest.BuildXZ(t, archivetest.BuildPackage(t, "target", edited))}
 	case bundle.CodecExecutable:
 		return filePair{text, edited}
 	case bundle.CodecGPU:
@@ -215,4 +217,23 @@ func TestLargeContainerDecodesThroughTemporaryFile(t *testing.T) {
 	require.NotErrorIs(t, err, object.ErrCorrupt)
 	require.Empty(t, report.Fallbacks)
 	require.Equal(t, bundle.CodecContainer, report.Costs[0].Codec)
+}
+
+func TestRelease3IsNotSentTheArchiveCodec(t *testing.T) {
+	t.Parallel()
+	codecsOfRelease3 := []bundle.Codec{0, 1, 2, 11, 12, 6, 5}
+	require.Equal(t, append(slices.Clone(codecsOfRelease3), bundle.CodecArchive), bundle.SupportedCodecs())
+	for name, pair := range map[string]filePair{
+		"xz":         generatePair(t, bundle.CodecArchive, 16<<10),
+		"tar":        {archivetest.BuildPackage(t, "base", nil), archivetest.BuildPackage(t, "target", nil)},
+		"source map": {archivetest.GenerateSourceMap(5000, false), archivetest.GenerateSourceMap(5000, true)},
+	} {
+		spec, store := newDeltaSpec(pair)
+		encoded, report := checkRoundTrip(t, spec, store, bundle.SupportedCodecs(), pair.target)
+		require.Empty(t, report.Fallbacks, name)
+		require.Equal(t, bundle.CodecArchive, bundle.Codec(encoded[1]), name)
+		older, _ := checkRoundTrip(t, spec, store, codecsOfRelease3, pair.target)
+		require.LessOrEqual(t, bundle.Codec(older[1]), bundle.CodecDelta, name)
+		require.Less(t, len(encoded), len(older), name)
+	}
 }

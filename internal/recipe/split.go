@@ -151,7 +151,7 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 			return nil, err
 		}
 	}
-	isExecutable := bytes.Equal(signature, elfSignature)
+	isExecutable := bytes.HasPrefix(signature, elfSignature)
 	hasPrefix := func(prefix []byte) bool { return bytes.HasPrefix(signature, prefix) }
 	isArchive := slices.ContainsFunc(archiveSignatures, hasPrefix) || (s.hasArchiveCodec && slices.ContainsFunc(extendedSignatures, hasPrefix))
 	if s.hasArchiveCodec && member.IsKernelImage(signature) && size <= maxMemberBaseSize {

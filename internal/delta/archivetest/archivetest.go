@@ -1,4 +1,4 @@
-// Package archivetest generates the inputs of the tests of packages deflate, container and weights.
+// Package archivetest generates the inputs of the tests of the codecs.
 package archivetest
 
 import (

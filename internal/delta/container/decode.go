@@ -191,6 +191,8 @@ func (r *layoutReader) rebuildLayout(ctx context.Context, output, expanded []byt
 			extended, err = r.rebuildFrame(ctx, output, plain, streamRecord, streamFraming, maxSize)
 		case streamFraming == framingXZ:
 			extended, err = xz.Rebuild(ctx, output, plain, streamRecord, maxSize, r.buffers.Directory)
+		case streamFraming.isDocument():
+			extended, err = streamFraming.getDocumentFormat().restore(output, plain, maxSize)
 		default:
 			extended, err = deflate.Rebuild(output, plain, historySize, streamRecord, maxSize)
 		}

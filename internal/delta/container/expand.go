@@ -160,8 +160,9 @@ func (e *Expansion) selectStreams(ctx context.Context, base, target *side, analy
 			return true
 		})
 		target.retainStreams(func(data []byte, found *stream) bool {
-			// Without a base, compressing xz again takes longer than the download of what a stronger model saves.
-			if found.framing == framingXZ && changedBaseCount == 0 {
+			// Without a base, compressing xz again takes longer than the download of what a stronger model saves, and a
+			// document gains nothing.
+			if found.framing >= framingXZ && changedBaseCount == 0 {
 				return false
 			}
 			return !baseHashes[found.computeHash(data)] || found.isRequired || found.isAbbreviationTable(data)
@@ -227,6 +228,8 @@ func (s *stream) computeRecord(ctx context.Context, analyzer *streamAnalyzer, da
 	case s.framing == framingXZ:
 		s.record, err = xz.Analyze(ctx, data[s.getStartOffset():s.getEndOffset()], s.content.data, analyzer.Directory)
 		rebuildTime = xz.EstimateRebuildTime(s.getSize(), len(s.content.data))
+	case s.framing.isDocument():
+		rebuildTime, err = documentTimePerByte*time.Duration(len(data)), s.checkDocument(data)
 	default:
 		if err = s.analyzeDeflate(&analyzer.deflate, data); err == nil {
 			rebuildTime = deflate.EstimateRebuildTime(s.record, len(s.content.data))
@@ -281,8 +284,10 @@ func (s *side) descendLevel() {
 	var children []*layout
 	for _, parent := range s.level {
 		for index := range parent.streams {
-			s.findStreams(&parent.streams[index].content)
-			children = append(children, &parent.streams[index].content)
+			if found := &parent.streams[index]; !found.framing.isDocument() {
+				s.findStreams(&found.content)
+				children = append(children, &found.content)
+			}
 		}
 	}
 	s.level = children

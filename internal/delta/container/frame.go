@@ -134,6 +134,8 @@ func (r *layoutReader) readBaseFrame(data []byte, start int, streamFraming frami
 func (f framing) decompressWhole(plain, data []byte) error {
 	if f == framingXZ {
 		return decompressXZBlock(plain, data)
+	} else if f.isDocument() {
+		return f.expandDocument(plain, data)
 	}
 	return lz.Decompress(f.getFormat(), plain, data)
 }

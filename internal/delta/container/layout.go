@@ -66,6 +66,7 @@ const (
 	framingLZ4
 	// The framings from here on need Options.IsExtended.
 	framingXZ
+	framingSourceMap
 	framingCount
 )
 

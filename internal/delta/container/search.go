@@ -101,6 +101,9 @@ func (s *searcher) chargeStream(found *stream, sign int) {
 
 // findStreams appends the streams in the rest of parent.data to parent.streams.
 func (s *searcher) findStreams(parent *layout) {
+	if s.isExtended && len(parent.streams) == 0 && s.streamCount < maxStreamCount && s.addDocument(parent) {
+		return
+	}
 	position, isELF := 0, hasSignature(parent.data, 0, elfSignature)
 	for s.discardBudget > 0 && s.streamCount < maxStreamCount {
 		if count := len(parent.streams); count > 0 {

@@ -57,7 +57,7 @@ func (s *Service) explainCost(ctx context.Context, file fileCost) string {
 	}
 
 	format := s.findCompressedFormat(ctx, file.digest, file.Path, file.Size)
-	switch isExpanded := slices.Contains(file.Codecs, bundle.CodecContainer.String()); {
+	switch isExpanded := slices.Contains(file.Codecs, bundle.CodecContainer.String()) || slices.Contains(file.Codecs, bundle.CodecArchive.String()); {
 	case format != "" && !isExpanded:
 		return format + " is not expanded: ship the file uncompressed"
 	case !isExpanded && 20*file.DownloadBytes >= 19*file.Size:
