@@ -58,5 +58,5 @@ func TestXZPackageCostsAboutAsMuchAsItsFiles(t *testing.T) {
 func TestRenumberedNamesOfASourceMapAreNotSent(t *testing.T) {
 	t.Parallel()
 	base, target := archivetest.GenerateSourceMap(10_000, false), archivetest.GenerateSourceMap(10_000, true)
-	require.Less(t, measureUpdate(t, fileContents{"a.js.map": target}, fileContents{"a.js.map": base}), 700)
+	require.Less(t, measureUpdate(t, fileContents{"a.js.map": target}, fileContents{"a.js.map": base}), 1000)
 }

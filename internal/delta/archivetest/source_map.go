@@ -18,7 +18,7 @@ func formatVLQ(numbers ...int) (text string) {
 	return text
 }
 
-// GenerateSourceMap returns a source map of segmentCount segments. With isEdited, every 500th has a new name, which renumbers later ones.
+// GenerateSourceMap returns a source map of segmentCount segments. With isEdited, every 200th has a new name, which renumbers later ones.
 func GenerateSourceMap(segmentCount int, isEdited bool) []byte {
 	random, indexes := rand.NewPCG(1, 0), map[string]int{}
 	choose := func(count int) int { return int(random.Uint64() % uint64(count)) }
@@ -26,7 +26,7 @@ func GenerateSourceMap(segmentCount int, isEdited bool) []byte {
 	previousIndex := 0
 	for segment := range segmentCount {
 		name := fmt.Sprintf(`"name\"%d"`, choose(1+segment/4))
-		if isEdited && segment%500 == 250 {
+		if isEdited && segment%200 == 50 {
 			name = fmt.Sprintf(`"added%d"`, segment)
 		}
 		fields := []int{choose(2<<choose(9)) - 1, 0, choose(2), choose(9) - 4}[:[]int{1, 4, 4, 4}[choose(4)]]

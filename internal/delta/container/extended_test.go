@@ -23,7 +23,7 @@ func TestExtendedFramingsNeedTheOption(t *testing.T) {
 	} {
 		base, target := build(false), build(true)
 		require.True(t, expandFiles(t, base, target).IsExtended, name)
-		require.True(t, expandFiles(t, archivetest.BuildGzip(t, slices.Concat(base, sharedText)), archivetest.BuildGzip(t, slices.Concat(target, sharedText))).IsExtended, name)
+		require.True(t, expandFiles(t, archivetest.BuildGzip(t, append(base, make([]byte, 5000)...)), archivetest.BuildGzip(t, append(target, make([]byte, 5000)...))).IsExtended, name)
 		expansion, err := Expand(t.Context(), newInput(base), newInput(target), Options{MaxSize: testMaxSize})
 		require.NoError(t, err)
 		require.Nil(t, expansion, name)

@@ -144,7 +144,7 @@ func listMembers(t *testing.T, buildIndex int) []ocitest.Member {
 			gputest.Section{Name: ".rodata", Data: bytes.Repeat(archivetest.GenerateText(1, 4096), 64)[buildIndex:]},
 			gputest.Section{Name: ".nv_fatbin", Data: slices.Concat(fatbins, make([]byte, 32<<10), fatbins)}))),
 	}
-	for _, prefix := range []string{"delta/testdata/amd64", "bundle/testdata/container", "delta/container/testdata/frames", "delta/container/testdata/png"} {
+	for _, prefix := range []string{"delta/testdata/amd64", "bundle/testdata/container", "bundle/testdata/archive", "delta/container/testdata/frames", "delta/container/testdata/png"} {
 		content, err := os.ReadFile("../../" + prefix + []string{".base", ".base", ".target"}[buildIndex])
 		require.NoError(t, err)
 		if buildIndex == 0 {

@@ -50,7 +50,7 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, 
 		return response, err
 	}
 	if len(selectCodecs(request.Codecs)) < len(bundle.SupportedCodecs()) {
-		s.config.Logger.Warn("site downloads changed files whole, because it requests fewer codecs: compare the releases in wisp fleet status",
+		s.config.Logger.Warn("site downloads more than necessary, because it requests fewer codecs: compare the releases in wisp fleet status",
 			"site", access.GetPrincipal(ctx).Site, "codecs", convertCodecs(request.Codecs))
 	}
 	removedBases, err := s.removeUnknownBases(ctx, &request)
