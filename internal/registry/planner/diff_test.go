@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,6 +46,30 @@ func TestDiffSaysWhereAndWhyAnUpdateIsExpensive(t *testing.T) {
 	require.Equal(t, protocol.DirectoryCost{
 		Path: "opt/a/b", FileCount: 2, Size: 100_006, DownloadBytes: diff.Files[0].DownloadBytes + diff.Files[1].DownloadBytes,
 	}, diff.Directories[0])
+}
+
+func TestDiffNamesExpensiveKindsOfContent(t *testing.T) {
+	f := startFixture(t, 1)
+	expectedKinds := map[string]string{
+		"a.pyc": "Python bytecode:", "a.js.map": "source map:", "linker.map": "new content", "classes.jsa": "Java class data archive:", "libm.a": "static library:",
+		"a.deb": "deb is not expanded", "root.img": "ext4 image:", "floor.pcd": "point cloud:", "a.tar.bz2": "bzip2 is not expanded",
+	}
+	headers := map[string]string{
+		"a.js.map": "{", "libm.a": "!<arch>\n", "a.deb": "!<arch>\ndebian-binary", "root.img": strings.Repeat("\x00", 1080) + "\x53\xef", "a.tar.bz2": "BZh",
+	}
+	pushVersion := func(seed string) protocol.Reference {
+		files := map[string][]byte{}
+		for name := range expectedKinds {
+			files[name] = append([]byte(headers[name]), testenv.GenerateContent(name+seed, 5000)...)
+		}
+		return f.pushFiles("stable", files)
+	}
+
+	diff := servertest.CallRoute(t, f.registry, protocol.DiffImages, protocol.DiffRequest{Old: pushVersion("old"), New: pushVersion("new"), FileLimit: 20})
+	require.Len(t, diff.Files, len(expectedKinds))
+	for _, file := range diff.Files {
+		require.True(t, strings.HasPrefix(file.Reason, expectedKinds[file.Path]), "%s has the reason %q", file.Path, file.Reason)
+	}
 }
 
 func TestHistoryKeepsTheCostOfAMoveBeyondItsVersions(t *testing.T) {
