@@ -61,6 +61,8 @@ type Config struct {
 	HolderTimeout time.Duration
 	// IsIsolated makes the robot download for itself when it reaches no leader, whichever robot holds the lease of its site.
 	IsIsolated bool
+	// PrefersBytes is as in updater.Config.
+	PrefersBytes bool
 	// SelfUpdate, unless zero, is the element of Followed that holds the agent's binary. It needs a selfupdate.Launcher.
 	SelfUpdate protocol.Reference
 	Logger     *slog.Logger
@@ -140,7 +142,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 		Coordinator: r.coordinator, Mesh: r.mesh, Registry: r.registry, Objects: objects, Transfers: r.transfers, Trust: trust,
 		SetReady: newReadySetter(config, imageStore), ListRuntimeFailures: config.Runtimes.started.listFailures, RefreshTrust: refreshTrust,
 		Platform: config.Platform, Followed: config.Followed, PendingDirectory: getPendingDirectory(config.DataDirectory), Logger: config.Logger,
-		DiskProbePath: filepath.Join(directory, diskProbeFile), Site: r.enrollment.Site,
+		DiskProbePath: filepath.Join(directory, diskProbeFile), Site: r.enrollment.Site, PrefersBytes: config.PrefersBytes,
 	})
 	return r, err
 }

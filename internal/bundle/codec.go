@@ -44,6 +44,10 @@ const (
 	CodecArchive Codec = 7 + (deltaRevision+container.FormatVersion-2+xz.FormatVersion-1+member.FormatVersion-1)*codecKindCount
 )
 
+// OptionPreferBytes is no encoding. A decoder lists it among its codecs to accept any decoding time for fewer bytes. That saves about
+// 12% where much code is new, for about 2.5 times the CPU time, so it pays only on a metered or very slow uplink. See journal/delta-policy.md.
+const OptionPreferBytes = CodecStored + codecKindCount
+
 // These codecs are only decoded. Seed archives of release 1 contain them.
 const (
 	codecContainerOfRelease1 Codec = 3
@@ -74,11 +78,24 @@ var (
 )
 
 // String returns the name of c.
-func (c Codec) String() string { return codecNames[c%codecKindCount] }
+func (c Codec) String() string {
+	if c == OptionPreferBytes {
+		return "prefer-bytes"
+	}
+	return codecNames[c%codecKindCount]
+}
 
 // SupportedCodecs returns the codecs that this build encodes and decodes.
 func SupportedCodecs() []Codec {
 	return []Codec{CodecStored, CodecZstd, CodecDelta, CodecContainer, CodecWeights, CodecExecutable, CodecGPU, CodecArchive}
+}
+
+// ListCodecs returns SupportedCodecs, followed by OptionPreferBytes if prefersBytes.
+func ListCodecs(prefersBytes bool) []Codec {
+	if prefersBytes {
+		return append(SupportedCodecs(), OptionPreferBytes)
+	}
+	return SupportedCodecs()
 }
 
 // DescribeMismatch states what it costs that an agent decodes only the codecs with the given IDs, or returns "" if

@@ -39,7 +39,7 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) {
 		if ctx.Err() != nil {
 			break
 		}
-		if current.base == nil && len(current.target) >= smallItemSize {
+		if current.base == nil && len(current.target) >= smallItemSize && !e.isOffered(OptionPreferBytes) {
 			continue // Modelling all of its expansion would exceed the decode budget.
 		}
 		maxSize, joinedSize := e.expansionBudget, int(measureJoinedBase(current.Base))

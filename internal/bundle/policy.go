@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -166,7 +167,7 @@ func (e *encoder) evaluateDelta(ctx context.Context, selected selection) (isAcce
 			size += len(current.target)
 		}
 	}
-	if xzTime > minTimeBudget+slowLinkTimePerByte*time.Duration(selected.zstdSize) {
+	if xzTime > minTimeBudget+slowLinkTimePerByte*time.Duration(selected.zstdSize) && !e.isOffered(OptionPreferBytes) {
 		return false, nil
 	}
 	cost := selected.estimateCost(delta.LevelFast)
@@ -177,7 +178,7 @@ func (e *encoder) evaluateDelta(ctx context.Context, selected selection) (isAcce
 	if size == len(selected.content) && size >= smallItemSize && size-selected.zstdSize < size/minGainDivisor && cost.MatchedBytes < minMatchedSize {
 		return false, nil
 	}
-	return cost.Time <= computeTimeBudget(cost, selected.zstdSize, 1), nil
+	return cost.Time <= e.computeTimeBudget(cost, selected.zstdSize, 1), nil
 }
 
 // selectLevel returns the level for sparse changes, or else the strongest one within the budget.
@@ -186,14 +187,17 @@ func (e *encoder) selectLevel(estimateCost func(delta.Level) delta.Cost, zstdSiz
 		return delta.LevelSparse
 	}
 	for level := delta.LevelBest; level > delta.LevelFast && e.effort == EffortFull; level-- {
-		if cost := estimateCost(level); cost.Time <= computeTimeBudget(cost, zstdSize, highLevelDivisor) {
+		if cost := estimateCost(level); cost.Time <= e.computeTimeBudget(cost, zstdSize, highLevelDivisor) {
 			return level
 		}
 	}
 	return delta.LevelFast
 }
 
-func computeTimeBudget(cost delta.Cost, zstdSize, divisor int) time.Duration {
+func (e *encoder) computeTimeBudget(cost delta.Cost, zstdSize, divisor int) time.Duration {
+	if e.isOffered(OptionPreferBytes) {
+		return math.MaxInt64
+	}
 	return minTimeBudget + max(linkTimePerByte*time.Duration(zstdSize), matchedTimePerByte*time.Duration(cost.MatchedBytes))/time.Duration(divisor)
 }
 

@@ -121,6 +121,18 @@ func TestBudgetsExcludeContextModelling(t *testing.T) {
 	}
 }
 
+func TestPreferBytesRemovesTheDecodeBudget(t *testing.T) {
+	t.Parallel()
+	content := bytes.Repeat(archivetest.GenerateText(1, 1<<10), 2<<10)
+	spec, store := newDeltaSpec(filePair{nil, content})
+	withinBudget, report := checkRoundTrip(t, spec, store, bundle.ListCodecs(false), content)
+	require.Equal(t, bundle.CodecZstd, report.Costs[0].Codec)
+	shortest, report := checkRoundTrip(t, spec, store, bundle.ListCodecs(true), content)
+	require.Equal(t, bundle.CodecDelta, report.Costs[0].Codec)
+	require.Less(t, len(shortest), len(withinBudget))
+	require.NotEqual(t, spec.Key(bundle.ListCodecs(false)), spec.Key(bundle.ListCodecs(true)))
+}
+
 // faultySource replaces the object with digest by the result of openFaulty, after intactOpenCount opens.
 type faultySource struct {
 	object.Source

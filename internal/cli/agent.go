@@ -107,6 +107,7 @@ func addRobotFlags(command *cobra.Command, listenAddress string, logLevel slog.L
 	flags.StringSliceVar(&config.Peers, "peers", nil, "comma-separated HOST:PORT addresses of robots of this site")
 	flags.StringVar(&config.Platform, "platform", "linux/"+runtime.GOARCH, "platform to select from a multi-platform image")
 	flags.BoolVar(&config.IsIsolated, "isolated", false, "download separately when no site leader is reachable, for Wi-Fi with client isolation")
+	flags.BoolVar(&config.PrefersBytes, "prefer-bytes", false, "accept slower decoding for fewer downloaded bytes; applies if all robots of the site have it")
 	flags.DurationVar(&config.HolderTimeout, "holder-timeout", site.DefaultHolderTimeout,
 		"how long to wait for unreachable robots before downloading their content again")
 	installLogger := addLogFlags(command, logLevel)

@@ -139,7 +139,7 @@ func buildBundles(ctx context.Context, source object.Source, files []*file, targ
 	codecs []bundle.Codec,
 ) ([]bundle.Spec, error) {
 	slices.SortStableFunc(files, func(left, right *file) int { return cmp.Compare(left.fileType, right.fileType) })
-	var group grouper
+	group := grouper{prefersBytes: slices.Contains(codecs, bundle.OptionPreferBytes)}
 	var chunks map[object.Digest]*chunkList
 	var deltas, dependents []piece
 	hasDelta := slices.Contains(codecs, bundle.CodecDelta)

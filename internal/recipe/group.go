@@ -55,6 +55,8 @@ func getFileType(name string) string { return path.Ext(strings.TrimRight(name, "
 // grouper assigns items to bundles in order, so that neighbors share compression state.
 type grouper struct {
 	bundles []bundle.Spec
+	// prefersBytes means that no bundle omits modelling to keep the link busy.
+	prefersBytes bool
 }
 
 // addPiece appends to the last bundle if that has the same effort and stays within capacity.
@@ -118,7 +120,7 @@ func (g *grouper) addNewFiles(pieces []piece, isFirstPull, canDefer bool) {
 		zstdSize -= spec.WorkSize
 	}
 	g.addSeries(stored, next)
-	if measureWork(modelled) > firstModelledCapacity {
+	if measureWork(modelled) > firstModelledCapacity && !g.prefersBytes {
 		next.zstdSize = zstdSize
 	}
 	g.addSeries(modelled, next)

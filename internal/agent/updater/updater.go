@@ -53,6 +53,8 @@ type Config struct {
 	ListRuntimeFailures func(context.Context) map[string]string
 	// Platform selects a version's manifest, for example "linux/arm64".
 	Platform string
+	// PrefersBytes makes the robot list bundle.OptionPreferBytes.
+	PrefersBytes bool
 	// Followed lists the references that Run keeps up to date.
 	Followed []protocol.Reference
 	// PendingDirectory holds the release that each followed tag is being updated to.
@@ -87,7 +89,7 @@ func New(ctx context.Context, config Config) (*Updater, error) {
 	config.Transfers.SetPlanListener(u.recordReplica)
 	u.coordinator.Publish(func(self *site.Member) {
 		self.FollowedTags = slices.DeleteFunc(slices.Clone(config.Followed), func(reference protocol.Reference) bool { return !reference.IsTag() })
-		self.Codecs = protocol.ListCodecIDs(bundle.SupportedCodecs())
+		self.Codecs = protocol.ListCodecIDs(bundle.ListCodecs(config.PrefersBytes))
 		if defect.IsEnabled(defect.OlderCodecs) {
 			self.Codecs = protocol.ListCodecIDs([]bundle.Codec{bundle.CodecStored, bundle.CodecZstd})
 		}

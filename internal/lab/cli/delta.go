@@ -47,6 +47,7 @@ func newDeltaCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&options.ToolNames, "tools", deltabench.ListTools(), "tools to run; the results of all but wisp are cached")
 	flags.IntVar(&options.JobCount, "jobs", 4, "number of pairs of a series, or of bundles, to process at once")
+	flags.BoolVar(&options.PrefersBytes, "prefer-bytes", false, "measure Wisp as for agents with --prefer-bytes")
 	flags.StringVar(&jsonPath, "json-file", os.DevNull, "file for the results as JSON, with each step of a series")
 	flags.StringVar(&chartPath, "chart-file", os.DevNull, "file for the SVG chart")
 	return command

@@ -30,6 +30,8 @@ type Options struct {
 	CacheDirectory string
 	// JobCount is the number of pairs, or of Wisp's bundles, that are processed at once.
 	JobCount int
+	// PrefersBytes measures Wisp with bundle.OptionPreferBytes.
+	PrefersBytes bool
 }
 
 // Row holds the results of one pair, or the sums for a series.
@@ -85,7 +87,7 @@ func measureInput(ctx context.Context, input string, options Options) (Row, erro
 	// Wisp runs alone, because its CPU time is that of the whole process.
 	for index := 0; index < len(pairs) && slices.Contains(options.ToolNames, WispName); index++ {
 		step := &steps[index]
-		if step.Bytes[WispName], step.Wisp, err = measureWisp(ctx, pairs[index], options.JobCount); err != nil {
+		if step.Bytes[WispName], step.Wisp, err = measureWisp(ctx, pairs[index], options); err != nil {
 			return Row{}, fmt.Errorf("%s on %s: %w", WispName, step.Name, err)
 		}
 		slog.Info("measured", "pair", step.Name, "tool", WispName, "bytes", step.Bytes[WispName])

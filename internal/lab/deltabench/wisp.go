@@ -28,16 +28,16 @@ type WispDetails struct {
 }
 
 // measureWisp returns the size of the recipe and bundles for current, after applying them as a robot would.
-func measureWisp(ctx context.Context, current pair, jobCount int) (size int64, details WispDetails, err error) {
-	startTime := getCPUTime()
-	update, err := recipe.Build(ctx, current.objects, current.new.Manifest, []*manifest.Manifest{current.old.Manifest}, nil, bundle.SupportedCodecs())
+func measureWisp(ctx context.Context, current pair, options Options) (size int64, details WispDetails, err error) {
+	startTime, codecs := getCPUTime(), bundle.ListCodecs(options.PrefersBytes)
+	update, err := recipe.Build(ctx, current.objects, current.new.Manifest, []*manifest.Manifest{current.old.Manifest}, nil, codecs)
 	if err != nil {
 		return 0, details, err
 	}
 	var encodedRecipe []byte
 	bundles := make([]bytes.Buffer, len(update.Bundles))
 	var group errgroup.Group
-	group.SetLimit(jobCount)
+	group.SetLimit(options.JobCount)
 	group.Go(func() (err error) {
 		encodedRecipe, err = update.Encode()
 		return err
@@ -45,7 +45,7 @@ func measureWisp(ctx context.Context, current pair, jobCount int) (size int64, d
 	for index, spec := range update.Bundles {
 		details.DecodedBytes += spec.DecodedSize()
 		group.Go(func() error {
-			_, err := bundle.Encode(ctx, &bundles[index], spec, current.objects, bundle.SupportedCodecs())
+			_, err := bundle.Encode(ctx, &bundles[index], spec, current.objects, codecs)
 			return err
 		})
 	}

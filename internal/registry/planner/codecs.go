@@ -11,9 +11,9 @@ import (
 // larger result for every site.
 var errUnsupportedCodec = protocol.Errorf(protocol.CodeUnavailable, "the release of this node lacks a codec of the plan")
 
-// selectCodecs returns the supported codecs among ids.
+// selectCodecs returns the supported codecs and options among ids.
 func selectCodecs(ids []uint8) []bundle.Codec {
-	return slices.DeleteFunc(bundle.SupportedCodecs(), func(codec bundle.Codec) bool { return !slices.Contains(ids, uint8(codec)) })
+	return slices.DeleteFunc(bundle.ListCodecs(true), func(codec bundle.Codec) bool { return !slices.Contains(ids, uint8(codec)) })
 }
 
 // convertCodecs returns the codecs with the given IDs, whether or not they are supported.
