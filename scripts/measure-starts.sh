@@ -2,7 +2,7 @@
 # Times the starts of one image with two binaries alternately, on a disk that is throttled like eMMC. See docs/benchmarks.md.
 # Usage: measure-starts.sh OLD_WISP NEW_WISP PUSH_SOURCE WORK_DIRECTORY [STAGE]...
 # PUSH_SOURCE is build-0 of "wisp-lab corpus --size large", as oci:DIRECTORY:build-0. A later call reuses WORK_DIRECTORY.
-# For another image, which needs /bin/busybox, set APPLICATION to the words of a command.
+# RELEASES=new omits the old binary. For another image, which needs /bin/busybox, set APPLICATION to the words of a command.
 # Requires root, containerd, cpio, e2fsprogs, iproute2, jq, python3 and runc.
 set -euo pipefail
 : "${4:?usage: $0 OLD_WISP NEW_WISP PUSH_SOURCE WORK_DIRECTORY [STAGE]...}"
@@ -125,7 +125,7 @@ write_runc_bundle() {
 }
 
 run_boot_stage() {
-  for release in old new; do
+  for release in ${RELEASES:-old new}; do
     simulate_boot
     start_agent $release
     measure_command "$release: first start after a boot" run_image $release -- /bin/busybox true
@@ -154,7 +154,7 @@ start_in_containerd() { ctr --address /run/containerd.sock run --rm --snapshotte
 run_later_stage() {
   printf '%s\n' 'version = 2' 'disabled_plugins = ["io.containerd.grpc.v1.cri"]' '[proxy_plugins.wisp]' 'type = "snapshot"' \
     "address = \"$WISP_DATA_DIR/containerd/snapshotter.sock\"" >containerd.toml
-  for release in old new; do
+  for release in ${RELEASES:-old new}; do
     start_agent $release --containerd-address /run/containerd.sock
     wait_until "${binaries[$release]}" status
     containerd --config containerd.toml --root containerd --address /run/containerd.sock &>>containerd.log &
@@ -172,7 +172,7 @@ run_later_stage() {
 
 # run_scrub_stage appends 4 KiB and calls fdatasync ten times a second while "wisp verify" reads with more workers than the scrub.
 run_scrub_stage() {
-  for release in old new; do
+  for release in ${RELEASES:-old new}; do
     python3 -c '
 import os, signal, sys, time
 descriptor, durations = os.open("disk/log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), []
@@ -192,7 +192,7 @@ while True:
 if [[ -s disk.img ]]; then attach_disk; else create_store; fi
 [[ -d disk/runc ]] || create_runc_tree
 sync -f disk
-(($#)) || set -- boot access later scrub
+(($#)) || set -- boot later access scrub
 for stage; do
   set_throttle 250000000 100000000 3000
   [[ $stage != later ]] || set_throttle 0 0 0 # Later starts read nothing, and the first would only take longer.

@@ -86,17 +86,37 @@ func (s *Store) checkFingerprints(ctx context.Context, digests []object.Digest, 
 
 // checkImageFiles is checkFingerprints for the files of the manifest root. The error wraps object.ErrNotFound if a page is unusable.
 func (s *Store) checkImageFiles(ctx context.Context, root object.Digest, mode sweepMode) (missing []object.Digest, err error) {
-	recorded := make(chan *fingerprintSet, 1)
-	go func() { recorded <- s.readFingerprints() }()
-	var batches [][]object.Digest
+	getRecorded := sync.OnceValue(s.readFingerprints)
+	go getRecorded()
+	var small, large []object.Digest
 	walker := manifest.Walker{Source: s, VisitObjects: func(_ context.Context, objects []object.Info) error {
-		batches = append(batches, object.ListDigests(objects))
+		small = slices.Grow(small, len(objects))
+		for _, info := range objects {
+			if info.Size > maxSmallObjectSize {
+				large = append(large, info.Digest)
+			} else {
+				small = append(small, info.Digest)
+			}
+		}
 		return nil
 	}}
 	if err := walker.Walk(ctx, root); err != nil {
 		return nil, err
 	}
-	return s.checkFingerprints(ctx, slices.Concat(batches...), <-recorded, mode)
+
+	// The few large files keep the disk busy for the seconds that it takes to locate the small ones.
+	var missingLarge []object.Digest
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		missingLarge, err = s.checkFingerprints(ctx, large, getRecorded(), mode)
+		return err
+	})
+	group.Go(func() (err error) {
+		missing, err = s.checkFingerprints(ctx, small, getRecorded(), mode)
+		return err
+	})
+	err = group.Wait()
+	return append(missing, missingLarge...), err
 }
 
 // verifyOncePerMount hashes the objects that have not been hashed since the filesystem was mounted. It begins with those of the

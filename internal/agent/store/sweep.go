@@ -21,7 +21,7 @@ import (
 
 // sweepMode is the purpose of a sweep.
 type sweepMode struct {
-	// workerCount times directread.BufferSize is what another program's request may have to wait for.
+	// workerCount times directread.BufferSize is what a sweep has in flight, and what another program's request may wait for.
 	workerCount int
 	// rehashesAll ignores fingerprints and the work of other sweeps.
 	rehashesAll bool
@@ -29,7 +29,7 @@ type sweepMode struct {
 
 var (
 	sweepForStart     = sweepMode{workerCount: workerCount}
-	sweepInBackground = sweepMode{workerCount: 4}
+	sweepInBackground = sweepMode{workerCount: 3}
 	sweepForCommand   = sweepMode{workerCount: workerCount, rehashesAll: true}
 	sweepForScrub     = sweepMode{workerCount: 2, rehashesAll: true}
 )
