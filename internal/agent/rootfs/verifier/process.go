@@ -45,7 +45,8 @@ func serveLayer(encodedConfig, storeDirectory string, status *os.File) error {
 	objects := store.NewAccessVerifier(store.Location{Directory: "/", MountID: config.Store.MountID})
 	startup := newStartupSet(objects, config.StartupKey)
 	defer startup.writeChanges()
-	options := &fuse.MountOptions{DisableSplice: true, DisableReadDirPlus: true, DisableXAttrs: true}
+	// With passthrough, the filesystem would count as one of the two that Linux can stack, and containerd needs both for overlays.
+	options := &fuse.MountOptions{DisabledCapabilities: fuse.CAP_PASSTHROUGH, DisableSplice: true, DisableReadDirPlus: true, DisableXAttrs: true}
 	server, err := fuse.NewServer(newFilesystem(objects, startup), fmt.Sprintf("/dev/fd/%d", deviceDescriptor), options)
 	if err != nil {
 		return err
