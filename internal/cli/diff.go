@@ -40,7 +40,7 @@ The registry encodes the update if it has not yet, and keeps the result for the 
 			return err
 		}
 
-		diff.Files, diff.Directories = replaceNil(diff.Files), replaceNil(diff.Directories)
+		diff.Files, diff.Directories, diff.Savings = replaceNil(diff.Files), replaceNil(diff.Directories), replaceNil(diff.Savings)
 		if err := printResult(command, diff, formatDiff(diff)...); err != nil || maxBytes == nil || diff.DownloadBytes <= *maxBytes {
 			return err
 		}
@@ -56,6 +56,13 @@ func formatDiff(diff protocol.ImageDiff) [][]any {
 		{"Changed:", fmt.Sprintf("%s of %s (file count: %s)", formatSize(diff.ChangedBytes), formatSize(diff.ImageBytes), humanize.Comma(int64(diff.ChangedFileCount)))},
 		{"Download:", fmt.Sprintf("%s per site, including %s of metadata", formatSize(diff.DownloadBytes), formatSize(diff.MetadataBytes))},
 	}
+	if len(diff.Savings) > 0 {
+		rows = append(rows, nil, []any{"WOULD SAVE", "CONTENT", "OPTION OF BOTH PUSHES"})
+	}
+	for _, saving := range diff.Savings {
+		rows = append(rows, []any{formatSize(saving.DownloadBytes), saving.Content, saving.Option})
+	}
+
 	if len(diff.Directories) > 0 {
 		rows = append(rows, nil, []any{"DOWNLOAD", "SIZE", "FILES", "DIRECTORY"})
 	}

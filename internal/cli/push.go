@@ -45,6 +45,8 @@ SOURCE is one of:
 	command.Flags().String("platform", "", "push only this platform, such as linux/arm64; for rootfs, the platform to record (default: all; for rootfs, this machine's)")
 	command.Flags().Bool("force", false, forceUsage)
 	command.Flags().Bool("allow-large-xattrs", false, "accept files with over 3,700 bytes of xattrs, which robots with ext4 may omit")
+	command.Flags().StringArray("exclude", nil, "omit the paths that match this .dockerignore pattern, such as '**/*.pyc' (repeatable)")
+	command.Flags().Bool("split-debug", false, "strip executables and libraries, and keep their debug sections in the registry for debuginfod")
 	return addJSONFlag(addPlainHTTPFlag(command))
 }
 
@@ -64,6 +66,10 @@ func runPush(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
+	options, err := parsePushOptions(command)
+	if err != nil {
+		return err
+	}
 	config, err := loadClientConfig(command)
 	if err != nil {
 		return err
@@ -79,11 +85,6 @@ func runPush(command *cobra.Command, arguments []string) error {
 	}
 	defer source.Close()
 
-	options := push.Options{BeginPhase: func(name string, totalSize int64) ociimage.Meter {
-		return newProgressMeter(command.ErrOrStderr(), name, totalSize)
-	}}
-	options.IsForced = command.Flag("force").Value.String() == "true"
-	options.AllowsLargeXattrs = command.Flag("allow-large-xattrs").Value.String() == "true"
 	if options.Cache, err = openListingCache(config.Token); err != nil {
 		slog.Warn("the layer cache is unavailable, so every layer is scanned", "error", err)
 	}
@@ -93,6 +94,20 @@ func runPush(command *cobra.Command, arguments []string) error {
 	}
 	return printResult(command, result,
 		[]any{"digest", result.Digest}, []any{"sequence", result.Sequence}, []any{"uploaded", humanize.Bytes(uint64(result.UploadedBytes))})
+}
+
+func parsePushOptions(command *cobra.Command) (push.Options, error) {
+	options := push.Options{BeginPhase: func(name string, totalSize int64) ociimage.Meter {
+		return newProgressMeter(command.ErrOrStderr(), name, totalSize)
+	}}
+	options.IsForced = command.Flag("force").Value.String() == "true"
+	options.AllowsLargeXattrs = command.Flag("allow-large-xattrs").Value.String() == "true"
+	options.SplitsDebug = command.Flag("split-debug").Value.String() == "true"
+	patterns, err := command.Flags().GetStringArray("exclude")
+	if err == nil && len(patterns) > 0 {
+		options.Exclusion, err = ociimage.ParseExclusion(patterns)
+	}
+	return options, err
 }
 
 func openListingCache(token string) (ociimage.ListingCache, error) {

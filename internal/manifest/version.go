@@ -172,6 +172,9 @@ func (v *Version) MatchPlatform(platform string) (PlatformManifest, error) {
 	var selected *PlatformManifest
 	var available []string
 	for index, candidate := range v.Platforms {
+		if candidate.isDebug() {
+			continue
+		}
 		if candidate.Platform == platform {
 			return candidate, nil
 		}

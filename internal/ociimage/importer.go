@@ -38,14 +38,25 @@ type Importer struct {
 	// Verifications runs the checks of the layers that are in Cache, which then outlast Import. The caller must wait for
 	// it before it publishes the version.
 	Verifications *errgroup.Group
+	// Exclusion and SplitsDebug derive a smaller version from the images. SplitsDebug replaces each executable and library
+	// that has debug sections with a stripped one, which Files does not receive, and keeps the original under manifest.DebugPlatform.
+	Exclusion   *Exclusion
+	SplitsDebug bool
 }
 
 // Result is an imported version. Its layers must stay readable for ReadFiles.
 type Result struct {
 	Version object.Digest
 	// Files lists the distinct file contents of all platforms.
-	Files  []object.Info
+	Files []object.Info
+	// ExcludedCount is the number of entries that Importer.Exclusion removed.
+	ExcludedCount int
+	// PathsWithoutBuildID lists the files that keep their debug sections despite Importer.SplitsDebug.
+	PathsWithoutBuildID []string
+
 	layers []*scannedLayer
+	// originals has, for each stripped file, the file of a layer that yields it.
+	originals map[object.Info]object.Digest
 }
 
 type scannedLayer struct {
@@ -80,50 +91,86 @@ func MeasureLayers(images []Image) (size int64) {
 }
 
 // Import scans the layers of images in parallel, and puts the manifest pages and the version object into pages.
-// The version digest depends only on each image's platform, config and flattened tree.
+// The version digest depends only on each image's platform, config and flattened tree, and on Exclusion and SplitsDebug.
 func (i Importer) Import(ctx context.Context, images []Image, pages object.Sink) (*Result, error) {
+	if i.Files == nil {
+		i.Files = hashingSink{}
+	}
+	splitter := &debugSplitter{files: i.Files, cache: i.Cache, splitFiles: map[object.Digest]splitFile{}}
+	if i.SplitsDebug {
+		if i.Files = splitter; i.Cache != nil {
+			i.Cache = splitter
+		}
+	}
 	layers, layersByImage := deduplicateLayers(images)
 	if err := i.scanLayers(ctx, layers); err != nil {
 		return nil, err
 	}
-	result := &Result{layers: layers}
-	version := &manifest.Version{}
-	isListed := map[object.Digest]bool{}
-	for index, image := range images {
-		var listings []*Listing
-		for _, layer := range layersByImage[index] {
-			listings = append(listings, layer.listing)
+
+	result := &Result{layers: layers, originals: map[object.Info]object.Digest{}}
+	version, debugFiles, isListed := &manifest.Version{}, manifest.DebugFiles{}, map[object.Digest]bool{}
+	addPlatform := func(platform string, files *manifest.Manifest) error {
+		root, err := manifest.Store(ctx, pages, files)
+		version.Platforms = append(version.Platforms, manifest.PlatformManifest{Platform: platform, Manifest: root})
+		for index := range files.Entries {
+			if entry := &files.Entries[index]; entry.HasObject() && !isListed[entry.Digest] {
+				result.Files, isListed[entry.Digest] = append(result.Files, entry.Object()), true
+			}
 		}
-		flattened, err := Flatten(image.Config, listings)
+		return err
+	}
+	for index, image := range images {
+		flattened, err := i.flattenImage(image, layersByImage[index], result)
 		if err != nil {
 			return nil, fmt.Errorf("platform %s: %w", image.Platform, err)
 		}
-		if i.RefusesLargeXattrs {
-			if err := CheckXattrSizes(flattened); err != nil {
-				return nil, newInvalidError("platform %s: %w", image.Platform, err)
-			}
+		if i.SplitsDebug {
+			splitter.replaceFiles(flattened, debugFiles, result)
 		}
-		root, err := manifest.Store(ctx, pages, flattened)
+		if err := addPlatform(image.Platform, flattened); err != nil {
+			return nil, err
+		}
+	}
+	if len(debugFiles) > 0 {
+		files, err := debugFiles.BuildManifest()
+		if err == nil {
+			err = addPlatform(manifest.DebugPlatform, files)
+		}
 		if err != nil {
 			return nil, err
 		}
-		version.Platforms = append(version.Platforms, manifest.PlatformManifest{Platform: image.Platform, Manifest: root})
-		for _, info := range flattened.Objects() {
-			if !isListed[info.Digest] {
-				isListed[info.Digest] = true
-				result.Files = append(result.Files, info)
-			}
-		}
 	}
+
 	var err error
 	result.Version, err = manifest.StoreVersion(ctx, pages, version)
 	return result, err
 }
 
-func (i Importer) scanLayers(ctx context.Context, layers []*scannedLayer) error {
-	if i.Files == nil {
-		i.Files = hashingSink{}
+// flattenImage applies i.Exclusion, and counts its effect in result.
+func (i Importer) flattenImage(image Image, layers []*scannedLayer, result *Result) (*manifest.Manifest, error) {
+	var listings []*Listing
+	for _, layer := range layers {
+		listings = append(listings, layer.listing)
 	}
+	flattened, err := Flatten(image.Config, listings)
+	if err != nil {
+		return nil, err
+	}
+	if entryCount := len(flattened.Entries); i.Exclusion != nil {
+		if flattened, err = i.Exclusion.removeEntries(flattened); err != nil {
+			return nil, err
+		}
+		result.ExcludedCount += entryCount - len(flattened.Entries)
+	}
+	if i.RefusesLargeXattrs {
+		if err := CheckXattrSizes(flattened); err != nil {
+			return nil, newInvalidError("%w", err)
+		}
+	}
+	return flattened, nil
+}
+
+func (i Importer) scanLayers(ctx context.Context, layers []*scannedLayer) error {
 	if i.Meter == nil {
 		i.Meter = discardProgress
 	}
@@ -175,9 +222,8 @@ func (i Importer) loadListing(ctx context.Context, layer Layer, budget *metadata
 	return listing, true, nil
 }
 
-// ReadFiles calls visit once for each distinct digest, concurrently. It reads
-// only layers that hold one of the files, and each only up to the last of them.
-func (r *Result) ReadFiles(ctx context.Context, digests []object.Digest, visit FileVisitor) error {
+// readLayerFiles is ReadFiles for files that the layers hold.
+func (r *Result) readLayerFiles(ctx context.Context, digests []object.Digest, visit FileVisitor) error {
 	isPending := make(map[object.Digest]bool, len(digests))
 	for _, digest := range digests {
 		isPending[digest] = true

@@ -36,6 +36,16 @@ type ImageDiff struct {
 	Files []FileCost `cbor:"7,keyasint" json:"files"`
 	// Directories lists the most expensive totals of all those contents, in descending order.
 	Directories []DirectoryCost `cbor:"8,keyasint" json:"directories"`
+	// Savings lists the options of a push that would reduce DownloadBytes by at least 1%, in descending order.
+	Savings []Saving `cbor:"9,keyasint,omitempty" json:"savings"`
+}
+
+// Saving is what one kind of content adds to an update.
+type Saving struct {
+	// Option is the argument of "wisp push" that removes Content from an image.
+	Option        string `cbor:"1,keyasint" json:"option"`
+	Content       string `cbor:"2,keyasint" json:"content"`
+	DownloadBytes int64  `cbor:"3,keyasint" json:"download_bytes"`
 }
 
 // DirectoryCost totals the changed files of one directory. One at the third level includes those below it.

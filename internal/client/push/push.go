@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,9 @@ type Options struct {
 	Cache ociimage.ListingCache
 	// IsForced and AllowsLargeXattrs are as in protocol.CommitRequest.
 	IsForced, AllowsLargeXattrs bool
+	// Exclusion and SplitsDebug are as in ociimage.Importer.
+	Exclusion   *ociimage.Exclusion
+	SplitsDebug bool
 	// BeginPhase is called when "scan" or "upload" starts, and returns the receiver of that phase's progress.
 	// totalSize is zero if it is unknown. Upload sizes are uncompressed.
 	BeginPhase func(name string, totalSize int64) ociimage.Meter
@@ -84,9 +88,11 @@ type session struct {
 func (s *session) publishImages(ctx context.Context, images []ociimage.Image) (result Result, err error) {
 	importer := ociimage.Importer{Cache: s.options.Cache, Meter: s.options.BeginPhase("scan", ociimage.MeasureLayers(images)), Verifications: &s.verifications}
 	importer.RefusesLargeXattrs = !s.options.AllowsLargeXattrs // The registry would refuse them only after the upload, and release 3 not at all.
+	importer.Exclusion, importer.SplitsDebug = s.options.Exclusion, s.options.SplitsDebug
 	if s.imported, err = importer.Import(ctx, images, &s.pages); err != nil {
 		return result, err
 	}
+	s.warnOfIneffectiveOptions(ctx)
 	if !s.target.IsTag() && s.target.Digest != s.imported.Version {
 		return result, fmt.Errorf("expected version digest %s, actual digest %s", s.target.Digest, s.imported.Version)
 	}
@@ -105,6 +111,15 @@ func (s *session) publishImages(ctx context.Context, images []ociimage.Image) (r
 		RequestID: s.preparation.selectRequestID(), Target: s.target, Version: s.imported.Version, Layers: images[0].ListLayerSizes(),
 		IsForced: s.options.IsForced, AllowsLargeXattrs: s.options.AllowsLargeXattrs,
 	})
+}
+
+func (s *session) warnOfIneffectiveOptions(ctx context.Context) {
+	if s.options.Exclusion != nil && s.imported.ExcludedCount == 0 {
+		slog.WarnContext(ctx, `no path matches the excluded patterns: they start at the image's root, and "**/" matches any directories`)
+	}
+	if paths := s.imported.PathsWithoutBuildID; len(paths) > 0 {
+		slog.WarnContext(ctx, "files without a build ID keep their debug sections: link them with -Wl,--build-id", "count", len(paths), "first", "/"+paths[0])
+	}
 }
 
 // commitVersion uploads what the commit finds missing: the rest of an interrupted push, or what was collected or damaged.

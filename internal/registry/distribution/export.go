@@ -124,7 +124,7 @@ func (r record) isExactExport() bool { return slices.Contains(r.References, r.Ex
 
 // checkFormerExport returns an error that satisfies isUnknown if version has a default ACL, so that it is generated again.
 func (s *Service) checkFormerExport(ctx context.Context, versionDigest object.Digest, version *manifest.Version) error {
-	for _, platform := range version.Platforms {
+	for _, platform := range version.ListImages() {
 		if files, err := manifest.Load(ctx, s.Packs, platform.Manifest); err != nil || len(ociimage.FindDefaultACLs(files.Entries)) > 0 {
 			return cmp.Or(err, newUnlistedError(versionDigest))
 		}
@@ -135,7 +135,7 @@ func (s *Service) checkFormerExport(ctx context.Context, versionDigest object.Di
 // recordExport commits an export as a push commits a version. See deleteDeadRecords.
 func (s *Service) recordExport(ctx context.Context, versionDigest object.Digest, version *manifest.Version, tree *documentTree) error {
 	var sources []object.Digest
-	for _, platform := range version.Platforms {
+	for _, platform := range version.ListImages() {
 		if digest, err := manifest.LoadTreeDigest(ctx, s.Packs, platform.Manifest); err == nil {
 			sources = append(sources, digest)
 		} else if !packstore.IsDataLoss(err) {
@@ -165,8 +165,9 @@ type exportSession struct {
 }
 
 func (x *exportSession) storeVersion(ctx context.Context, versionDigest object.Digest, version *manifest.Version) (rootKey string, err error) {
-	images := make([]flatimage.Image, len(version.Platforms))
-	for index, platform := range version.Platforms {
+	platforms := version.ListImages()
+	images := make([]flatimage.Image, len(platforms))
+	for index, platform := range platforms {
 		if images[index], err = x.storeImage(ctx, platform); err != nil {
 			return "", err
 		}

@@ -107,6 +107,9 @@ func (s *Service) loadVersion(ctx context.Context, request protocol.CommitReques
 	if len(version.Attachments) > 0 {
 		return nil, fmt.Errorf("%w: it has the attachment %.100q, and can be pushed only with an OCI client", manifest.ErrInvalid, version.Attachments[0].Name)
 	}
+	if len(version.ListImages()) == 0 {
+		return nil, fmt.Errorf("%w: it has only debug files", manifest.ErrInvalid)
+	}
 	allowsLargeXattrs := request.AllowsLargeXattrs || len(request.Members) > 0 // The members of a release have been accepted.
 	for _, platform := range version.Platforms {
 		image, err := manifest.Load(ctx, pages, platform.Manifest)

@@ -34,7 +34,7 @@ func (g *PlatformGuard) CheckTagMove(ctx context.Context, tag protocol.Reference
 	current, currentErr := manifest.DecodeVersion(resolution.Version)
 	next, nextErr := manifest.DecodeVersion(encodedVersion)
 	isComparable := currentErr == nil && nextErr == nil // A newer node may have committed a format that this one cannot read.
-	if !isComparable || !slices.ContainsFunc(current.Platforms, func(p manifest.PlatformManifest) bool { return g.dropsPlatform(ctx, current, next, p.Platform) }) {
+	if !isComparable || !slices.ContainsFunc(current.ListImages(), func(p manifest.PlatformManifest) bool { return g.dropsPlatform(ctx, current, next, p.Platform) }) {
 		return nil
 	}
 

@@ -62,7 +62,7 @@ func (s *Service) resolveMembers(ctx context.Context, request protocol.ReleaseRe
 func (s *Service) storeRelease(ctx context.Context, members map[string]*manifest.Version, sink object.Sink) (object.Digest, error) {
 	isListed := map[string]bool{}
 	for _, version := range members {
-		for _, platform := range version.Platforms {
+		for _, platform := range version.ListImages() {
 			isListed[platform.Platform] = true
 		}
 	}
@@ -84,7 +84,35 @@ func (s *Service) storeRelease(ctx context.Context, members map[string]*manifest
 	if len(release.Platforms) == 0 {
 		return object.Digest{}, protocol.Errorf(protocol.CodeInvalid, "the members have no common platform: %w", mismatch)
 	}
+	if err := s.addDebugFiles(ctx, members, release, sink); err != nil {
+		return object.Digest{}, err
+	}
 	return manifest.StoreVersion(ctx, sink, release)
+}
+
+// addDebugFiles gives release those of its members, which may be deleted before it.
+func (s *Service) addDebugFiles(ctx context.Context, members map[string]*manifest.Version, release *manifest.Version, sink object.Sink) error {
+	debugFiles := manifest.DebugFiles{}
+	for name, version := range members {
+		if root := version.FindDebugManifest(); !root.IsZero() {
+			files, err := manifest.Loader{Source: s.packs}.Load(ctx, root)
+			if err != nil {
+				return fmt.Errorf("member %q: %w", name, err)
+			}
+			debugFiles.AddManifest(files)
+		}
+	}
+	if len(debugFiles) == 0 {
+		return nil
+	}
+
+	files, err := debugFiles.BuildManifest()
+	if err != nil {
+		return err
+	}
+	root, err := manifest.Store(ctx, sink, files)
+	release.Platforms = append(release.Platforms, manifest.PlatformManifest{Platform: manifest.DebugPlatform, Manifest: root})
+	return err
 }
 
 func (s *Service) storePlatform(ctx context.Context, members map[string]*manifest.Version, platform string, sink object.Sink) (object.Digest, error) {

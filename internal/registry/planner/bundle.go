@@ -127,7 +127,7 @@ func (s *Service) encodeBundle(ctx context.Context, job job) (jobOutput, error) 
 		job: job, queue: s.workers, memory: spec.EstimateEncoderMemory(), plainMemory: spec.RemoveBases().EstimateEncoderMemory(),
 		timeLimit: computeTimeLimit(max(spec.MeasureInput(), spec.WorkSize), bundleTimePerMiB),
 		encode: func(ctx context.Context, tier encodingTier, reserveMemory func(int64) error) (jobOutput, error) {
-			return s.encodeSpec(ctx, job, reduceSpec(spec, tier), reduceCodecs(codecs, tier), reserveMemory)
+			return s.encodeSpec(ctx, job, s.config.Packs, reduceSpec(spec, tier), reduceCodecs(codecs, tier), reserveMemory)
 		},
 	})
 }
@@ -142,9 +142,9 @@ func reduceSpec(spec bundle.Spec, tier encodingTier) bundle.Spec {
 	return spec
 }
 
-func (s *Service) encodeSpec(ctx context.Context, job job, spec bundle.Spec, codecs []bundle.Codec, reserveMemory func(int64) error) (jobOutput, error) {
+func (s *Service) encodeSpec(ctx context.Context, job job, source object.Source, spec bundle.Spec, codecs []bundle.Codec, reserveMemory func(int64) error) (jobOutput, error) {
 	var encoded bytes.Buffer
-	report, err := encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (bundle.Report, error) {
+	report, err := encodeFromSource(ctx, source, func(ctx context.Context, source object.Source) (bundle.Report, error) {
 		return bundle.EncodeWithin(ctx, &encoded, spec, source, codecs, bundle.Resources{ReserveMemory: reserveMemory, SpoolDirectory: s.config.SpoolDirectory})
 	})
 	if len(report.Fallbacks) > 0 {

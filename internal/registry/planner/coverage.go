@@ -103,7 +103,7 @@ func (s *Service) startRarePlans(target protocol.Reference, version *manifest.Ve
 func (s *Service) computeRarePlans(ctx context.Context, version *manifest.Version, histories [][]protocol.Reference) error {
 	var group errgroup.Group
 	group.SetLimit(maxRareJobCount)
-	for _, platform := range version.Platforms {
+	for _, platform := range version.ListImages() {
 		for planJob, err := range s.listPlanJobs(ctx, platform, histories) {
 			if ctx.Err() != nil {
 				break

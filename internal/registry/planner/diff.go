@@ -44,6 +44,9 @@ func (s *Service) diffImages(ctx context.Context, request protocol.DiffRequest) 
 		return diff, err
 	}
 	files, err := s.listFileCosts(ctx, stored, parts, manifests[0], manifests[1])
+	if err != nil {
+		return diff, err
+	}
 	diff = protocol.ImageDiff{
 		Platform: request.Platform, MetadataBytes: parts[0].Part.Size, ImageBytes: manifests[0].TotalSize(),
 		ChangedBytes: stored.Plan.OutputSize, ChangedFileCount: len(files), DownloadBytes: sumDistinctParts(parts),
@@ -56,6 +59,7 @@ func (s *Service) diffImages(ctx context.Context, request protocol.DiffRequest) 
 	}
 	diff.Directories = sumByDirectory(diff.Files)
 	diff.Files, diff.Directories = diff.Files[:min(len(files), request.FileLimit)], diff.Directories[:min(len(diff.Directories), request.FileLimit)]
+	diff.Savings, err = s.listSavings(ctx, files, manifests[0], manifests[1], diff.DownloadBytes)
 	return diff, err
 }
 

@@ -36,7 +36,7 @@ func (s *Service) precomputeFirstPull(ctx context.Context, reference protocol.Re
 		return err
 	}
 
-	for _, platform := range version.Platforms {
+	for _, platform := range version.ListImages() {
 		image, err := s.loadManifest(ctx, platform.Manifest)
 		if err != nil {
 			return err

@@ -132,7 +132,7 @@ func (s *Service) describeMove(ctx context.Context, move tagMove) (description p
 	}
 
 	var largestSize *int64
-	for _, platform := range version.Platforms {
+	for _, platform := range version.ListImages() {
 		bases := s.listManifests(ctx, []protocol.Reference{{Repository: move.repository, Digest: move.previous}}, platform.Platform)
 		if len(bases) == 0 {
 			continue

@@ -99,7 +99,7 @@ func insertBase(histories [][]protocol.Reference, base protocol.Reference) [][]p
 
 // precomputeCommonPlans computes the first distinct plans of histories, one at a time, so that the most frequent is ready first.
 func (s *Service) precomputeCommonPlans(ctx context.Context, version *manifest.Version, histories [][]protocol.Reference) error {
-	for _, platform := range version.Platforms {
+	for _, platform := range version.ListImages() {
 		planCount := 0
 		for planJob, err := range s.listPlanJobs(ctx, platform, histories[:min(len(histories), maxCommonHistoryCount)]) {
 			if err == nil {

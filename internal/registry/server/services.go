@@ -8,6 +8,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
 	"github.com/wisp-registry/wisp/internal/registry/dashboard"
+	"github.com/wisp-registry/wisp/internal/registry/debuginfod"
 	"github.com/wisp-registry/wisp/internal/registry/delivery"
 	"github.com/wisp-registry/wisp/internal/registry/distribution"
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
@@ -64,6 +65,7 @@ func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (
 	n.ingest = ingest.New(n.Metadata, n.Packs)
 	n.ingest.PlatformGuard, n.ingest.Visibility = &n.platformGuard, n.visibility
 	n.ingest.RegisterRoutes(router)
+	debuginfod.NewService(n.Packs, n.visibility).RegisterRoutes(router)
 	ociService := distribution.NewService(distribution.Config{PlatformGuard: &n.platformGuard, Metadata: n.Metadata, Packs: n.Packs, Logger: n.logger, KeepsOriginalLayers: n.config.KeepsOriginalLayers})
 	n.deferStop(ociService.Close)
 	ociService.RegisterRoutes(router)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -21,6 +22,8 @@ type version struct {
 	metadata.Version
 	digest    object.Digest
 	manifests []object.Digest
+	// debugManifest is zero, or one of manifests.
+	debugManifest object.Digest
 }
 
 // UnmarshalCBOR decodes a metadata.Version.
@@ -29,6 +32,9 @@ func (v *version) UnmarshalCBOR(encoded []byte) error {
 		return err
 	}
 	v.digest, v.manifests = v.Reference().Digest, v.ListManifests()
+	if decoded, err := manifest.DecodeVersion(v.Content); err == nil {
+		v.debugManifest = decoded.FindDebugManifest()
+	}
 	v.Content, v.Layers = nil, nil
 	return nil
 }
