@@ -80,6 +80,9 @@ func (c *Client) retryCall(ctx context.Context, attempt func(*connection) error)
 		} else if c.config.IsCommand && connectedTime >= minInterruptedTime && interruptionCount < maxInterruptionCount {
 			interruptionCount, deadline = interruptionCount+1, time.Time{}
 		}
+		if hasReachedInterruptionLimit(ctx, interruptionCount) {
+			return fmt.Errorf("%w: %w", ErrInterrupted, err)
+		}
 		isOverloaded := protocol.HasCode(err, protocol.CodeOverloaded)
 		if deadline.IsZero() || isOverloaded {
 			deadline = time.Now().Add(c.config.RetryTimeout)

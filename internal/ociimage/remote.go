@@ -21,7 +21,7 @@ const remoteResponseTimeout = 30 * time.Second
 
 // remoteRepository is the BlobStore of a repository in an OCI registry.
 type remoteRepository struct {
-	puller     *remote.Puller
+	pullers    *renewingPuller
 	repository name.Repository
 	// root is the manifest or index that the reference resolved to.
 	root *remote.Descriptor
@@ -35,19 +35,18 @@ func resolveRemote(ctx context.Context, text string, allowsPlainHTTP bool) ([]Im
 	}
 	transport := remote.DefaultTransport.(*http.Transport).Clone()
 	transport.ResponseHeaderTimeout = remoteResponseTimeout
-	filter := plainHTTPFilter{rangeTransport{transport}, allowsPlainHTTP}
-	puller, err := remote.NewPuller(remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(filter), remote.WithUserAgent("wisp"))
-	if err != nil {
-		return nil, err
-	}
-	root, err := puller.Get(ctx, reference)
+	filter := plainHTTPFilter{rangeTransport{&retryingTransport{inner: transport}}, allowsPlainHTTP}
+	pullers := &renewingPuller{options: []remote.Option{
+		remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(filter), remote.WithUserAgent("wisp"), remote.WithRetryStatusCodes(transientStatuses...),
+	}}
+	root, err := getDocument(ctx, pullers, reference)
 	if errors.Is(err, http.ErrSchemeMismatch) && !allowsPlainHTTP {
 		return nil, newPlainHTTPError(reference.Context().RegistryStr())
 	}
 	if err != nil {
 		return nil, err
 	}
-	return ResolveImages(ctx, remoteRepository{puller, reference.Context(), root}, v1.Descriptor{Digest: digest.Digest(root.Digest.String()), Size: root.Size})
+	return ResolveImages(ctx, remoteRepository{pullers, reference.Context(), root}, v1.Descriptor{Digest: digest.Digest(root.Digest.String()), Size: root.Size})
 }
 
 func (remoteRepository) IsRemote() bool { return true }
@@ -58,7 +57,7 @@ func (r remoteRepository) OpenBlob(ctx context.Context, descriptor v1.Descriptor
 		return io.NopCloser(bytes.NewReader(r.root.Manifest)), nil
 	}
 	if mediaType := types.MediaType(descriptor.MediaType); mediaType.IsImage() || mediaType.IsIndex() {
-		document, err := r.puller.Get(ctx, reference)
+		document, err := getDocument(ctx, r.pullers, reference)
 		if err != nil {
 			return nil, err
 		}
@@ -72,12 +71,18 @@ func (r remoteRepository) OpenBlob(ctx context.Context, descriptor v1.Descriptor
 	return &resumingReader{ctx: ctx, open: open, blob: descriptor, body: body}, nil
 }
 
+func getDocument(ctx context.Context, pullers *renewingPuller, reference name.Reference) (*remote.Descriptor, error) {
+	return callWithPuller(pullers, func(puller *remote.Puller) (*remote.Descriptor, error) { return puller.Get(ctx, reference) })
+}
+
 func (r remoteRepository) openLayer(ctx context.Context, reference name.Digest) (io.ReadCloser, error) {
-	blob, err := r.puller.Layer(ctx, reference)
-	if err != nil {
-		return nil, err
-	}
-	body, err := blob.Compressed()
+	body, err := callWithPuller(r.pullers, func(puller *remote.Puller) (io.ReadCloser, error) {
+		blob, err := puller.Layer(ctx, reference)
+		if err != nil {
+			return nil, err
+		}
+		return blob.Compressed()
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,8 @@ const (
 	MaxStatedSizeCount = 30_000
 	// MaxUploadWindow is the limit on the zstd window of an upload.
 	MaxUploadWindow = 8 << 20
+	// UploadChunkSize is the size of each of JoinRequest.Chunks but the last.
+	UploadChunkSize = 1 << 20
 )
 
 // Routes of a push. All are idempotent and keep no session, so each call may go to any node.
@@ -20,6 +22,9 @@ var (
 	// UploadObjects takes a zstd-compressed object stream. Once it succeeds, the objects are durable, but
 	// garbage collection may remove them until a version references them.
 	UploadObjects = NewRoute[Stream, Empty]("push/upload", ScopePush)
+	// JoinChunks stores an object whose chunks were uploaded as objects, as if it had been uploaded itself. It does
+	// nothing if a chunk is missing.
+	JoinChunks = NewRoute[JoinRequest, Empty]("push/join", ScopePush).WithRequestLimit(MaxDigestListSize)
 	// PrepareCommit has the holders of a similar version read it, so that the commit need not. It is optional and changes
 	// no metadata. It returns when they have finished.
 	PrepareCommit = NewRoute[PrepareRequest, Empty]("push/prepare", ScopePush)
@@ -39,6 +44,12 @@ type MissingRequest struct {
 	Target Reference `cbor:"2,keyasint,omitzero"`
 	// Sizes has the sizes of large files, by index in Digests. The registry searches more versions of a limited token for them.
 	Sizes map[int]int64 `cbor:"21,keyasint,omitempty"`
+}
+
+// JoinRequest names an object that is the concatenation of at most MaxDigestCount chunks.
+type JoinRequest struct {
+	Object object.Info     `cbor:"1,keyasint"`
+	Chunks []object.Digest `cbor:"2,keyasint"`
 }
 
 // PrepareRequest announces a CommitRequest with the same fields.

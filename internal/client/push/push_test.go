@@ -95,7 +95,16 @@ func requireNoTag(t *testing.T, cluster *servertest.Cluster) {
 
 // interceptRoute returns a client whose requests for routePath go to intercept, numbered from 1. Its argument
 // forward sends the request to the first node.
-func interceptRoute(t *testing.T, cluster *servertest.Cluster, routePath string, intercept func(requestNumber int32, writer http.ResponseWriter, forward func(http.ResponseWriter))) *client.Client {
+func interceptRoute(t *testing.T, cluster *servertest.Cluster, routePath string, intercept interceptor) *client.Client {
+	registry, err := client.New(newInterceptedConfig(t, cluster, routePath, intercept))
+	require.NoError(t, err)
+	t.Cleanup(registry.Close)
+	return registry
+}
+
+type interceptor func(requestNumber int32, writer http.ResponseWriter, forward func(http.ResponseWriter))
+
+func newInterceptedConfig(t *testing.T, cluster *servertest.Cluster, routePath string, intercept interceptor) client.Config {
 	endpoint, err := url.Parse(cluster.Endpoints[0])
 	require.NoError(t, err)
 	tlsConfig := transport.NewTLSConfig()
@@ -114,10 +123,7 @@ func interceptRoute(t *testing.T, cluster *servertest.Cluster, routePath string,
 	t.Cleanup(server.Close)
 	roots := x509.NewCertPool()
 	roots.AddCert(server.Certificate())
-	registry, err := client.New(client.Config{Endpoints: []string{server.URL}, Token: cluster.AdminToken, Roots: roots, RetryTimeout: time.Minute})
-	require.NoError(t, err)
-	t.Cleanup(registry.Close)
-	return registry
+	return client.Config{Endpoints: []string{server.URL}, Token: cluster.AdminToken, Roots: roots, RetryTimeout: time.Minute}
 }
 
 func TestPushUploadsOnlyMissingObjects(t *testing.T) {

@@ -40,6 +40,8 @@ type uploader struct {
 	batchSize     int64
 	meter         ociimage.Meter
 	uploadedBytes *atomic.Int64
+	// sendsPieces is set once a batch has reached maxBatchInterruptionCount.
+	sendsPieces atomic.Bool
 
 	mutex sync.Mutex
 	// pending is the object stream of the next batch, and pendingSize is the size of its objects.
@@ -146,8 +148,8 @@ func compressStream(output io.Writer, concurrency int, write func(io.Writer) err
 	return errors.Join(write(encoder), encoder.Close())
 }
 
-func (u *uploader) sendBatch(body io.ReaderAt, bodySize int64) error {
-	err := u.registry.Do(u.ctx, protocol.UploadObjects.Path,
+func (u *uploader) postBatch(ctx context.Context, body io.ReaderAt, bodySize int64) error {
+	err := u.registry.Do(ctx, protocol.UploadObjects.Path,
 		func() io.Reader { return io.NewSectionReader(body, 0, bodySize) },
 		func(response io.Reader) error { return protocol.ReadMessage(response, &protocol.Empty{}) })
 	if err != nil {

@@ -50,8 +50,8 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 	}
 	// A manifest without a tag stays pinned for its index or subject.
 	var pinHolder string
-	if tag == "" {
-		pinHolder = repository
+	if err == nil && tag == "" {
+		pinHolder, err = s.selectManifestHolder(ctx, repository, pushed.digest)
 	}
 	if err == nil {
 		err = s.recordDocument(ctx, pinHolder, pushed, childKeys, object.ComputeDigest(version))
@@ -65,9 +65,11 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 	if err != nil || tag != "" || hasSubject {
 		s.releasePins(ctx, pinHolder, []string{getManifestKey(pushed.digest)})
 	}
-	// A client that only adds a tag has pinned nothing, and must not release the pins of others.
+	// A client that only adds a tag must not release the pins that other pushes need.
 	if err == nil && len(existingVersions) == 0 {
 		s.releasePins(ctx, repository, childKeys)
+	} else if err == nil && len(pushed.Manifests) > 0 {
+		s.releasePins(ctx, repository+listedHolderSuffix, childKeys)
 	}
 	if err == nil { // The version of an artifact is the same with and without its external layers.
 		err = s.addGrants(ctx, repository, tree.listExternalKeys())

@@ -194,6 +194,7 @@ func (p *prober) probeOCIWrites() {
 func (p *prober) probePushRoutes() {
 	probeRoute(p, protocol.FindMissing, protocol.MissingRequest{Digests: []object.Digest{p.version, p.manifest, p.file, p.plan, p.delta}})
 	probeRoute(p, protocol.PrepareCommit, protocol.PrepareRequest{Target: protocol.Reference{Repository: "acme/app", Digest: p.version}})
+	probeRoute(p, protocol.JoinChunks, protocol.JoinRequest{Object: object.Info{Digest: p.version, Size: 1}, Chunks: []object.Digest{p.file}})
 	withHiddenFile := gctest.NewImage(p.t, nil, []byte(generateText(1)))
 	for _, page := range withHiddenFile.Digests[1:] {
 		data, err := object.ReadAll(p.t.Context(), withHiddenFile.Objects, page, object.MaxSize)

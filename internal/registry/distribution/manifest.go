@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/opencontainers/go-digest"
@@ -21,17 +22,27 @@ import (
 // attachmentPrefix and a digest algorithm name the attachment that holds a version's OCI manifest.
 const attachmentPrefix = "oci/"
 
+// maxPushedTagCount limits the "tag" parameters of a push by digest.
+const maxPushedTagCount = 32
+
 // getTag returns the tag that e names, unless it names a digest.
 func (e exchange) getTag() (tag protocol.Reference, isTag bool) {
 	return protocol.Reference{Repository: e.Repository, Tag: e.Reference}, !strings.Contains(e.Reference, ":")
 }
 
 func (s *Service) putManifest(ctx context.Context, e exchange) error {
-	pushed, tag, err := readManifestRequest(e)
+	tags, err := e.listPushedTags()
 	if err != nil {
 		return err
 	}
-	limitation, err := s.commitDocument(ctx, pushed, e.Repository, tag)
+	pushed, err := readManifestRequest(e)
+	if err != nil {
+		return err
+	}
+	var limitation string
+	for index := 0; err == nil && index < len(tags); index++ {
+		limitation, err = s.commitDocument(ctx, pushed, e.Repository, tags[index])
+	}
 	switch {
 	case isUnknown(err):
 		return ocihttp.Errorf(ocihttp.ManifestBlobUnknown, "%v: push it before the manifest", err)
@@ -47,38 +58,57 @@ func (s *Service) putManifest(ctx context.Context, e exchange) error {
 	if pushed.Subject != nil {
 		e.writer.Header().Set("OCI-Subject", pushed.Subject.Digest.String())
 	}
+	if _, isTag := e.getTag(); !isTag && tags[0] != "" {
+		e.writer.Header().Set("OCI-Tag", strings.Join(tags, ", "))
+	}
 	writeCreated(e, ocihttp.EndpointManifest, pushed.digest)
 	return nil
 }
 
-// readManifestRequest returns an empty tag for a push by digest.
-func readManifestRequest(e exchange) (pushed *document, tag string, err error) {
+// listPushedTags returns the tag of the path, or else those of the query, or else one empty tag.
+func (e exchange) listPushedTags() ([]string, error) {
+	tags := e.request.URL.Query()["tag"]
+	if _, isTag := e.getTag(); isTag {
+		tags = []string{e.Reference}
+	} else if len(tags) == 0 {
+		return []string{""}, nil
+	}
+	if len(tags) > maxPushedTagCount {
+		code := ocihttp.Code{Name: ocihttp.ManifestInvalid.Name, Status: http.StatusRequestURITooLong}
+		return nil, ocihttp.Errorf(code, "tag count %d exceeds the limit of %d", len(tags), maxPushedTagCount)
+	}
+	for _, tag := range tags {
+		if err := protocol.ValidateTag(tag); err != nil {
+			return nil, ocihttp.Errorf(ocihttp.ManifestInvalid, "%v", err)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(tags))), nil
+}
+
+func readManifestRequest(e exchange) (*document, error) {
 	content, err := io.ReadAll(io.LimitReader(e.request.Body, maxManifestSize+1))
 	if err != nil {
-		return nil, "", ocihttp.Errorf(ocihttp.ManifestInvalid, "read manifest: %v", err)
+		return nil, ocihttp.Errorf(ocihttp.ManifestInvalid, "read manifest: %v", err)
 	}
 	if len(content) > maxManifestSize {
-		return nil, "", ocihttp.Errorf(ocihttp.ManifestTooLarge, "manifest size exceeds the limit of %d bytes", maxManifestSize)
+		return nil, ocihttp.Errorf(ocihttp.ManifestTooLarge, "manifest size exceeds the limit of %d bytes", maxManifestSize)
 	}
 	algorithm := digest.Canonical
-	if _, isTag := e.getTag(); isTag {
-		if tag, err = e.Reference, protocol.ValidateTag(e.Reference); err != nil {
-			return nil, "", ocihttp.Errorf(ocihttp.ManifestInvalid, "%v", err)
-		}
-	} else {
+	if _, isTag := e.getTag(); !isTag {
 		expected, err := ocihttp.ParseDigest(e.Reference)
 		if err == nil {
 			algorithm = expected.Algorithm()
 			err = compareDigests(expected, algorithm.FromBytes(content))
 		}
 		if err != nil {
-			return nil, "", err
+			return nil, err
 		}
 	}
-	if pushed, err = parseDocument(content, e.request.Header.Get("Content-Type"), algorithm); err != nil {
-		return nil, "", err
+	pushed, err := parseDocument(content, e.request.Header.Get("Content-Type"), algorithm)
+	if err != nil {
+		return nil, err
 	}
-	return pushed, tag, pushed.checkMediaType()
+	return pushed, pushed.checkMediaType()
 }
 
 func (s *Service) serveManifest(ctx context.Context, e exchange) error {
@@ -98,7 +128,11 @@ func (s *Service) serveManifest(ctx context.Context, e exchange) error {
 
 // pinManifest keeps a manifest of repository, and its blobs, for a client that will push only an index of it.
 func (s *Service) pinManifest(ctx context.Context, repository, key string) error {
-	pinned, err := s.pinRecord(ctx, repository, repository, key)
+	holder, err := s.selectManifestHolder(ctx, repository, getKeyDigest(key))
+	if err != nil {
+		return err
+	}
+	pinned, err := s.pinRecord(ctx, holder, repository, key)
 	if err != nil {
 		return err
 	}
@@ -257,12 +291,18 @@ func (s *Service) deleteVersions(ctx context.Context, repository, reference stri
 	return err
 }
 
-func (s *Service) checkWithoutIndex(ctx context.Context, repository string, child digest.Digest) error {
+// hasIndex reports whether a version of repository is an index above child.
+func (s *Service) hasIndex(ctx context.Context, repository string, child digest.Digest) (bool, error) {
 	parents, err := s.listLinks(ctx, parentPrefix, child)
 	if err != nil {
-		return err
+		return false, err
 	}
-	_, isChild, err := s.findAncestorVersion(ctx, repository, parents)
+	_, found, err := s.findAncestorVersion(ctx, repository, parents)
+	return found, err
+}
+
+func (s *Service) checkWithoutIndex(ctx context.Context, repository string, child digest.Digest) error {
+	isChild, err := s.hasIndex(ctx, repository, child)
 	if isChild {
 		return ocihttp.Errorf(ocihttp.Conflict, "an index of repository %s references manifest %s: delete the index first", repository, child)
 	}

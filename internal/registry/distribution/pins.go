@@ -3,10 +3,25 @@ package distribution
 import (
 	"context"
 	"time"
+
+	"github.com/opencontainers/go-digest"
 )
 
 // maxPinHolderCount limits record.HeldPins. The pins of further holders only expire.
 const maxPinHolderCount = 64
+
+// listedHolderSuffix follows the repository in the holder of a pin on a manifest that an index of that repository already
+// lists. A client that pushes an index under a second name repeats its children, and only that index releases their pins.
+const listedHolderSuffix = " listed"
+
+// selectManifestHolder returns the holder for a pin of child in repository.
+func (s *Service) selectManifestHolder(ctx context.Context, repository string, child digest.Digest) (string, error) {
+	isListed, err := s.hasIndex(ctx, repository, child)
+	if isListed {
+		return repository + listedHolderSuffix, err
+	}
+	return repository, err
+}
 
 func (r *record) isPinned(uptime time.Duration) bool {
 	return r.hasRelease1Pin() || r.PinCount > 0 && uptime-r.PinUptime < pinDuration
@@ -34,9 +49,9 @@ func (s *Service) preparePin(ctx context.Context, holder string) (pin func(*reco
 	}, err
 }
 
-// pinRecord pins a record for a push to repository. It also calls addGrant, unless grant is empty.
-func (s *Service) pinRecord(ctx context.Context, repository, grant, key string) (record, error) {
-	pin, err := s.preparePin(ctx, repository)
+// pinRecord pins a record for holder. It also calls addGrant, unless grant is empty.
+func (s *Service) pinRecord(ctx context.Context, holder, grant, key string) (record, error) {
+	pin, err := s.preparePin(ctx, holder)
 	if err != nil {
 		return record{}, err
 	}
@@ -47,8 +62,11 @@ func (s *Service) pinRecord(ctx context.Context, repository, grant, key string) 
 	})
 }
 
-// releasePin removes one pin of holder, if it has any.
+// releasePin removes one pin of holder, with or without listedHolderSuffix, if it has any.
 func (r *record) releasePin(holder string) {
+	if r.HeldPins[holder] == 0 {
+		holder += listedHolderSuffix
+	}
 	if r.HeldPins[holder] == 0 {
 		return
 	}

@@ -31,3 +31,17 @@ func TestManifestsStayUntilTheirIndexArrives(t *testing.T) {
 	f.sendRequest(http.MethodDelete, index.getPath("app"), nil).requireStatus(http.StatusAccepted)
 	require.Len(t, f.collectGarbage().DeletedVersions, len(index.children))
 }
+
+func TestSecondTagOfAnIndexReleasesItsRepeatedChildren(t *testing.T) {
+	f := newFixture(t, 1)
+	callRoute(f, protocol.SetRetentionPolicy, protocol.RetentionPolicy{Pattern: "*"})
+	index := f.buildIndex(f.buildImage("amd64", f.buildLayer("file", 1)), f.buildImage("arm64", f.buildLayer("file", 2)))
+	f.pushImage("app", "stable", index)
+	f.pushImage("app", "latest", index)
+	// A push of another index repeats one child, which must outlast the first index.
+	f.sendRequest(http.MethodHead, index.children[0].getPath("app"), nil).requireStatus(http.StatusOK)
+
+	f.sendRequest(http.MethodDelete, index.getPath("app"), nil).requireStatus(http.StatusAccepted)
+	require.Len(t, f.collectGarbage().DeletedVersions, 1)
+	f.requirePullable("app", index.children[0])
+}

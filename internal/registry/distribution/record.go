@@ -70,7 +70,8 @@ type record struct {
 	PinCount    int           `cbor:"10,keyasint,omitempty"`
 	PinUptime   time.Duration `cbor:"13,keyasint,omitempty"`
 	PinUnixTime int64         `cbor:"11,keyasint,omitempty"`
-	// HeldPins has the part of PinCount that each holder may release: a repository, or "" for running requests.
+	// HeldPins has the part of PinCount that each holder may release: a repository, with or without listedHolderSuffix, or ""
+	// for running requests.
 	HeldPins map[string]int `cbor:"18,keyasint,omitempty"`
 
 	// HasDeletedSubject is set in the link of a referrer before the record of its subject is deleted.

@@ -63,6 +63,7 @@ func New(metadataStore *metadata.Store, packs *packstore.Store) *Service {
 func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.FindMissing, s.FindMissing)
 	access.Register(router, protocol.BuildRelease, s.BuildRelease)
+	access.Register(router, protocol.JoinChunks, s.JoinChunks)
 	access.Register(router, protocol.PrepareCommit, s.PrepareCommit)
 	access.Register(router, protocol.CommitVersion, s.CommitVersion)
 	router.Handle(protocol.UploadObjects.Pattern(), protocol.UploadObjects.Scope,

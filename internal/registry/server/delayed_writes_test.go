@@ -30,7 +30,7 @@ var routesWithoutRequestID = []string{
 	"robots/related",
 	"jobs/poll", "diff/start", "fsck/start",
 	// They store content that nothing references.
-	"push/upload", "push/prepare", "push/release",
+	"push/upload", "push/join", "push/prepare", "push/release",
 	// Epochs and step numbers order their writes, and a collection may run at any time.
 	"session", "backup/restore", "gc/run", "gc/run/start",
 	// Nothing undoes their writes.
