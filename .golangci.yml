@@ -20,7 +20,7 @@ linters:
           files: ["**/internal/agent/**", "!$test"]
           deny: [{pkg: github.com/wisp-registry/wisp/internal/registry}]
         libraries:
-          files: ["**/internal/{client,transport,protocol,recipe,bundle,ociimage,manifest,delta,object,wire}/**", "!$test"]
+          files: ["**/internal/{client,transport,protocol,recipe,bundle,ociimage,debuginfo,manifest,delta,object,wire}/**", "!$test"]
           deny:
             - {pkg: github.com/wisp-registry/wisp/internal/cli$}
             - {pkg: github.com/wisp-registry/wisp/internal/lab}
@@ -35,7 +35,7 @@ linters:
             - {pkg: github.com/wisp-registry/wisp/internal/client}
             - {pkg: github.com/wisp-registry/wisp/internal/transport}
         formats:
-          files: ["**/internal/{recipe,bundle,ociimage,manifest,delta,object,wire}/**", "!$test"]
+          files: ["**/internal/{recipe,bundle,ociimage,debuginfo,manifest,delta,object,wire}/**", "!$test"]
           deny:
             - {pkg: github.com/wisp-registry/wisp/internal/client}
             - {pkg: github.com/wisp-registry/wisp/internal/protocol}
