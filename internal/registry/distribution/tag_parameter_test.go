@@ -22,9 +22,9 @@ func TestPushByDigestMovesTheTagsOfItsQuery(t *testing.T) {
 	putManifest("?" + strings.Repeat("tag=first&", 33)).requireStatus(http.StatusRequestURITooLong)
 	f.sendRequest(http.MethodGet, "/v2/app/manifests/first", nil).requireStatus(http.StatusNotFound)
 
-	require.Equal(t, "first, second", putManifest("?tag=second&tag=first").requireStatus(http.StatusCreated).Header.Get("OCI-Tag"))
+	require.Equal(t, "first, second", putManifest("?tag=second&tag=first").requireStatus(http.StatusCreated).header.Get("OCI-Tag"))
 	for _, tag := range []string{"first", "second"} {
 		actual := f.sendRequest(http.MethodGet, "/v2/app/manifests/"+tag, nil).requireStatus(http.StatusOK)
-		require.Equal(t, expected, actual.Header.Get("Docker-Content-Digest"))
+		require.Equal(t, expected, actual.header.Get("Docker-Content-Digest"))
 	}
 }
