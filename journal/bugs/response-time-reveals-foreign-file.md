@@ -12,6 +12,10 @@ of older versions again, and lost them as delta bases. The replicas of hidden fi
 **Cost.** Nearly every request of a limited push now searches to its bound. With ten versions of 180,000 files in memory, an earlier attempt measured 0.26 to 0.28 s of CPU time for that,
 beside 0.03 to 0.05 s. The bound is at most 16 million entries, and counts 256 for each version. Clients of release 2 state no sizes, so they upload a file again that only old versions have.
 
-**Open.** The lookup of the caller's own uploads still does other work for an index entry that exists, and disk use shows whether a file was new. Hiding those needs separate storage for each repository.
+**The last lookup.** The lookup of the caller's own uploads did other work for an index entry that exists. The index now has a second entry for each object that a limited token uploaded,
+under SHA-512/256 of the digest and the token's ID, and that lookup reads only those. With SHA-256, a file of exactly those bytes would have had the key as its digest, and forged the proof.
+Reading the tables of the token's packs instead needs no entry, but a build machine has thousands of packs. The entries go when a collection repacks their pack. Packs that an earlier release indexed have none, which costs an upload.
 
-**Test.** `TestSearchEffortDoesNotRevealAFileOfAnotherRepository` counts page reads, and `TestKnownIssueIndexLookupReadsTheEntryOfAnotherRepository` index entries, so that they need no clock.
+**Open.** Disk use shows whether a file was new, and an OCI push does not write a file that is stored. Hiding those needs separate storage for each repository.
+
+**Test.** `TestSearchEffortDoesNotRevealAFileOfAnotherRepository` counts page reads, and `TestLookupOfUploadsFindsOnlyThoseOfTheCaller` index entries, so that they need no clock.

@@ -20,13 +20,13 @@ func (s *Service) expireDeletedVersions(ctx context.Context) error {
 	for _, record := range records {
 		roots = append(roots, record.Value.ListManifests()...)
 	}
-	stored, err := s.packs.FindOrigins(ctx, roots, "")
+	stored, err := s.packs.FindSizes(ctx, roots)
 	if err != nil {
 		return err
 	}
 
 	records = slices.DeleteFunc(records, func(record kv.Record[metadata.Version]) bool {
-		return slices.ContainsFunc(record.Value.ListManifests(), func(root object.Digest) bool { return stored[root].Size > 0 })
+		return slices.ContainsFunc(record.Value.ListManifests(), func(root object.Digest) bool { return stored[root] > 0 })
 	})
 	_, err = DeleteUnchanged(ctx, s.metadata, s.metadata.Versions.DeletedVersions(), records)
 	return err

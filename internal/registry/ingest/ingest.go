@@ -112,8 +112,11 @@ func selectMembers(digests []object.Digest, isMember map[object.Digest]bool) []o
 // newWriter returns a Writer for content that the caller of ctx has supplied or may read.
 func (s *Service) newWriter(ctx context.Context) *packstore.Writer {
 	writer := s.packs.NewWriter()
-	caller := access.GetPrincipal(ctx)
-	writer.Uploader, writer.SkipsStoredChunks = caller.TokenID, !caller.IsLimited()
+	if caller := access.GetPrincipal(ctx); caller.IsLimited() {
+		writer.Uploader = caller.TokenID
+	} else {
+		writer.SkipsStoredChunks = true
+	}
 	return writer
 }
 

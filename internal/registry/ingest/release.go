@@ -148,12 +148,12 @@ type pageSink struct {
 func (s pageSink) Reserve(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
 	caller, isUnusable := access.GetPrincipal(ctx), map[object.Digest]bool{}
 	if caller.IsLimited() {
-		origins, err := s.service.packs.FindOrigins(ctx, digests, caller.TokenID)
+		isOwn, err := s.service.packs.FindUploads(ctx, digests, caller.TokenID)
 		if err != nil {
 			return nil, err
 		}
 		for _, digest := range digests {
-			isUnusable[digest] = !origins[digest].IsOwn
+			isUnusable[digest] = !isOwn[digest]
 		}
 	}
 	return s.service.findUnusable(ctx, digests, isUnusable)

@@ -190,5 +190,5 @@ func (x *indexer) updatePack(key string) error {
 	if err != nil {
 		return err
 	}
-	return s.index.AddPack(packID, entries)
+	return s.index.AddPack(packID, addUploadEntries(record.Value, entries))
 }

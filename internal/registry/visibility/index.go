@@ -159,8 +159,8 @@ func (x *Index) FindUnknownManifests(ctx context.Context, roots ...object.Digest
 		return unlisted, err
 	}
 
-	origins, err := x.packs.FindOrigins(ctx, unlisted, "")
-	return slices.DeleteFunc(unlisted, func(root object.Digest) bool { return origins[root].Size > 0 }), err
+	sizes, err := x.packs.FindSizes(ctx, unlisted)
+	return slices.DeleteFunc(unlisted, func(root object.Digest) bool { return sizes[root] > 0 }), err
 }
 
 // findUnlisted returns those of roots that no repository which patterns allow has had.

@@ -43,14 +43,12 @@ func (x *Index) FindHiddenObjects(ctx context.Context, digests []object.Digest, 
 	s := newSearch(x.pages, digests, statedSizes)
 	s.searchVersions(ctx, versions[:requiredCount], func() bool { return true })
 
-	origins, err := x.packs.FindOrigins(ctx, slices.Collect(maps.Keys(s.isPending)), caller.TokenID)
+	isOwn, err := x.packs.FindUploads(ctx, slices.Collect(maps.Keys(s.isPending)), caller.TokenID)
 	if err != nil {
 		return nil, err
 	}
-	for digest, origin := range origins {
-		if origin.IsOwn { // Its size still counts, so that a commit searches as far as the request before the upload did.
-			delete(s.isPending, digest)
-		}
+	for digest := range isOwn {
+		delete(s.isPending, digest) // Its size still counts, so that a commit searches as far as the request before the upload did.
 	}
 
 	s.entryCount = 0

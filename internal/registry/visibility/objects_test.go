@@ -1,7 +1,9 @@
 package visibility_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -16,7 +18,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 	"github.com/wisp-registry/wisp/internal/registry/visibility"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 type countingSource struct {
@@ -44,11 +45,22 @@ func startClusterWithRepositories(t *testing.T) *servertest.Cluster {
 	return cluster
 }
 
-func TestKnownIssueIndexLookupReadsTheEntryOfAnotherRepository(t *testing.T) {
+func TestLookupOfUploadsFindsOnlyThoseOfTheCaller(t *testing.T) {
 	t.Parallel()
-	origins, err := startClusterWithRepositories(t).Nodes[0].Packs.FindOrigins(t.Context(), []object.Digest{object.ComputeDigest([]byte("other/app"))}, "builder")
-	require.NoError(t, err)
-	testenv.ExpectFailure(t, len(origins) == 0, "entries that a lookup of the caller's uploads has read:", len(origins))
+	packs := startClusterWithRepositories(t).Nodes[0].Packs
+	foreign := object.ComputeDigest([]byte("other/app"))
+	writer := packs.NewWriter()
+	defer writer.Close()
+	writer.Uploader = "builder"
+	// This content would have the key of the foreign file as its digest, if both used one hash function.
+	own, err := writer.PutObject(t.Context(), bytes.NewReader(append(foreign[:], "builder"...)))
+	require.NoError(t, errors.Join(err, writer.Commit(t.Context())))
+
+	for uploader, expected := range map[string]map[object.Digest]bool{"builder": {own.Digest: true}, "another": {}} {
+		actual, err := packs.FindUploads(t.Context(), []object.Digest{foreign, own.Digest}, uploader)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
 }
 
 func TestSearchEffortDoesNotRevealAFileOfAnotherRepository(t *testing.T) {
