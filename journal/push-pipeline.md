@@ -85,7 +85,7 @@ of 2 to 32 MiB, with 6 in flight. These constants are reasoned, not tuned.
 ## Open
 
 - A zstd layer, or a gzip layer whose listing was cached, has no access points.
-- A large file is one request and restarts from its first byte.
+- A large file is one request and restarts from its first byte, unless it is [interrupted twice](push-confirmation.md).
 - `docker://` downloads a new layer twice. A bounded spool of missing files, filled through `Importer.Files`, would
   remove the second pass for ordinary builds.
 - Client memory is bounded by concurrency, not by image size, but 1 GiB is high. Batch buffers are not pooled.
