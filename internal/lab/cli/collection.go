@@ -18,7 +18,7 @@ func init() { registerCommand(newCollectionCommand) }
 func newCollectionCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "collection",
-		Short:   "Measure garbage collection of many versions while pushes and releases run",
+		Short:   "Measure collections, backups and checks of many versions while pushes and releases run",
 		Example: "  wisp-lab collection --wisp ./wisp --versions 4000",
 		Args:    cobra.NoArgs,
 	}
@@ -29,6 +29,9 @@ func newCollectionCommand() *cobra.Command {
 	flags.IntVar(&options.VersionCount, "versions", 40_000, "number of versions to store first")
 	flags.IntVar(&options.RepositoryCount, "repositories", 200, "number of repositories")
 	flags.IntVar(&options.FileCount, "files", 18_000, "number of files in each version")
+	flags.IntVar(&options.ChangedFileCount, "changed-files", 36, "number of files that an average build rewrites")
+	flags.IntVar(&options.NodeCount, "nodes", 3, "number of registry nodes")
+	flags.StringSliceVar(&options.Phases, "phases", collection.PhaseNames, "phases to run, in order")
 	flags.IntVar(&options.MedianFileSize, "file-size", 200, "median file size in bytes")
 	flags.IntVar(&options.SiteCount, "sites", 5, "number of sites that receive releases")
 	flags.DurationVar(&options.BaselineDuration, "baseline", 45*time.Second, "how long to measure pushes without a collection")

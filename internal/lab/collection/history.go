@@ -18,8 +18,6 @@ import (
 const (
 	baseCount       = 5
 	moduleFileCount = 12
-	// maxChangedModules gives 36 changed files in an average build.
-	maxChangedModules = 5
 	// One build in dependencyUpdatePeriod also rewrites dependencyFileCount consecutive files of the base.
 	dependencyUpdatePeriod = 50
 	dependencyFileCount    = 500
@@ -45,10 +43,12 @@ func (r fileRecipe) generateContent() []byte {
 type history struct {
 	repository     string
 	medianFileSize int
-	random         *rand.Rand
-	moduleRanks    *rand.Zipf
-	buildCount     int
-	manifest       *manifest.Manifest
+	// maxChangedModules gives Options.ChangedFileCount in an average build.
+	maxChangedModules int
+	random            *rand.Rand
+	moduleRanks       *rand.Zipf
+	buildCount        int
+	manifest          *manifest.Manifest
 	// baseFiles and ownFiles are indexes into manifest.Entries, as are the indexes of recipes.
 	baseFiles, ownFiles []int
 	recipes             []fileRecipe
@@ -56,9 +56,10 @@ type history struct {
 
 func newHistory(options Options, index int) (*history, error) {
 	h := &history{
-		repository:     fmt.Sprintf("team%d/app%d", index%10, index),
-		medianFileSize: options.MedianFileSize,
-		random:         rand.New(rand.NewPCG(options.Seed, uint64(index))),
+		repository:        fmt.Sprintf("team%d/app%d", index%10, index),
+		medianFileSize:    options.MedianFileSize,
+		maxChangedModules: max(1, 2*options.ChangedFileCount/moduleFileCount-1),
+		random:            rand.New(rand.NewPCG(options.Seed, uint64(index))),
 	}
 	baseDirectory := fmt.Sprintf("base%d", index%baseCount)
 	entries := []manifest.Entry{{Path: manifest.RootPath, Type: manifest.TypeDirectory, Mode: 0o755}}
@@ -104,9 +105,15 @@ func (h *history) advanceBuild() (changed []int) {
 	if h.buildCount == 1 {
 		return h.listFiles()
 	}
-	for range 1 + h.random.IntN(maxChangedModules) {
+	moduleCount, isChanged := len(h.ownFiles)/moduleFileCount, map[int]bool{}
+	for range min(1+h.random.IntN(h.maxChangedModules), moduleCount) {
+		rank := int(h.moduleRanks.Uint64())
+		for isChanged[rank] {
+			rank = (rank + 1) % moduleCount
+		}
+		isChanged[rank] = true
 		// The prime scatters the frequently changed modules over the manifest's pages.
-		start := int(h.moduleRanks.Uint64()) * 7919 % (len(h.ownFiles) / moduleFileCount) * moduleFileCount
+		start := rank * 7919 % moduleCount * moduleFileCount
 		changed = append(changed, h.ownFiles[start:start+moduleFileCount]...)
 	}
 	if h.random.IntN(dependencyUpdatePeriod) == 0 {

@@ -22,6 +22,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/localcluster"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/backup"
 )
 
 // Each of the pusherCount largest repositories gets one push per pushInterval.
@@ -29,11 +30,6 @@ const (
 	pusherCount  = 9
 	pushInterval = time.Second
 )
-
-type phase struct {
-	name string
-	run  func(context.Context) (protocol.CollectionReport, error)
-}
 
 // PhaseResult has the measurements of one phase.
 type PhaseResult struct {
@@ -43,7 +39,9 @@ type PhaseResult struct {
 	PushSeconds    []float64                 `json:"push_seconds"`
 	ReleaseSeconds []float64                 `json:"release_seconds"`
 	Collection     protocol.CollectionReport `json:"collection"`
-	// These are the largest of any node at the end of the phase. PeakResidentBytes counts from the node's start.
+	Check          protocol.CheckReport      `json:"fsck,omitzero"`
+	Backup         backup.Result             `json:"backup,omitzero"`
+	// These are the largest of any node. PeakResidentBytes covers the phase, and the others are from its end.
 	ResidentBytes     uint64 `json:"resident_bytes"`
 	PeakResidentBytes uint64 `json:"peak_resident_bytes"`
 	DatabaseBytes     uint64 `json:"database_bytes"`
@@ -51,19 +49,26 @@ type PhaseResult struct {
 
 // Report is the result of Run.
 type Report struct {
-	Phases       []PhaseResult        `json:"phases"`
-	Check        protocol.CheckReport `json:"fsck"`
-	CheckSeconds float64              `json:"fsck_seconds"`
+	Phases []PhaseResult `json:"phases"`
+	// Tables is the state before the first phase.
+	Tables         []TableSize `json:"tables"`
+	RestartSeconds float64     `json:"restart_seconds"`
 }
 
 // measurePhase runs pushes and releases for as long as the phase runs. Any failure of one is an error.
 func (r *run) measurePhase(ctx context.Context, measured phase) (PhaseResult, error) {
 	result, startTime := PhaseResult{Name: measured.name}, time.Now()
+	for _, node := range r.cluster.Nodes {
+		const resetPeakResidentSize = "5"
+		if err := os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", node.PID), []byte(resetPeakResidentSize), 0); err != nil {
+			return result, err
+		}
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	phaseLifetime, endPhase := context.WithCancel(ctx)
 	tasks.Go(func() (err error) {
 		defer endPhase()
-		result.Collection, err = measured.run(ctx)
+		err = measured.run(ctx, &result)
 		result.Seconds = time.Since(startTime).Seconds()
 		return err
 	})
@@ -173,6 +178,17 @@ func (r Report) WriteTable(output io.Writer) error {
 			humanize.Bytes(uint64(max(collected.FreedBytes, 0))), humanize.Bytes(uint64(collected.CopiedBytes)),
 			humanize.IBytes(result.ResidentBytes), humanize.IBytes(result.PeakResidentBytes), humanize.Bytes(result.DatabaseBytes))
 	}
-	fmt.Fprintf(table, "fsck verified %d versions and %d files in %.1f s\n", r.Check.VersionCount, r.Check.ObjectCount, r.CheckSeconds)
+	for _, result := range r.Phases {
+		if result.Check.VersionCount > 0 {
+			fmt.Fprintf(table, "%s verified %d versions and %d files\n", result.Name, result.Check.VersionCount, result.Check.ObjectCount)
+		}
+		if result.Backup.Number > 0 {
+			fmt.Fprintf(table, "%s copied %s\n", result.Name, humanize.Bytes(uint64(result.Backup.CopiedBytes)))
+		}
+	}
+	fmt.Fprintf(table, "A node restarted in %.1f s\n\nTABLE\tRECORDS\tSIZE\n", r.RestartSeconds)
+	for _, size := range r.Tables {
+		fmt.Fprintf(table, "%s\t%d\t%s\n", size.Name, size.RecordCount, humanize.Bytes(uint64(size.Bytes)))
+	}
 	return table.Flush()
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -60,7 +61,7 @@ func (r *run) populateRegistry(ctx context.Context) (err error) {
 			if histories[index], err = newHistory(r.Options, index); err != nil {
 				return err
 			}
-			return storeHistory(ctx, nodes[index%nodeCount], histories[index], versionCount)
+			return storeHistory(ctx, nodes[index%r.NodeCount], histories[index], versionCount)
 		})
 		if index%20 == 0 {
 			r.Logger.Info("storing versions", "repository_index", index)
@@ -68,12 +69,36 @@ func (r *run) populateRegistry(ctx context.Context) (err error) {
 	}
 	err = writers.Wait()
 	r.histories, r.released = histories[:r.RepositoryCount], histories[r.RepositoryCount]
+	if err == nil {
+		r.tables, err = measureTables(context.WithoutCancel(ctx), nodes[0].Metadata)
+	}
 	return err
+}
+
+// TableSize is the size of the current records of one etcd table, with their keys.
+type TableSize struct {
+	Name        string `json:"name"`
+	RecordCount int    `json:"record_count"`
+	Bytes       int    `json:"bytes"`
+}
+
+func measureTables(ctx context.Context, store *metadata.Store) (tables []TableSize, err error) {
+	records, _, err := store.KV.AllTables().List(ctx, "")
+	for _, record := range records {
+		name, _, _ := strings.Cut(record.Key, "/")
+		if len(tables) == 0 || tables[len(tables)-1].Name != name {
+			tables = append(tables, TableSize{Name: name})
+		}
+		last := &tables[len(tables)-1]
+		last.RecordCount++
+		last.Bytes += len(record.Key) + len(record.Value)
+	}
+	return tables, err
 }
 
 // startEmbeddedNodes returns the nodes that started, also on failure.
 func (r *run) startEmbeddedNodes(ctx context.Context) ([]*server.Node, error) {
-	nodes := make([]*server.Node, nodeCount)
+	nodes := make([]*server.Node, r.NodeCount)
 	starts, ctx := errgroup.WithContext(ctx)
 	for index, process := range r.cluster.Nodes {
 		starts.Go(func() error {
@@ -115,6 +140,7 @@ func storeBuild(ctx context.Context, node *server.Node, next, previous *build) e
 		return err
 	}
 	commit := metadata.VersionCommit{RequestID: protocol.GenerateRequestID(), Repository: next.history.repository, Content: next.pages[next.version], Tag: latestTag}
+	commit.Layers = next.listLayers()
 	if next.history.buildCount%releaseTagPeriod == 0 {
 		commit.Tag = fmt.Sprint("release-", next.history.buildCount)
 	}

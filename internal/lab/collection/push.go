@@ -3,6 +3,7 @@ package collection
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"runtime"
@@ -66,10 +67,23 @@ func (b *build) listObjects(entryIndexes []int) []object.Digest {
 	return digests
 }
 
+// listLayers returns the OCI layers of the build, which the registry only records. The last changedLayerCount are new.
+func (b *build) listLayers() (layers []object.Info) {
+	const layerCount, changedLayerCount = 20, 4
+	for index := range layerCount {
+		name := fmt.Sprint(b.history.repository, index)
+		if index >= layerCount-changedLayerCount {
+			name += b.version.String()
+		}
+		layers = append(layers, object.Info{Digest: object.ComputeDigest([]byte(name)), Size: 600 << 20})
+	}
+	return layers
+}
+
 // pushImage uploads those of candidates that the registry lacks, and moves latestTag to the build.
 func (b *build) pushImage(ctx context.Context, registry *client.Client, candidates []object.Digest) error {
 	target := protocol.Reference{Repository: b.history.repository, Tag: latestTag}
-	request := protocol.CommitRequest{RequestID: protocol.GenerateRequestID(), Target: target, Version: b.version}
+	request := protocol.CommitRequest{RequestID: protocol.GenerateRequestID(), Target: target, Version: b.version, Layers: b.listLayers()}
 	missing, err := client.Call(ctx, registry, protocol.FindMissing, protocol.MissingRequest{Digests: candidates})
 	for err == nil {
 		if err := b.uploadObjects(ctx, registry, missing.Digests); err != nil {

@@ -2,7 +2,9 @@
 package collection
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os/exec"
@@ -15,12 +17,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
 	"github.com/wisp-registry/wisp/internal/localcluster"
-	"github.com/wisp-registry/wisp/internal/notify"
-	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 const (
-	nodeCount     = 3
 	nodeCoreCount = 4
 	robotsPerSite = 4
 	latestTag     = "latest"
@@ -37,11 +36,16 @@ type Options struct {
 	VersionCount    int
 	RepositoryCount int
 	FileCount       int
-	MedianFileSize  int
-	SiteCount       int
+	// ChangedFileCount is the number of files that an average build rewrites.
+	ChangedFileCount int
+	MedianFileSize   int
+	NodeCount        int
+	SiteCount        int
 	// BaselineDuration is how long pushes are measured without a collection.
 	BaselineDuration time.Duration
-	Logger           *slog.Logger
+	// Phases has elements of PhaseNames.
+	Phases []string
+	Logger *slog.Logger
 }
 
 type run struct {
@@ -49,6 +53,7 @@ type run struct {
 	cluster   *localcluster.Cluster
 	admin     testbed.Client
 	histories []*history
+	tables    []TableSize
 	// released is the history that robots follow.
 	released *history
 	robots   []testbed.Client
@@ -57,14 +62,26 @@ type run struct {
 	cancel context.CancelCauseFunc
 }
 
-// Run stores options.VersionCount versions. It then measures pushes and releases alone, during a collection that
-// keeps every version, and during one whose retention policies delete about half. It ends with "wisp fsck".
-func Run(ctx context.Context, options Options) (report Report, err error) {
-	if options.RepositoryCount < 1 || options.VersionCount < options.RepositoryCount || options.SiteCount < 1 || options.MedianFileSize < 0 ||
-		options.FileCount < minFileCount || options.FileCount > maxFileCount {
-		return report, fmt.Errorf("invalid options: expected at least 1 repository and site, at least 1 version for each repository, %d to %d files, and a file size of at least 0", minFileCount, maxFileCount)
+func (o Options) validate() error {
+	switch {
+	case min(o.RepositoryCount, o.SiteCount, o.NodeCount, o.ChangedFileCount) < 1:
+		return errors.New("invalid options: expected at least 1 repository, site, node and changed file")
+	case o.VersionCount < o.RepositoryCount:
+		return fmt.Errorf("invalid version count %d: expected at least 1 for each of %d repositories", o.VersionCount, o.RepositoryCount)
+	case o.FileCount < minFileCount || o.FileCount > maxFileCount || o.MedianFileSize < 0:
+		return fmt.Errorf("invalid options: expected %d to %d files, and a file size of at least 0", minFileCount, maxFileCount)
 	}
+	return nil
+}
+
+// Run stores options.VersionCount versions. It then measures pushes and releases during each of the phases that
+// options.Phases selects, and ends with the restart of one node.
+func Run(ctx context.Context, options Options) (report Report, err error) {
 	r := &run{Options: options}
+	phases, phasesErr := r.selectPhases()
+	if err := cmp.Or(options.validate(), phasesErr); err != nil {
+		return report, err
+	}
 	if err := r.createCluster(ctx); err != nil {
 		return report, err
 	}
@@ -77,18 +94,24 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 			return report, err
 		}
 	}
-	for _, phase := range []phase{{"no collection", r.waitForBaseline}, {"collect, keep all", r.collectGarbage}, {"collect, delete half", r.collectWithRetention}} {
+
+	report.Tables = r.tables
+	for _, phase := range phases {
 		r.Logger.Info("starting a phase", "name", phase.name)
 		result, err := r.measurePhase(ctx, phase)
 		if err != nil {
 			return report, fmt.Errorf("phase %q: %w", phase.name, err)
 		}
-		r.Logger.Info("phase is complete", "name", phase.name, "seconds", result.Seconds, "push_p99", formatPercentile(result.PushSeconds, 99))
+		r.Logger.Info("phase is complete", "name", phase.name, "seconds", result.Seconds, "push_p99", formatPercentile(result.PushSeconds, 99),
+			"peak_resident_bytes", result.PeakResidentBytes, "object_count", result.Collection.KeptObjectCount)
 		report.Phases = append(report.Phases, result)
 	}
+
+	restarted := r.cluster.Nodes[0]
+	restarted.Stop()
 	startTime := time.Now()
-	report.Check, err = testbed.RunJSON[protocol.CheckReport](ctx, r.admin, "fsck")
-	report.CheckSeconds = time.Since(startTime).Seconds()
+	err = restarted.Start(ctx)
+	report.RestartSeconds = time.Since(startTime).Seconds()
 	return report, err
 }
 
@@ -97,7 +120,7 @@ func (r *run) createCluster(ctx context.Context) (err error) {
 	if r.Executable, err = exec.LookPath(r.Executable); err != nil {
 		return fmt.Errorf("find the wisp binary: %w", err)
 	}
-	r.cluster, err = localcluster.Start(ctx, localcluster.Options{Executable: r.Executable, Directory: r.Directory, NodeCount: nodeCount, Logger: slog.New(slog.DiscardHandler)})
+	r.cluster, err = localcluster.Start(ctx, localcluster.Options{Executable: r.Executable, Directory: r.Directory, NodeCount: r.NodeCount, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}
@@ -127,7 +150,7 @@ func (r *run) restartNodes(ctx context.Context) error {
 // newClient returns a client that uses only one node.
 func (r *run) newClient(index int) (*client.Client, error) {
 	config := r.cluster.ClientConfig
-	config.Endpoints = []string{config.Endpoints[index%nodeCount]}
+	config.Endpoints = []string{config.Endpoints[index%r.NodeCount]}
 	return client.New(config)
 }
 
@@ -159,26 +182,3 @@ func (r *run) startSites(ctx context.Context) error {
 }
 
 func (r *run) getReleaseReference() string { return r.released.repository + ":" + latestTag }
-
-func (r *run) waitForBaseline(ctx context.Context) (protocol.CollectionReport, error) {
-	return protocol.CollectionReport{}, notify.Sleep(ctx, r.BaselineDuration)
-}
-
-func (r *run) collectGarbage(ctx context.Context) (protocol.CollectionReport, error) {
-	return testbed.RunJSON[protocol.CollectionReport](ctx, r.admin, "gc")
-}
-
-func (r *run) collectWithRetention(ctx context.Context) (report protocol.CollectionReport, err error) {
-	registry, err := r.newClient(0)
-	if err != nil {
-		return report, err
-	}
-	defer registry.Close()
-	for index, versionCount := range distributeVersions(r.VersionCount, r.RepositoryCount) {
-		policy := protocol.RetentionPolicy{Pattern: r.histories[index].repository, KeepLast: uint32(versionCount / 2)}
-		if _, err := client.Call(ctx, registry, protocol.SetRetentionPolicy, policy); err != nil {
-			return report, err
-		}
-	}
-	return r.collectGarbage(ctx)
-}

@@ -15,13 +15,18 @@ func TestSmallRunDeletesVersionsAndPassesCheck(t *testing.T) {
 	t.Parallel()
 	report, err := Run(t.Context(), Options{
 		Executable: testenv.BuildWisp(t), Directory: t.TempDir(), VersionCount: 40, RepositoryCount: 3, FileCount: 120,
-		MedianFileSize: 100, SiteCount: 1, BaselineDuration: time.Second, Logger: slog.New(slog.DiscardHandler),
+		ChangedFileCount: 36, NodeCount: 3, Phases: PhaseNames, MedianFileSize: 100, SiteCount: 1, BaselineDuration: time.Second, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	require.NoError(t, report.WriteTable(t.Output()))
-	require.Greater(t, report.Phases[1].Collection.KeptVersionCount, 40)
-	require.Empty(t, report.Phases[1].Collection.DeletedVersions)
-	require.Greater(t, len(report.Phases[2].Collection.DeletedVersions), 15)
-	require.Positive(t, report.Phases[2].Collection.FreedBytes)
-	require.Greater(t, report.Check.VersionCount, 20)
+	phases := map[string]PhaseResult{}
+	for _, result := range report.Phases {
+		phases[result.Name] = result
+	}
+	require.Greater(t, phases["keep-all"].Collection.KeptVersionCount, 40)
+	require.Empty(t, phases["keep-all"].Collection.DeletedVersions)
+	require.Equal(t, 2, phases["next-backup"].Backup.Number)
+	require.Greater(t, len(phases["delete-half"].Collection.DeletedVersions), 15)
+	require.Positive(t, phases["delete-half"].Collection.FreedBytes)
+	require.Greater(t, phases["fsck"].Check.VersionCount, 20)
 }
