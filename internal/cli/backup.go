@@ -64,8 +64,17 @@ func newBackupCreateCommand() *cobra.Command {
 			return err
 		}
 		return printDamageReport(command, result, result.Versions, result.Blobs, "the snapshot has everything else; push them again or delete them",
-			[]any{"Created:", describeSnapshot(result.Snapshot)}, []any{"Copied:", humanize.Bytes(uint64(result.CopiedBytes))})
+			[]any{"Created:", describeSnapshot(result.Snapshot)}, []any{"Copied:", humanize.Bytes(uint64(result.CopiedBytes))},
+			[]any{"Verified again:", describeVerification(result)})
 	})
+}
+
+func describeVerification(result backup.Result) string {
+	description := humanize.Bytes(uint64(result.VerifiedBytes))
+	if !result.OldestVerification.IsZero() {
+		description += "; every file since " + formatUnixTime(result.OldestVerification.Unix())
+	}
+	return description
 }
 
 func newBackupListCommand() *cobra.Command {

@@ -15,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
+	"github.com/wisp-registry/wisp/internal/registry/backup/backuptest"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
@@ -174,10 +175,9 @@ func TestBackupIsIncrementalAndRepairsItself(t *testing.T) {
 	require.Greater(t, cluster.createBackup(directory).CopiedBytes, int64(len(content)))
 	require.Zero(t, cluster.createBackup(directory).CopiedBytes)
 
-	name := object.ComputeDigest(content).Hex()
-	require.NoError(t, os.Truncate(filepath.Join(directory, "objects", name[:2], name), 1000))
-	cluster.requireFailure(name+" is absent or corrupt", "backup", "verify", directory)
-	require.EqualValues(t, len(content), cluster.createBackup(directory).CopiedBytes)
+	backuptest.CorruptObject(t, directory, object.ComputeDigest(content[:1<<20]))
+	cluster.requireFailure("no intact copy of object "+object.ComputeDigest(content).String(), "backup", "verify", directory)
+	require.InEpsilon(t, len(content), cluster.createBackup(directory).CopiedBytes, 0.01)
 	cluster.requireSuccess("backup", "verify", directory, "--snapshot", "1")
 	cluster.requireFailure("has no snapshot 4", "backup", "verify", directory, "--snapshot", "4")
 	cluster.requireFailure("neither empty nor a backup", "backup", "create", filepath.Dir(directory))

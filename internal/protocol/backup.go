@@ -31,6 +31,8 @@ const RestoreHoldReason = `the registry was restored, and releases nothing until
 type ExportRequest struct {
 	// PinID, unless zero, names a pin that keeps the snapshot's objects from collections until it is released or expires.
 	PinID object.Digest `cbor:"1,keyasint,omitzero"`
+	// AcceptsPacks asks for a snapshot with HasPacks, which gets no pin. It is ignored while a node may run release 3.
+	AcceptsPacks bool `cbor:"2,keyasint,omitempty"`
 }
 
 // BackupPinRequest names the pin of an ExportRequest.
@@ -60,6 +62,10 @@ type MetadataSnapshot struct {
 	TrustNumber int `cbor:"7,keyasint,omitempty"`
 	// TrustSignature is that of the last change of the cluster's TrustChain. Release 3 omits it.
 	TrustSignature []byte `cbor:"60,keyasint,omitempty"`
+	// HasPacks reports that Packs contain every referenced object, and that Objects omits those of Recipes.
+	HasPacks bool            `cbor:"70,keyasint,omitempty"`
+	Packs    []PackInfo      `cbor:"71,keyasint,omitempty"`
+	Recipes  []object.Digest `cbor:"72,keyasint,omitempty"`
 }
 
 // RestoreStep writes records atomically. Steps apply once each, in order; index 0 supersedes an unfinished restore.

@@ -93,8 +93,6 @@ type injection struct {
 	duration        time.Duration
 	operation       history.Operation
 	random          *rand.Rand
-	// corruptedPath is set by corruptDrawnFile.
-	corruptedPath string
 	// waitForPeers, unless nil, returns when the machines without damage have finished their work.
 	waitForPeers func(context.Context) error
 	// waitForRepair returns when a damaged target works again.

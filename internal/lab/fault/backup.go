@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -16,13 +16,10 @@ import (
 	"github.com/wisp-registry/wisp/internal/lab/fault/disk"
 	"github.com/wisp-registry/wisp/internal/lab/fault/workload"
 	"github.com/wisp-registry/wisp/internal/lab/history"
-	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
 )
-
-var versionReferencePattern = regexp.MustCompile(`@(sha256:[0-9a-f]{64})`)
 
 // replaceCluster starts an empty cluster with the old keys and addresses.
 func (r *run) replaceCluster(ctx context.Context) error {
@@ -53,6 +50,8 @@ type backupCase struct {
 	storage *machine
 	// versions are those that the latest successful backup has added to the anchors.
 	versions []protocol.Reference
+	// lostObjects are those that the corruption has destroyed.
+	lostObjects map[object.Digest]bool
 }
 
 // runBackupOperator makes two snapshots in a new directory, damages it during or after the second, and restores it.
@@ -136,7 +135,13 @@ func (c *backupCase) damageBackup(ctx context.Context, createBackup func(context
 		if err := createBackup(ctx); err != nil {
 			return false, err
 		}
-		if err := c.corruptDrawnFile(c.schedule.corruptedSubdirectory, corruptions[name]); err != nil {
+		err := c.corruptDrawnFile(c.schedule.corruptedSubdirectory, func(path string, random *rand.Rand) error {
+			original, readErr := os.ReadFile(path)
+			corruptionErr := corruptions[name](path, random)
+			c.lostObjects = listLostObjects(original, path)
+			return errors.Join(readErr, corruptionErr)
+		})
+		if err != nil {
 			return false, err
 		}
 		isDamaged = true
@@ -169,34 +174,7 @@ func (c *backupCase) recordRestore(ctx context.Context, directory, intactDirecto
 			return err
 		}
 	}
-	operation.Restore.MisreportedVersions, err = findMisreportedVersions(ctx, operation.Restore.Output, backup.Directory(intactDirectory), c.corruptedPath)
+	operation.Restore.MisreportedVersions, err = findMisreportedVersions(ctx, operation.Restore.Output, backup.Directory(intactDirectory), c.lostObjects)
 	c.recorder.RecordOperation(operation)
 	return err
-}
-
-// findMisreportedVersions returns the versions that output names, although they do not reference the object at corruptedPath.
-func findMisreportedVersions(ctx context.Context, output string, intactBackup object.Source, corruptedPath string) (misreported []string, err error) {
-	for _, match := range versionReferencePattern.FindAllStringSubmatch(output, -1) {
-		version, err := object.ParseDigest(match[1])
-		if err != nil {
-			return nil, err
-		}
-		isReferenced := map[string]bool{}
-		markDigests := func(_ context.Context, digests []object.Digest) error {
-			for _, digest := range digests {
-				isReferenced[digest.Hex()] = true
-			}
-			return nil
-		}
-		walker := manifest.Walker{Source: intactBackup, VisitPages: markDigests, VisitObjects: func(ctx context.Context, objects []object.Info) error {
-			return markDigests(ctx, object.ListDigests(objects))
-		}}
-		if err := walker.Walk(ctx, version); err != nil {
-			return nil, fmt.Errorf("read version %s from the intact backup: %w", version, err)
-		}
-		if !isReferenced[filepath.Base(corruptedPath)] {
-			misreported = append(misreported, version.String())
-		}
-	}
-	return misreported, nil
 }

@@ -51,8 +51,7 @@ func (i *injection) corruptDrawnFile(subdirectory string, corrupt damage.Corrupt
 	}
 
 	kind := i.selectKind(slices.Sorted(maps.Keys(paths)))
-	i.corruptedPath = drawElement(i.random, paths[kind])
-	err = corrupt(i.corruptedPath, i.random)
+	err = corrupt(drawElement(i.random, paths[kind]), i.random)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // The running daemon has removed it.
 	}

@@ -110,7 +110,7 @@ var schedules = map[string]schedule{
 	"membership":           {mix: workload.DefaultMix, runOperator: (*run).runMembershipOperator},
 	"fleet":                {runOperator: (*run).runFleetOperator},
 	"backup-damage":        {nodeCount: 1, runOperator: (*run).runBackupOperator},
-	"backup-object-damage": {nodeCount: 1, runOperator: (*run).runBackupOperator, corruptedSubdirectory: "wisp/objects"},
+	"backup-object-damage": {nodeCount: 1, runOperator: (*run).runBackupOperator, corruptedSubdirectory: "wisp/packs"},
 	"failover": {
 		mix: workload.Mix{Pushers: 4}, registryActions: []string{"kill", "pause", "power-loss"},
 		minDuration: 6 * time.Second, stallLimit: 5 * time.Second, slotCount: allSlots,

@@ -27,6 +27,11 @@ type Damage struct {
 	Blobs []object.Digest `json:"damaged_blobs"`
 }
 
+// newDamage returns an empty Damage whose lists are not nil.
+func newDamage() Damage {
+	return Damage{Versions: []protocol.DamagedVersion{}, Blobs: []object.Digest{}}
+}
+
 // IsEmpty reports whether the snapshot is intact.
 func (d Damage) IsEmpty() bool { return len(d.Versions)+len(d.Blobs) == 0 }
 
@@ -92,7 +97,10 @@ func (d Directory) findDamage(ctx context.Context, content protocol.MetadataSnap
 	if err := s.checkOnce(ctx, content.Objects); err != nil {
 		return Damage{}, err
 	}
-	return s.describeDamage(ctx, content), nil
+	if len(s.failed) == 0 {
+		return newDamage(), nil
+	}
+	return describeDamage(ctx, content, d, s.failed, s.findFailure), nil
 }
 
 var errFailedCheck = errors.New("the object is not intact in the backup")
@@ -161,6 +169,9 @@ func (s *damageSearch) visitPages(ctx context.Context, pages []object.Digest) er
 // findFailure returns the failure of page or of one of its descendants.
 func (s *damageSearch) findFailure(page object.Digest) error {
 	node := s.pages[page]
+	if node == nil {
+		return nil
+	}
 	for _, child := range node.children {
 		node.failure = cmp.Or(node.failure, s.findFailure(child))
 	}
@@ -168,18 +179,11 @@ func (s *damageSearch) findFailure(page object.Digest) error {
 	return node.failure
 }
 
-func (s *damageSearch) describeDamage(ctx context.Context, content protocol.MetadataSnapshot) Damage {
-	damage := Damage{Versions: []protocol.DamagedVersion{}, Blobs: []object.Digest{}}
-	if len(s.failed) == 0 {
-		return damage
-	}
-
-	imageFailures := distribution.FindDamagedVersions(ctx, content.Records, s.directory, s.failed)
+// describeDamage names the versions for which findFailure fails, or whose OCI images need an object of failed.
+func describeDamage(ctx context.Context, content protocol.MetadataSnapshot, source object.Source, failed failures, findFailure func(version object.Digest) error) Damage {
+	damage, imageFailures := newDamage(), distribution.FindDamagedVersions(ctx, content.Records, source, failed)
 	for version, references := range metadata.ListVersionReferences(content.Records) {
-		failure := imageFailures[version]
-		if s.pages[version] != nil {
-			failure = cmp.Or(s.findFailure(version), failure)
-		}
+		failure := cmp.Or(findFailure(version), imageFailures[version])
 		if failure == nil {
 			continue
 		}
@@ -192,7 +196,7 @@ func (s *damageSearch) describeDamage(ctx context.Context, content protocol.Meta
 	})
 
 	for _, blob := range listDistinctDigests(content.Objects) {
-		if s.failed[blob] != nil {
+		if failed[blob] != nil {
 			damage.Blobs = append(damage.Blobs, blob)
 		}
 	}

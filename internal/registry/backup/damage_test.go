@@ -18,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
+	"github.com/wisp-registry/wisp/internal/registry/backup/backuptest"
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
@@ -33,10 +34,18 @@ type fixture struct {
 	t         *testing.T
 	directory backup.Directory
 	images    []gctest.Image
+	// hasObjectFormat selects format 1 for new snapshots.
+	hasObjectFormat bool
 }
 
-func newFixture(t *testing.T, directory string) *fixture {
-	f := &fixture{Cluster: servertest.Start(t, 1), t: t, directory: backup.Directory(directory)}
+func newFixture(t *testing.T, directory string) *fixture { return startFixture(t, directory, false) }
+
+func newObjectFixture(t *testing.T, directory string) *fixture {
+	return startFixture(t, directory, true)
+}
+
+func startFixture(t *testing.T, directory string, hasObjectFormat bool) *fixture {
+	f := &fixture{Cluster: servertest.Start(t, 1), t: t, directory: backup.Directory(directory), hasObjectFormat: hasObjectFormat}
 	for seed := range 2 {
 		f.images = append(f.images, f.pushImage(seed))
 		require.True(t, f.createSnapshot().IsEmpty())
@@ -53,7 +62,11 @@ func (f *fixture) pushImage(seed int) gctest.Image {
 }
 
 func (f *fixture) createSnapshot() backup.Result {
-	result, err := f.directory.CreateSnapshot(f.t.Context(), f.NewClient(f.AdminToken))
+	create := f.directory.CreateSnapshot
+	if f.hasObjectFormat {
+		create = f.directory.CreateObjectSnapshot
+	}
+	result, err := create(f.t.Context(), f.NewClient(f.AdminToken))
 	require.NoError(f.t, err)
 	return result
 }
@@ -132,7 +145,7 @@ func damageFile(t *testing.T, path string, damage func([]byte) []byte) (undo fun
 
 func TestDamageToAnyFileCostsOnlyItsVersions(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, t.TempDir())
+	f := newObjectFixture(t, t.TempDir())
 	require.NoError(t, filepath.WalkDir(string(f.directory), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
@@ -158,7 +171,7 @@ func TestDamageToAnyFileCostsOnlyItsVersions(t *testing.T) {
 
 func TestRestoreLeavesOutDamagedUntaggedVersion(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, t.TempDir())
+	f := newObjectFixture(t, t.TempDir())
 	damageFile(t, f.getObjectPath(f.images[0].Manifest), damageKinds["bit flip"])
 	f.replaceCluster()
 
@@ -170,7 +183,7 @@ func TestRestoreLeavesOutDamagedUntaggedVersion(t *testing.T) {
 
 func TestDamagedTaggedVersionIsNamedUntilItIsPushedAgain(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, t.TempDir())
+	f := newObjectFixture(t, t.TempDir())
 	damageFile(t, f.getObjectPath(object.ComputeDigest(generateFile(1))), damageKinds["removal"])
 	f.replaceCluster()
 
@@ -188,7 +201,7 @@ func TestDamagedTaggedVersionIsNamedUntilItIsPushedAgain(t *testing.T) {
 
 func TestIndexOfRelease1IsRebuilt(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, t.TempDir())
+	f := newObjectFixture(t, t.TempDir())
 	expected, err := f.directory.ListSnapshots(t.Context())
 	require.NoError(t, err)
 	f.convertToRelease1()
@@ -217,7 +230,7 @@ func TestIndexOfRelease1IsRebuilt(t *testing.T) {
 
 func TestBackupGivesRelease1SnapshotsASecondCopy(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, t.TempDir())
+	f := newObjectFixture(t, t.TempDir())
 	f.convertToRelease1()
 	f.createSnapshot()
 
@@ -231,7 +244,7 @@ func TestBackupGivesRelease1SnapshotsASecondCopy(t *testing.T) {
 
 func TestBackupCopiesObjectsOfCondemnedPacks(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, t.TempDir())
+	f := newObjectFixture(t, t.TempDir())
 	f.pushImage(2)
 	packs := f.Nodes[0].Packs
 	records, err := packs.ListPacks(t.Context())
@@ -244,7 +257,7 @@ func TestBackupCopiesObjectsOfCondemnedPacks(t *testing.T) {
 
 func TestBackupDoesNotReplaceIntactFiles(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, t.TempDir())
+	f := newObjectFixture(t, t.TempDir())
 	path := f.getObjectPath(f.createSnapshot().Metadata)
 	expected, err := os.Stat(path)
 	require.NoError(t, err)
@@ -264,7 +277,7 @@ func TestBackupDoesNotTrustThePageCache(t *testing.T) {
 	backupDisk, err := disk.Create(mountPoint)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, backupDisk.Close()) })
-	f := newFixture(t, mountPoint)
+	f := newObjectFixture(t, mountPoint)
 
 	path := f.getObjectPath(object.ComputeDigest(generateFile(1)))
 	cached, err := os.ReadFile(path)
@@ -282,6 +295,17 @@ func TestBackupDoesNotTrustThePageCache(t *testing.T) {
 	report, err = f.directory.Verify(t.Context(), 2)
 	require.NoError(t, err)
 	require.True(t, report.IsEmpty())
+
+	f.hasObjectFormat = false
+	expected := f.createSnapshot().CopiedBytes
+	for _, path := range backuptest.ListPacks(t, mountPoint) {
+		backuptest.ReadPack(t, path)
+		overwriteFirstBlock(t, path, mountPoint+".ext4")
+	}
+	require.Len(t, f.verifySnapshot(0).Versions, 2)
+	require.Equal(t, expected, f.createSnapshot().CopiedBytes)
+	require.NoError(t, backupDisk.DropUnsyncedWrites())
+	require.True(t, f.verifySnapshot(0).IsEmpty())
 }
 
 // overwriteFirstBlock changes the file at path in the image of its filesystem, below the page cache.

@@ -18,13 +18,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/backup/blobs"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 const (
 	objectDirectoryName    = "objects"
 	metadataDirectoryName  = "metadata"
-	temporaryDirectoryName = "temporary"
+	temporaryDirectoryName = blobs.TemporaryDirectoryName
 	// unverifiedDirectoryName replaces metadataDirectoryName if Snapshot.IsUnverified, so that a rebuild keeps that mark.
 	unverifiedDirectoryName = "unverified-metadata"
 )
@@ -38,11 +39,23 @@ type Snapshot struct {
 	Number       int       `json:"number"`
 	Time         time.Time `json:"time"`
 	VersionCount int       `json:"version_count"`
-	// Metadata is the object that holds the response of protocol.ExportMetadata.
+	// Metadata is the digest of the object or blob that holds the response of protocol.ExportMetadata.
 	Metadata object.Digest `json:"metadata"`
 	// IsUnverified reports that a rebuild of the index found Metadata only among the objects, where a file of an image
 	// can imitate it. Such a snapshot is read only if it is selected by its number.
 	IsUnverified bool `json:"is_unverified,omitempty"`
+
+	// blobName lacks the suffix of a copy. It is empty in format 1.
+	blobName string
+}
+
+func (s Snapshot) hasPacks() bool { return s.blobName != "" }
+
+// loadedSnapshot is a Snapshot with its content.
+type loadedSnapshot struct {
+	Snapshot
+	content   protocol.MetadataSnapshot
+	inventory inventory
 }
 
 // Report is a snapshot and the part of it that is damaged.
@@ -82,7 +95,7 @@ func (d Directory) initializeIfEmpty() error {
 	}) {
 		return err
 	}
-	return d.writeIndex(index{FormatVersion: formatVersion})
+	return d.writeIndex(index{FormatVersion: objectFormatVersion})
 }
 
 // acquireLock excludes other writers until the result is closed.
@@ -102,37 +115,46 @@ func (d Directory) ListSnapshots(ctx context.Context) ([]Snapshot, error) {
 }
 
 // readSnapshot returns the snapshot with the given number, or the latest one for 0.
-func (d Directory) readSnapshot(ctx context.Context, number int) (snapshot Snapshot, content protocol.MetadataSnapshot, err error) {
+func (d Directory) readSnapshot(ctx context.Context, number int) (loaded loadedSnapshot, err error) {
 	snapshots, err := d.ListSnapshots(ctx)
 	if err != nil {
-		return snapshot, content, err
+		return loaded, err
 	}
-	isDefault := number == 0
-	if number = cmp.Or(number, len(snapshots)); number < 1 || number > len(snapshots) {
-		return snapshot, content, fmt.Errorf("backup %s has no snapshot %d: it has %d complete snapshots", d, number, len(snapshots))
+	isDefault, position := number == 0, len(snapshots)-1
+	if !isDefault {
+		position = slices.IndexFunc(snapshots, func(snapshot Snapshot) bool { return snapshot.Number == number })
+	}
+	if position < 0 {
+		return loaded, fmt.Errorf("backup %s has no snapshot %d: it has %d complete snapshots", d, number, len(snapshots))
 	}
 
-	if isDefault && snapshots[number-1].IsUnverified {
-		return snapshot, content, fmt.Errorf("snapshot %d has no copy in %s/, so it may be a file of an image: select an earlier one with --snapshot, or this one if a backup finished at %s",
-			number, metadataDirectoryName, snapshots[number-1].Time.Format(time.RFC3339))
+	loaded.Snapshot = snapshots[position]
+	if isDefault && loaded.IsUnverified {
+		return loaded, fmt.Errorf("snapshot %d has no copy in %s/, so it may be a file of an image: select an earlier one with --snapshot, or this one if a backup finished at %s",
+			loaded.Number, metadataDirectoryName, loaded.Time.Format(time.RFC3339))
 	}
-	if content, err = d.readMetadata(snapshots[number-1].Metadata); err != nil {
-		return snapshot, content, fmt.Errorf("the metadata of snapshot %d is damaged; select another with --snapshot: %w", number, err)
+	if loaded.inventory, loaded.content, err = d.readContent(ctx, loaded.Snapshot); err != nil {
+		return loaded, fmt.Errorf("the metadata of snapshot %d is damaged; select another with --snapshot: %w", loaded.Number, err)
 	}
-	if err = metadata.CheckRestorable(content.Records); err == nil && isDefault {
+	if err = metadata.CheckRestorable(loaded.content.Records); err == nil && isDefault {
 		d.reportUnlistedMetadata(snapshots)
-		err = d.checkLatestSnapshot(snapshots, content)
+		err = d.checkLatestSnapshot(ctx, snapshots, loaded.content)
 	}
-	return snapshots[number-1], content, err
+	return loaded, err
 }
 
 // Verify rehashes every object of the snapshot with the given number, or of the latest one for 0, as the disk
 // returns it. Damage is part of the report.
 func (d Directory) Verify(ctx context.Context, number int) (Report, error) {
-	snapshot, content, err := d.readSnapshot(ctx, number)
+	loaded, err := d.readSnapshot(ctx, number)
 	if err != nil {
 		return Report{}, err
 	}
-	damage, err := d.findDamage(ctx, content, d.verifyObjects)
-	return Report{Snapshot: snapshot, Damage: damage}, err
+	report := Report{Snapshot: loaded.Snapshot}
+	if loaded.hasPacks() {
+		report.Damage, err = d.getPackStorage().verifyPackSnapshot(ctx, loaded.content, loaded.inventory)
+	} else {
+		report.Damage, err = d.findDamage(ctx, loaded.content, d.verifyObjects)
+	}
+	return report, err
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -10,9 +11,9 @@ import (
 
 // checkContinuation refuses content of a cluster that has started on empty disks since snapshots. As the latest
 // snapshot, it would hide the others from a restore.
-func (d Directory) checkContinuation(snapshots []Snapshot, content protocol.MetadataSnapshot) (err error) {
+func (d Directory) checkContinuation(ctx context.Context, snapshots []Snapshot, content protocol.MetadataSnapshot) (err error) {
 	summary := metadata.SummarizeSnapshot(content)
-	for _, earlier := range d.readAllMetadata(slices.Backward(snapshots)) {
+	for _, earlier := range d.readAllMetadata(ctx, slices.Backward(snapshots)) {
 		if summary.SharesHistory(metadata.SummarizeSnapshot(earlier)) {
 			return nil
 		}
@@ -22,13 +23,13 @@ func (d Directory) checkContinuation(snapshots []Snapshot, content protocol.Meta
 }
 
 // checkLatestSnapshot refuses content, that of the last of snapshots, as the default if it does not continue the first.
-func (d Directory) checkLatestSnapshot(snapshots []Snapshot, content protocol.MetadataSnapshot) (err error) {
+func (d Directory) checkLatestSnapshot(ctx context.Context, snapshots []Snapshot, content protocol.MetadataSnapshot) (err error) {
 	summary := metadata.SummarizeSnapshot(content)
-	for snapshot, earlier := range d.readAllMetadata(slices.All(snapshots)) {
+	for snapshot, earlier := range d.readAllMetadata(ctx, slices.All(snapshots)) {
 		if summary.SharesHistory(metadata.SummarizeSnapshot(earlier)) {
 			break
 		}
-		err = fmt.Errorf("the registry of snapshot %d does not continue that of snapshot %d, because one started with empty disks: select one with --snapshot", len(snapshots), snapshot.Number)
+		err = fmt.Errorf("the registry of snapshot %d does not continue that of snapshot %d, because one started with empty disks: select one with --snapshot", snapshots[len(snapshots)-1].Number, snapshot.Number)
 	}
 	return err
 }

@@ -18,14 +18,14 @@ import (
 
 func TestSnapshotOfEmptiedClusterHidesNoOther(t *testing.T) {
 	t.Parallel()
-	f, otherDirectory := newFixture(t, t.TempDir()), t.TempDir()
+	f, otherDirectory := newObjectFixture(t, t.TempDir()), t.TempDir()
 	time.Sleep(time.Second) // The first starts of the two clusters need different times.
 	f.replaceCluster()
 	_, err := f.directory.CreateSnapshot(t.Context(), f.NewClient(f.AdminToken))
 	require.ErrorContains(t, err, "started with empty disks")
 
 	// Release 2 added such a snapshot.
-	empty, err := backup.Directory(otherDirectory).CreateSnapshot(t.Context(), f.NewClient(f.AdminToken))
+	empty, err := backup.Directory(otherDirectory).CreateObjectSnapshot(t.Context(), f.NewClient(f.AdminToken))
 	require.NoError(t, err)
 	require.NoError(t, os.CopyFS(filepath.Join(string(f.directory), "metadata"), os.DirFS(filepath.Join(otherDirectory, "metadata"))))
 	indexPath, index := filepath.Join(string(f.directory), "wisp-backup.json"), map[string]any{}
@@ -46,7 +46,7 @@ func TestSnapshotOfEmptiedClusterHidesNoOther(t *testing.T) {
 func TestRebuiltIndexHasIncompleteSnapshotsInOrder(t *testing.T) {
 	t.Parallel()
 	for _, isRelease1 := range []bool{false, true} {
-		f := newFixture(t, t.TempDir())
+		f := newObjectFixture(t, t.TempDir())
 		snapshots, err := f.directory.ListSnapshots(t.Context())
 		require.NoError(t, err)
 		metadataPath := f.getObjectPath(snapshots[1].Metadata)
@@ -88,7 +88,7 @@ func TestRestoreRefusesOutdatedKeys(t *testing.T) {
 
 func TestRebuiltIndexHasSnapshotWithEitherCopyOfItsMetadata(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, t.TempDir())
+	f := newObjectFixture(t, t.TempDir())
 	expected, err := f.directory.ListSnapshots(t.Context())
 	require.NoError(t, err)
 	f.deleteIndex()
@@ -108,7 +108,7 @@ func TestRebuiltIndexHasSnapshotWithEitherCopyOfItsMetadata(t *testing.T) {
 
 func TestRebuiltIndexDoesNotTrustAnUnreferencedObject(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, t.TempDir())
+	f := newObjectFixture(t, t.TempDir())
 	f.announceKeyChange()
 	f.createSnapshot()
 	snapshots, err := f.directory.ListSnapshots(t.Context())
@@ -150,7 +150,7 @@ func (f *fixture) announceKeyChange() {
 
 func TestRebuiltIndexTrustsNoObjectWithoutAnyMetadataCopy(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, t.TempDir())
+	f := newObjectFixture(t, t.TempDir())
 	token := f.CreateToken(protocol.ScopePush, "")
 	older := f.createSnapshot()
 	f.revokeToken(token)
@@ -168,7 +168,7 @@ func TestRebuiltIndexTrustsNoObjectWithoutAnyMetadataCopy(t *testing.T) {
 
 func TestUnverifiedSnapshotGainsASecondCopyAndStaysUnverified(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, t.TempDir())
+	f := newObjectFixture(t, t.TempDir())
 	f.convertToRelease1()
 	f.deleteIndex()
 	f.createSnapshot()
@@ -184,4 +184,13 @@ func TestUnverifiedSnapshotGainsASecondCopyAndStaysUnverified(t *testing.T) {
 		require.True(t, report.IsUnverified)
 		f.deleteIndex()
 	}
+}
+
+func TestPackBackupRefusesAnEmptiedCluster(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	time.Sleep(time.Second) // The first starts of the two clusters need different times.
+	f.replaceCluster()
+	_, err := f.directory.CreateSnapshot(t.Context(), f.NewClient(f.AdminToken))
+	require.ErrorContains(t, err, "started with empty disks")
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,9 @@ import (
 )
 
 const (
-	formatVersion     = 1
+	objectFormatVersion = 1
+	// packFormatVersion is that of a directory with blobs. Its index file is needed only for its snapshots of format 1.
+	packFormatVersion = 2
 	indexFileName     = "wisp-backup.json"
 	indexCopyFileName = "wisp-backup.copy.json"
 )
@@ -31,8 +34,46 @@ type index struct {
 	Snapshots    []Snapshot `json:"snapshots"`
 }
 
-// readIndex returns the first intact copy of the index, or rebuilds it from the objects.
+func (x index) getNextNumber() int {
+	if len(x.Snapshots) == 0 {
+		return 1
+	}
+	return x.Snapshots[len(x.Snapshots)-1].Number + 1
+}
+
+// readIndex adds the snapshots and the counter floor of the blobs to the index file.
 func (d Directory) readIndex(ctx context.Context) (index, error) {
+	result, fileErr := d.readStoredIndex(ctx)
+	if errors.Is(fileErr, wire.ErrUnsupportedVersion) {
+		return result, fileErr
+	}
+	snapshots, listErr := d.getPackStorage().listSnapshots(ctx)
+	floor, floorErr := d.getPackStorage().readCounterFloor(ctx)
+	if err := errors.Join(listErr, floorErr); err != nil || len(snapshots) == 0 {
+		result.CounterFloor = max(result.CounterFloor, floor)
+		return result, cmp.Or(fileErr, err)
+	}
+	if fileErr != nil {
+		if !errors.Is(fileErr, errNoObjectSnapshot) {
+			return result, fileErr
+		}
+		result = index{}
+	}
+
+	result.FormatVersion, result.CounterFloor = packFormatVersion, max(result.CounterFloor, floor)
+	result.Snapshots = append(result.Snapshots, snapshots...)
+	slices.SortStableFunc(result.Snapshots, func(left, right Snapshot) int { return cmp.Compare(left.Number, right.Number) })
+	// A rebuilt index may have more snapshots than the lost one.
+	for position := 1; position < len(result.Snapshots); position++ {
+		result.Snapshots[position].Number = max(result.Snapshots[position].Number, result.Snapshots[position-1].Number+1)
+	}
+	return result, nil
+}
+
+var errNoObjectSnapshot = errors.New("no snapshot was found")
+
+// readStoredIndex returns the first intact copy of the index file, or rebuilds it from the objects.
+func (d Directory) readStoredIndex(ctx context.Context) (index, error) {
 	result, firstErr := readIndexFile(d.getPath(indexFileName))
 	if firstErr == nil && result.Checksum == "" && !d.isConsistent(result) {
 		return d.selectLongerIndex(ctx, result)
@@ -57,9 +98,9 @@ func (d Directory) readIndex(ctx context.Context) (index, error) {
 		slog.Warn("the backup's index is unreadable; rebuilt it from the objects, so check the snapshots' numbers", "error", firstErr)
 		return result, nil
 	case errors.Is(firstErr, fs.ErrNotExist):
-		return result, fmt.Errorf("directory %s is neither empty nor a backup: %w", d, firstErr)
+		return result, fmt.Errorf("directory %s is neither empty nor a backup: %w, and %w", d, firstErr, errNoObjectSnapshot)
 	}
-	return result, firstErr
+	return result, fmt.Errorf("%w, and %w", firstErr, errNoObjectSnapshot)
 }
 
 // isConsistent detects damage to an index without a checksum.
@@ -96,7 +137,11 @@ func readIndexFile(path string) (result index, err error) {
 
 	// The version stays 0 if the checksum is wrong, so damage does not pass for another version.
 	err = durable.DecodeJSON(content, &result)
-	if err := wire.CheckFormatVersion(formatVersion, result.FormatVersion, err); err != nil {
+	expectedVersion := packFormatVersion
+	if result.FormatVersion == objectFormatVersion {
+		expectedVersion = objectFormatVersion
+	}
+	if err := wire.CheckFormatVersion(expectedVersion, result.FormatVersion, err); err != nil {
 		return result, fmt.Errorf("read %s: %w", path, err)
 	}
 	return result, nil
@@ -104,7 +149,7 @@ func readIndexFile(path string) (result index, err error) {
 
 // writeIndex writes the copy last, so that the first file is never the older one.
 func (d Directory) writeIndex(content index) error {
-	content.Checksum = ""
+	content.Checksum, content.Snapshots = "", slices.DeleteFunc(slices.Clone(content.Snapshots), Snapshot.hasPacks)
 	if err := durable.WriteJSON(d.getPath(indexFileName), content, 0o600); err != nil {
 		return err
 	}

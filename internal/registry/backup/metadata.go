@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -35,6 +36,15 @@ func (d Directory) readEncodedMetadata(digest object.Digest) (encoded []byte, er
 	return nil, failure
 }
 
+// readContent reads a snapshot of either format. One of format 1 has no inventory.
+func (d Directory) readContent(ctx context.Context, snapshot Snapshot) (inventory, protocol.MetadataSnapshot, error) {
+	if snapshot.hasPacks() {
+		return d.getPackStorage().readSnapshot(ctx, snapshot)
+	}
+	content, err := d.readMetadata(snapshot.Metadata)
+	return inventory{}, content, err
+}
+
 func (d Directory) readMetadata(digest object.Digest) (protocol.MetadataSnapshot, error) {
 	encoded, err := d.readEncodedMetadata(digest)
 	if err != nil {
@@ -45,7 +55,7 @@ func (d Directory) readMetadata(digest object.Digest) (protocol.MetadataSnapshot
 
 // readAllMetadata yields each verified one of snapshots whose metadata is readable, with that metadata. If none is verified,
 // as in a rebuilt index of release 1, it yields the others, so callers may use the metadata only to refuse and to revoke.
-func (d Directory) readAllMetadata(snapshots iter.Seq2[int, Snapshot]) iter.Seq2[Snapshot, protocol.MetadataSnapshot] {
+func (d Directory) readAllMetadata(ctx context.Context, snapshots iter.Seq2[int, Snapshot]) iter.Seq2[Snapshot, protocol.MetadataSnapshot] {
 	hasVerifiedSnapshot := false
 	for _, snapshot := range snapshots {
 		hasVerifiedSnapshot = hasVerifiedSnapshot || !snapshot.IsUnverified
@@ -54,7 +64,7 @@ func (d Directory) readAllMetadata(snapshots iter.Seq2[int, Snapshot]) iter.Seq2
 		for _, snapshot := range snapshots {
 			if snapshot.IsUnverified && hasVerifiedSnapshot {
 				slog.Warn("ignored an unverified snapshot, with its revocations", "snapshot", snapshot.Number)
-			} else if content, err := d.readMetadata(snapshot.Metadata); err != nil {
+			} else if _, content, err := d.readContent(ctx, snapshot); err != nil {
 				slog.Warn("the metadata of a snapshot, with its revocations, is unreadable", "snapshot", snapshot.Number, "error", err)
 			} else if !yield(snapshot, content) {
 				return
@@ -70,6 +80,7 @@ func decodeMetadata(encoded []byte) (all protocol.MetadataSnapshot, err error) {
 		err = protocol.ReadFrame(input, &frame)
 		all.Records, all.Versions, all.Objects = append(all.Records, frame.Records...), append(all.Versions, frame.Versions...), append(all.Objects, frame.Objects...)
 		all.UnreadableRecipes = append(all.UnreadableRecipes, frame.UnreadableRecipes...)
+		all.Packs, all.Recipes = append(all.Packs, frame.Packs...), append(all.Recipes, frame.Recipes...)
 	}
 	if errors.Is(err, io.EOF) {
 		return all, nil
@@ -94,6 +105,9 @@ func (w *objectWriter) writeMetadata(encoded []byte, copyDirectoryName string) e
 // repairMetadata gives each snapshot that has one intact copy of its metadata a second.
 func (w *objectWriter) repairMetadata(snapshots []Snapshot) error {
 	for _, snapshot := range snapshots {
+		if snapshot.hasPacks() {
+			continue
+		}
 		copyDirectoryName := metadataDirectoryName
 		if snapshot.IsUnverified {
 			copyDirectoryName = unverifiedDirectoryName

@@ -38,7 +38,7 @@ func (s Service) getPinTable() *kv.Table[pin] {
 // readPinnedSnapshot repeats readSnapshot while one of its versions is deleted before the pin is committed.
 func (s Service) readPinnedSnapshot(ctx context.Context, pinID object.Digest) (content protocol.MetadataSnapshot, err error) {
 	for range maxAttemptCount {
-		if content, err = s.readSnapshot(ctx); err != nil || pinID.IsZero() {
+		if content, err = s.readSnapshot(ctx, false); err != nil || pinID.IsZero() {
 			break
 		}
 		if err := s.createPin(ctx, pinID, content); err != nil {

@@ -45,7 +45,7 @@ func (d Directory) rebuildIndex(ctx context.Context) (rebuilt index, err error) 
 		rebuilt.ClusterID = selectClusterID(candidates)
 	}
 
-	rebuilt.FormatVersion = formatVersion
+	rebuilt.FormatVersion = objectFormatVersion
 	for _, found := range candidates {
 		// With release 1, a run against the wrong cluster left that cluster's metadata.
 		if found.clusterID == rebuilt.ClusterID {

@@ -3,19 +3,13 @@ package backup
 import (
 	"context"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/client"
-	"github.com/wisp-registry/wisp/internal/durable"
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
-
-const maxUploadBytes = 16 << 20
 
 type restorer struct {
 	directory   Directory
@@ -42,13 +36,14 @@ type RestoreOptions struct {
 //
 // Damage is part of the report. A damaged version is left out unless it is in use, as by a tag.
 func (d Directory) Restore(ctx context.Context, config client.Config, options RestoreOptions) (Report, error) {
-	snapshot, content, err := d.readSnapshot(ctx, options.Number)
+	loaded, err := d.readSnapshot(ctx, options.Number)
 	if err != nil {
 		return Report{}, err
 	}
-	if err := d.mergeOtherSnapshots(ctx, &content); err != nil {
+	if err := d.mergeOtherSnapshots(ctx, &loaded.content); err != nil {
 		return Report{}, err
 	}
+	content := loaded.content
 	if err := metadata.CheckRestoringToken(content.Records, protocol.ComputeTokenID(protocol.HashToken(config.Token))); err != nil {
 		return Report{}, err
 	}
@@ -66,8 +61,8 @@ func (d Directory) Restore(ctx context.Context, config client.Config, options Re
 	}
 
 	r := &restorer{directory: d, registry: registry, callerToken: config.Token, restoreID: protocol.GenerateRequestID()}
-	damage, err := r.restoreContent(ctx, content)
-	return Report{Snapshot: snapshot, Damage: damage}, err
+	damage, err := r.restoreContent(ctx, loaded)
+	return Report{Snapshot: loaded.Snapshot, Damage: damage}, err
 }
 
 // requireSupportedNodes refuses nodes that would release the snapshot before its confirmation.
@@ -114,7 +109,7 @@ func checkKeys(ctx context.Context, registry *client.Client, content protocol.Me
 // emptied cluster may lack those of earlier ones.
 func (d Directory) mergeOtherSnapshots(ctx context.Context, restored *protocol.MetadataSnapshot) error {
 	snapshots, err := d.ListSnapshots(ctx)
-	for _, content := range d.readAllMetadata(slices.All(snapshots)) {
+	for _, content := range d.readAllMetadata(ctx, slices.All(snapshots)) {
 		restored.Records = metadata.MergeRevocations(restored.Records, content.Records)
 		if content.TrustNumber >= restored.TrustNumber {
 			restored.TrustNumber, restored.TrustSignature = content.TrustNumber, content.TrustSignature
@@ -136,7 +131,12 @@ func (d Directory) updateCounterFloor(ctx context.Context, update func(previous 
 		return 0, err
 	}
 	current.CounterFloor = update(current.CounterFloor)
-	if err := d.rewriteIndex(current); err != nil {
+	if current.FormatVersion == packFormatVersion {
+		err = d.getPackStorage().writeCounterFloor(ctx, current.CounterFloor)
+	} else {
+		err = d.rewriteIndex(current)
+	}
+	if err != nil {
 		return 0, fmt.Errorf("record the restore in the backup, which must be writable: %w", err)
 	}
 	return current.CounterFloor, nil
@@ -158,12 +158,18 @@ func (r *restorer) beginRestore(ctx context.Context, snapshotFloor uint64) (uint
 	})
 }
 
-func (r *restorer) restoreContent(ctx context.Context, content protocol.MetadataSnapshot) (damage Damage, err error) {
+func (r *restorer) restoreContent(ctx context.Context, loaded loadedSnapshot) (damage Damage, err error) {
+	content := loaded.content
 	floor, err := r.beginRestore(ctx, content.CounterFloor)
 	if err != nil {
 		return damage, err
 	}
-	if damage, err = r.restoreObjects(ctx, content); err != nil {
+	if loaded.hasPacks() {
+		damage, err = r.restorePacks(ctx, content, loaded.inventory)
+	} else {
+		damage, err = r.restoreObjects(ctx, content)
+	}
+	if err != nil {
 		return damage, err
 	}
 
@@ -181,28 +187,6 @@ func (r *restorer) restoreContent(ctx context.Context, content protocol.Metadata
 		}
 	}
 	return damage, nil
-}
-
-// restoreObjects uploads every intact object of content. A read error may be temporary, so a file counts as damaged
-// only if it fails twice, and the disk answers afterwards.
-func (r *restorer) restoreObjects(ctx context.Context, content protocol.MetadataSnapshot) (Damage, error) {
-	isUploaded := map[object.Digest]bool{}
-	uploadIntactObjects := skipIntactObjects(isUploaded, func(ctx context.Context, digests []object.Digest) (failures, error) {
-		failed, err := r.directory.verifyObjects(ctx, digests)
-		if err != nil {
-			return nil, err
-		}
-		return failed, r.uploadUntilConfirmed(ctx, failed.removeFailed(digests))
-	})
-
-	damage, err := r.directory.findDamage(ctx, content, uploadIntactObjects)
-	if err == nil && !damage.IsEmpty() {
-		damage, err = r.directory.findDamage(ctx, content, uploadIntactObjects)
-	}
-	if err == nil {
-		_, err = durable.ReadUncached(r.directory.getPath(indexFileName))
-	}
-	return damage, err
 }
 
 func (r *restorer) deleteVersions(ctx context.Context, versions []protocol.DamagedVersion) error {
@@ -229,59 +213,6 @@ func (r *restorer) applyStep(ctx context.Context, step protocol.RestoreStep) err
 func (r *restorer) writeRecords(ctx context.Context, records []protocol.MetadataRecord) error {
 	for _, batch := range splitRecords(records) {
 		if err := r.applyStep(ctx, protocol.RestoreStep{Records: batch}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *restorer) uploadUntilConfirmed(ctx context.Context, digests []object.Digest) error {
-	for chunk := range slices.Chunk(digests, protocol.MaxDigestCount) {
-		for attemptCount := 0; len(chunk) > 0; attemptCount++ {
-			if attemptCount == maxAttemptCount {
-				return fmt.Errorf("the registry lacks object %s after %d uploads", chunk[0], attemptCount)
-			}
-			missing, err := client.Call(ctx, r.registry, protocol.ConfirmObjects, protocol.DigestList{Digests: chunk})
-			if err != nil {
-				return err
-			}
-			chunk = missing.Digests
-			if err := runBatches(ctx, splitBySize(chunk, len(chunk), maxUploadBytes, r.getFileSize), r.uploadBatch); err != nil {
-				return fmt.Errorf("upload objects: %w", err)
-			}
-		}
-	}
-	return nil
-}
-
-// getFileSize leaves it to the upload to report an error.
-func (r *restorer) getFileSize(digest object.Digest) int64 {
-	if info, err := os.Stat(r.directory.getObjectPath(digest)); err == nil {
-		return info.Size()
-	}
-	return 0
-}
-
-func (r *restorer) uploadBatch(ctx context.Context, digests []object.Digest) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	openBody := func() io.Reader {
-		reader, writer := io.Pipe()
-		context.AfterFunc(ctx, func() { reader.CloseWithError(ctx.Err()) })
-		go func() { writer.CloseWithError(r.concatenateFiles(writer, digests)) }()
-		return reader
-	}
-	return r.registry.Do(ctx, protocol.UploadObjects.Path, openBody, func(response io.Reader) error { return protocol.ReadMessage(response, &protocol.Empty{}) })
-}
-
-func (r *restorer) concatenateFiles(output io.Writer, digests []object.Digest) error {
-	for _, digest := range digests {
-		file, err := durable.OpenUncached(r.directory.getObjectPath(digest))
-		if err != nil {
-			return err
-		}
-		_, err = io.Copy(output, file)
-		if file.Close(); err != nil {
 			return err
 		}
 	}

@@ -1,7 +1,7 @@
 // Package backup copies a running registry into a directory, and restores such a copy into an empty cluster.
 //
-// A snapshot is the metadata at one revision and every object that it references. Objects are stored by digest,
-// so snapshots share them, and a backup does not depend on the packs or nodes of its cluster.
+// A snapshot is the metadata at one revision and every object that it references. Format 2 stores the registry's packs
+// in a blobs.Storage (pack_*.go). Format 1 stores one file for each object. It is written only while a node may run release 3.
 package backup
 
 import (
@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/layerrecipe"
@@ -35,6 +36,7 @@ func (s Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.ConfirmRestore, s.Metadata.Backups.ConfirmRestore)
 	router.Handle(protocol.ExportMetadata.Pattern(), protocol.ExportMetadata.Scope, protocol.ExportMetadata.NewStreamHandler(s.exportMetadata))
 	router.Handle(protocol.ExportObjects.Pattern(), protocol.ExportObjects.Scope, protocol.ExportObjects.NewStreamHandler(s.exportObjects))
+	s.registerPackRoutes(router)
 	access.Register(router, protocol.UpdateBackupPin, s.updatePin)
 	access.Register(router, protocol.ConfirmObjects, func(ctx context.Context, request protocol.DigestList) (protocol.DigestList, error) {
 		confirmation, err := s.Packs.Confirm(ctx, request.Digests)
@@ -43,7 +45,7 @@ func (s Service) RegisterRoutes(router *access.Router) {
 }
 
 // readSnapshot returns the metadata at the current revision.
-func (s Service) readSnapshot(ctx context.Context) (content protocol.MetadataSnapshot, err error) {
+func (s Service) readSnapshot(ctx context.Context, hasPacks bool) (content protocol.MetadataSnapshot, err error) {
 	revision, err := s.Metadata.KV.ReadRevision(ctx)
 	if err != nil {
 		return content, err
@@ -57,7 +59,12 @@ func (s Service) readSnapshot(ctx context.Context) (content protocol.MetadataSna
 	roots, rootsErr := s.Collector.ListProviderRoots(ctx)
 	floor, floorErr := s.Metadata.Counters.GetCounterFloor(ctx)
 	content = protocol.MetadataSnapshot{ClusterID: s.ClusterID, CounterFloor: floor, Records: records}
-	content.Objects, content.UnreadableRecipes, err = s.expandRecipes(ctx, roots)
+	if content.HasPacks = hasPacks; hasPacks {
+		content.Objects, content.Recipes = roots.Objects, roots.Recipes
+		content.Packs, err = s.listPacks(ctx)
+	} else {
+		content.Objects, content.UnreadableRecipes, err = s.expandRecipes(ctx, roots)
+	}
 	if chain := s.Metadata.Trust.GetTrustUpdate("").Chain; len(chain) > 0 {
 		content.TrustNumber, content.TrustSignature = len(chain), chain[len(chain)-1].Signature
 	}
@@ -80,14 +87,30 @@ func (s Service) expandRecipes(ctx context.Context, roots gc.Roots) (objects, un
 	return lister.Objects, unreadableRecipes, nil
 }
 
+func (s Service) readRequestedSnapshot(ctx context.Context, request protocol.ExportRequest) (protocol.MetadataSnapshot, error) {
+	version, err := s.Metadata.Format.GetMinFormatVersion(ctx)
+	switch {
+	case err != nil:
+		return protocol.MetadataSnapshot{}, err
+	case request.AcceptsPacks && version >= metadata.Release4FormatVersion:
+		return s.readSnapshot(ctx, true)
+	default:
+		return s.readPinnedSnapshot(ctx, request.PinID)
+	}
+}
+
 func (s Service) exportMetadata(ctx context.Context, request protocol.ExportRequest, output *protocol.ResponseStream) error {
-	content, err := s.readPinnedSnapshot(ctx, request.PinID)
+	content, err := s.readRequestedSnapshot(ctx, request)
 	if err != nil {
 		return err
 	}
 
 	header := protocol.MetadataSnapshot{ClusterID: content.ClusterID, CounterFloor: content.CounterFloor, TrustNumber: content.TrustNumber, TrustSignature: content.TrustSignature}
-	frames := []protocol.MetadataSnapshot{header, {UnreadableRecipes: content.UnreadableRecipes}}
+	header.HasPacks = content.HasPacks
+	frames := []protocol.MetadataSnapshot{header, {UnreadableRecipes: content.UnreadableRecipes, Recipes: content.Recipes}}
+	for packs := range slices.Chunk(content.Packs, inventoryFrameLength) {
+		frames = append(frames, protocol.MetadataSnapshot{Packs: packs})
+	}
 	for _, digest := range content.Versions {
 		frames = append(frames, protocol.MetadataSnapshot{Versions: []object.Digest{digest}})
 	}

@@ -3,8 +3,6 @@ package distribution_test
 import (
 	"cmp"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -14,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
+	"github.com/wisp-registry/wisp/internal/registry/backup/backuptest"
 	"github.com/wisp-registry/wisp/internal/registry/distribution"
 )
 
@@ -47,7 +46,7 @@ func (f fixture) restoreWithoutBlob(blob content) backup.Report {
 		require.NoError(f.t, protocol.Unmarshal(recipe, &lost))
 	}
 	f.createSnapshot(backup.Directory(directory))
-	require.NoError(f.t, os.Remove(filepath.Join(directory, "objects", lost.Hex()[:2], lost.Hex())))
+	backuptest.CorruptObject(f.t, directory, lost)
 	return f.restoreBackup(backup.Directory(directory))
 }
 

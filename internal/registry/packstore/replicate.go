@@ -198,14 +198,9 @@ func (s *Store) readPack(ctx context.Context, record catalog.Record) ([]byte, er
 	}
 	var builder pack.Builder
 	for _, entry := range entries {
-		loaded := loadedObject{Entry: entry}
-		if entry.Chunks == nil {
-			if loaded, err = s.readChunk(ctx, record, entry); IsDataLoss(err) {
-				loaded, err = s.loadObject(ctx, entry.Digest)
-			}
-			if err != nil {
-				return nil, err
-			}
+		loaded, err := s.loadEntry(ctx, record, entry)
+		if err != nil {
+			return nil, err
 		}
 		loaded.addToPack(&builder)
 	}

@@ -28,9 +28,9 @@ var routesWithoutRequestID = []string{
 	"cluster/status", "cluster/check-metadata", "fsck", "retention/list", "fleet/status", "rollout/status", "backup/metadata", "backup/objects",
 	"backup/confirm", "backup/pin", "plan", "plan/compare", "plan/get", "descriptor", "page", "manifest-diff", "segments", "lease/check", "standby", "push/missing",
 	"robots/related",
-	"jobs/poll", "diff/start", "fsck/start",
+	"jobs/poll", "backup/pack", "diff/start", "fsck/start",
 	// They store content that nothing references.
-	"push/upload", "push/join", "push/prepare", "push/release",
+	"push/upload", "push/join", "push/prepare", "push/release", "backup/import-pack",
 	// Epochs and step numbers order their writes, and a collection may run at any time.
 	"session", "backup/restore", "gc/run", "gc/run/start",
 	// Nothing undoes their writes.

@@ -85,7 +85,7 @@ var mutations = []Mutation{
 	{
 		// Damage to any object counts against every version.
 		Guard: "damage-attribution", Schedule: "backup-object-damage", Checker: history.RestorableBackup,
-		directory: "internal/registry/backup", pattern: `failure := imageFailures\[version\]`, replacement: "$0\n\tfor _, failure = range s.failed {}",
+		directory: "internal/registry/backup", pattern: `return versionFailures\[version\]`, replacement: "for version = range versionFailures {}\n$0",
 	},
 	{
 		Guard: "connection-watchdog", Schedule: "failover", Checker: history.BoundedStall,

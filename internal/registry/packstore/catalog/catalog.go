@@ -88,6 +88,12 @@ func Open(ctx context.Context, store *metadata.Store) (*Catalog, error) {
 // GetPack returns the mirrored record of a pack. Its state is zero if the pack is absent.
 func (c *Catalog) GetPack(packID uuid.UUID) Record { return c.Get(packID.String()) }
 
+// ReadRecords lists the records in etcd, unlike List. It respects kv.AtRevision.
+func (c *Catalog) ReadRecords(ctx context.Context) ([]Record, error) {
+	records, _, err := c.table.List(ctx, "")
+	return records, err
+}
+
 // Create lists created, whose ID must be new, as an uploading pack with a replica on each of nodes.
 func (c *Catalog) Create(ctx context.Context, created Pack, nodes []string) (Record, error) {
 	created.State = Uploading
