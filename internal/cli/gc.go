@@ -46,6 +46,9 @@ func formatCollectionReport(report protocol.CollectionReport) (rows [][]any) {
 		[]any{"Repacked:", humanize.Bytes(uint64(report.CopiedBytes))},
 		[]any{"Freed:", humanize.Bytes(uint64(max(report.FreedBytes, 0))) + " before replication"},
 		[]any{"Remaining garbage:", humanize.Bytes(uint64(report.RemainingGarbageBytes))})
+	if report.MergedPackCount > 0 {
+		rows = append(rows, []any{"Small packs merged:", report.MergedPackCount})
+	}
 	if report.DamagedPackCount > 0 {
 		rows = append(rows, []any{"Damaged packs kept:", fmt.Sprintf("%d; run wisp fsck", report.DamagedPackCount)})
 	}

@@ -49,6 +49,9 @@ type CollectionReport struct {
 	RemainingGarbageBytes int64 `cbor:"8,keyasint" json:"remaining_garbage_bytes"`
 	// DamagedPackCount counts the packs that were kept because a referenced object in them is unreadable.
 	DamagedPackCount int `cbor:"9,keyasint" json:"damaged_pack_count"`
+	// MergedPackCount counts the small packs that were copied into large ones. RemovedPackCount and CopiedBytes include
+	// them. A dry run omits merges.
+	MergedPackCount int `cbor:"70,keyasint,omitempty" json:"merged_pack_count"`
 }
 
 // CollectionSchedule describes the collections that the registry starts by itself.

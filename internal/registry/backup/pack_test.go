@@ -3,6 +3,7 @@ package backup_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -214,4 +215,20 @@ func TestPacksAreImportedOnlyDuringARestore(t *testing.T) {
 	f.interruptRestore()
 	require.ErrorContains(t, importPack(t.Context(), protocol.PackInfo{Size: 1 << 40}, nil), "invalid pack size")
 	require.ErrorContains(t, importPack(t.Context(), protocol.PackInfo{}, nil), "invalid pack")
+}
+
+func TestCachedPackIsCopiedOnlyOnceAVersionNeedsIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	writer := f.Nodes[0].Packs.NewWriter()
+	defer writer.Close()
+	writer.IsUpdate = true
+	_, err := writer.PutObject(t.Context(), bytes.NewReader(generateFile(2)))
+	require.NoError(t, errors.Join(err, writer.Commit(t.Context())))
+	require.Zero(t, f.createSnapshot().CopiedBytes)
+
+	f.pushImage(2)
+	result := f.createSnapshot()
+	require.True(t, result.IsEmpty())
+	require.InEpsilon(t, len(generateFile(2)), result.CopiedBytes, 0.1)
 }

@@ -53,12 +53,12 @@ func (s Service) registerPackRoutes(router *access.Router) {
 	}))
 }
 
-// listPacks returns the readable packs. By the invariant of garbage collection, those at one revision contain every object
+// listPacks returns the readable packs, except cached ones. By the invariant of garbage collection, those at one revision contain every object
 // that the metadata references at that revision.
 func (s Service) listPacks(ctx context.Context) (packs []protocol.PackInfo, err error) {
 	records, err := s.Packs.Catalog().ReadRecords(ctx)
 	for _, record := range records {
-		if record.Value.State.IsReadable() {
+		if record.Value.State.IsReadable() && !record.Value.IsCached {
 			packs = append(packs, newPackInfo(record.Value.ID, record.Value.Summary))
 		}
 	}

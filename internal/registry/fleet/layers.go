@@ -16,7 +16,7 @@ func (s *Service) newLayerLookup(ctx context.Context) layerLookup {
 	return func(version protocol.Reference) []object.Info {
 		if _, found := known[version]; !found {
 			record, _ := s.store.Versions.Table().Get(ctx, version.String()) // A failure only lowers an estimate.
-			known[version] = record.Value.Layers
+			known[version] = record.Value.ListLayers()
 		}
 		return known[version]
 	}

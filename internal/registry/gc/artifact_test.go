@@ -1,6 +1,7 @@
 package gc_test
 
 import (
+	"context"
 	"os"
 	"slices"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
+	"github.com/wisp-registry/wisp/internal/registry/planner"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -110,4 +112,21 @@ func TestLostArtifactsAreComputedAgain(t *testing.T) {
 	f.collectGarbage()
 	require.Empty(t, f.findMissingAfterCollection(f.createPlan(image)))
 	f.waitForReplication()
+}
+
+func TestUnpinnedPlansExpireBeyondTheRecordLimit(t *testing.T) {
+	f := newFixture(t, 1)
+	var plans [][]object.Digest
+	for seed := range 3 {
+		plans = append(plans, f.createPlan(f.pushImage(f.newImage(seed))))
+	}
+	node := f.Nodes[0]
+	service, err := planner.NewService(t.Context(), planner.Config{Metadata: node.Metadata, Packs: node.Packs})
+	require.NoError(t, err)
+	defer service.Close()
+	listPinnedPlans := func(context.Context) ([]object.Digest, error) { return plans[0][:1], nil }
+	require.NoError(t, planner.ArtifactRoots{Planner: service, ListPinnedPlans: listPinnedPlans, MaxArtifactCount: 1}.ExpireRoots(t.Context()))
+
+	require.Empty(t, f.findMissingAfterCollection(plans[0]))
+	require.Len(t, f.findMissingAfterCollection([]object.Digest{plans[1][0], plans[2][0]}), 1)
 }

@@ -119,7 +119,7 @@ func (c *collection) collectPacks(ctx context.Context) error {
 		return err
 	}
 	c.report.KeptVersionCount = c.marker.keptVersionCount
-	candidates, err := c.selectCandidates(ctx, readable)
+	candidates, small, err := c.selectCandidates(ctx, readable)
 	if err != nil {
 		return err
 	}
@@ -134,7 +134,10 @@ func (c *collection) collectPacks(ctx context.Context) error {
 		return err
 	}
 	c.packs.DeleteOrphans(ctx)
-	return c.removeCandidates(ctx, candidates)
+	if err := c.removeCandidates(ctx, candidates); err != nil {
+		return err
+	}
+	return c.mergePacks(ctx, small)
 }
 
 func (c *collection) listUnheldPacks(ctx context.Context) (uploading, readable []catalog.Record, err error) {

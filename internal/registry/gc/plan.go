@@ -31,17 +31,20 @@ func (c candidate) getLiveFraction() float64 {
 	return float64(c.liveBytes) / float64(c.record.Value.Summary.Size)
 }
 
-// selectCandidates chooses among readable packs by the first mark. Safety does not depend on the choice.
-func (c *collection) selectCandidates(ctx context.Context, records []catalog.Record) (candidates []candidate, err error) {
+// selectCandidates chooses among readable packs by the first mark, and lists the small ones among the others. Safety does not depend on the choice.
+func (c *collection) selectCandidates(ctx context.Context, records []catalog.Record) (candidates, small []candidate, err error) {
 	isDamaged, err := c.packs.FindUnconfirmedPacks(ctx, records)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	mustRemove := func(value catalog.Pack) bool { return value.State == catalog.Condemned || isDamaged[value.ID] }
 	// Of several copies of an object, the one in the largest pack that may stay counts.
 	getPriority := func(record catalog.Record) int64 {
 		if mustRemove(record.Value) {
 			return 0
+		}
+		if record.Value.IsCached {
+			return 1
 		}
 		return record.Value.Summary.Size
 	}
@@ -51,11 +54,14 @@ func (c *collection) selectCandidates(ctx context.Context, records []catalog.Rec
 		meetsGarbageThreshold := usage.garbageBytes > 0 && usage.garbageBytes*100 >= totalBytes*int64(c.request.MinGarbagePercent)
 		if meetsGarbageThreshold || usage.liveBytes == 0 || mustRemove(usage.record.Value) {
 			candidates = append(candidates, usage.candidate)
-		} else {
-			c.report.RemainingGarbageBytes += usage.garbageBytes
+			return
+		}
+		c.report.RemainingGarbageBytes += usage.garbageBytes
+		if usage.isSmall() && !usage.record.Value.IsCached {
+			small = append(small, usage.candidate)
 		}
 	})
-	return candidates, err
+	return candidates, small, err
 }
 
 // packUsage divides the entries of a pack by the first mark.

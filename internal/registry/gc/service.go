@@ -19,7 +19,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
-// Limits bound the memory of collections and checks. Their results are correct with any positive values.
+// Limits bound the memory of collections and checks, and the number of packs. Their results are correct with any positive values.
 type Limits struct {
 	// CachedObjectCount and CachedPageCount are the numbers of recent digests that a walk skips. With fewer than one
 	// image has, a walk repeats work for each version.
@@ -30,10 +30,15 @@ type Limits struct {
 	LookupLength int
 	// RepackLength is the number of objects from which they are repacked.
 	RepackLength int
+	// UnmergedPackCount is the number of newest small packs that are not merged.
+	UnmergedPackCount int
 }
 
 // DefaultLimits need about 300 MB.
-var DefaultLimits = Limits{CachedObjectCount: 450_000, CachedPageCount: 200_000, BufferedMarkCount: 4 << 20, LookupLength: 2 << 20, RepackLength: 64 << 10}
+var DefaultLimits = Limits{
+	CachedObjectCount: 450_000, CachedPageCount: 200_000, BufferedMarkCount: 4 << 20, LookupLength: 2 << 20, RepackLength: 64 << 10,
+	UnmergedPackCount: 4096,
+}
 
 // Service is one node's garbage collector. It is safe for concurrent use.
 type Service struct {

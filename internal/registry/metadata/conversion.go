@@ -31,6 +31,7 @@ func listConversions(s *Store) []conversion {
 		{name: "site-access", convert: s.Sites.convertAccess},
 		{name: "robots", convert: s.Robots.convertRobots},
 		{name: "tags", convert: s.Tags.convertTags},
+		{name: "version-layers", convert: s.Versions.convertLayers},
 	}
 }
 

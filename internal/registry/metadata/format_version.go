@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
@@ -29,6 +30,8 @@ type FormatStore struct {
 	conversions []conversion
 	// finishedConversions is keyed by the names of conversions.
 	finishedConversions *kv.Table[bool]
+	// hasRelease4Format caches a true result of HasRelease4Format.
+	hasRelease4Format atomic.Bool
 }
 
 // getFormatTable holds the version that every node has reached. Release 1 wrote none.
@@ -38,6 +41,19 @@ func (s *FormatStore) getFormatTable() *kv.Table[int] { return kv.NewTable[int](
 func (s *FormatStore) GetMinFormatVersion(ctx context.Context) (int, error) {
 	record, err := s.getFormatTable().Get(ctx, formatVersionKey)
 	return record.Value, err
+}
+
+// HasRelease4Format reports whether no node of release 3 can run any more. From then on, it reads nothing.
+func (s *FormatStore) HasRelease4Format(ctx context.Context) (bool, error) {
+	if s.hasRelease4Format.Load() {
+		return true, nil
+	}
+	version, err := s.GetMinFormatVersion(ctx)
+	if err != nil || version < Release4FormatVersion {
+		return false, err
+	}
+	s.hasRelease4Format.Store(true)
+	return true, nil
 }
 
 // FollowMinFormatVersion calls apply with the result of GetMinFormatVersion before it returns, and after each change until

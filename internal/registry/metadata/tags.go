@@ -104,7 +104,7 @@ func (s *TagStore) prepareVersionCopy(ctx context.Context, transaction *kv.Trans
 	if !source.IsTag() {
 		transaction.If = append(transaction.If[:conditionCount], hasSameValue)
 	}
-	commit.Layers = original.Value.Layers
+	commit.Layers = original.Value.listStoredLayers()
 	record, err := s.store.Versions.prepareVersionCommit(ctx, transaction, commit)
 	return copiedVersion{record, commit.Content}, err
 }

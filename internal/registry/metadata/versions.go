@@ -17,9 +17,6 @@ import (
 // MaxVersionSize is the size limit of an encoded version object.
 const MaxVersionSize = 256 << 10
 
-// maxLayerCount limits Version.Layers.
-const maxLayerCount = 1024
-
 // ErrGenerationChanged reports that packs were condemned after a push checked its objects. The caller
 // checks them again.
 var ErrGenerationChanged = errors.New("collection generation changed")
@@ -34,8 +31,10 @@ type Version struct {
 	Content []byte `cbor:"2,keyasint"`
 	// UnixTime is when the version was first committed to Repository, by one node's clock. It is only displayed.
 	UnixTime int64 `cbor:"3,keyasint"`
-	// Layers is as in protocol.CommitRequest.
+	// Layers is the form of ListLayers up to format 3.
 	Layers []object.Info `cbor:"4,keyasint,omitempty"`
+	// ShortLayers replaces Layers. It has, for each layer, the start of its digest and its size as a varint.
+	ShortLayers []byte `cbor:"70,keyasint,omitempty"`
 	// Creation is the instant of the first commit, or zero if release 1 wrote the record. See ListVersionsByCreation.
 	Creation Instant `cbor:"5,keyasint,omitzero"`
 	// Owner is the ID of the token of the first commit, or empty.
@@ -122,7 +121,7 @@ func (s *VersionStore) prepareVersionCommit(ctx context.Context, transaction *kv
 	if len(commit.Content) > MaxVersionSize {
 		return record, protocol.Errorf(protocol.CodeInvalid, "version size %d exceeds the limit of %d bytes", len(commit.Content), MaxVersionSize)
 	}
-	version := Version{Repository: commit.Repository, Content: commit.Content, Layers: commit.Layers[:min(len(commit.Layers), maxLayerCount)]}
+	version := Version{Repository: commit.Repository, Content: commit.Content}
 	existing, hasSameValue, err := s.versions.GetWithValueCondition(ctx, version.Reference().String())
 	if err != nil {
 		return record, err
@@ -138,8 +137,11 @@ func (s *VersionStore) prepareVersionCommit(ctx context.Context, transaction *kv
 			return record, err
 		}
 	}
-	if len(version.Layers) == 0 {
-		version.Layers = existing.Value.Layers
+	if len(commit.Layers) == 0 {
+		commit.Layers = existing.Value.listStoredLayers()
+	}
+	if err := s.setLayers(ctx, &version, commit.Layers); err != nil {
+		return record, err
 	}
 	transaction.Then = append(transaction.Then, s.versions.Put(existing.Key, version))
 	if commit.Tag == "" {

@@ -57,7 +57,11 @@ type confirmationMethod struct {
 }
 
 func (s *Store) confirmObjects(ctx context.Context, digests []object.Digest, method confirmationMethod) (Confirmation, error) {
-	return retryWhileUnavailable(ctx, func() (Confirmation, error) { return s.confirmOnce(ctx, digests, method) })
+	confirmation, err := retryWhileUnavailable(ctx, func() (Confirmation, error) { return s.confirmOnce(ctx, digests, method) })
+	if err == nil && method.readsContent {
+		err = s.promoteCachedPacks(ctx, confirmation)
+	}
+	return confirmation, err
 }
 
 // CommitConfirmed calls commit with a generation at which confirmation holds, and again whenever commit fails with

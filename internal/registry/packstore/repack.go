@@ -1,7 +1,6 @@
 package packstore
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -12,13 +11,18 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/index"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
 
 const (
 	// repackLookupLength is small enough for the index to use one goroutine.
 	repackLookupLength = 2048
-	// maxUnindexedCopies limits the copied objects whose indexing a concurrent push must wait for.
-	maxUnindexedCopies = 16_384
+	// LargePackSize and MaxRepackedEntryCount limit a repacked pack. The latter bounds the indexing that a concurrent push must wait for.
+	LargePackSize         = 128 << 20
+	MaxRepackedEntryCount = 16_384
+
+	// packOverheadSize exceeds a header and a trailer.
+	packOverheadSize = 1 << 10
 
 	readAheadSize        = 256 << 10
 	readAheadBufferCount = 16
@@ -31,11 +35,18 @@ type RepackResult struct {
 	Lost []object.Digest
 }
 
-// repacker is the state of one RepackObjects call. It reads on one goroutine, which limits its CPU use.
+// repacker is the state of one RepackObjects call. It reads on one goroutine and writes one pack at a time, which limits
+// its CPU and memory use.
 type repacker struct {
-	store     *Store
-	writer    *Writer
-	copyCount int
+	store *Store
+	// holder keeps collections from choosing the new packs. It writes nothing.
+	holder *Writer
+	// output is nil between packs.
+	output     *pack.Assembler
+	targetSize int64
+	// remainingBytes estimates what is still to be copied.
+	remainingBytes int64
+	mayUseReserve  bool
 	// locations is sorted by digest. It omits chunk lists.
 	locations []index.Location
 	buffers   *lru.Cache[uuid.UUID, readAheadBuffer]
@@ -50,42 +61,70 @@ type readAheadBuffer struct {
 // RepackObjects ensures that each of digests, unless it is lost, has a durable copy in a pack that was live at
 // some time during the call. It copies the entry of a large object, but its chunks only if they are among digests.
 // It is fastest if digests are in the order of their packs' tables.
-func (s *Store) RepackObjects(ctx context.Context, digests []object.Digest) (result RepackResult, err error) {
+func (s *Store) RepackObjects(ctx context.Context, digests []object.Digest) (RepackResult, error) {
 	if len(digests) == 0 {
-		return result, nil
+		return RepackResult{}, nil
 	}
-	r := &repacker{store: s, writer: s.NewWriter()}
-	defer r.writer.Close()
-	r.writer.mayUseReserve = true
-	r.buffers, _ = lru.New[uuid.UUID, readAheadBuffer](readAheadBufferCount) // Fails only if the size is not positive.
+	r := s.newRepacker()
+	defer r.holder.Close()
+	r.mayUseReserve = true
 	confirmation, err := s.confirmObjects(ctx, digests, confirmationMethod{locate: r.locateObjects, readsContent: true})
 	if err != nil {
-		return result, err
+		return RepackResult{}, err
 	}
+	return r.copyObjects(ctx, digests, func(digestIndex int) bool { return confirmation.Sizes[digestIndex] >= 0 })
+}
+
+// MergeObjects is RepackObjects that also copies the objects of live packs, and does not use the disks' reserve.
+func (s *Store) MergeObjects(ctx context.Context, digests []object.Digest) (RepackResult, error) {
+	r := s.newRepacker()
+	defer r.holder.Close()
+	if _, err := s.locateCurrent(ctx, digests, r.locateObjects); err != nil {
+		return RepackResult{}, err
+	}
+	return r.copyObjects(ctx, digests, func(int) bool { return false })
+}
+
+func (s *Store) newRepacker() *repacker {
+	r := &repacker{store: s, holder: s.NewWriter(), targetSize: targetPackSize}
+	r.buffers, _ = lru.New[uuid.UUID, readAheadBuffer](readAheadBufferCount) // Fails only if the size is not positive.
+	return r
+}
+
+func (r *repacker) copyObjects(ctx context.Context, digests []object.Digest, isConfirmed func(digestIndex int) bool) (result RepackResult, err error) {
+	// Release 3 cannot repair a large pack.
+	if isUpgraded, err := r.store.metadata.Format.HasRelease4Format(ctx); err != nil {
+		return result, err
+	} else if isUpgraded {
+		r.targetSize = LargePackSize
+	}
+
 	for digestIndex, digest := range digests {
-		loaded, err := r.loadUnlessDuplicated(ctx, digest, confirmation.Sizes[digestIndex] >= 0)
+		loaded, err := r.loadUnlessDuplicated(ctx, digest, isConfirmed(digestIndex))
 		if IsDataLoss(err) {
 			result.Lost, err = append(result.Lost, digest), nil
 		} else if err == nil && loaded != nil {
 			result.CopiedBytes += loaded.PackedSize()
 			err = r.writeCopy(ctx, loaded)
 		}
-		if err := cmp.Or(err, context.Cause(ctx), context.Cause(r.writer.lifetime)); err != nil {
+		if err := cmp.Or(err, context.Cause(ctx), context.Cause(r.holder.lifetime)); err != nil {
 			return result, err
 		}
 	}
-	return result, r.writer.Commit(ctx)
+	return result, r.uploadOutput(ctx)
 }
 
 // locateObjects is a locator that also sets r.locations.
 func (r *repacker) locateObjects(digests []object.Digest) (all []index.Location, err error) {
 	all, r.locations = make([]index.Location, 0, len(digests)), make([]index.Location, 0, len(digests))
+	r.remainingBytes = 0
 	for batch := range slices.Chunk(slices.SortedFunc(slices.Values(digests), object.Digest.Compare), repackLookupLength) {
 		locations, err := r.store.findLocations(batch...)
 		if err != nil {
 			return nil, err
 		}
 		for _, location := range locations {
+			r.remainingBytes += location.PackedSize()
 			if location.Chunks == nil {
 				r.locations = append(r.locations, location)
 			}
@@ -134,15 +173,14 @@ func (r *repacker) readBufferedChunk(ctx context.Context, record catalog.Record,
 	buffer, isCached := r.buffers.Get(location.PackID)
 	if !isCached || location.Offset < buffer.offset || location.Offset+location.StoredSize > buffer.offset+int64(len(buffer.content)) {
 		length := max(location.StoredSize, min(readAheadSize, record.Value.Summary.TableOffset-location.Offset))
-		content, err := readPackRange(ctx, r.store, record, location.Offset, length, func(content []byte) ([]byte, error) { return content, nil })
+		content, err := readPackRange(ctx, r.store, record, location.Offset, length, skipVerification)
 		if err != nil {
 			return nil
 		}
 		buffer = readAheadBuffer{location.Offset, content}
 		r.buffers.Add(location.PackID, buffer)
 	}
-	// Without the clone, the new pack would retain the whole buffer.
-	stored := bytes.Clone(buffer.content[location.Offset-buffer.offset:][:location.StoredSize])
+	stored := buffer.content[location.Offset-buffer.offset:][:location.StoredSize]
 	content, err := location.DecodeChunk(stored)
 	if err != nil {
 		return nil
@@ -151,13 +189,31 @@ func (r *repacker) readBufferedChunk(ctx context.Context, record catalog.Record,
 }
 
 func (r *repacker) writeCopy(ctx context.Context, loaded *loadedObject) error {
-	r.writer.updatePack(loaded.addToPack)
-	if r.copyCount++; r.copyCount%maxUnindexedCopies != 0 {
+	// The margin keeps a merge of nearly targetSize in one pack.
+	maxSize := r.targetSize + 2*pack.ChunkSize
+	if r.output != nil && (r.output.GetSize()+loaded.PackedSize() > maxSize || r.output.GetEntryCount() == MaxRepackedEntryCount) {
+		if err := r.uploadOutput(ctx); err != nil {
+			return err
+		}
+		if _, err := r.store.indexer.catchUp(ctx); err != nil {
+			return err
+		}
+	}
+	if r.output == nil {
+		r.output = pack.NewAssembler(min(max(r.remainingBytes, 0)*101/100+packOverheadSize, maxSize))
+	}
+	r.output.AddEntry(loaded.Entry, loaded.stored)
+	r.remainingBytes -= loaded.PackedSize()
+	return nil
+}
+
+func (r *repacker) uploadOutput(ctx context.Context) error {
+	if r.output == nil {
 		return nil
 	}
-	if err := r.writer.Commit(ctx); err != nil {
-		return err
-	}
-	_, err := r.store.indexer.catchUp(ctx)
-	return err
+	created, content := catalog.Pack{ID: uuid.New(), MayUseReserve: r.mayUseReserve}, r.output.Finish()
+	r.output = nil
+	r.store.heldPacks.Store(created.ID, r.holder)
+	context.AfterFunc(r.holder.lifetime, func() { r.store.heldPacks.Delete(created.ID) })
+	return r.store.uploadPack(ctx, created, content)
 }

@@ -13,7 +13,7 @@ import (
 func TestRepackingSpansBuffersAndPacksAndSkipsCorruptReplica(t *testing.T) {
 	t.Parallel()
 	node := startCluster(t, 2)[0]
-	contents := append(generateContents(maxUnindexedCopies+10, 50), testenv.GenerateContent(-1, 2*readAheadSize))
+	contents := append(generateContents(MaxRepackedEntryCount+10, 50), testenv.GenerateContent(-1, 2*readAheadSize))
 	digests := node.commitObjects(t, contents...)
 	condemned := node.listPacks(t)
 	node.condemnPacks(t, condemned...)

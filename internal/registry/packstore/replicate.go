@@ -27,6 +27,9 @@ func (s *Store) uploadPack(ctx context.Context, created catalog.Pack, content []
 	if created.Summary, err = pack.Summarize(content); err != nil {
 		return err
 	}
+	if err := s.flagCachedPack(ctx, &created); err != nil {
+		return err
+	}
 	record, err := s.catalog.Create(ctx, created, s.cluster.getLayout().selectOnePerDomain(s.cluster.rankNodes(created.ID)))
 	if err != nil {
 		return err
@@ -188,7 +191,7 @@ func (s *Store) copyPack(ctx context.Context, record catalog.Record, holders []s
 // those that a later push has stored in other packs.
 func (s *Store) readPack(ctx context.Context, record catalog.Record) ([]byte, error) {
 	verifyContent := func(content []byte) ([]byte, error) { return content, record.Value.Summary.Verify(content) }
-	content, err := readPackRange(ctx, s, record, 0, record.Value.Summary.Size, verifyContent)
+	content, err := s.readWholePack(ctx, record, verifyContent)
 	if !IsDataLoss(err) {
 		return content, err
 	}

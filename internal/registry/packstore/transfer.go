@@ -11,6 +11,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
 
+// packRangeLength is small enough for the timeout of one read.
+const packRangeLength = 16 << 20
+
 // ExportPack returns the verified file of a pack. If some of its chunks are lost, it returns a pack of the others.
 // It fails with catalog.ErrRetired if the pack has been removed, and with an error of IsDataLoss if nothing of it is left.
 func (s *Store) ExportPack(ctx context.Context, packID uuid.UUID) ([]byte, error) {
@@ -37,6 +40,26 @@ func (s *Store) ExportPack(ctx context.Context, packID uuid.UUID) ([]byte, error
 		return nil, err
 	})
 }
+
+// readWholePack returns the result of verify for a pack file. It reads a large pack in ranges, which it cannot verify singly,
+// so an error of IsDataLoss may then concern only one replica.
+func (s *Store) readWholePack(ctx context.Context, record catalog.Record, verify func([]byte) ([]byte, error)) ([]byte, error) {
+	size := record.Value.Summary.Size
+	if size <= 2*packRangeLength {
+		return readPackRange(ctx, s, record, 0, size, verify)
+	}
+	content := make([]byte, 0, size)
+	for offset := int64(0); offset < size; offset += packRangeLength {
+		part, err := readPackRange(ctx, s, record, offset, min(packRangeLength, size-offset), skipVerification)
+		if err != nil {
+			return nil, err
+		}
+		content = append(content, part...)
+	}
+	return verify(content)
+}
+
+func skipVerification(content []byte) ([]byte, error) { return content, nil }
 
 func (s *Store) salvagePack(ctx context.Context, record catalog.Record) ([]byte, error) {
 	entries, err := s.readTable(ctx, record)

@@ -46,8 +46,6 @@ type Writer struct {
 	lifetime   context.Context
 	fail       context.CancelCauseFunc
 	chunkSlots *semaphore.Weighted
-	// mayUseReserve is set for the Writer of a collection.
-	mayUseReserve bool
 
 	mutex   sync.Mutex
 	builder pack.Builder
@@ -173,7 +171,7 @@ func (w *Writer) updatePack(add func(*pack.Builder)) {
 func (w *Writer) startUpload(release func()) {
 	builder, previousDone, done := w.builder, w.uploadsDone, make(chan struct{})
 	w.builder, w.uploadsDone = pack.Builder{}, done
-	created := catalog.Pack{ID: uuid.New(), MayUseReserve: w.mayUseReserve, Uploader: w.Uploader, IsUpdate: w.IsUpdate}
+	created := catalog.Pack{ID: uuid.New(), Uploader: w.Uploader, IsUpdate: w.IsUpdate}
 	w.store.heldPacks.Store(created.ID, w)
 	context.AfterFunc(w.lifetime, func() { w.store.heldPacks.Delete(created.ID) })
 	w.store.startTask(func() {

@@ -24,7 +24,9 @@ const (
 	shortagePlanLifetime = 2 * time.Minute
 	// maxExpiryAttempts limits the retries of bundle expiry while plans are being created.
 	maxExpiryAttempts = 5
-	latestPlanKey     = "latest"
+	// maxCachedArtifactCount limits the records of unpinned plans and their bundles that a collection leaves, to about 10 MB.
+	maxCachedArtifactCount = 50_000
+	latestPlanKey          = "latest"
 )
 
 // ArtifactRoots is the gc.RootProvider of plans, descriptors and bundles.
@@ -32,6 +34,8 @@ type ArtifactRoots struct {
 	Planner *Service
 	// ListPinnedPlans returns the IDs of the plans that sites are downloading.
 	ListPinnedPlans func(context.Context) ([]object.Digest, error)
+	// MaxArtifactCount, unless 0, replaces maxCachedArtifactCount.
+	MaxArtifactCount int
 }
 
 // ListRoots implements gc.RootProvider. Bundles are encoded on demand, and would lose their deltas with the version
@@ -84,7 +88,7 @@ func (r ArtifactRoots) buildRoots(ctx context.Context, records []kv.Record[artif
 }
 
 // ExpireRoots implements gc.RootProvider. A plan expires if no lease pins it and it is older than planLifetime
-// or its version was deleted. A bundle expires with the last plan that contains it.
+// or its version was deleted, or newer plans need maxCachedArtifactCount records. A bundle expires with the last plan that contains it.
 func (r ArtifactRoots) ExpireRoots(ctx context.Context) error {
 	for _, expire := range []func(context.Context) error{r.expireLostArtifacts, r.expirePlans, r.Planner.attempts.expireAttempts} {
 		if err := expire(ctx); err != nil {
@@ -160,16 +164,29 @@ func (r ArtifactRoots) selectExpiredPlans(ctx context.Context, records []kv.Reco
 	if r.Planner.config.Packs.LacksSpaceForUpdates() {
 		lifetime = shortagePlanLifetime
 	}
-	for _, record := range records {
-		if record.Value.Plan.IsZero() || slices.Contains(pinnedIDs, record.Value.Plan) {
+	isPinned, isRecorded, isKept := map[object.Digest]bool{}, indexKeys(records), map[string]bool{}
+	for _, planID := range pinnedIDs {
+		isPinned[planID] = true
+	}
+	newestFirst := func(left, right kv.Record[artifact]) int { return cmp.Compare(right.Value.Uptime, left.Value.Uptime) }
+	for _, record := range slices.SortedStableFunc(slices.Values(records), newestFirst) {
+		if record.Value.Plan.IsZero() || isPinned[record.Value.Plan] {
 			continue
 		}
 		stored, err := r.Planner.loadPlan(ctx, record.Value.Plan)
 		if err != nil && !isPlanLost(err) {
 			return nil, err
 		}
-		if err != nil || !isCommitted[stored.Plan.Manifest] || uptime-record.Value.Uptime > lifetime {
+		isOutdated := uptime-record.Value.Uptime > lifetime || len(isKept) >= cmp.Or(r.MaxArtifactCount, maxCachedArtifactCount)
+		if err != nil || !isCommitted[stored.Plan.Manifest] || isOutdated {
 			expired = append(expired, record)
+			continue
+		}
+		isKept[record.Key] = true
+		for _, key := range stored.bundleKeys {
+			if isRecorded[key.Hex()] {
+				isKept[key.Hex()] = true
+			}
 		}
 	}
 	return expired, nil

@@ -35,7 +35,7 @@ func (v *version) UnmarshalCBOR(encoded []byte) error {
 	if decoded, err := manifest.DecodeVersion(v.Content); err == nil {
 		v.debugManifest = decoded.FindDebugManifest()
 	}
-	v.Content, v.Layers = nil, nil
+	v.Content, v.Layers, v.ShortLayers = nil, nil, nil
 	return nil
 }
 

@@ -164,8 +164,8 @@ func (n *node) startServices() (err error) {
 	n.packs.RegisterRoutes(n.router)
 	n.ingest, n.collector = ingest.New(n.metadata, n.packs), gc.NewService(n.metadata, n.packs, logger)
 	if n.simulation.seed%3 != 0 {
-		// The smallest limits make every cache evict, and put every mark into a file.
-		n.collector.Limits = gc.Limits{CachedObjectCount: 1, CachedPageCount: 1, BufferedMarkCount: 4, LookupLength: 1, RepackLength: 1}
+		// The smallest limits make every cache evict, and put every mark into a file. Half of these schedules also merge packs.
+		n.collector.Limits = gc.Limits{CachedObjectCount: 1, CachedPageCount: 1, BufferedMarkCount: 4, LookupLength: 1, RepackLength: 1, UnmergedPackCount: int(n.simulation.seed%3-1) * 100}
 	}
 	n.hasStarted.Store(true)
 	return nil

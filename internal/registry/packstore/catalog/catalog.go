@@ -57,6 +57,8 @@ type Pack struct {
 	Uploader string `cbor:"6,keyasint,omitempty"`
 	// IsUpdate is set while the planner uploads the pack: see replica.WriteRequest.
 	IsUpdate bool `cbor:"7,keyasint,omitempty"`
+	// IsCached reports that no reference needs the pack, except those whose objects can be computed again. Backups omit it.
+	IsCached bool `cbor:"70,keyasint,omitempty"`
 }
 
 // GetFile returns the file of one of the pack's replicas.
@@ -112,6 +114,18 @@ func (c *Catalog) Publish(ctx context.Context, record Record) (Record, error) {
 		value.State, value.MayUseReserve, value.IsUpdate = Live, false, false
 		return nil
 	})
+}
+
+// Promote clears IsCached. It ignores a removed pack, whose confirmations no longer hold.
+func (c *Catalog) Promote(ctx context.Context, record Record) error {
+	_, err := c.updatePack(ctx, record, func(value *Pack) error {
+		value.IsCached = false
+		return nil
+	})
+	if errors.Is(err, ErrRetired) {
+		return nil
+	}
+	return err
 }
 
 // AddReplica lists a new replica on node, which the caller then writes at most once.

@@ -2,7 +2,6 @@ package pack
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -50,8 +49,6 @@ func (b *Builder) Size() int { return headerSize + b.chunkBytes + len(b.table) +
 
 // Build returns the pack file.
 func (b *Builder) Build() []byte {
-	header := binary.BigEndian.AppendUint32([]byte(magic), formatVersion)
-	tableOffset := binary.BigEndian.AppendUint64(nil, uint64(headerSize+b.chunkBytes))
-	tableDigest := object.ComputeDigest(b.table)
-	return bytes.Join(slices.Concat([][]byte{header}, b.chunks, [][]byte{b.table, tableOffset, tableDigest[:]}), nil)
+	trailer := appendTrailer(nil, headerSize+b.chunkBytes, b.table)
+	return bytes.Join(slices.Concat([][]byte{appendHeader(nil)}, b.chunks, [][]byte{b.table, trailer}), nil)
 }

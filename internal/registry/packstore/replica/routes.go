@@ -12,7 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
 
-// MaxRangeLength limits one read. It exceeds the size of every pack.
+// MaxRangeLength limits one read.
 const MaxRangeLength = 64 << 20
 
 var (

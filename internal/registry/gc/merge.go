@@ -1,0 +1,92 @@
+package gc
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/jobs"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
+)
+
+const (
+	// maxMergedBytes limits what one collection merges, so that the packs of an earlier release are converted over many runs.
+	maxMergedBytes = 128 << 30
+	// mergeBatchLength is the number of large packs whose sources are condemned together.
+	mergeBatchLength = 8
+)
+
+// isSmall reports whether a pack is below half of both limits of a large one. So a merged pack is not merged again.
+func (c candidate) isSmall() bool {
+	return c.liveBytes < packstore.LargePackSize/2 && c.entryCount < packstore.MaxRepackedEntryCount/2
+}
+
+// selectMerges returns groups of small packs that each become one. It leaves the keptCount newest, whose objects are the
+// most likely to expire. Packs of a similar age stay together for the same reason.
+func selectMerges(small []candidate, keptCount int) (groups [][]candidate) {
+	slices.SortStableFunc(small, func(left, right candidate) int { return cmp.Compare(left.record.Revision, right.record.Revision) })
+	var totalBytes int64
+	for _, group := range splitIntoGroups(small[:max(0, len(small)-keptCount)], packstore.LargePackSize, packstore.MaxRepackedEntryCount) {
+		for _, next := range group {
+			totalBytes += next.liveBytes
+		}
+		if len(group) > 1 && totalBytes <= maxMergedBytes {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// mergePacks replaces small packs with large ones, because each pack costs a record in etcd and in every node's memory.
+//
+// It copies their objects before it condemns them, so no push finds those missing. Safety does not depend on the copies:
+// removePacks verifies them as it does any duplicate.
+func (c *collection) mergePacks(ctx context.Context, small []candidate) error {
+	groups := selectMerges(small, c.Limits.UnmergedPackCount)
+	if len(groups) == 0 {
+		return nil
+	}
+	// Release 3 cannot repair a large pack.
+	if isUpgraded, err := c.metadata.Format.HasRelease4Format(ctx); err != nil || !isUpgraded {
+		return err
+	}
+
+	for start := 0; start < len(groups); start += mergeBatchLength {
+		jobs.SetProgress(ctx, "writing large packs", start, len(groups))
+		copied, err := c.copyGroups(ctx, groups[start:min(start+mergeBatchLength, len(groups))])
+		isDiskFull := protocol.HasCode(err, protocol.CodeNoSpace)
+		if err != nil && !isDiskFull {
+			return fmt.Errorf("merge packs: %w", err)
+		}
+		if len(copied) > 0 {
+			c.report.MergedPackCount += len(copied)
+			if err := c.removePacks(ctx, copied); err != nil {
+				return err
+			}
+		}
+		if isDiskFull {
+			c.logger.Warn("small packs stay unmerged until the disks have space", "error", err)
+			break
+		}
+	}
+	return nil
+}
+
+// copyGroups returns the packs whose objects it has copied, also on failure.
+func (c *collection) copyGroups(ctx context.Context, groups [][]candidate) (copied []candidate, err error) {
+	for _, group := range groups {
+		marked, err := c.listMarkedEntries(ctx, listRecords(group))
+		if err != nil {
+			return copied, err
+		}
+		result, err := c.packs.MergeObjects(ctx, marked.digests)
+		if err != nil {
+			return copied, err
+		}
+		c.countRemoval(result.CopiedBytes)
+		copied = append(copied, group...)
+	}
+	return copied, nil
+}
