@@ -31,7 +31,7 @@ func newCollectionCommand() *cobra.Command {
 	flags.IntVar(&options.FileCount, "files", 18_000, "number of files in each version")
 	flags.IntVar(&options.ChangedFileCount, "changed-files", 36, "number of files that an average build rewrites")
 	flags.IntVar(&options.NodeCount, "nodes", 3, "number of registry nodes")
-	flags.StringSliceVar(&options.Phases, "phases", collection.PhaseNames, "phases to run, in order")
+	flags.StringSliceVar(&options.Phases, "phases", collection.PhaseNames, "phases to run, in order; idle waits 12 minutes for etcd's compaction")
 	flags.IntVar(&options.MedianFileSize, "file-size", 200, "median file size in bytes")
 	flags.IntVar(&options.SiteCount, "sites", 5, "number of sites that receive releases")
 	flags.DurationVar(&options.BaselineDuration, "baseline", 45*time.Second, "how long to measure pushes without a collection")

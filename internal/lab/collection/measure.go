@@ -8,18 +8,15 @@ import (
 	"io"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
 	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/procfs"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
-	"github.com/wisp-registry/wisp/internal/localcluster"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
@@ -31,6 +28,8 @@ const (
 	pushInterval = time.Second
 )
 
+const cpuMetric = "process_cpu_seconds_total"
+
 // PhaseResult has the measurements of one phase.
 type PhaseResult struct {
 	Name    string  `json:"name"`
@@ -41,10 +40,13 @@ type PhaseResult struct {
 	Collection     protocol.CollectionReport `json:"collection"`
 	Check          protocol.CheckReport      `json:"fsck,omitzero"`
 	Backup         backup.Result             `json:"backup,omitzero"`
-	// These are the largest of any node. PeakResidentBytes covers the phase, and the others are from its end.
-	ResidentBytes     uint64 `json:"resident_bytes"`
-	PeakResidentBytes uint64 `json:"peak_resident_bytes"`
+	// These are the largest of any node. PeakResidentBytes and CPUSeconds cover the phase, and the others are from its end.
+	ResidentBytes     uint64  `json:"resident_bytes"`
+	PeakResidentBytes uint64  `json:"peak_resident_bytes"`
+	CPUSeconds        float64 `json:"cpu_seconds"`
+	// DatabaseBytes is etcd's file, and UsedDatabaseBytes what a defragmentation would leave at most.
 	DatabaseBytes     uint64 `json:"database_bytes"`
+	UsedDatabaseBytes uint64 `json:"used_database_bytes"`
 }
 
 // Report is the result of Run.
@@ -55,14 +57,30 @@ type Report struct {
 	RestartSeconds float64     `json:"restart_seconds"`
 }
 
-// measurePhase runs pushes and releases for as long as the phase runs. Any failure of one is an error.
 func (r *run) measurePhase(ctx context.Context, measured phase) (PhaseResult, error) {
-	result, startTime := PhaseResult{Name: measured.name}, time.Now()
-	for _, node := range r.cluster.Nodes {
+	var earlierCPUSeconds []float64
+	for index, node := range r.cluster.Nodes {
 		const resetPeakResidentSize = "5"
-		if err := os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", node.PID), []byte(resetPeakResidentSize), 0); err != nil {
-			return result, err
+		metrics, err := r.scrapeNode(ctx, index)
+		if err := errors.Join(err, os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", node.PID), []byte(resetPeakResidentSize), 0)); err != nil {
+			return PhaseResult{}, err
 		}
+		earlierCPUSeconds = append(earlierCPUSeconds, metrics[cpuMetric])
+	}
+	result, err := r.runPhase(ctx, measured)
+	for index := range r.cluster.Nodes {
+		err = errors.Join(err, r.measureNode(ctx, index, earlierCPUSeconds[index], &result))
+	}
+	return result, err
+}
+
+// runPhase runs pushes and releases for as long as the phase runs. Any failure of one is an error.
+func (r *run) runPhase(ctx context.Context, measured phase) (PhaseResult, error) {
+	result, startTime := PhaseResult{Name: measured.name}, time.Now()
+	if measured.name == idlePhaseName {
+		err := measured.run(ctx, &result)
+		result.Seconds = time.Since(startTime).Seconds()
+		return result, err
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	phaseLifetime, endPhase := context.WithCancel(ctx)
@@ -91,27 +109,26 @@ func (r *run) measurePhase(ctx context.Context, measured phase) (PhaseResult, er
 	result.PushSeconds = slices.Concat(pushSeconds...)
 	slices.Sort(result.PushSeconds)
 	slices.Sort(result.ReleaseSeconds)
-
-	for _, node := range r.cluster.Nodes {
-		err = errors.Join(err, result.measureNode(node))
-	}
 	return result, err
 }
 
-func (p *PhaseResult) measureNode(node *localcluster.Node) error {
+func (r *run) scrapeNode(ctx context.Context, index int) (map[string]float64, error) {
+	return testbed.ScrapeMetrics(ctx, r.cluster.ClientConfig, r.cluster.ClientConfig.Endpoints[index])
+}
+
+func (r *run) measureNode(ctx context.Context, index int, earlierCPUSeconds float64, result *PhaseResult) error {
+	node := r.cluster.Nodes[index]
 	process, processErr := procfs.NewProc(node.PID)
 	status, statusErr := process.NewStatus()
-	databasePaths, databaseErr := filepath.Glob(datadir.ToBackendFileName(filepath.Join(node.DataDirectory, "etcd", "*")))
-	if err := cmp.Or(processErr, statusErr, databaseErr); err != nil {
+	metrics, metricsErr := r.scrapeNode(ctx, index)
+	if err := cmp.Or(processErr, statusErr, metricsErr); err != nil {
 		return fmt.Errorf("measure node %s: %w", node.Name, err)
 	}
 
-	p.ResidentBytes, p.PeakResidentBytes = max(p.ResidentBytes, status.VmRSS), max(p.PeakResidentBytes, status.VmHWM)
-	for _, path := range databasePaths {
-		if database, err := os.Stat(path); err == nil { // The node deletes the databases of its earlier starts.
-			p.DatabaseBytes = max(p.DatabaseBytes, uint64(database.Size()))
-		}
-	}
+	result.ResidentBytes, result.PeakResidentBytes = max(result.ResidentBytes, status.VmRSS), max(result.PeakResidentBytes, status.VmHWM)
+	result.CPUSeconds = max(result.CPUSeconds, metrics[cpuMetric]-earlierCPUSeconds)
+	result.DatabaseBytes = max(result.DatabaseBytes, uint64(metrics["etcd_mvcc_db_total_size_in_bytes"]))
+	result.UsedDatabaseBytes = max(result.UsedDatabaseBytes, uint64(metrics["etcd_mvcc_db_total_size_in_use_in_bytes"]))
 	return nil
 }
 
@@ -168,22 +185,23 @@ func formatPercentile(sorted []float64, percentile float64) string {
 // WriteTable writes one row for each phase.
 func (r Report) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PHASE\tTIME\tPUSHES\tP50\tP99\tMAX\tRELEASES\tMAX\tKEPT\tDELETED\tOBJECTS\tFREED\tCOPIED\tRSS\tPEAK RSS\tDATABASE")
+	fmt.Fprintln(table, "PHASE\tTIME\tCPU\tPUSHES\tP50\tP99\tMAX\tRELEASES\tMAX\tKEPT\tDELETED\tOBJECTS\tFREED\tCOPIED\tRSS\tPEAK RSS\tDATABASE\tIN USE")
 	for _, result := range r.Phases {
 		pushes, collected := result.PushSeconds, result.Collection
-		fmt.Fprintf(table, "%s\t%.1f s\t%d\t%s\t%s\t%s\t%d\t%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", result.Name, result.Seconds,
+		fmt.Fprintf(table, "%s\t%.1f s\t%.0f s\t%d\t%s\t%s\t%s\t%d\t%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", result.Name, result.Seconds, result.CPUSeconds,
 			len(pushes), formatPercentile(pushes, 50), formatPercentile(pushes, 99), formatPercentile(pushes, 100),
 			len(result.ReleaseSeconds), formatPercentile(result.ReleaseSeconds, 100),
 			collected.KeptVersionCount, len(collected.DeletedVersions), collected.KeptObjectCount,
 			humanize.Bytes(uint64(max(collected.FreedBytes, 0))), humanize.Bytes(uint64(collected.CopiedBytes)),
-			humanize.IBytes(result.ResidentBytes), humanize.IBytes(result.PeakResidentBytes), humanize.Bytes(result.DatabaseBytes))
+			humanize.IBytes(result.ResidentBytes), humanize.IBytes(result.PeakResidentBytes), humanize.IBytes(result.DatabaseBytes), humanize.IBytes(result.UsedDatabaseBytes))
 	}
 	for _, result := range r.Phases {
 		if result.Check.VersionCount > 0 {
 			fmt.Fprintf(table, "%s verified %d versions and %d files\n", result.Name, result.Check.VersionCount, result.Check.ObjectCount)
 		}
 		if result.Backup.Number > 0 {
-			fmt.Fprintf(table, "%s copied %s\n", result.Name, humanize.Bytes(uint64(result.Backup.CopiedBytes)))
+			fmt.Fprintf(table, "%s copied %s, and verified %s again\n", result.Name,
+				humanize.Bytes(uint64(result.Backup.CopiedBytes)), humanize.Bytes(uint64(result.Backup.VerifiedBytes)))
 		}
 	}
 	fmt.Fprintf(table, "A node restarted in %.1f s\n\nTABLE\tRECORDS\tSIZE\n", r.RestartSeconds)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
@@ -16,6 +17,12 @@ import (
 // PhaseNames has all phases in their usual order. Pushes and releases run during each.
 var PhaseNames = []string{"baseline", "keep-all", "first-backup", "next-backup", "delete-half", "fsck"}
 
+const (
+	// idlePhaseName is an optional phase without pushes. It lasts until etcd has compacted the history of the earlier ones.
+	idlePhaseName = "idle"
+	idleDuration  = 12 * time.Minute
+)
+
 type phase struct {
 	name string
 	// run sets the fields of its own operation.
@@ -26,10 +33,11 @@ func (r *run) selectPhases() (phases []phase, err error) {
 	operations := map[string]func(context.Context, *PhaseResult) error{
 		"baseline": r.waitForBaseline, "keep-all": r.collectGarbage, "first-backup": r.createBackup, "next-backup": r.createBackup,
 		"delete-half": r.collectWithRetention, "fsck": r.checkStorage,
+		idlePhaseName: func(ctx context.Context, _ *PhaseResult) error { return notify.Sleep(ctx, idleDuration) },
 	}
 	for _, name := range r.Phases {
 		if operations[name] == nil {
-			return nil, fmt.Errorf("invalid phase %q: expected one of %s", name, strings.Join(PhaseNames, ", "))
+			return nil, fmt.Errorf("invalid phase %q: expected %s or %s", name, strings.Join(PhaseNames, ", "), idlePhaseName)
 		}
 		phases = append(phases, phase{name, operations[name]})
 	}

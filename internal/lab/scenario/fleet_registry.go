@@ -2,14 +2,9 @@ package scenario
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
-	"net/http"
 	"sync"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
@@ -54,37 +49,19 @@ func scrapeNodes(ctx context.Context, config client.Config, earlier map[string]N
 func scrapeNode(ctx context.Context, config client.Config, endpoint string, earlier NodeResult) (NodeResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/metrics", nil)
-	if err != nil {
-		return NodeResult{}, err
-	}
-	request.Header.Set("Authorization", "Bearer "+config.Token)
-	response, err := (&http.Transport{TLSClientConfig: &tls.Config{RootCAs: config.Roots}, DisableKeepAlives: true}).RoundTrip(request)
-	if err != nil {
-		return NodeResult{}, err
-	}
-	defer response.Body.Close()
-
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	sumValues := func(name string) (sum float64) {
-		for _, metric := range families[name].GetMetric() {
-			sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
-		}
-		return sum
-	}
-	startTime := sumValues("process_start_time_seconds")
+	metrics, err := testbed.ScrapeMetrics(ctx, config, endpoint)
+	startTime := metrics["process_start_time_seconds"]
 	if startTime > earlier.StartTime+1 { // The counters of a restarted node began during the step. The value varies by up to 1 s.
 		earlier = NodeResult{TransactionCount: earlier.TransactionCount}
 	}
 	return NodeResult{
 		StartTime:        startTime,
-		CPUSeconds:       sumValues("process_cpu_seconds_total") - earlier.CPUSeconds,
-		SegmentBytes:     sumValues("wisp_registry_segment_bytes_total") - earlier.SegmentBytes,
-		TransactionCount: sumValues("etcd_server_proposals_applied_total") - earlier.TransactionCount,
-		PutCount:         sumValues("etcd_mvcc_put_total") - earlier.PutCount,
-		ResidentBytes:    sumValues("process_resident_memory_bytes"),
-		DatabaseBytes:    sumValues("etcd_mvcc_db_total_size_in_bytes"),
+		CPUSeconds:       metrics["process_cpu_seconds_total"] - earlier.CPUSeconds,
+		SegmentBytes:     metrics["wisp_registry_segment_bytes_total"] - earlier.SegmentBytes,
+		TransactionCount: metrics["etcd_server_proposals_applied_total"] - earlier.TransactionCount,
+		PutCount:         metrics["etcd_mvcc_put_total"] - earlier.PutCount,
+		ResidentBytes:    metrics["process_resident_memory_bytes"],
+		DatabaseBytes:    metrics["etcd_mvcc_db_total_size_in_bytes"],
 	}, err
 }
 

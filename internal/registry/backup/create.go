@@ -72,7 +72,7 @@ func (d Directory) createSnapshot(ctx context.Context, registry *client.Client, 
 	}
 
 	if first.content.HasPacks {
-		if err := errors.Join(writer.repairMetadata(current.Snapshots), writer.verifyWrites(ctx)); err != nil {
+		if err := errors.Join(writer.repairMetadata(current.Snapshots), writer.verifyWrites(ctx), d.keepFormerIndex(current)); err != nil {
 			return Result{}, err
 		}
 		return d.addPackSnapshot(ctx, registry, current, first, exportAgain)

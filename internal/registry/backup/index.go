@@ -20,7 +20,9 @@ const (
 	// packFormatVersion is that of a directory with blobs. Its index file is needed only for its snapshots of format 1.
 	packFormatVersion = 2
 	indexFileName     = "wisp-backup.json"
-	indexCopyFileName = "wisp-backup.copy.json"
+	// formerIndexFileName keeps the last index of format 1, with which release 3 can restore the snapshots from before an upgrade.
+	formerIndexFileName = "wisp-backup.format1.json"
+	indexCopyFileName   = "wisp-backup.copy.json"
 )
 
 // index lists a snapshot only once all its objects are durable. It is stored twice.
@@ -154,6 +156,15 @@ func (d Directory) writeIndex(content index) error {
 		return err
 	}
 	return durable.WriteJSON(d.getPath(indexCopyFileName), content, 0o600)
+}
+
+// keepFormerIndex saves current if it is about to get packFormatVersion.
+func (d Directory) keepFormerIndex(current index) error {
+	if current.FormatVersion != objectFormatVersion || len(current.Snapshots) == 0 {
+		return nil
+	}
+	current.Checksum = ""
+	return durable.WriteJSON(d.getPath(formerIndexFileName), current, 0o600)
 }
 
 // rewriteIndex is writeIndex that uses the space of the copy if the disk is full.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -109,6 +111,9 @@ func (s packStorage) verifyPackSnapshot(ctx context.Context, content protocol.Me
 	check := newPackCheck(s)
 	if err := check.verifyPacks(ctx, "verifying packs", listPackInfos(stored), nil); err != nil {
 		return Damage{}, err
+	}
+	if err := s.reportDamage(ctx, slices.Collect(maps.Keys(check.damaged))); err != nil {
+		slog.Warn("the damage cannot be recorded in the backup, so the next backup may not repair it", "error", err)
 	}
 	damage, _, err := check.findDamage(ctx, content, listPackInfos(stored), nil)
 	return damage, err

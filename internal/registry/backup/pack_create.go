@@ -145,8 +145,12 @@ func (c *packCopier) listHeldPacks(ctx context.Context, packs []protocol.PackInf
 	return err
 }
 
-// verifyShare reads the held packs that were verified longest ago, and reports whether those were all.
+// verifyShare reads the held packs that are reported as damaged, and those that were verified longest ago. It reports whether those were all.
 func (c *packCopier) verifyShare(ctx context.Context, packs []protocol.PackInfo) (isWhole bool, err error) {
+	reportNumbers, err := c.storage.readDamageReports(ctx)
+	if err != nil {
+		return false, err
+	}
 	var totalBytes int64
 	held := c.buildInventory(packs).Packs
 	for _, stored := range held {
@@ -156,9 +160,12 @@ func (c *packCopier) verifyShare(ctx context.Context, packs []protocol.PackInfo)
 		return cmp.Compare(left.VerificationNumber, right.VerificationNumber)
 	})
 	var share []protocol.PackInfo
-	for remainingBytes := max(totalBytes/verificationPeriod+1, minVerificationBytes); remainingBytes > 0 && len(share) < len(held); {
-		share = append(share, held[len(share)].Info)
-		remainingBytes -= share[len(share)-1].Size
+	remainingBytes := max(totalBytes/verificationPeriod+1, minVerificationBytes)
+	for _, stored := range held {
+		reportNumber, isReported := reportNumbers[getPackName(stored.Info)]
+		if isSuspect := isReported && reportNumber >= stored.VerificationNumber; isSuspect || remainingBytes > 0 {
+			share, remainingBytes = append(share, stored.Info), remainingBytes-stored.Info.Size
+		}
 	}
 
 	err = visitPacks(ctx, "verifying earlier packs", share, func(ctx context.Context, info protocol.PackInfo) error {

@@ -24,8 +24,10 @@ const (
 	packDirectoryName     = "packs"
 	snapshotDirectoryName = "snapshots"
 	floorDirectoryName    = "floors"
+	reportDirectoryName   = "damage-reports"
 
 	snapshotNameFormat = snapshotDirectoryName + "/%010d-%d-%d-%64s"
+	reportNameFormat   = reportDirectoryName + "/%010d/%s"
 	floorNameFormat    = floorDirectoryName + "/%020d"
 
 	// maxSnapshotVerificationBytes limits the earlier snapshots whose copies one run reads.
@@ -103,6 +105,34 @@ func (s packStorage) readCounterFloor(ctx context.Context) (highest uint64, err 
 // writeCounterFloor stores empty blobs, which a full disk still accepts.
 func (s packStorage) writeCounterFloor(ctx context.Context, floor uint64) error {
 	return s.putCopies(ctx, fmt.Sprintf(floorNameFormat, floor), nil)
+}
+
+// reportDamage makes the run that follows the latest snapshot verify the named packs.
+func (s packStorage) reportDamage(ctx context.Context, packNames []string) error {
+	snapshots, err := s.listSnapshots(ctx)
+	if err != nil || len(snapshots) == 0 {
+		return err
+	}
+	for _, name := range packNames {
+		if err := s.PutBlob(ctx, fmt.Sprintf(reportNameFormat, snapshots[len(snapshots)-1].Number, name), nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readDamageReports maps the name of each reported pack to the number of the snapshot after which it was last reported.
+func (s packStorage) readDamageReports(ctx context.Context) (map[string]int, error) {
+	listed, err := s.ListBlobs(ctx, reportDirectoryName)
+	numbers := map[string]int{}
+	for _, blob := range listed {
+		var number int
+		var name string
+		if _, err := fmt.Sscanf(blob.Name, reportNameFormat, &number, &name); err == nil {
+			numbers[name] = max(numbers[name], number)
+		}
+	}
+	return numbers, err
 }
 
 func (s packStorage) putCopies(ctx context.Context, name string, content []byte) error {

@@ -141,6 +141,12 @@ func TestEachRunVerifiesTheOldestShareAndNamesWhatTheRegistryHasLost(t *testing.
 		require.Equal(t, result.CopiedBytes, result.VerifiedBytes)
 	}
 	require.True(t, f.verifySnapshot(0).IsEmpty())
+	for _, path := range paths {
+		damageFile(t, path, damageKinds["bit flip"])
+	}
+	require.False(t, f.verifySnapshot(0).IsEmpty())
+	f.createSnapshot()
+	require.True(t, f.verifySnapshot(0).IsEmpty())
 
 	replicaPattern := filepath.Join(f.DataDirectories[0], "packs", "replicas", "*")
 	earlier, _ := filepath.Glob(replicaPattern)
@@ -185,6 +191,8 @@ func TestBackupOfFormat1GainsSnapshotsOfFormat2(t *testing.T) {
 	}
 	require.NoError(t, durable.ReadJSON(filepath.Join(string(f.directory), "wisp-backup.json"), &index))
 	require.Equal(t, 2, index.FormatVersion)
+	require.NoError(t, durable.ReadJSON(filepath.Join(string(f.directory), "wisp-backup.format1.json"), &index))
+	require.Equal(t, 1, index.FormatVersion)
 
 	var sequences []uint64
 	for _, number := range []int{2, 3} {

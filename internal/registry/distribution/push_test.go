@@ -18,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 func TestPushCreatesFileLevelVersion(t *testing.T) {
@@ -37,7 +38,8 @@ func TestPushCreatesFileLevelVersion(t *testing.T) {
 	require.EqualValues(t, 1, tag.Sequence)
 	version, err := f.Nodes[0].Metadata.Versions.Table().Get(t.Context(), "app@"+tag.Version.String())
 	require.NoError(t, err)
-	require.Equal(t, object.Info{Digest: object.ComputeDigest(top.Archive), Size: int64(len(top.Blob))}, version.Value.Layers[1])
+	expected := metadata.Version{Layers: []object.Info{{Digest: object.ComputeDigest(top.Archive), Size: int64(len(top.Blob))}}}
+	require.Equal(t, expected.ListLayers()[0], version.Value.ListLayers()[1])
 }
 
 func TestTagSetKeepsPushedBytes(t *testing.T) {
