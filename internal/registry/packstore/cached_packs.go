@@ -16,7 +16,7 @@ func (s *Store) flagCachedPack(ctx context.Context, created *catalog.Pack) (err 
 
 // promoteCachedPacks clears IsCached of the packs of confirmation, before a reference that cannot be recomputed relies on them.
 func (s *Store) promoteCachedPacks(ctx context.Context, confirmation Confirmation) error {
-	for packID := range confirmation.packIDs {
+	for _, packID := range confirmation.packIDs {
 		if record := s.catalog.GetPack(packID); record.Value.IsCached {
 			if err := s.catalog.Promote(ctx, record); err != nil {
 				return err
