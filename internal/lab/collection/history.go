@@ -18,6 +18,8 @@ import (
 const (
 	baseCount       = 5
 	moduleFileCount = 12
+	// measuredChangedModules gives 36 changed files in an average build.
+	measuredChangedModules = 5
 	// One build in dependencyUpdatePeriod also rewrites dependencyFileCount consecutive files of the base.
 	dependencyUpdatePeriod = 50
 	dependencyFileCount    = 500

@@ -22,11 +22,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/backup"
 )
 
-// Each of the pusherCount largest repositories gets one push per pushInterval.
-const (
-	pusherCount  = 9
-	pushInterval = time.Second
-)
+// pushInterval separates the pushes to each of the Options.PusherCount largest repositories.
+const pushInterval = time.Second
 
 const cpuMetric = "process_cpu_seconds_total"
 
@@ -98,7 +95,7 @@ func (r *run) runPhase(ctx context.Context, measured phase) (PhaseResult, error)
 		}
 		return err
 	})
-	pushSeconds := make([][]float64, min(pusherCount, len(r.histories)))
+	pushSeconds := make([][]float64, min(r.PusherCount, len(r.histories)))
 	for index := range pushSeconds {
 		tasks.Go(func() (err error) {
 			pushSeconds[index], err = r.measurePushes(ctx, phaseLifetime, index)
@@ -138,7 +135,7 @@ func (r *run) measurePushes(ctx, phaseLifetime context.Context, index int) (seco
 		return nil, err
 	}
 	defer registry.Close()
-	for delay := pushInterval * time.Duration(index) / pusherCount; notify.Sleep(phaseLifetime, delay) == nil; {
+	for delay := pushInterval * time.Duration(index) / time.Duration(r.PusherCount); notify.Sleep(phaseLifetime, delay) == nil; {
 		next, err := newBuild(ctx, r.histories[index])
 		if err != nil {
 			return nil, err

@@ -61,7 +61,9 @@ func (r *run) populateRegistry(ctx context.Context) (err error) {
 			if histories[index], err = newHistory(r.Options, index); err != nil {
 				return err
 			}
-			return storeHistory(ctx, nodes[index%r.NodeCount], histories[index], versionCount)
+			err = storeHistory(ctx, nodes[index%r.NodeCount], histories[index], versionCount)
+			histories[index].maxChangedModules = measuredChangedModules
+			return err
 		})
 		if index%20 == 0 {
 			r.Logger.Info("storing versions", "repository_index", index)

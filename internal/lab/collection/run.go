@@ -36,10 +36,11 @@ type Options struct {
 	VersionCount    int
 	RepositoryCount int
 	FileCount       int
-	// ChangedFileCount is the number of files that an average build rewrites.
+	// ChangedFileCount is the number of files that an average stored build rewrites. Later builds rewrite 36.
 	ChangedFileCount int
 	MedianFileSize   int
 	NodeCount        int
+	PusherCount      int
 	SiteCount        int
 	// BaselineDuration is how long pushes are measured without a collection.
 	BaselineDuration time.Duration
@@ -64,8 +65,8 @@ type run struct {
 
 func (o Options) validate() error {
 	switch {
-	case min(o.RepositoryCount, o.SiteCount, o.NodeCount, o.ChangedFileCount) < 1:
-		return errors.New("invalid options: expected at least 1 repository, site, node and changed file")
+	case min(o.RepositoryCount, o.SiteCount, o.NodeCount, o.PusherCount, o.ChangedFileCount) < 1:
+		return errors.New("invalid options: expected at least 1 repository, site, node, pusher and changed file")
 	case o.VersionCount < o.RepositoryCount:
 		return fmt.Errorf("invalid version count %d: expected at least 1 for each of %d repositories", o.VersionCount, o.RepositoryCount)
 	case o.FileCount < minFileCount || o.FileCount > maxFileCount || o.MedianFileSize < 0:

@@ -15,7 +15,7 @@ func TestSmallRunDeletesVersionsAndPassesCheck(t *testing.T) {
 	t.Parallel()
 	report, err := Run(t.Context(), Options{
 		Executable: testenv.BuildWisp(t), Directory: t.TempDir(), VersionCount: 40, RepositoryCount: 3, FileCount: 120,
-		ChangedFileCount: 36, NodeCount: 3, Phases: PhaseNames, MedianFileSize: 100, SiteCount: 1, BaselineDuration: time.Second, Logger: slog.New(slog.DiscardHandler),
+		ChangedFileCount: 36, NodeCount: 3, PusherCount: 9, Phases: PhaseNames, MedianFileSize: 100, SiteCount: 1, BaselineDuration: time.Second, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	require.NoError(t, report.WriteTable(t.Output()))
