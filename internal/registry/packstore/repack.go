@@ -17,8 +17,9 @@ import (
 const (
 	// repackLookupLength is small enough for the index to use one goroutine.
 	repackLookupLength = 2048
-	// LargePackSize and MaxRepackedEntryCount limit a repacked pack. The latter bounds the indexing that a concurrent push must wait for.
-	LargePackSize         = 128 << 20
+	// LargePackSize is the target size of a repacked pack.
+	LargePackSize = 128 << 20
+	// MaxRepackedEntryCount limits the objects of a repacked pack, whose indexing a concurrent push must wait for.
 	MaxRepackedEntryCount = 16_384
 
 	// packOverheadSize exceeds a header and a trailer.
