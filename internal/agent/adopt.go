@@ -30,8 +30,8 @@ type Adoption struct {
 // AdoptImage adds image to imageStore, the store of dataDirectory, as content that updates reuse. It needs no network
 // and no enrollment. A robot trusts none of it: a file is used only where a signed manifest names its digest.
 func AdoptImage(ctx context.Context, dataDirectory string, imageStore *store.Store, image ociimage.Image, meter ociimage.Meter) (Adoption, error) {
-	defer imageStore.Watch()() // A watcher keeps the store sealed.
-	batch, err := imageStore.NewBatch()
+	defer imageStore.Watch()()               // A watcher keeps the store sealed.
+	batch, err := imageStore.NewPacedBatch() // Another runtime may be running the image.
 	if err != nil {
 		return Adoption{}, err
 	}

@@ -37,14 +37,24 @@ func updateFlag(path string, value uint32) (isChanged bool, err error) {
 	}
 	defer unix.Close(descriptor)
 
+	if isChanged, err = updateOpenFlag(descriptor, value); err != nil {
+		return false, &fs.PathError{Op: "change the immutable flag of", Path: path, Err: err}
+	}
+	return isChanged, nil
+}
+
+// SetOpenFlag is SetFlag for an open file.
+func SetOpenFlag(descriptor int) error {
+	_, err := updateOpenFlag(descriptor, immutableFlag)
+	return err
+}
+
+func updateOpenFlag(descriptor int, value uint32) (isChanged bool, err error) {
 	flags, err := unix.IoctlGetUint32(descriptor, unix.FS_IOC_GETFLAGS)
 	if isChanged = flags&immutableFlag != value; err == nil && isChanged {
 		err = unix.IoctlSetPointerInt(descriptor, unix.FS_IOC_SETFLAGS, int(flags^immutableFlag))
 	}
-	if err != nil {
-		return false, &fs.PathError{Op: "change the immutable flag of", Path: path, Err: err}
-	}
-	return isChanged, nil
+	return isChanged, err
 }
 
 // ClearTree calls ClearFlag for each regular file at or below root. It ignores absent files.

@@ -50,6 +50,19 @@ func FillFile(file *os.File, write func(io.Writer) error) error {
 	return file.Truncate(output.offset)
 }
 
+// ListData yields the offset and the bytes of each run that FillFile would write, for data at offset in a file.
+func ListData(data []byte, offset int64) iter.Seq2[int64, []byte] {
+	return func(yield func(int64, []byte) bool) {
+		runOffset := offset
+		for run, isZero := range splitRuns(data, offset) {
+			if !isZero && !yield(runOffset, run) {
+				return
+			}
+			runOffset += int64(len(run))
+		}
+	}
+}
+
 // NewWriter returns a writer that starts at offset and skips holes. The range must exist in file, and hold only zeros.
 func NewWriter(file *os.File, offset int64) io.Writer { return &writer{file: file, offset: offset} }
 

@@ -193,7 +193,7 @@ func (f *objectFetch) storeObject(ctx context.Context, info object.Info, expecte
 	if info.Size != expectedSize && (expectedSize != 0 || info.Size > maxUnknownSize) {
 		return fmt.Errorf("object %s: expected size %d, actual size %d", info.Digest, expectedSize, info.Size)
 	}
-	input := &errorRecordingReader{Reader: content}
+	input := &errorRecordingReader{HashingReader: object.NewHashingReader(content)}
 	_, err := f.sink.PutObject(ctx, input)
 	if err != nil && input.err == nil {
 		f.cancel(fmt.Errorf("store object %s: %w", info.Digest, err))
@@ -203,12 +203,12 @@ func (f *objectFetch) storeObject(ctx context.Context, info object.Info, expecte
 
 // errorRecordingReader keeps the last error other than io.EOF.
 type errorRecordingReader struct {
-	io.Reader
+	object.HashingReader
 	err error
 }
 
 func (r *errorRecordingReader) Read(buffer []byte) (int, error) {
-	count, err := r.Reader.Read(buffer)
+	count, err := r.HashingReader.Read(buffer)
 	if err != nil && !errors.Is(err, io.EOF) {
 		r.err = err
 	}

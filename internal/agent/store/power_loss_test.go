@@ -67,7 +67,7 @@ func TestPowerLossKeepsStateThatWasRead(t *testing.T) {
 
 func TestPowerLossLeavesOldOrNewImage(t *testing.T) {
 	t.Parallel()
-	for name, newFileCount := range map[string]int{"fsync": 1, "syncfs": 600} {
+	for name, newFileCount := range map[string]int{"one file": 1, "many files": 600} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			checkUpdateUnderPowerLoss(t, newFileCount)
@@ -103,4 +103,27 @@ func checkUpdateUnderPowerLoss(t *testing.T, newFileCount int) {
 	recovered = openAfterPowerLoss(t, mounted)
 	require.Equal(t, []store.Image{newImage}, listImages(t, recovered))
 	requireStartable(t, recovered, reference)
+}
+
+// The batch of an empty store is not paced, so only its own syncs write its files.
+func TestPowerLossLeavesNoOrWholeFirstImage(t *testing.T) {
+	t.Parallel()
+	for name, fileCount := range map[string]int{"fsync": 1, "syncfs": 600} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var names []string
+			for index := range fileCount {
+				names = append(names, fmt.Sprint("file", index))
+			}
+			mounted, dataDirectory := createDisk(t)
+			s := openStore(t, dataDirectory)
+			batch := newBatch(t, s)
+			image := storetest.NewImage(names...).PutObjects(t, batch, reference, 1)
+			require.NoError(t, batch.Commit(t.Context()))
+			require.Empty(t, listImages(t, openAfterPowerLoss(t, mounted)))
+
+			require.NoError(t, s.SetReady(t.Context(), image))
+			requireStartable(t, openAfterPowerLoss(t, mounted), reference)
+		})
+	}
 }

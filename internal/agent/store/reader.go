@@ -95,6 +95,9 @@ func (f *objectFile) Size() int64 { return f.stat.Size }
 // File lets a decoder map a large base.
 func (f *objectFile) File() *os.File { return f.file }
 
+// GetHasher implements object.HashingReader.
+func (f *objectFile) GetHasher() *object.Hasher { return f.hasher }
+
 func (f *objectFile) Close() error { return f.file.Close() }
 
 func (f *objectFile) ReadAt(buffer []byte, offset int64) (int, error) {

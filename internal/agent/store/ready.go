@@ -43,7 +43,7 @@ func (s *Store) setReady(ctx context.Context, image Image, modify func(*state)) 
 
 	checked, err := s.checkReadiness(ctx, current, image)
 	if err == nil {
-		err = s.syncShards(ctx, checked)
+		err = s.syncShards(checked)
 	}
 	if err != nil {
 		return fmt.Errorf("set %s to version %s: %w", image.Reference, image.Version, err)
@@ -139,7 +139,7 @@ func (s *state) selectCompleteBase(image Image) (root object.Digest, found bool)
 }
 
 // syncShards makes the names of digests durable. Unlike syncfs, it does not wait for other programs' writes.
-func (s *Store) syncShards(ctx context.Context, digests []object.Digest) error {
+func (s *Store) syncShards(digests []object.Digest) error {
 	isListed := map[byte]bool{}
 	directories := []string{layerDirectory, layerDirectory + "/" + ObjectDirectoryName}
 	for _, digest := range digests {
@@ -147,7 +147,7 @@ func (s *Store) syncShards(ctx context.Context, digests []object.Digest) error {
 			isListed[digest[0]], directories = true, append(directories, formatShardPath(int(digest[0])))
 		}
 	}
-	return runInParallel(ctx, len(directories), func(index int) error { return syncFile(s.getPath(directories[index])) })
+	return syncFiles(len(directories), func(index int) string { return s.getPath(directories[index]) })
 }
 
 // claimObjects returns how many of digests this Store has added since the last collection, and forgets those.

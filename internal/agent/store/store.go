@@ -23,6 +23,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
@@ -66,6 +67,7 @@ type Store struct {
 	watcher             watcher
 	reservations        spaceReservations
 	latestPages         atomic.Pointer[pageList]
+	pacer               durable.Pacer
 	// renameMutex keeps threads from spinning on the kernel's lock for renames between directories.
 	renameMutex sync.Mutex
 	// unclaimed holds the digests that this Store has added to state.UnclaimedCount.

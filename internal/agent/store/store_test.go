@@ -143,6 +143,49 @@ func TestBatchIsReadableDuringAutomaticCommits(t *testing.T) {
 	require.Empty(t, missing)
 }
 
+func TestBatchSharesTheHashOfAReaderOnlyFromItsStart(t *testing.T) {
+	t.Parallel()
+	batch := newBatch(t, openStore(t, t.TempDir()))
+	for offset, expected := range []string{"text", "ext"} {
+		content := object.NewVerifyingReader(strings.NewReader("text"), object.ComputeInfo([]byte("text")))
+		_, err := io.CopyN(io.Discard, content, int64(offset))
+		require.NoError(t, err)
+		require.Equal(t, offset == 0, object.NewHashingReader(content) == content)
+		info, err := batch.PutObject(t.Context(), content)
+		require.NoError(t, err)
+		require.Equal(t, object.ComputeInfo([]byte(expected)), info)
+	}
+	_, err := batch.PutObject(t.Context(), object.NewVerifyingReader(strings.NewReader("test"), object.ComputeInfo([]byte("text"))))
+	require.ErrorIs(t, err, object.ErrCorrupt)
+}
+
+func TestBatchPreservesSparseContent(t *testing.T) {
+	t.Parallel()
+	s := openStore(t, t.TempDir())
+	pacedBatch, err := s.NewPacedBatch()
+	require.NoError(t, err)
+	defer pacedBatch.Close()
+	batches := []*store.Batch{newBatch(t, s), pacedBatch}
+	rapid.Check(t, func(t *rapid.T) {
+		expected := drawSparseContent(t)
+		batch := batches[rapid.IntRange(0, 1).Draw(t, "batchIndex")]
+		info, err := batch.PutObject(t.Context(), iotest.HalfReader(bytes.NewReader(expected)))
+		require.NoError(t, err)
+		actual, err := object.ReadAll(t.Context(), batch, info.Digest, info.Size)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual))
+	})
+}
+
+func drawSparseContent(t *rapid.T) []byte {
+	content := []byte{}
+	for range rapid.IntRange(0, 6).Draw(t, "runCount") {
+		length := rapid.IntRange(0, 5).Draw(t, "blockCount")<<15 + rapid.IntRange(0, 2).Draw(t, "extraLength")
+		content = append(content, bytes.Repeat([]byte{rapid.ByteRange(0, 1).Draw(t, "value")}, length)...)
+	}
+	return content
+}
+
 func TestZeroRunsBecomeHoles(t *testing.T) {
 	t.Parallel()
 	s := openStore(t, t.TempDir())
@@ -160,11 +203,7 @@ func TestCopySparsePreservesContent(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "file")
 	rapid.Check(t, func(t *rapid.T) {
-		expected := []byte{}
-		for range rapid.IntRange(0, 6).Draw(t, "runCount") {
-			length := rapid.IntRange(0, 5).Draw(t, "blockCount")<<15 + rapid.IntRange(0, 2).Draw(t, "extraLength")
-			expected = append(expected, bytes.Repeat([]byte{rapid.ByteRange(0, 1).Draw(t, "value")}, length)...)
-		}
+		expected := drawSparseContent(t)
 		file, err := os.Create(path)
 		require.NoError(t, err)
 		defer os.Remove(path)

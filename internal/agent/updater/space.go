@@ -113,8 +113,8 @@ func (w *workspace) reserveSpace(ctx context.Context, usage spaceUsage) (*reserv
 // PutObject implements object.Sink.
 func (s *reservedSink) PutObject(ctx context.Context, content io.Reader) (object.Info, error) {
 	s.fileCount.Add(1)
-	meter := &allocationMeter{byteCount: &s.byteCount}
-	info, err := s.workspace.PutObject(ctx, io.TeeReader(content, meter))
+	meter := &allocationMeter{HashingReader: object.NewHashingReader(content), byteCount: &s.byteCount}
+	info, err := s.workspace.PutObject(ctx, meter)
 	s.byteCount.Add(store.ComputeSpace([]int64{info.Size}).Bytes - info.Size)
 	s.workspace.uncommittedBytes.Add(max(0, info.Size-meter.holes.HoleSize))
 	return info, err
@@ -122,13 +122,15 @@ func (s *reservedSink) PutObject(ctx context.Context, content io.Reader) (object
 
 // allocationMeter adds the content of a file, without its holes, to byteCount while the file is written.
 type allocationMeter struct {
+	object.HashingReader
 	byteCount *atomic.Int64
 	holes     sparse.Counter
 }
 
-func (m *allocationMeter) Write(data []byte) (int, error) {
+func (m *allocationMeter) Read(buffer []byte) (int, error) {
 	earlierHoleSize := m.holes.HoleSize
-	count, err := m.holes.Write(data)
+	count, err := m.HashingReader.Read(buffer)
+	_, _ = m.holes.Write(buffer[:count]) // Counter.Write never fails.
 	m.byteCount.Add(int64(count) - (m.holes.HoleSize - earlierHoleSize))
 	return count, err
 }

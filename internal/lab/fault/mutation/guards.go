@@ -59,6 +59,18 @@ var mutations = []Mutation{
 	{
 		Guard: "object-fsync", Schedule: "unsealed-power-loss", Checker: history.AtomicImage,
 		directory: "internal/agent/store", pattern: `func \(b \*Batch\) syncStagedFiles\(.*{`, replacement: returnNil,
+		// The lab's disks have no volatile cache, so what pacing has written back would survive.
+		substitutions: []string{"s.newBatch(!isEmpty)", "s.newBatch(isEmpty && false)"},
+	},
+	{
+		Guard: "object-writeback", Schedule: "unsealed-power-loss", Checker: history.AtomicImage,
+		directory: "internal/durable", pattern: `func writeRanges\(.*{`, replacement: returnNil,
+	},
+	{
+		Guard: "object-syncfs", Schedule: "unsealed-power-loss", Checker: history.AtomicImage,
+		directory: "internal/agent/store", pattern: `func \(b \*Batch\) syncFilesystem\(.*{`, replacement: returnNil,
+		// Every update takes the path of a large first pull.
+		substitutions: []string{"s.newBatch(!isEmpty)", "s.newBatch(isEmpty && false)", "maxFileSyncCount = 512", "maxFileSyncCount = 0"},
 	},
 	{
 		Guard: "directory-fsync", Schedule: "unsealed-power-loss", Checker: history.AtomicImage,
