@@ -140,7 +140,8 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	r.coordinator.Publish(func(self *site.Member) { self.IsTransient = isTransient })
 	r.updater, err = updater.New(ctx, updater.Config{
 		Coordinator: r.coordinator, Mesh: r.mesh, Registry: r.registry, Objects: objects, Transfers: r.transfers, Trust: trust,
-		SetReady: newReadySetter(config, imageStore), ListRuntimeFailures: config.Runtimes.started.listFailures, RefreshTrust: refreshTrust,
+		SetReady: newReadySetter(config, imageStore), PrepareLayers: newLayerPreparer(config),
+		ListRuntimeFailures: config.Runtimes.started.listFailures, RefreshTrust: refreshTrust,
 		Platform: config.Platform, Followed: config.Followed, PendingDirectory: getPendingDirectory(config.DataDirectory), Logger: config.Logger,
 		DiskProbePath: filepath.Join(directory, diskProbeFile), Site: r.enrollment.Site, PrefersBytes: config.PrefersBytes,
 	})

@@ -87,6 +87,17 @@ func newReadySetter(config Config, imageStore *store.Store) func(context.Context
 	}
 }
 
+// newLayerPreparer returns the value of updater.Config.PrepareLayers.
+func newLayerPreparer(config Config) func(context.Context, store.Image, object.Source) func() {
+	return func(ctx context.Context, image store.Image, pages object.Source) (release func()) {
+		manager, err := rootfs.NewManager(config.DataDirectory)
+		if err != nil { // The result of newReadySetter reports it.
+			return func() {}
+		}
+		return manager.PrepareLayers(ctx, image, pages)
+	}
+}
+
 // runtimeServices are the running services, which need no enrollment.
 type runtimeServices struct {
 	closers  []io.Closer

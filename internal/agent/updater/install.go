@@ -59,6 +59,8 @@ type installation struct {
 	latestPlan protocol.Plan
 	// shortage is nil until a plan has lacked disk space.
 	shortage *spaceShortage
+	// layers belongs to the current attempt.
+	layers *layerPreparation
 }
 
 // installImage requests image, and performs the attempts that the site's state machine starts, until the image is
@@ -140,6 +142,8 @@ func (i *installation) attemptInstall(ctx context.Context, view site.View) error
 		return err
 	}
 	defer output.Close()
+	i.layers = i.newLayerPreparation(ctx, output)
+	defer i.layers.Close()
 	if err = i.installContent(ctx, view, output); err != nil {
 		return cmp.Or(i.commitObjects(ctx, output), err)
 	}
@@ -188,7 +192,12 @@ func (i *installation) installContent(ctx context.Context, view site.View, outpu
 func (i *installation) installFromSite(ctx context.Context, output *workspace) error {
 	obtainFiles := output.obtainHeldObjects
 	if i.coordinator.Snapshot().View.HasAllFiles(i.target.Manifest) {
-		obtainFiles = output.obtainObjects
+		obtainFiles = func(ctx context.Context, files []object.Info) error {
+			if i.hasSpaceForLayers(files) {
+				i.layers.start()
+			}
+			return output.obtainObjects(ctx, files)
+		}
 	}
 	if err := output.obtainImageWith(ctx, i.target.Manifest, obtainFiles); err != nil {
 		return err
@@ -200,9 +209,11 @@ func (i *installation) setReady(ctx context.Context, output *workspace) error {
 	if _, err := output.PutObject(ctx, bytes.NewReader(i.target.encodedVersion)); err != nil {
 		return err
 	}
+	i.layers.start()
 	if err := i.commitObjects(ctx, output); err != nil {
 		return err
 	}
+	i.layers.running.Wait()
 	return i.config.SetReady(ctx, i.getStoreImage())
 }
 

@@ -49,6 +49,8 @@ type Config struct {
 	Site string
 	// SetReady replaces Store.SetReady. It also prepares the image for container runtimes, which may take minutes.
 	SetReady func(context.Context, store.Image) error
+	// PrepareLayers, unless nil, does that part of SetReady ahead which needs only the pages of an image.
+	PrepareLayers func(ctx context.Context, image store.Image, pages object.Source) (release func())
 	// ListRuntimeFailures, unless nil, returns by reference why a container runtime cannot start its image.
 	ListRuntimeFailures func(context.Context) map[string]string
 	// Platform selects a version's manifest, for example "linux/arm64".
