@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -22,36 +23,63 @@ const (
 	frameHeaderSize  = 4
 	frameContentSize = 128 << 10
 	maxFrameSize     = frameContentSize + 1024
-	// codecConcurrency limits the cores that compression takes from the robot's application.
-	codecConcurrency = 2
+	// maxCodecCount limits the cores that compression takes from the robot's application.
+	maxCodecCount = 4
 )
+
+// encoderSlots has an element for each running encoder.
+var encoderSlots = make(chan struct{}, min(maxCodecCount, runtime.GOMAXPROCS(0)))
 
 // The constructors fail only for invalid options.
 var (
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
 		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(frameContentSize),
-			zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(codecConcurrency))
+			zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(cap(encoderSlots)))
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(frameContentSize), zstd.WithDecoderConcurrency(codecConcurrency))
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(frameContentSize), zstd.WithDecoderConcurrency(maxCodecCount))
 		return decoder
 	})
 )
 
 // NewCompressingWriter returns a writer of a compressed stream. Flush ends a frame.
 func NewCompressingWriter(output io.Writer) *bufio.Writer {
-	return bufio.NewWriterSize(&frameWriter{output: output}, frameContentSize)
+	return bufio.NewWriterSize(&frameWriter{output: output, isLinkIdle: func() bool { return false }}, frameContentSize)
 }
 
 type frameWriter struct {
 	output io.Writer
-	frame  []byte
+	// isLinkIdle reports that the link is fast and waits for this writer.
+	isLinkIdle func() bool
+	frame      []byte
+}
+
+// appendFrame leaves content uncompressed if it would have to wait for an encoder while the link is idle.
+func (w *frameWriter) appendFrame(frame, content []byte) []byte {
+	select {
+	case encoderSlots <- struct{}{}:
+	default:
+		if w.isLinkIdle() {
+			return appendRawFrame(frame, content)
+		}
+		encoderSlots <- struct{}{}
+	}
+	defer func() { <-encoderSlots }()
+	return getEncoder().EncodeAll(content, frame)
+}
+
+// appendRawFrame appends a zstd frame with one raw block (RFC 8878, section 3.1.1).
+func appendRawFrame(frame, content []byte) []byte {
+	header := zstd.Header{SingleSegment: true, HasFCS: true, FrameContentSize: uint64(len(content))}
+	frame, _ = header.AppendTo(frame)  // It fails only for a skippable frame.
+	blockHeader := len(content)<<3 | 1 // The lowest bit marks the last block.
+	return append(append(frame, byte(blockHeader), byte(blockHeader>>8), byte(blockHeader>>16)), content...)
 }
 
 func (w *frameWriter) Write(data []byte) (count int, err error) {
 	for content := range slices.Chunk(data, frameContentSize) {
-		w.frame = getEncoder().EncodeAll(content, binary.LittleEndian.AppendUint32(w.frame[:0], 0))
+		w.frame = w.appendFrame(binary.LittleEndian.AppendUint32(w.frame[:0], 0), content)
 		binary.LittleEndian.PutUint32(w.frame, uint32(len(w.frame)-frameHeaderSize))
 		if _, err := w.output.Write(w.frame); err != nil {
 			return count, err

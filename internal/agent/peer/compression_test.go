@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io"
 	"testing"
 
@@ -51,4 +52,15 @@ func FuzzCompressedStream(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, string(expected), string(actual))
 	})
+}
+
+func TestRawFrameIsAFrameOfTheCompressedStream(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 255, 256, 1023, 65791, 65792, 128 << 10} {
+		expected := bytes.Repeat([]byte{byte(size)}, size)
+		frame := peer.AppendRawFrame(nil, expected)
+		actual, err := decompressContent(append(binary.LittleEndian.AppendUint32(nil, uint32(len(frame))), frame...))
+		require.NoError(t, err, "size %d", size)
+		require.Equal(t, expected, actual)
+	}
 }

@@ -28,3 +28,20 @@ func (m *Mesh) DemoteMembers() {
 		m.setDemotion(member.Name, time.Now().Add(time.Hour))
 	}
 }
+
+var AppendRawFrame = appendRawFrame
+
+// LimitWatchers makes every mesh of this process treat its site as large, and as idle from the start.
+func LimitWatchers(count int) { maxFullyWatchedCount, watcherCount, activePeriod = count, count, 0 }
+
+// HasUnwatchedLeader reports whether a leader sends m rare heartbeats.
+func (m *Mesh) HasUnwatchedLeader() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, member := range m.members {
+		if member.isUnwatchedLeader {
+			return true
+		}
+	}
+	return false
+}

@@ -9,9 +9,10 @@ import (
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
+// activePeriod is how long after a change of state or membership an agent uses activeHeartbeat. Only tests change it.
+var activePeriod = 30 * time.Second
+
 const (
-	// activePeriod is how long after a change of state or membership an agent uses activeHeartbeat.
-	activePeriod = 30 * time.Second
 	// followerSpacing, times the size of the site, is the least interval between two followers. Each robot then
 	// sends a constant number of updates a second, and the site's control traffic is linear in its size.
 	followerSpacing = 250 * time.Millisecond
@@ -34,13 +35,13 @@ var (
 	idleHeartbeat   = heartbeat{5 * time.Second, 15 * time.Second}
 )
 
-// selectHeartbeat returns the rate at which a follower updates another member of a site of siteSize robots.
-func selectHeartbeat(siteSize int, isActive, isReceiverLeader bool) heartbeat {
+// selectHeartbeat returns the rate between two members of a site of siteSize robots, other than from the leader to a watcher.
+func selectHeartbeat(siteSize int, isActive, isEitherLeader bool) heartbeat {
 	rate, spacing := idleHeartbeat, 2*followerSpacing
 	if isActive {
 		rate, spacing = activeHeartbeat, followerSpacing
 	}
-	if interval := time.Duration(siteSize) * spacing; interval > rate.interval && !isReceiverLeader {
+	if interval := time.Duration(siteSize) * spacing; interval > rate.interval && !isEitherLeader {
 		return heartbeat{interval, 3 * interval}
 	}
 	return rate

@@ -18,6 +18,8 @@ const (
 	mdnsPort            = 5353
 	mdnsResponseTimeout = time.Second
 	maxMDNSInterval     = time.Minute
+	// Every robot receives every query, so the interval grows with each mdnsSiteSize members.
+	mdnsSiteSize = 32
 )
 
 // runMDNS answers and sends mDNS queries on the interfaces of the listen address until ctx ends. It lists
@@ -32,7 +34,7 @@ func (m *Mesh) runMDNS(ctx context.Context) {
 				m.logger.Debug("send mDNS query", "address", local.address, "error", err)
 			}
 		}
-		if notify.Sleep(ctx, interval) != nil {
+		if notify.Sleep(ctx, interval*time.Duration(1+m.countMembers()/mdnsSiteSize)) != nil {
 			return
 		}
 	}

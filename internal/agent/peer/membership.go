@@ -43,13 +43,15 @@ type Member struct {
 // replaced and never modified, IsSuspect, RoundTrip, Health and the fields after evict.
 type liveMember struct {
 	Member
-	instance   string          // differs for each process
-	lifetime   context.Context // ends when the member leaves
-	transport  *robotTransport
-	evict      context.CancelCauseFunc
-	isLeader   bool
-	joinNumber int // the Mesh.joinCount that includes this member
-	detector   failureDetector
+	instance  string          // differs for each process
+	lifetime  context.Context // ends when the member leaves
+	transport *robotTransport
+	evict     context.CancelCauseFunc
+	isLeader  bool
+	// isUnwatchedLeader is the latest update.IsUnwatched, until the member is probed.
+	isUnwatchedLeader bool
+	joinNumber        int // the Mesh.joinCount that includes this member
+	detector          failureDetector
 }
 
 // Members returns the live members, sorted by name, without this agent.
@@ -82,7 +84,20 @@ func (m *Mesh) findMember(name string) *liveMember {
 }
 
 func (m *Mesh) hasMemberAt(address string) bool {
-	return slices.Contains(m.listMemberAddresses(), address)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, member := range m.members {
+		if member.Address == address {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Mesh) countMembers() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.members)
 }
 
 // runSubscription receives the updates of the agent at address, which is a member for as long as they arrive.
@@ -95,7 +110,7 @@ func (m *Mesh) runSubscription(ctx context.Context, address string) (wasConnecte
 
 	transport := m.newRobotTransport()
 	defer transport.CloseIdleConnections()
-	response, err := subscribeRoute.Open(ctx, transport, formatURL(address), subscribeRequest{m.instance, m.listenAddress.String()})
+	response, err := subscribeRoute.Open(ctx, transport, formatURL(address), subscribeRequest{m.instance, m.listenAddress.String(), true})
 	if err != nil {
 		return false, err
 	}
@@ -198,6 +213,10 @@ func (m *Mesh) applyUpdate(member *liveMember, next update) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	member.RoundTrip = next.RoundTrip
+	if next.NeedsReply { // The member may have lost the leader.
+		m.probeUnwatchedLeadersLocked()
+	}
+	member.isUnwatchedLeader = next.IsUnwatched
 	member.detector.recordHeartbeat(min(next.Timeout, maxTimeout))
 
 	// A new leader needs current states, and the faster heartbeats that it is due.

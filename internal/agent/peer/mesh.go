@@ -78,6 +78,7 @@ type Mesh struct {
 	signals       map[string]*notify.Signal
 	states        map[string][]byte
 	subscribers   map[*subscriber]bool
+	watchers      map[string]bool          // by name
 	minRoundTrips map[string]time.Duration // by name
 	isLeader      bool
 	leaderCount   int // of members
@@ -102,7 +103,7 @@ func Listen(config Config) (*Mesh, error) {
 		listener: listener, listenAddress: netip.MustParseAddrPort(listener.Addr().String()), routes: http.NewServeMux(),
 		newCandidates: make(chan *candidate, maxCandidateCount), candidates: map[string]*candidate{},
 		members: map[string]*liveMember{}, signals: map[string]*notify.Signal{},
-		states: map[string][]byte{}, minRoundTrips: map[string]time.Duration{}, subscribers: map[*subscriber]bool{},
+		states: map[string][]byte{}, minRoundTrips: map[string]time.Duration{}, subscribers: map[*subscriber]bool{}, watchers: map[string]bool{},
 	}
 	m.SetCredentials(config.Certificate, config.Roots, nil, nil)
 	HandleStream(m, subscribeRoute, m.serveSubscription)

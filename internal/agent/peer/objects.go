@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -126,7 +127,7 @@ func (m *Mesh) serveReadObjects(ctx context.Context, digests []object.Digest, ou
 		return err
 	}
 	defer finishUpload()
-	buffered := NewCompressingWriter(output)
+	buffered := bufio.NewWriterSize(&frameWriter{output: output, isLinkIdle: func() bool { return isFastAndIdle(ctx) }}, frameContentSize)
 	for _, digest := range digests {
 		err := object.WriteStream(ctx, buffered, verifyingSource{m.config.Objects}, digest)
 		if errors.Is(err, object.ErrCorrupt) && m.config.ReportCorrupt != nil {

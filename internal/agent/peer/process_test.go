@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -81,6 +82,30 @@ func TestProbeRemovesMemberThatFailsWithTheLeader(t *testing.T) {
 	startTime := time.Now()
 	peertest.WaitForMembers(t, 19, survivors...)
 	require.Less(t, time.Since(startTime), 10*time.Second, "followers' heartbeats alone would need 11 to 16 s")
+}
+
+func TestMemberThatIsNoWatcherDetectsAPausedLeader(t *testing.T) {
+	if address := os.Getenv(childVariable); address != "" {
+		peer.LimitWatchers(1)
+		leader := startMesh(t, "leader")
+		leader.SetLeader(true)
+		leader.AddAddresses(address)
+		select {}
+	}
+	t.Parallel()
+	followers := []*peer.Mesh{startMesh(t, "first"), startMesh(t, "second"), startMesh(t, "third")}
+	peertest.Connect(t, followers...)
+	child := newChildCommand(t, followers[0].Addresses()[0])
+	require.NoError(t, child.Start())
+	t.Cleanup(func() { _ = child.Wait() })
+	testenv.WaitUntil(t, func() bool {
+		return len(slices.DeleteFunc(slices.Clone(followers), func(follower *peer.Mesh) bool { return !follower.HasUnwatchedLeader() })) == 2
+	})
+
+	require.NoError(t, child.Process.Signal(syscall.SIGSTOP))
+	startTime := time.Now()
+	peertest.WaitForMembers(t, 2, followers...)
+	require.Less(t, time.Since(startTime), 10*time.Second, "the leader's heartbeats alone would need 15 s")
 }
 
 func startMeshAt(t *testing.T, robot, listenAddress string) *peer.Mesh {

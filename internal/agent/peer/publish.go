@@ -17,10 +17,12 @@ var subscribeRoute = protocol.NewRoute[subscribeRequest, protocol.Stream]("peer/
 type subscribeRequest struct {
 	Instance      string `cbor:"1,keyasint"`
 	ListenAddress string `cbor:"2,keyasint"`
+	// CanProbeLeader means that the caller understands update.IsUnwatched. Release 3 does not.
+	CanProbeLeader bool `cbor:"3,keyasint,omitempty"`
 }
 
-// update is one message of a subscription. Fields that have not changed are omitted, except Timeout, RoundTrip and
-// IsLeader.
+// update is one message of a subscription. Fields that have not changed are omitted, except Timeout, RoundTrip,
+// IsLeader and IsUnwatched.
 type update struct {
 	Timeout   time.Duration     `cbor:"1,keyasint"`
 	Instance  string            `cbor:"2,keyasint,omitempty"`
@@ -30,6 +32,8 @@ type update struct {
 	IsLeader  bool              `cbor:"6,keyasint,omitempty"`
 	// NeedsReply asks the subscriber to publish an update in return, at once.
 	NeedsReply bool `cbor:"7,keyasint,omitempty"`
+	// IsUnwatched means that the publisher is a leader, and the subscriber none of its watchers.
+	IsUnwatched bool `cbor:"8,keyasint,omitempty"`
 	// IsDuplicate is the result of Config.IsDuplicate. It comes with Instance.
 	IsDuplicate bool `cbor:"20,keyasint,omitempty"`
 }
@@ -40,8 +44,9 @@ type subscriber struct {
 	wake       chan struct{}
 	sentStates map[string][]byte
 	// sentJoinCount is the Mesh.joinCount up to which the subscriber has the addresses of members.
-	sentJoinCount int
-	needsReply    bool
+	sentJoinCount  int
+	needsReply     bool
+	canProbeLeader bool
 }
 
 // SetState publishes value (at most 1 MiB, not modified afterwards) under topic to all members at once, except
@@ -76,7 +81,7 @@ func (m *Mesh) SetStateLazily(topic string, value []byte, isUrgent func(member s
 }
 
 // SetLeader selects the heartbeat rate of the site leader, whose failure members detect within 1.5 s on an
-// idle LAN. A process that exits is detected at once.
+// idle LAN, or 3 s in a large site. A process that exits is detected at once.
 func (m *Mesh) SetLeader(isLeader bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -119,7 +124,7 @@ func sendWakeup(wake chan<- struct{}) {
 func (m *Mesh) serveSubscription(ctx context.Context, request subscribeRequest, output *protocol.ResponseStream) error {
 	caller := GetCaller(ctx)
 	m.subscribeToCaller(caller, request)
-	target := &subscriber{name: caller.Name, wake: make(chan struct{}, 1), sentStates: map[string][]byte{}}
+	target := &subscriber{name: caller.Name, wake: make(chan struct{}, 1), sentStates: map[string][]byte{}, canProbeLeader: request.CanProbeLeader}
 	m.mutex.Lock()
 	m.subscribers[target] = true
 	m.mutex.Unlock()
@@ -149,13 +154,13 @@ func (m *Mesh) serveSubscription(ctx context.Context, request subscribeRequest, 
 func (m *Mesh) buildUpdate(target *subscriber, roundTrip time.Duration) (update, time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	rate := leaderHeartbeat
-	if !m.isLeader {
-		rate = selectHeartbeat(len(m.members)+1, time.Since(m.lastActivity) < activePeriod, m.isLeaderLocked(target.name))
+	rate, isUnwatched := leaderHeartbeat, m.isLeader && !m.isWatcherLocked(target)
+	if !m.isLeader || isUnwatched {
+		rate = selectHeartbeat(len(m.members)+1, time.Since(m.lastActivity) < activePeriod, m.isLeader || m.isLeaderLocked(target.name))
 	}
 	next := update{
 		Timeout: extendTimeout(rate.timeout, roundTrip), RoundTrip: roundTrip,
-		IsLeader: m.isLeader, NeedsReply: target.needsReply, States: map[string][]byte{},
+		IsLeader: m.isLeader, IsUnwatched: isUnwatched, NeedsReply: target.needsReply, States: map[string][]byte{},
 	}
 	target.needsReply = false
 
