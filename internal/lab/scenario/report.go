@@ -63,7 +63,8 @@ type SiteResult struct {
 	FloorSeconds float64 `json:"floor_seconds,omitempty"`
 	FloorRatio   float64 `json:"floor_ratio,omitempty"`
 	// AddedDelayMilliseconds is the 95th percentile of the uplink's queueing delay during the download.
-	AddedDelayMilliseconds int64 `json:"added_delay_ms"`
+	AddedDelayMilliseconds int64      `json:"added_delay_ms"`
+	RobotUsage             RobotUsage `json:"robot_usage,omitzero"`
 }
 
 func newSiteResult(name string, down link.Conditions, changeBytes int64, traffic link.Traffic, readySeconds []float64) SiteResult {

@@ -58,7 +58,9 @@ func (r *runner) measureStep(ctx context.Context, step Step, execute stepExecuto
 
 	var initialTraffic []link.Traffic
 	var stopProbes []func() time.Duration
+	var usageMeters []func() RobotUsage
 	for _, s := range r.sites {
+		usageMeters = append(usageMeters, startUsageMeter(s.Robots()))
 		stopProbes = append(stopProbes, startLatencyProbe(ctx, s.Uplink()))
 		initialTraffic = append(initialTraffic, s.Uplink().Traffic())
 	}
@@ -75,6 +77,7 @@ func (r *runner) measureStep(ctx context.Context, step Step, execute stepExecuto
 		traffic := s.Uplink().Traffic().Sub(initialTraffic[index])
 		result.Sites = append(result.Sites, newSiteResult(s.Name, s.down, step.ChangeBytes, traffic, timings.listReadySeconds(s)))
 		result.Sites[index].AddedDelayMilliseconds = stopProbes[index]().Milliseconds()
+		result.Sites[index].RobotUsage = usageMeters[index]()
 	}
 	result.Violations = step.Limits.listViolations(result)
 	return result, nil

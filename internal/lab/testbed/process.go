@@ -180,6 +180,16 @@ func (p *Process) sendSignal(signal syscall.Signal) error {
 	return p.running.sendSignal(signal)
 }
 
+// GetProcessID returns zero unless the process is started.
+func (p *Process) GetProcessID() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.running == nil {
+		return 0
+	}
+	return p.running.command.Process.Pid
+}
+
 // IsActive reports whether the process is started and not paused.
 func (p *Process) IsActive() bool {
 	p.mutex.Lock()
