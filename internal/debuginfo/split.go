@@ -79,7 +79,7 @@ func (f *elfFile) isRemoved(index int) bool {
 	if section.Flags&elf.SHF_ALLOC != 0 || index == f.nameTableIndex || f.overlapsSegment(getFileRange(section)) {
 		return false
 	}
-	isSymbolData := slices.Contains([]elf.SectionType{elf.SHT_SYMTAB, elf.SHT_SYMTAB_SHNDX, elf.SHT_REL, elf.SHT_RELA}, section.Type)
+	isSymbolData := slices.Contains([]elf.SectionType{elf.SHT_SYMTAB, elf.SHT_SYMTAB_SHNDX, elf.SHT_REL, elf.SHT_RELA}, section.Type) //nolint:misspell // It is the name of a section type.
 	return isDebugSection(section) || isSymbolData || section.Name == ".strtab"
 }
 

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage"
@@ -48,23 +50,28 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 	if len(request.Members) > manifest.MaxMemberCount {
 		return record, protocol.Errorf(protocol.CodeInvalid, "member count %d exceeds the limit of %d", len(request.Members), manifest.MaxMemberCount)
 	}
-	version, err := s.loadVersion(ctx, request)
+	version, err := s.listObjects(ctx, request)
 	if err != nil {
 		return record, err
 	}
-
-	go s.announceUpload(ctx, request.Target, version)
-
-	commit := metadata.VersionCommit{RequestID: request.RequestID, Repository: request.Target.Repository, Tag: request.Target.Tag, Content: version.content, Layers: request.Layers}
-	commit.Guards = s.PlatformGuard.SelectGuards(request.IsForced)
 	confirm := s.confirmObjects
 	if len(request.Members) > 0 {
 		confirm = s.confirmRelease
 	}
+
+	commit := metadata.VersionCommit{RequestID: request.RequestID, Repository: request.Target.Repository, Tag: request.Target.Tag, Layers: request.Layers}
+	commit.Guards = s.PlatformGuard.SelectGuards(request.IsForced)
+	validate := sync.OnceValues(func() ([]byte, error) { return s.validateVersion(ctx, request) })
+	// The validation and the encoders run beside the confirmation.
+	go func() {
+		if content, err := validate(); err == nil {
+			s.announceUpload(ctx, request.Target, content, version.digests)
+		}
+	}()
 	for {
-		confirmation, err := confirm(replica.WithRequestID(ctx, request.RequestID), version)
-		if err != nil {
-			return record, err
+		confirmation, confirmationErr := confirm(replica.WithRequestID(ctx, request.RequestID), version)
+		if commit.Content, err = validate(); err != nil || confirmationErr != nil {
+			return record, cmp.Or(err, confirmationErr)
 		}
 		err = s.packs.CommitConfirmed(ctx, confirmation, func(generation metadata.Generation) (err error) {
 			commit.Generation = generation
@@ -77,28 +84,39 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 	}
 }
 
-// validVersion is a version whose manifests are valid. Its files may be missing.
-type validVersion struct {
-	content []byte
+// versionObjects lists what a version references. Its manifests may be invalid, and its files missing.
+type versionObjects struct {
 	// pages lists the version object and all pages, parents first. digests adds all files and attachments.
 	pages, digests []object.Digest
 	// statedSizes has the size that the version states for each file and attachment.
 	statedSizes map[object.Digest]int64
 }
 
-func (s *Service) loadVersion(ctx context.Context, request protocol.CommitRequest) (*validVersion, error) {
+// listObjects fails unless the caller of ctx may use every object of the version.
+func (s *Service) listObjects(ctx context.Context, request protocol.CommitRequest) (*versionObjects, error) {
 	if err := s.validations.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.validations.Release(1)
 
-	pages, valid := pageSource{s.packs}, &validVersion{statedSizes: map[object.Digest]int64{}}
-	walker := manifest.Walker{Source: pages, VisitPages: valid.addPages, VisitObjects: valid.addObjects}
+	listed := &versionObjects{statedSizes: map[object.Digest]int64{}}
+	walker := manifest.Walker{Source: pageSource{s.packs}, VisitPages: listed.addPages, VisitObjects: listed.addObjects}
 	walkErr := walker.Walk(ctx, request.Version) // It may describe a hidden page.
-	if err := cmp.Or(s.checkVisibility(ctx, request, valid), walkErr); err != nil {
+	if err := cmp.Or(s.checkVisibility(ctx, request, listed), walkErr); err != nil {
 		return nil, err
 	}
+	return listed, nil
+}
 
+// validateVersion returns the encoded version if all its manifests are valid. It must follow listObjects.
+func (s *Service) validateVersion(ctx context.Context, request protocol.CommitRequest) (content []byte, err error) {
+	defer bundle.RecoverPanic(&err)
+	if err := s.validations.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.validations.Release(1)
+
+	pages := pageSource{s.packs}
 	version, err := manifest.LoadVersion(ctx, pages, request.Version)
 	if err != nil {
 		return nil, err
@@ -120,13 +138,12 @@ func (s *Service) loadVersion(ctx context.Context, request protocol.CommitReques
 			return nil, protocol.Errorf(protocol.CodeInvalid, "platform %s: %w", platform.Platform, err)
 		}
 	}
-	valid.content, err = object.ReadAll(ctx, pages, request.Version, manifest.MaxVersionSize)
-	return valid, err
+	return object.ReadAll(ctx, pages, request.Version, manifest.MaxVersionSize)
 }
 
 // checkVisibility reports the objects that are hidden from the caller of ctx as missing. Of hidden pages it names only the
 // first, because the digests after it may be its content.
-func (s *Service) checkVisibility(ctx context.Context, request protocol.CommitRequest, version *validVersion) error {
+func (s *Service) checkVisibility(ctx context.Context, request protocol.CommitRequest, version *versionObjects) error {
 	isHidden, err := s.Visibility.FindHiddenObjects(ctx, version.digests, version.statedSizes, append(request.Members, request.Target)...)
 	if err != nil || len(isHidden) == 0 {
 		return err
@@ -137,12 +154,12 @@ func (s *Service) checkVisibility(ctx context.Context, request protocol.CommitRe
 	return missingObjectsError(selectMembers(version.digests, isHidden))
 }
 
-func (v *validVersion) addPages(_ context.Context, pages []object.Digest) error {
+func (v *versionObjects) addPages(_ context.Context, pages []object.Digest) error {
 	v.pages, v.digests = append(v.pages, pages...), append(v.digests, pages...)
 	return nil
 }
 
-func (v *validVersion) addObjects(_ context.Context, objects []object.Info) error {
+func (v *versionObjects) addObjects(_ context.Context, objects []object.Info) error {
 	for _, info := range objects {
 		if size, found := v.statedSizes[info.Digest]; !found {
 			v.statedSizes[info.Digest] = info.Size
@@ -155,7 +172,7 @@ func (v *validVersion) addObjects(_ context.Context, objects []object.Info) erro
 }
 
 // confirmObjects confirms that all objects of version are durable and have their stated sizes.
-func (s *Service) confirmObjects(ctx context.Context, version *validVersion) (packstore.Confirmation, error) {
+func (s *Service) confirmObjects(ctx context.Context, version *versionObjects) (packstore.Confirmation, error) {
 	confirmation, err := s.packs.Confirm(ctx, version.digests)
 	if err != nil {
 		return confirmation, err

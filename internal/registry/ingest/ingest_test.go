@@ -98,7 +98,7 @@ func TestCommitRequiresEveryPageAndFile(t *testing.T) {
 	require.Equal(t, protocol.CommitResponse{Sequence: 1}, actual)
 }
 
-func TestCommitRefusesInvalidVersions(t *testing.T) {
+func TestCommitRefusesInversionObjectss(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.uploadTestFile())
 	wrongSize := object.Info{Digest: testFile.Digest, Size: 1}

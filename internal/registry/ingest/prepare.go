@@ -18,7 +18,7 @@ func (s *Service) PrepareCommit(ctx context.Context, request protocol.PrepareReq
 	}
 	defer s.preparations.Release(1)
 
-	listed := &validVersion{statedSizes: map[object.Digest]int64{}}
+	listed := &versionObjects{statedSizes: map[object.Digest]int64{}}
 	walker := manifest.Walker{Source: s.packs, VisitPages: listed.addPages, VisitObjects: listed.addObjects}
 	if walker.Walk(ctx, predecessor) == nil {
 		_, _ = s.packs.Confirm(replica.WithRequestID(ctx, request.RequestID), listed.digests)
@@ -34,15 +34,15 @@ func (s *Service) findPredecessor(ctx context.Context, target protocol.Reference
 	return s.Visibility.FindLatestVersion(target.Repository)
 }
 
-// announceUpload calls ObserveUpload if nothing of version is missing. Encoders would cache a worse result without a file.
-func (s *Service) announceUpload(ctx context.Context, target protocol.Reference, version *validVersion) {
+// announceUpload calls ObserveUpload if none of digests is missing. Encoders would cache a worse result without a file.
+func (s *Service) announceUpload(ctx context.Context, target protocol.Reference, encodedVersion []byte, digests []object.Digest) {
 	if s.ObserveUpload == nil || !target.IsTag() {
 		return
 	}
-	if missing, err := s.packs.FindMissing(ctx, version.digests); err != nil || len(missing) > 0 {
+	if missing, err := s.packs.FindMissing(ctx, digests); err != nil || len(missing) > 0 {
 		return
 	}
-	if decoded, err := manifest.DecodeVersion(version.content); err == nil {
+	if decoded, err := manifest.DecodeVersion(encodedVersion); err == nil {
 		s.ObserveUpload(target, decoded)
 	}
 }

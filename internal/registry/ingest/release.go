@@ -160,7 +160,7 @@ func (s pageSink) Reserve(ctx context.Context, digests []object.Digest) ([]objec
 }
 
 // confirmRelease is confirmObjects, but copies objects out of condemned packs, because the client of a release has no files.
-func (s *Service) confirmRelease(ctx context.Context, version *validVersion) (packstore.Confirmation, error) {
+func (s *Service) confirmRelease(ctx context.Context, version *versionObjects) (packstore.Confirmation, error) {
 	const maxAttemptCount = 50
 	for range maxAttemptCount {
 		confirmation, err := s.confirmObjects(ctx, version)

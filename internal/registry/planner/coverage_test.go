@@ -2,8 +2,12 @@ package planner_test
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
@@ -13,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/planner"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -69,4 +74,33 @@ func TestUploadIsEncodedBeforeItsTagMoves(t *testing.T) {
 	testenv.WaitUntil(t, func() bool { return f.countArtifacts() == 2 })
 	f.requestPlan(request, base.Manifest)
 	require.Equal(t, 2, f.countArtifacts())
+}
+
+// BenchmarkCoverage measures the time from a push until 100 bases have their plans. Each version edits one of 8 slices of a program.
+func BenchmarkCoverage(b *testing.B) {
+	const baseCount, fileCount, fileSize = 100, 8, 256 << 10
+	cluster := servertest.Start(b, 1)
+	f, directory, random := fixture{b, cluster, cluster.NewClient(cluster.AdminToken)}, b.TempDir(), rand.New(rand.NewPCG(1, 1))
+	program, err := os.ReadFile(os.Args[0])
+	require.NoError(b, err)
+	pushEdit := func(tag string) protocol.Reference {
+		binary.LittleEndian.PutUint64(program[random.IntN(fileCount*fileSize):], random.Uint64())
+		for index := range fileCount {
+			require.NoError(b, os.WriteFile(filepath.Join(directory, fmt.Sprint(index)), program[index*fileSize:][:fileSize], 0o600))
+		}
+		return protocol.Reference{Repository: "app", Digest: f.pushDirectory(tag, directory).Version}
+	}
+	var sites [][]protocol.Reference
+	for index := range baseCount {
+		sites = append(sites, []protocol.Reference{pushEdit(fmt.Sprint("base-", index))})
+	}
+	f.startPlanner(sites)
+
+	previousPackCount, pushCount := f.countPacks(), 0
+	for ; b.Loop(); pushCount++ {
+		expectedCount := f.countArtifacts() + 2*(baseCount-1)
+		pushEdit(fmt.Sprint("staged-", pushCount))
+		testenv.WaitUntil(b, func() bool { return f.countArtifacts() >= expectedCount })
+	}
+	b.ReportMetric(float64(f.countPacks()-previousPackCount)/float64(pushCount), "packs/op")
 }
