@@ -36,7 +36,7 @@ func TestPlanWithBasesFromACancelledBuildIsResumedAfterARestartWithCorruptSegmen
 	s.moveTag(cancelled)
 	s.waitForUplinkBytes(mebibyte)
 	s.moveTag(digest)
-	s.waitUntil("a content-only plan is open", func() bool { return strings.Contains(readLog(), "mode=2") })
+	s.waitUntil("a plan with inputs is open", func() bool { return strings.Contains(readLog(), "inputs=1") })
 	s.uplinkBytes.Store(0)
 	s.waitForUplinkBytes(2 * mebibyte)
 

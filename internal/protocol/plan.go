@@ -30,7 +30,8 @@ var (
 	GetPlan = NewRoute[DescriptorRequest, Signed[Plan]]("plan/get", ScopePull)
 	// GetDescriptor blocks until the part is encoded and replicated.
 	GetDescriptor = NewRoute[DescriptorRequest, Signed[Descriptor]]("descriptor", ScopePull)
-	// ComparePlans returns the parts of other plans that yield files of one plan. It omits expired plans.
+	// ComparePlans returns the parts of other plans that yield files of one plan. It omits expired plans. Only agents of
+	// release 3 call it.
 	ComparePlans = NewRoute[ComparisonRequest, []SharedParts]("plan/compare", ScopePull)
 	// ReadPage returns a page that a site has lost from one of its manifests.
 	ReadPage = NewRoute[PageRequest, []byte]("page", ScopePull)
@@ -73,6 +74,14 @@ type PlanRequest struct {
 	Base *BaseDescription `cbor:"16,keyasint,omitempty"`
 	// InlineBytes is a credit: a plan of at most that size comes with all its parts.
 	InlineBytes int64 `cbor:"20,keyasint,omitempty"`
+	// Claims describe the site's unfinished plans.
+	Claims []Claim `cbor:"40,keyasint,omitempty"`
+	// Current, unless zero, is a plan for Manifest. It is the answer unless another plan leaves clearly fewer bytes to download.
+	Current object.Digest `cbor:"41,keyasint,omitzero"`
+	// IsReview asks only whether Current is the answer.
+	IsReview bool `cbor:"43,keyasint,omitempty"`
+	// LostInputs selects, by plan and among its PlanInputs.Objects, those that the site could not obtain.
+	LostInputs map[object.Digest]IndexSet `cbor:"42,keyasint,omitempty"`
 }
 
 // ComparisonRequest names a new plan of a site, and the plans that the site already downloads or stores.
@@ -162,6 +171,8 @@ type PlanResponse struct {
 	Bundles []Signed[Descriptor] `cbor:"4,keyasint,omitempty"`
 	// Parts has the content of some of the described parts, in any order. See PlanRequest.InlineBytes.
 	Parts [][]byte `cbor:"5,keyasint,omitempty"`
+	// Verdict answers a request with IsReview. Its Plan is then the one without Claims.
+	Verdict ReviewVerdict `cbor:"40,keyasint,omitempty"`
 }
 
 // CountInlineBytes returns the size of r.Parts.
@@ -188,6 +199,8 @@ type Plan struct {
 	HasDeferredParts bool `cbor:"20,keyasint,omitempty"`
 	// HoleSizes has, by zero-based bundle index, a lower bound on the holes of the files that start in that bundle.
 	HoleSizes map[int]int64 `cbor:"21,keyasint,omitempty"`
+	// Inputs is empty unless the request has Claims.
+	Inputs PlanInputs `cbor:"40,keyasint,omitzero"`
 }
 
 // SignatureDomain implements Signable.

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
@@ -31,12 +30,8 @@ type Recipe struct {
 func Build(ctx context.Context, source object.Source, target *manifest.Manifest, bases []*manifest.Manifest,
 	isLost map[object.Digest]bool, codecs []bundle.Codec,
 ) (*Recipe, error) {
-	bases = selectManifests(target, bases)
-	bundles, err := buildBundles(ctx, source, listMissingFiles(target, bases, nil), target, removeObjects(bases, isLost), codecs)
-	if err != nil {
-		return nil, err
-	}
-	return newRecipe(target, bases, bundles), nil
+	built, _, err := BuildWithInputs(ctx, source, target, bases, nil, isLost, Inputs{}, codecs)
+	return built, err
 }
 
 // newRecipe omits the bases that neither bundles nor the other files of target need.
@@ -68,18 +63,11 @@ func removeObjects(bases []*manifest.Manifest, isRemoved map[object.Digest]bool)
 func BuildContentOnly(ctx context.Context, source object.Source, target *manifest.Manifest, bases []*manifest.Manifest,
 	isExcluded, isLost map[object.Digest]bool, codecs []bundle.Codec,
 ) (*Recipe, error) {
-	files, isAbsent := listMissingFiles(target, nil, isExcluded), map[object.Digest]bool{}
-	maps.Copy(isAbsent, isLost)
-	for _, current := range files {
-		isAbsent[current.Digest] = true
+	if isExcluded == nil {
+		isExcluded = map[object.Digest]bool{}
 	}
-
-	bases = selectIncompleteManifests(target, bases, isAbsent)
-	bundles, err := buildBundles(ctx, source, files, target, removeObjects(bases, isAbsent), codecs)
-	if err != nil {
-		return nil, err
-	}
-	return &Recipe{Target: target, Bases: removeUnusedBases(slices.Insert(bases, 0, target), listBaseDigests(bundles)), Bundles: bundles}, nil
+	built, _, err := BuildWithInputs(ctx, source, target, bases, isExcluded, isLost, Inputs{}, codecs)
+	return built, err
 }
 
 // BuildManifestOnly returns a recipe without bundles, which yields only the target manifest.
@@ -136,7 +124,7 @@ func removeUnusedBases(bases []*manifest.Manifest, isNeeded map[object.Digest]bo
 // buildBundles puts deltas first: they take the most CPU time for each byte, and are then decoded while the
 // other bundles are downloaded.
 func buildBundles(ctx context.Context, source object.Source, files []*file, target *manifest.Manifest, bases []*manifest.Manifest,
-	codecs []bundle.Codec,
+	prefixes *prefixSearch, isFirstPull bool, codecs []bundle.Codec,
 ) ([]bundle.Spec, error) {
 	slices.SortStableFunc(files, func(left, right *file) int { return cmp.Compare(left.fileType, right.fileType) })
 	group := grouper{prefersBytes: slices.Contains(codecs, bundle.OptionPreferBytes)}
@@ -152,11 +140,12 @@ func buildBundles(ctx context.Context, source object.Source, files []*file, targ
 			findGPUUnits(ctx, source, files)
 		}
 		pieces := newSplitter(source, codecs, chunks).splitFiles(ctx, orderDeltas(files))
-		deltas, dependents = separateDependents(files, pieces)
+		prefixes.matchFiles(ctx, files)
+		deltas, dependents = separateDependents(files, prefixes.replaceStarts(ctx, pieces))
 	}
 	group.addDeltas(deltas)
 	files = slices.DeleteFunc(files, func(current *file) bool { return current.base.Size > 0 })
-	group.addNewFiles(splitNewFiles(ctx, source, files, chunks, hasDelta), len(bases) == 0, slices.Contains(codecs, bundle.CodecExecutable))
+	group.addNewFiles(prefixes.replaceStarts(ctx, splitNewFiles(ctx, source, files, chunks, hasDelta)), isFirstPull, slices.Contains(codecs, bundle.CodecExecutable))
 	group.addDependents(dependents)
 	if len(group.bundles) > maxBundleCount {
 		return nil, fmt.Errorf("build recipe: the missing files exceed the limit of %d bundles", maxBundleCount)

@@ -146,7 +146,7 @@ func (g *grouper) addSeries(pieces []piece, next series) {
 	effort := next.getEffort()
 	for index, current := range pieces {
 		item := current.Item
-		if item.Kind == bundle.KindCopied || item.Kind == bundle.KindGPU {
+		if item.HasBase() || item.Kind == bundle.KindGPU {
 			g.addPiece(current, effort, next.capacity)
 			continue
 		}

@@ -40,6 +40,8 @@ type Update struct {
 	// skippedObjects, by the index of the omitted object, and isBundleSkipped are set by SkipStoredObjects.
 	skippedObjects  map[int]object.Info
 	isBundleSkipped map[int]bool
+	// storedLengths, by the same index, is set by SelectReceivedFiles.
+	storedLengths map[int]int64
 }
 
 // bundleGroup is a minimal run of consecutive bundles that yields only whole objects.
@@ -131,25 +133,16 @@ func sumConcurrentSizes(sizes []int64) (total int64) {
 // BaseObjects returns the distinct objects that Apply may read from its source.
 func (u *Update) BaseObjects() []object.Info { return slices.Clone(u.baseObjects) }
 
-// ListDecodableBundles returns the indexes of the bundles whose files Apply yields if its source has only those of
-// BaseObjects that hasBase accepts.
-func (u *Update) ListDecodableBundles(hasBase func(object.Digest) bool) (indexes []int) {
-	isMissing := map[object.Digest]bool{}
-	for _, base := range u.baseObjects {
-		isMissing[base.Digest] = !hasBase(base.Digest)
-	}
-
-	isBlocked := make([]bool, len(u.groups))
-	for groupIndex, group := range u.groups {
-		isBlocked[groupIndex] = slices.ContainsFunc(bundle.ListBaseDigests(group.specs), func(base object.Digest) bool { return isMissing[base] }) ||
-			slices.ContainsFunc(group.dependencies, func(dependency int) bool { return isBlocked[dependency] })
-		for offset := range group.specs {
-			if !isBlocked[groupIndex] {
-				indexes = append(indexes, group.firstBundleIndex+offset)
-			}
+// ListBases returns those of BaseObjects that the selected bundles read.
+func (u *Update) ListBases(isSelected func(bundleIndex int) bool) []object.Info {
+	var specs []bundle.Spec
+	for index := range u.bundleCount {
+		if isSelected(index) {
+			specs = append(specs, u.GetSpec(index))
 		}
 	}
-	return indexes
+	isRead := listBaseDigests(specs)
+	return slices.DeleteFunc(u.BaseObjects(), func(base object.Info) bool { return !isRead[base.Digest] })
 }
 
 // ReusedObjects returns the distinct file contents of the target that Apply does not yield.
@@ -175,7 +168,7 @@ func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source ob
 	sizes := u.diff.OmittedSizes()
 	siblings := siblingSource{Source: source, extents: u.siblingExtents}
 	extractor := extractor{
-		openBundle: openBundle, obtainContent: u.ObtainContent, needsBundle: u.NeedsBundle, savesSpace: u.SavesSpace,
+		openBundle: openBundle, obtainContent: u.ObtainContent, needsBundle: u.NeedsBundle, savesSpace: u.SavesSpace, storedLengths: u.storedLengths,
 		source: siblings, sink: sink, sizes: sizes, digests: make([]object.Digest, len(sizes)), spoolDirectory: u.SpoolDirectory,
 	}
 	for index, info := range u.skippedObjects {
@@ -183,6 +176,9 @@ func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source ob
 	}
 	if err := extractor.extractGroups(ctx, u.groups, u.siblingSize); err != nil {
 		return nil, fmt.Errorf("apply recipe: %w", err)
+	}
+	if u.storedLengths != nil {
+		return nil, fmt.Errorf("apply recipe: %w", ErrTruncated)
 	}
 	target, err := u.diff.StoreTarget(ctx, sink, u.root, extractor.digests)
 	if err != nil {
@@ -200,6 +196,7 @@ type extractor struct {
 	source         siblingSource
 	sink           object.Sink
 	sizes          []int64
+	storedLengths  map[int]int64
 	digests        []object.Digest
 	spoolDirectory string
 	// decodeErr is the error of the first bundle that could not be decoded.
@@ -276,11 +273,27 @@ func (e *extractor) decodeBundle(ctx context.Context, output io.Writer, index in
 
 func (e *extractor) storeObjects(ctx context.Context, pipe *groupPipe, group bundleGroup) error {
 	for _, index := range group.objectIndexes {
-		info, err := e.sink.PutObject(ctx, e.source.teeObject(index, pipe.openNextObject(e.sizes[index])))
+		info, err := e.storeObject(ctx, index, e.source.teeObject(index, pipe.openNextObject(e.sizes[index])))
 		if err != nil && !errors.Is(err, errSkipped) {
 			return fmt.Errorf("store object of %d bytes: %w", e.sizes[index], err)
 		}
 		e.digests[index] = info.Digest
 	}
 	return nil
+}
+
+// storeObject reads content to its end. It returns no info unless it stores all of it.
+func (e *extractor) storeObject(ctx context.Context, index int, content io.Reader) (object.Info, error) {
+	length, isLimited := e.storedLengths[index]
+	if !isLimited || length == e.sizes[index] {
+		return e.sink.PutObject(ctx, content)
+	}
+	var err error
+	if length > 0 {
+		_, err = e.sink.PutObject(ctx, io.LimitReader(content, length))
+	}
+	if err == nil {
+		_, err = io.Copy(io.Discard, content)
+	}
+	return object.Info{}, err
 }

@@ -248,7 +248,7 @@ func (c *Coordinator) applyEvent(event func()) {
 
 	input := site.Input{View: site.NewView(c.self, c.peers)}
 	if c.machine.IsLeader() {
-		input.Plans = c.config.Transfers.DescribePlans()
+		input.Plans, input.PeerSegments = c.config.Transfers.DescribePlans(), c.config.Transfers.ListPeerSegments()
 	}
 	if c.snapshot.Decision.IsDownloading {
 		input.RoundTrip = c.config.Registry.GetRoundTrip()

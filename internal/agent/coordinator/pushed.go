@@ -64,7 +64,7 @@ func (p *pushedPlans) takeSettled(manifest object.Digest) (settled *promise, isP
 }
 
 // WaitForPushedPlan returns the plan that the registry has sent, or promised, for the manifest of request. It is not usable
-// if there is none, or if the site has other images than it has offered and some parts are still to come.
+// if there is none, or if the site has claims or other images than it has offered, and some parts are still to come.
 func (c *Coordinator) WaitForPushedPlan(ctx context.Context, request protocol.PlanRequest) (response protocol.PlanResponse, isUsable bool) {
 	var settled *promise
 	_ = c.pushed.changed.WaitUntil(ctx, func() (isDone bool) { // The caller's own request reports the end of ctx.
@@ -79,6 +79,6 @@ func (c *Coordinator) WaitForPushedPlan(ctx context.Context, request protocol.Pl
 	response = *settled.plan.Response
 	response.Parts = slices.Concat(settled.earlyParts, response.Parts)
 	plan, _ := response.Plan.DecodeUnverified() // The caller verifies the plan.
-	isExact := request.Mode == protocol.PlanComplete && settled.plan.BasesHash == protocol.HashBases(request.Bases)
+	isExact := request.Mode == protocol.PlanComplete && len(request.Claims) == 0 && request.Current.IsZero() && settled.plan.BasesHash == protocol.HashBases(request.Bases)
 	return response, isExact || len(response.Parts) == plan.PartCount
 }

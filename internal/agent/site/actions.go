@@ -15,38 +15,35 @@ type Action struct {
 	Operation any
 }
 
-// A download runs one of SearchSite, CreatePlan, OpenPlan and ReviewPlan at a time. Each cancels the previous one.
+// A download runs one of these jobs at a time. Each cancels the previous one.
 type (
 	// SearchSite completes Request from the files that robots hold. Its Result has Request and SearchedPeers.
 	SearchSite struct {
 		Request protocol.PlanRequest
 		// IsDamaged reports that a robot has held the target, so that the site may have lost only some of its pages.
 		IsDamaged bool
-		// The bundles that this robot stores of ReusedPlans are decoded first, so that the search finds their files.
-		ReusedPlans []object.Digest
-		// Comparisons names the equal and similar files of some of ReusedPlans.
-		Comparisons []protocol.SharedParts
-		// CancelledBases are unfinished images, which precede Request.Bases in a PlanContentOnly.
-		CancelledBases []object.Digest
+		// The bundles that this robot stores of DroppedPlans are decoded first, so that the search finds their files even if
+		// the registry no longer has those plans.
+		DroppedPlans []object.Digest
 		// ManifestBases follow Request.Bases in a PlanManifestOnly, without a check of their pages.
 		ManifestBases []object.Digest
 	}
 	// CreatePlan requests a plan from the registry and stores it. Its Result has Plan and InlineBytes.
 	CreatePlan struct{ Request protocol.PlanRequest }
-	// OpenPlan copies a plan from a peer if this robot lacks it, and obtains the bases and the disk space for its
-	// bundles. It may wait for part 0. If the site lacks bases of some bundles, its Result has DecodableParts.
+	// CopyPlan stores a plan of a peer or of the registry. This robot then copies the segments that its peers have of it.
+	CopyPlan struct{ Plan object.Digest }
+	// OpenPlan is CopyPlan, and also obtains the disk space for the plan's bundles and the bases that are no inputs. It may
+	// wait for part 0.
 	OpenPlan struct{ Plan object.Digest }
-	// ReviewPlan requests another plan, without storing it, and compares it with Plan. Its Result has that Plan, and
-	// Shared unless the two are equal. DeltaBases replace Request.Bases if the site must be searched.
+	// DecodeInputs obtains the inputs of an open plan, from where all robots can copy them. Its Result has LostInputs.
+	DecodeInputs struct{ Plan object.Digest }
+	// ReviewPlan asks the registry whether another plan than Request.Current is worth its cost. Its Result has ShouldReplace.
+	// DeltaBases replace Request.Bases if the site must be searched.
 	ReviewPlan struct {
-		Plan       object.Digest
 		Request    protocol.PlanRequest
 		DeltaBases []object.Digest
 	}
 )
-
-// ComparePlans asks the registry which files a plan shares with others. Its Result has Shared.
-type ComparePlans struct{ Request protocol.ComparisonRequest }
 
 // FetchDescriptor requests a descriptor from the registry and stores it.
 type FetchDescriptor struct {
@@ -111,9 +108,10 @@ type Result struct {
 	// InlineBytes is the size of the parts that came with a plan.
 	InlineBytes int64
 	// SearchedPeers names the peers whose answers to a search are complete.
-	SearchedPeers  []string
-	Shared         []protocol.SharedParts
-	DecodableParts protocol.SegmentSet
+	SearchedPeers []string
+	ShouldReplace bool
+	// LostInputs is empty if the site has all protocol.PlanInputs.Objects, and otherwise selects those that it lacks.
+	LostInputs protocol.IndexSet
 	// An Installation that has failed sets these fields of Request.
 	ExhaustedPlans    []object.Digest
 	MissingObject     object.Digest
@@ -151,6 +149,15 @@ func (s PlanState) countBytes(segments protocol.SegmentSet) int64 {
 // countMaxBytes is countBytes with a tighter bound for parts without a descriptor.
 func (s PlanState) countMaxBytes(segments protocol.SegmentSet) int64 {
 	return min(s.countBytes(segments), s.Plan.OutputSize+s.countBytes(protocol.NewPartSet(0, 1)))
+}
+
+func (s PlanState) countBundleBytes(segments protocol.SegmentSet) int64 {
+	return s.countBytes(segments.Difference(recipeSegments))
+}
+
+// isSmall reports whether no other plan can save more than maxSharedBytes by s.
+func (s PlanState) isSmall() bool {
+	return s.Plan.Mode == protocol.PlanManifestOnly || s.countMaxBytes(s.getAllSegments()) <= maxSharedBytes
 }
 
 func (s PlanState) getAllSegments() protocol.SegmentSet {

@@ -58,10 +58,10 @@ type credits struct {
 }
 
 // requestDescriptors requests the descriptors of the next parts of a demand. Those of a large plan wait for its
-// comparison, which may discard it.
+// admission, which may discard it.
 func (l *leader) requestDescriptors(next demand) {
 	d, p := next.download, next.download.progress
-	if !p.isCompared && p.state.Plan.OutputSize > WindowSize {
+	if !next.isInput && p.admissionState == statePending && p.state.Plan.OutputSize > WindowSize {
 		return
 	}
 
@@ -143,16 +143,9 @@ func (l *leader) issueCredit(next demand, freeBytes, totalBytes int64) (byteCoun
 	l.startDownloadAction(d, Credit{
 		Epoch: l.lease.Epoch, Plan: d.planID, Segments: segments, Priority: l.computePriority(next), RemainingBytes: totalBytes, IsRepeated: p.isRepeated,
 	})
-	if segments.Part > 0 && !p.hasBundleCredit {
-		l.forgetReuse(d.planID)
-	}
 	added := p.state.newSegmentSet(segments)
 	p.credited, p.inFlight = p.credited.Union(added), p.inFlight.Union(added)
 	byteCount, p.hasBundleCredit = p.state.countBytes(added), p.hasBundleCredit || segments.Part > 0
-	if !d.isRunning() && segments.Part > 0 && (segments.FirstSegment == 0 || slices.Equal(p.inFlight, added)) { // It may start a file.
-		l.forgetComparisons(d.planID)
-		l.forgetReuse(d.planID)
-	}
 	l.inFlightBytes += byteCount
 	l.chargePolicy(byteCount)
 	return byteCount

@@ -31,15 +31,18 @@ const (
 type download struct {
 	target Target
 	// isRequested reports that a robot requests the manifest and none has it. A download is also active as a successor,
-	// and for the prerequisite of another. An inactive one remains while its bytes count against the window.
+	// and for the inputs of another. An inactive one remains while its bytes count against the window.
 	isRequested, isActive bool
 	// isSuperseded reports that the robots are switching to a successor.
 	isSuperseded bool
 	// requestTime is since when the site requests the manifest, and endTime when the download became inactive.
 	requestTime, endTime time.Duration
 	planning
-	sharing
+	succession
+	inputHistory
 	refusals
+	// droppedPlans are the unfinished plans of the download that others have replaced.
+	droppedPlans []object.Digest
 	// progress is nil unless this robot stores the current plan.
 	progress *planProgress
 
@@ -82,6 +85,11 @@ func (l *leader) updateDownloads() {
 		}
 		l.updateProgress(d)
 	}
+	for _, d := range l.downloads {
+		if !d.isRunning() {
+			l.stopPlan(d)
+		}
+	}
 	l.downloads = slices.DeleteFunc(l.downloads, func(d *download) bool { return !d.isActive && !l.occupiesWindow(d) })
 }
 
@@ -103,10 +111,9 @@ func (l *leader) activateDownloads() {
 	}
 
 	for _, d := range l.downloads {
-		if required := d.prerequisite; d.isActive && required != nil && !l.view.HasManifest(required.manifest) && len(l.listPlanHolders(required)) == 0 {
-			source := l.activateDownload(Target{Repository: d.target.Repository, Platform: d.target.Platform, Manifest: required.manifest})
-			if !source.isStarted() && source.prerequisite == nil {
-				source.planID, source.isResumed = required.Plan, true
+		for _, source := range l.listPendingInputs(d) {
+			if owner := l.findOwner(source.Plan); owner != nil && d.isAdmitted() {
+				owner.isActive = true
 			}
 		}
 	}
@@ -158,23 +165,38 @@ func (l *leader) endDownloads() {
 func (l *leader) endDownload(d *download) {
 	l.abandonActions(d)
 	l.startAction(d.target.Manifest, EndDownload{})
-	if p := d.progress; p != nil && (p.isProvisional() || l.isPlanUnused(d) || p.state.countBytes(p.held.Union(p.credited)) == 0) {
+	if p := d.progress; p != nil && l.isPlanUnused(d) {
 		l.discardPlan(d)
 	}
-	d.isOpen, d.sharing, d.reusedParts, d.endTime = false, sharing{}, nil, l.now
+	d.isOpen, d.hasInputs, d.endTime = false, false, l.now
+	d.succession, d.inputHistory, d.droppedPlans = succession{}, inputHistory{}, nil
+}
+
+// isPlanUnused reports whether deleting the plan of d loses nothing, and takes it from no peer.
+func (l *leader) isPlanUnused(d *download) bool {
+	p := d.progress
+	if l.isPlanStarted(d) || l.isSource(d) {
+		return false
+	}
+	isUnshared := !p.isComplete && len(p.state.Copies) == 1
+	return isUnshared || p.isProvisional() || p.state.countBytes(p.held.Union(p.credited)) == 0
+}
+
+// isPlanInUse reports whether the site downloads bundles of the plan of d, for its own target or as inputs.
+func (l *leader) isPlanInUse(d *download) bool {
+	return d.isAdmitted() || d.progress.hasBundleCredit || !l.listRequiredSegments(d).IsEmpty()
 }
 
 // abandonActions ignores the results of the running actions of d, except those of its credits.
 func (l *leader) abandonActions(d *download) {
 	maps.DeleteFunc(l.pending, func(_ uint64, action pendingAction) bool {
 		if _, isReview := action.operation.(ReviewPlan); isReview && action.download == d {
-			action.progress.needsReview, action.progress.pauseEndTime = true, 0
+			action.progress.needsReview = true
 		}
 		return action.download == d && !action.isCredit()
 	})
-	if d.hasJob = false; d.progress != nil {
+	if d.hasJob, d.isReviewing = false, false; d.progress != nil {
 		clear(d.progress.isDescriptorRequested)
-		d.progress.isComparing, d.progress.comparedPlans = false, nil
 	}
 }
 
@@ -193,10 +215,7 @@ func (l *leader) handleResult(result Result) {
 	switch operation := action.operation.(type) {
 	case Credit:
 		l.finishCredit(d, action.progress, operation, result)
-	case ComparePlans:
-		l.finishComparison(d, operation.Request, result)
 	case ReviewPlan:
-		d.hasJob = false
 		l.finishReview(d, result)
 		return
 	case FetchDescriptor:
@@ -219,7 +238,12 @@ func (l *leader) handleResult(result Result) {
 
 func (l *leader) handleDownloadFailure(d *download, result Result) {
 	failure := fmt.Sprintf("download %s@%s: %s", d.target.Repository, d.target.Version, result.Failure)
+	if isTemporary := result.Outcome == RegistryFailed || result.Outcome == EpochRefused; !isTemporary && !d.isWhollyNeeded() {
+		l.markPlanUnavailable(d.planID)
+		return
+	}
 	if result.Outcome == PlanExpired {
+		l.markPlanUnavailable(d.planID)
 		l.finishPlan(d)
 		if d.expiredPlanCount++; d.expiredPlanCount < maxExpiredPlanCount {
 			return
@@ -229,7 +253,7 @@ func (l *leader) handleDownloadFailure(d *download, result Result) {
 
 	switch {
 	case result.Outcome == ContentMissing:
-		l.handleMissingBases(d, result.DecodableParts)
+		l.finishPlan(d)
 	case result.Outcome == EpochRefused && !l.config.IsStandalone:
 		l.HandleFailure(failure)
 	case result.Outcome == RobotFailed && len(l.view) > 1 && l.now >= l.election.failureYieldTime:
@@ -246,24 +270,9 @@ func (l *leader) handleDownloadFailure(d *download, result Result) {
 	}
 }
 
-// handleMissingBases continues the plan of d as far as the site can decode it, because a new plan would repeat its
-// started files.
-func (l *leader) handleMissingBases(d *download, decodable protocol.SegmentSet) {
-	if d.progress == nil { // The result may precede the first step with the plan.
-		l.updateProgress(d)
-	}
-	switch {
-	case l.repairBasePlan(d):
-	case decodable.IsEmpty() || !d.isResumed && !l.isPlanStarted(d):
-		l.finishPlan(d)
-	default:
-		d.isOpen, d.decodableParts = true, decodable
-	}
-}
-
 // canProceed reports whether d may start actions.
 func (l *leader) canProceed(d *download) bool {
-	return d.isActive && !d.isDeferred && l.policy.HoldReason == "" && l.hasSession && l.view[0].ReadFailure == "" && l.isDue(d.retryTime)
+	return d.isActive && l.policy.HoldReason == "" && l.hasSession && l.view[0].ReadFailure == "" && l.isDue(d.retryTime)
 }
 
 // publishDownloads states which plans this robot downloads, and why it does not download the other manifests.
@@ -273,7 +282,7 @@ func (l *leader) publishDownloads() {
 		l.lease.TagHoldReason = l.policy.HoldReason
 	}
 	for _, d := range l.downloads {
-		if !d.isActive || d.isDormant() {
+		if !d.isActive || d.isEstimateOnly() {
 			continue
 		}
 		if d.isFoundAtSite {
@@ -292,12 +301,12 @@ func (l *leader) publishDownloads() {
 		}
 		if stall := l.findStall(d); stall.Reason != "" {
 			l.lease.Stalls = append(l.lease.Stalls, stall)
-		} else if d.progress == nil || !d.progress.isComplete {
+		} else if d.isWhollyNeeded() && (d.progress == nil || !d.progress.isComplete || d.lacksInputs()) {
 			l.decision.IsDownloading = true
 		}
-		if d.progress != nil && !d.progress.isProvisional() && d.progress.isCompared {
+		if d.progress != nil && !d.progress.isProvisional() && l.isPlanInUse(d) {
 			l.lease.Downloads = append(l.lease.Downloads, Download{Manifest: d.target.Manifest, Plan: d.planID})
-			if !d.isOpen && l.view.lacksBase(d.progress.state.Plan) {
+			if d.lacksInputs() || (!d.isOpen && l.view.lacksBase(d.progress.state.Plan)) {
 				l.lease.UnopenedPlans = append(l.lease.UnopenedPlans, d.planID)
 			}
 		}
@@ -330,20 +339,21 @@ func (l *leader) findStall(d *download) Stall {
 		stall = d.stall
 	case d.planCount > maxExpiredPlanCount && d.searchCount == 0 && !l.isDue(d.nextJobTime):
 		stall.Reason = fmt.Sprintf("%d plans have not completed %s@%s", d.planCount, d.target.Repository, d.target.Version)
-	case d.prerequisite != nil && len(l.listPlanHolders(d.prerequisite)) > 0:
-		stall.Reason = l.describeWait(l.listPlanHolders(d.prerequisite))
-	case d.prerequisite != nil:
-		if source := l.findDownload(d.prerequisite.manifest); source != nil && source.prerequisite == nil {
-			cause := l.findStall(source)
-			stall.Reason, stall.IsOutage = cause.Reason, cause.IsOutage
-		}
-	case l.isBlocked(d) && (!slices.ContainsFunc(d.progress.absentHolders, l.view.hasMember) || l.isDue(l.grantTime+stallReportDelay)):
-		stall.Reason = l.describeWait(d.progress.absentHolders)
+	case l.isWaitingForHolders(d) && !d.progress.withheld.IsEmpty():
+		stall.Reason = l.describeWait(d.progress)
+	case d.isAdmitted() && (l.isWaitingForHolders(d) || d.progress.listMissing().IsEmpty()):
+		cause := l.findInputStall(d)
+		stall.Reason, stall.IsOutage = cause.Reason, cause.IsOutage
 	}
 	return stall
 }
 
-func (l *leader) describeWait(names []string) string {
+// describeWait returns "" while a holder of the withheld segments of p is about to confirm the lease.
+func (l *leader) describeWait(p *planProgress) string {
+	names := p.absentHolders
+	if slices.ContainsFunc(names, l.view.hasMember) && !l.isDue(l.grantTime+stallReportDelay) {
+		return ""
+	}
 	reason := fmt.Sprintf("waiting up to %s for unreachable robots that hold files of this update: %s", l.config.HolderTimeout, strings.Join(names, ", "))
 	if slices.ContainsFunc(names, l.isAcrossSplit) {
 		reason += " (the LAN is split: the wait restarts whenever they reach the registry)"
@@ -356,8 +366,8 @@ func (l *leader) describeWait(names []string) string {
 func (l *leader) listAwaitedHolders() (names []string) {
 	for _, d := range l.downloads {
 		switch {
-		case !d.isActive || d.isDormant() || d.prerequisite != nil:
-		case !l.isBlocked(d) || !d.progress.credited.IsEmpty():
+		case !d.isActive || d.isEstimateOnly():
+		case d.progress == nil || !d.progress.credited.IsEmpty(), d.isWhollyNeeded() && !l.isWaitingForHolders(d):
 			return nil
 		default:
 			names = append(names, d.progress.absentHolders...)

@@ -151,7 +151,7 @@ func (m *Machine) stepLease() {
 	m.lease.IsDisconnected = m.leader != nil && (!m.leader.hasSession || m.leader.isSilent)
 	m.view[0].Lease = m.lease
 	if m.leader != nil && !m.config.IsStandalone {
-		m.leader.checkFitness()
+		m.leader.checkLeaderEligibility()
 		m.view[0].Lease = m.lease
 	}
 

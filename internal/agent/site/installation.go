@@ -42,13 +42,16 @@ type sources struct {
 	usablePlans              []object.Digest
 	storedPlanCount          int
 	isStalled, isFoundAtSite bool
+	// hasUnopenedPlan reports that the leader has yet to obtain the inputs or bases of its plan.
+	hasUnopenedPlan bool
 }
 
 func (v View) describeSources(manifest object.Digest) sources {
 	leader, _ := v.FindLeader()
+	downloaded, _ := v.FindDownload(manifest)
 	return sources{
 		v.ListNames(), v.ListHolders(manifest), v.ListUsablePlans(manifest), len(v[:1].ListPlans(manifest)), v[0].IsStalled(),
-		slices.Contains(leader.Lease.FoundManifests, manifest),
+		slices.Contains(leader.Lease.FoundManifests, manifest), v.IsPlanUnopened(downloaded),
 	}
 }
 

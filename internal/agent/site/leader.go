@@ -39,8 +39,9 @@ type leader struct {
 	// downloads is in order of arrival.
 	downloads []*download
 	pending   map[uint64]pendingAction
-	// plans is the latest Input.Plans.
-	plans map[object.Digest]PlanState
+	// plans and peerSegments are those of the latest Input.
+	plans        map[object.Digest]PlanState
+	peerSegments map[object.Digest]protocol.SegmentSet
 	// switchedSeries has the series whose robots have switched to a version of unknown cost since their last update.
 	switchedSeries map[uint32]bool
 	records
@@ -77,8 +78,8 @@ func newLeader(m *Machine, transfers []protocol.Transfer) *leader {
 	return l
 }
 
-// checkFitness ends the lease if another robot has it, or is better able to download.
-func (l *leader) checkFitness() {
+// checkLeaderEligibility ends the lease if another robot has it, or is better able to download.
+func (l *leader) checkLeaderEligibility() {
 	self := l.view[0]
 	switch current, _ := l.view.FindLeader(); {
 	case current.Name != self.Name:
@@ -121,14 +122,16 @@ func (m *Machine) BuildProbeReply(probeID uint64) protocol.ProbeReply {
 	return reply
 }
 
-func (l *leader) step(plans map[object.Digest]PlanState) {
-	l.plans = plans
+func (l *leader) step(input Input) {
+	l.plans, l.peerSegments = input.Plans, input.PeerSegments
 	l.updateGroup()
 	l.updateRecords()
 	l.updateDownloads()
 
 	l.releaseSmallGaps()
-	l.stepSharing()
+	l.stepAdmissions()
+	l.stepSuccessors()
+	l.activateSources()
 	l.stepPlanning()
 	l.updateHolders()
 	l.markSuspendedRecords()

@@ -40,6 +40,8 @@ type Input struct {
 	// Plans has the plans that this robot stores, by ID. Only a leader needs it. It must be no older than View, and
 	// than every Result that the Machine has received.
 	Plans map[object.Digest]PlanState
+	// PeerSegments has, by plan ID, the segments that peers store of the plans that are not among Plans.
+	PeerSegments map[object.Digest]protocol.SegmentSet
 	// RoundTrip is the current one to the registry, or zero. Only a leader that is downloading needs it.
 	RoundTrip time.Duration
 }
@@ -106,7 +108,7 @@ func (m *Machine) Step(now time.Duration, input Input) Decision {
 	self := &m.view[0]
 	if self.Lease = m.lease; m.leader != nil {
 		m.leader.roundTrip = input.RoundTrip
-		m.leader.step(input.Plans)
+		m.leader.step(input)
 		self.Lease = m.lease
 		m.stepRequests() // A new download is a source.
 	}

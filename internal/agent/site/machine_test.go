@@ -331,14 +331,19 @@ func TestRefusedVersionIsReplacedByALaterOneWithTheSameManifest(t *testing.T) {
 	require.Equal(t, later.Version, creations[0].Request.Version)
 }
 
-func TestResumedPlanContinuesIfItsOpeningLacksABaseBeforeTheNextStep(t *testing.T) {
+func TestResumedPlanIsClaimedIfItsOpeningLacksABaseBeforeTheNextStep(t *testing.T) {
 	t.Parallel()
 	self := newRequester("a", testTarget)
 	self.Plans = []site.Plan{{ID: testPlan.getID(), Manifest: testTarget.Manifest}}
 	m := newTestLeader([]protocol.Transfer{{Manifest: testTarget.Manifest, Plan: testPlan.getID(), Holders: []string{"a"}}}, self)
-	m.Plans[testPlan.getID()] = site.PlanState{Plan: testPlan.describe(), PartSizes: testPlan.listPartSizes(), Copies: map[string]site.Copy{"a": {}}}
-	decision := m.finishAction(t, m.stepAt(0), site.Result{Outcome: site.ContentMissing, DecodableParts: protocol.NewPartSet(0, 2)})
-	require.Positive(t, countCreditedBytes(decision))
+	opening := m.stepAt(0)
+	received := testPlan.convertContent(content{0xff})
+	m.Plans[testPlan.getID()] = site.PlanState{Plan: testPlan.describe(), PartSizes: testPlan.listPartSizes(), Copies: map[string]site.Copy{"a": {Present: received}}}
+	decision := m.finishAction(t, opening, site.Result{Outcome: site.ContentMissing})
+	decision = m.finishAction(t, decision, site.Result{Request: listOperations[site.SearchSite](decision)[0].Request})
+	claims := listOperations[site.CreatePlan](decision)[0].Request.Claims
+	require.Len(t, claims, 1)
+	require.Equal(t, received.Difference(protocol.NewPartSet(0, 1)), claims[0].Received)
 }
 
 func TestSplitPostponesAnotherImageOfTheSeriesForOneHolderTimeout(t *testing.T) {

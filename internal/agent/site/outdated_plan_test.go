@@ -1,7 +1,6 @@
 package site_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -46,9 +45,7 @@ func (m *testMachine) answerReview(t *testing.T, decision site.Decision) site.De
 	t.Helper()
 	reviews := listOperations[site.ReviewPlan](decision)
 	require.Len(t, reviews, 1)
-	var result site.Result
-	reviewPlan(reviews[0], &result)
-	return m.finishAction(t, decision, result)
+	return m.finishAction(t, decision, site.Result{ShouldReplace: shouldReplace(reviews[0].Request)})
 }
 
 func requireNewPlanRequest(t *testing.T, decision site.Decision, expectedBase object.Digest) {
@@ -84,7 +81,6 @@ func TestStoredPlanThatIgnoresThePreviousVersionIsNotResumed(t *testing.T) {
 		decision := m.openPlans()
 		if sharedFiles != 0 {
 			decision = m.answerReview(t, decision)
-			decision = m.finishAction(t, decision, site.Result{Request: listOperations[site.SearchSite](decision)[0].Request})
 		}
 		requireNewPlanRequest(t, decision, testTarget.Manifest)
 	}
@@ -102,7 +98,7 @@ func TestStartedPlanIsResumedWithOrWithoutARecord(t *testing.T) {
 	t.Parallel()
 	for _, transfers := range [][]protocol.Transfer{nil, {{Manifest: secondTarget.Manifest, Plan: secondPlan.getID(), Holders: []string{"a"}}}} {
 		m := newTestLeader(transfers, newRequester("a", secondTarget))
-		m.View[0].Manifests = []object.Digest{otherTarget.Manifest}
+		m.View[0].Manifests = []object.Digest{getTarget(smallImage).Manifest}
 		m.storePlan(secondPlan, 1)
 		decision := m.openPlans()
 		if transfers == nil {
@@ -113,8 +109,8 @@ func TestStartedPlanIsResumedWithOrWithoutARecord(t *testing.T) {
 	}
 }
 
-// Every leader resumes a recorded plan without a comparison.
-func TestRecipeDoesNotMakeAPlanRecordedBeforeItsComparison(t *testing.T) {
+// Every leader resumes a recorded plan without a review.
+func TestRecipeDoesNotMakeAPlanRecordedBeforeItsAdmission(t *testing.T) {
 	t.Parallel()
 	running := protocol.Transfer{Manifest: testTarget.Manifest, Plan: testPlan.getID(), Holders: []string{"a"}}
 	m := newTestLeader([]protocol.Transfer{running}, newRequester("a", testTarget))
@@ -123,35 +119,30 @@ func TestRecipeDoesNotMakeAPlanRecordedBeforeItsComparison(t *testing.T) {
 
 	m.View[0].Requests = append(m.View[0].Requests, site.Request{Target: secondTarget})
 	creation := m.stepAt(m.now).Actions[0]
+	m.storePlan(plan{image: otherImage, files: images[otherImage].files}, 1<<5)
 	m.storePlan(secondPlan, 0)
 	m.Plans[secondPlan.getID()].PartSizes[0], m.Plans[secondPlan.getID()].Copies["a"] = segmentSize, site.Copy{}
 	m.HandleResult(m.now, site.Result{ID: creation.ID, Plan: secondPlan.getID()})
 
 	decision := m.openPlans()
-	require.Len(t, listOperations[site.ComparePlans](decision), 1)
-	require.Equal(t, segmentSize, countCreditedBytes(decision))
+	require.Len(t, listOperations[site.ReviewPlan](decision), 1)
+	require.Zero(t, countCreditedBytes(decision))
 	for _, transfer := range m.BuildLeaseRequest().Transfers.Transfers {
 		require.NotEqual(t, secondPlan.getID(), transfer.Plan)
 	}
 }
 
-// The registry's samples miss a file with many insertions, so the comparison may report no BaseParts.
-func TestNewPlanHasTheImageOfReusedPartsAsABase(t *testing.T) {
+func TestPlanRequestClaimsWhatACancelledBuildHasReceived(t *testing.T) {
 	t.Parallel()
-	running := protocol.Transfer{Manifest: testTarget.Manifest, Plan: testPlan.getID(), Holders: []string{"a"}}
-	m := newTestLeader([]protocol.Transfer{running}, newRequester("a", secondTarget))
+	cancelled := protocol.Transfer{Manifest: testTarget.Manifest, Plan: testPlan.getID(), Holders: []string{"a"}}
+	m := newTestLeader([]protocol.Transfer{cancelled}, newRequester("a", secondTarget))
 	m.storePlan(testPlan, 1)
-	creation := m.stepAt(time.Second).Actions[0]
-	m.storePlan(secondPlan, 0)
-	m.HandleResult(m.now, site.Result{ID: creation.ID, Plan: secondPlan.getID()})
 
-	shared := protocol.SharedParts{Plan: testPlan.getID(), Parts: testPlan.convertContent(newContent(1))}
-	searches := listOperations[site.SearchSite](m.finishAction(t, m.openPlans(), site.Result{Shared: []protocol.SharedParts{shared}}))
-	require.Len(t, searches, 1)
-	require.Contains(t, searches[0].CancelledBases, testTarget.Manifest)
+	claims := listOperations[site.CreatePlan](m.stepAt(time.Second))[0].Request.Claims
+	require.Equal(t, []protocol.Claim{{Plan: testPlan.getID(), Received: protocol.NewPartSet(1, 2)}}, claims)
 }
 
-func TestSuccessorIsComparedWithAPlanThatArrivesAfterItsOwn(t *testing.T) {
+func TestSuccessorIsReviewedAgainstAPlanThatArrivesAfterItsOwn(t *testing.T) {
 	t.Parallel()
 	m := newTestLeader(nil, newRequester("a", testTarget))
 	m.View[0].Successors = []site.Successor{{Predecessor: testTarget.Manifest, Target: secondTarget}}
@@ -162,24 +153,38 @@ func TestSuccessorIsComparedWithAPlanThatArrivesAfterItsOwn(t *testing.T) {
 
 	m.storePlan(testPlan, 0)
 	m.HandleResult(m.now, site.Result{ID: creations[0].ID, Plan: testPlan.getID()})
-	expected := protocol.ComparisonRequest{Epoch: 1, Plan: secondPlan.getID(), Others: []object.Digest{testPlan.getID()}}
-	require.Equal(t, []site.ComparePlans{{Request: expected}}, listOperations[site.ComparePlans](m.openPlans()))
+	reviews := listOperations[site.ReviewPlan](m.openPlans())
+	require.Len(t, reviews, 1)
+	require.Equal(t, secondPlan.getID(), reviews[0].Request.Current)
+	require.Equal(t, []protocol.Claim{{Plan: testPlan.getID(), Scheduled: protocol.NewPartSet(1, 4), IsRecent: true}}, reviews[0].Request.Claims)
 }
 
-func TestStartedFileOfACancelledBuildIsFinishedIfItMayBeABase(t *testing.T) {
+func TestInputIsRequestedFromItsStoppedPlanAndThenDecoded(t *testing.T) {
 	t.Parallel()
-	for file, expected := range map[fileSet]object.Digest{1: testPlan.getID(), 2: secondPlan.getID()} {
-		m := newTestLeader(nil, newRequester("a", secondTarget))
-		m.storePlan(testPlan, 0)
-		m.Plans[testPlan.getID()].Copies["a"] = site.Copy{Present: testPlan.convertContent(content{0xff})}
-		creation := m.stepAt(time.Second).Actions[0]
-		m.storePlan(secondPlan, 0)
-		m.HandleResult(m.now, site.Result{ID: creation.ID, Plan: secondPlan.getID()})
+	m := newTestLeader(nil, newRequester("a", secondTarget))
+	m.storePlan(testPlan, 0)
+	m.Plans[testPlan.getID()].Copies["a"] = site.Copy{Present: testPlan.convertContent(content{1<<60 - 1})}
+	creation := m.stepAt(time.Second).Actions[0]
+	created := computePlan(creation.Operation.(site.CreatePlan).Request)
+	m.storePlan(created, created.files)
+	m.HandleResult(m.now, site.Result{ID: creation.ID, Plan: created.getID()})
 
-		shared := protocol.SharedParts{Plan: testPlan.getID(), PossibleBases: []protocol.SegmentSet{testPlan.convertContent(newContent(file))}}
-		m.HandleResult(m.now, site.Result{ID: m.openPlans().Actions[0].ID, Shared: []protocol.SharedParts{shared}})
-		require.Equal(t, expected, listOperations[site.Credit](m.openPlans())[0].Plan)
+	decision := m.openPlans()
+	credits := listOperations[site.Credit](decision)
+	require.Len(t, credits, 1)
+	require.Equal(t, testPlan.getID(), credits[0].Plan)
+	require.Equal(t, protocol.SegmentRange{Part: 1, FirstSegment: 60, SegmentCount: 4}, credits[0].Segments)
+	require.True(t, m.View.IsPlanUnopened(created.getID()))
+
+	m.Plans[testPlan.getID()].Copies["a"] = site.Copy{Present: testPlan.convertContent(newContent(1))}
+	for _, action := range decision.Actions {
+		m.HandleResult(m.now, site.Result{ID: action.ID})
 	}
+	decision = m.stepAt(m.now)
+	require.Equal(t, []site.DecodeInputs{{Plan: created.getID()}}, listOperations[site.DecodeInputs](decision))
+	m.HandleResult(m.now, site.Result{ID: decision.Actions[len(decision.Actions)-1].ID})
+	m.stepAt(m.now)
+	require.False(t, m.View.IsPlanUnopened(created.getID()))
 }
 
 func TestSearchDecodesTheBundlesOfADroppedPlan(t *testing.T) {
@@ -188,37 +193,10 @@ func TestSearchDecodesTheBundlesOfADroppedPlan(t *testing.T) {
 	m.storePlan(testPlan, 1)
 	searches := listOperations[site.SearchSite](m.finishAction(t, m.stepAt(time.Second), site.Result{Outcome: site.ContentMissing}))
 	require.Len(t, searches, 1)
-	require.Equal(t, []object.Digest{testPlan.getID()}, searches[0].ReusedPlans)
+	require.Equal(t, []object.Digest{testPlan.getID()}, searches[0].DroppedPlans)
 }
 
-// The new plan's only described bundle is small, as on a node that is still encoding the others.
-func TestSimilarFileOfACancelledBuildIsFinishedOnlyIfItHasBegun(t *testing.T) {
-	t.Parallel()
-	for stored, expected := range map[content]plan{{0xff}: testPlan, {}: secondPlan} {
-		m := newTestLeader(nil, newRequester("a", secondTarget))
-		m.storePlan(testPlan, 0)
-		m.Plans[testPlan.getID()].Copies["a"] = site.Copy{Present: testPlan.convertContent(stored)}
-		creation := m.stepAt(time.Second).Actions[0]
-		m.storePlan(secondPlan, 0)
-		sizes := m.Plans[secondPlan.getID()].PartSizes
-		copy(sizes[1:], append(slices.Repeat([]int64{-1}, len(sizes)-2), 64))
-		m.HandleResult(m.now, site.Result{ID: creation.ID, Plan: secondPlan.getID()})
-
-		shared := protocol.SharedParts{Plan: testPlan.getID(), BaseParts: testPlan.convertContent(newContent(1))}
-		m.HandleResult(m.now, site.Result{ID: m.openPlans().Actions[0].ID, Shared: []protocol.SharedParts{shared}})
-		credits := listOperations[site.Credit](m.openPlans())
-		if expected == secondPlan { // Its bundles need their descriptors.
-			copy(sizes, secondPlan.listPartSizes())
-			credits = append(credits, listOperations[site.Credit](m.openPlans())...)
-		}
-		require.NotEmpty(t, credits)
-		for _, credit := range credits {
-			require.Equal(t, expected.getID(), credit.Plan)
-		}
-	}
-}
-
-func TestPlanThatIsDiscardedAndCreatedAgainIsComparedAgain(t *testing.T) {
+func TestPlanThatIsDiscardedAndCreatedAgainIsCheckedAgain(t *testing.T) {
 	t.Parallel()
 	m := newTestLeader(nil, newRequester("a", testTarget, secondTarget))
 	creations := m.stepAt(time.Second).Actions
@@ -227,7 +205,7 @@ func TestPlanThatIsDiscardedAndCreatedAgainIsComparedAgain(t *testing.T) {
 		m.HandleResult(m.now, site.Result{ID: creations[index].ID, Plan: created.getID()})
 	}
 	started := m.stepAt(m.now)
-	require.Len(t, listOperations[site.ComparePlans](started), 1)
+	require.Len(t, listOperations[site.ReviewPlan](started), 1)
 
 	m.View[0].Requests = m.View[0].Requests[1:]
 	require.Len(t, listOperations[site.DiscardPlan](m.stepAt(m.now)), 1)
@@ -237,11 +215,10 @@ func TestPlanThatIsDiscardedAndCreatedAgainIsComparedAgain(t *testing.T) {
 		m.HandleResult(m.now, site.Result{ID: action.ID})
 	}
 	m.HandlePolicy(protocol.UplinkPolicy{BitsPerSecond: segmentSize})
-	require.Positive(t, countCreditedBytes(m.stepAt(m.now)))
+	require.Positive(t, countCreditedBytes(m.openPlans()))
 
 	m.View[0].Requests = append(m.View[0].Requests, site.Request{Target: testTarget})
-	creation := m.stepAt(m.now).Actions[0]
-	m.storePlan(testPlan, 0)
-	m.HandleResult(m.now, site.Result{ID: creation.ID, Plan: testPlan.getID()})
-	require.Len(t, listOperations[site.ComparePlans](m.stepAt(m.now)), 1)
+	claims := listOperations[site.CreatePlan](m.stepAt(m.now))[0].Request.Claims
+	require.Len(t, claims, 1)
+	require.Equal(t, protocol.NewPartSet(1, 7), claims[0].ListSegments())
 }

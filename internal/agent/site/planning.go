@@ -19,30 +19,35 @@ const (
 	freePlanCount = 1
 )
 
+// currentPlan is what a download knows about its current plan.
+type currentPlan struct {
+	// planID is zero without a plan.
+	planID object.Digest
+	// isOpen and hasInputs report that an OpenPlan and a DecodeInputs have succeeded.
+	isOpen, hasInputs bool
+	// inlineBytes is how much came with the plan.
+	inlineBytes int64
+}
+
 // planning is the state by which a download selects its plans.
 type planning struct {
-	// planID is the current plan, or zero. isOpen reports that an OpenPlan for it has succeeded.
-	planID object.Digest
-	isOpen bool
-	// knownManifests are those that the site held when the plan was requested or, if isResumed, found on a robot.
+	currentPlan
+	// knownManifests and knownClaims are those against which the registry has computed or reviewed the plan.
 	knownManifests []object.Digest
-	isResumed      bool
-	// earlierPlans are those that robots stored for the manifest at that time.
+	knownClaims    claimSet
+	// isResumed reports that the plan was found on a robot, so that its request is unknown.
+	isResumed bool
+	// earlierPlans are those that robots stored for the manifest when the plan was requested.
 	earlierPlans []Plan
-	// decodableParts, unless empty, are the parts of the plan that need none of the bases which the site has lost.
-	decodableParts protocol.SegmentSet
 	// needsNewPlan reports that a plan was outdated. Only a recorded plan is resumed after that.
 	needsNewPlan bool
-	// reusedParts yield files that the next search must find.
-	reusedParts []protocol.SharedParts
-	// reservedBytes is the protocol.PlanRequest.InlineBytes of the running or next request. inlineBytes is how much
-	// came with the current plan.
-	reservedBytes, inlineBytes int64
+	// reservedBytes is the protocol.PlanRequest.InlineBytes of the running or next request.
+	reservedBytes int64
 	// discardedPlan is not resumed, although the view may still list it.
 	discardedPlan object.Digest
-	// hasJob reports a running SearchSite, CreatePlan, OpenPlan or ReviewPlan, and nextJobTime postpones the next.
-	hasJob      bool
-	nextJobTime time.Duration
+	// hasJob reports a running job, which isReviewing marks as a ReviewPlan. nextJobTime postpones the next.
+	hasJob, isReviewing bool
+	nextJobTime         time.Duration
 
 	// planCount counts the earlier plans, and previousBases has their bases.
 	planCount     int
@@ -62,7 +67,7 @@ func (l *leader) stepPlanning() {
 	runningCount := 0
 	for _, d := range l.downloads {
 		l.checkPlan(d)
-		if l.canProceed(d) && d.isStarted() && !l.isBlocked(d) {
+		if l.canProceed(d) && d.isStarted() && d.isWhollyNeeded() && !l.isWaitingForHolders(d) {
 			runningCount++
 		}
 	}
@@ -83,15 +88,17 @@ func (l *leader) stepPlanning() {
 	}
 }
 
-// needsJob reports whether d lacks a plan that it may request, or has one that is to be opened.
+// needsJob reports whether d lacks a plan that it may request, or has one that is to be copied, opened or given its inputs.
 func (l *leader) needsJob(d *download) bool {
 	switch {
-	case d.hasJob || d.isOpen || d.prerequisite != nil:
+	case d.hasJob:
 		return false
 	case d.planID.IsZero():
 		return d.isWhollyNeeded()
+	case d.isOpen:
+		return d.isAdmitted() && d.lacksInputs() && len(l.listPendingInputs(d)) == 0
 	default:
-		return d.isWhollyNeeded() && !d.isDormant() || d.progress == nil || !l.listRequiredSegments(d).IsEmpty()
+		return d.progress == nil || (d.isWhollyNeeded() && !d.isEstimateOnly())
 	}
 }
 
@@ -108,93 +115,69 @@ func (l *leader) checkPlan(d *download) {
 
 	manifest := d.target.Manifest
 	switch {
-	case p.isProvisional() && (len(l.listAwaitedRobots(d)) == 0 || l.canResumeRecordedPlan(d)):
-		// The site has content again that the plan ignores, perhaps an earlier plan.
+	case p.isProvisional() && len(l.listAwaitedRobots(d)) == 0:
+		// The site has content again that the plan ignores.
 		l.discardPlan(d)
-	case d.isWhollyNeeded() && l.hasFinalParts(d):
-		if !p.finalParts.IsEmpty() {
-			d.planCount = 0 // The plan has not failed, so the next needs no backoff.
-		}
-		l.finishPlan(d)
-	case !p.isComplete || !d.isOpen || !d.isRequested:
+	case !p.isComplete || !d.isOpen || !d.isRequested || d.lacksInputs():
 	case p.state.Plan.Mode == protocol.PlanManifestOnly && len(l.view.ListUsablePlans(manifest)) <= 1, l.view.IsPlanExhausted(manifest, d.planID):
 		// Robots retry an earlier plan before they apply a PlanManifestOnly, and succeed if it lacked only restored pages.
+		d.exhaustedPlans = append(d.exhaustedPlans, d.planID)
 		l.finishPlan(d)
 	}
-}
-
-// canResumeRecordedPlan reports whether startJob would select the recorded plan, whose unsent segments need no holder.
-func (l *leader) canResumeRecordedPlan(d *download) bool {
-	recordedPlan := findTransfer(l.transfers, d.target.Manifest).Plan
-	// Once the other download has finished, a review of a dropped plan names its unshared files.
-	mayContinue := d.planCount == 0 || slices.Contains(d.droppedPlans, recordedPlan) && l.view.hasManifestBesides(d.knownManifests)
-	return !recordedPlan.IsZero() && recordedPlan != d.planID && mayContinue && len(d.reusedPlans) == 0 && l.selectStoredPlan(d) == recordedPlan
-}
-
-// finishPlan makes d request a plan for what is still missing.
-func (l *leader) finishPlan(d *download) {
-	l.abandonActions(d)
-	if d.progress != nil {
-		var bases orderedSet
-		bases.addDigests(slices.Concat(d.previousBases, d.progress.state.Plan.Bases)...)
-		d.previousBases = bases.digests
-		if !d.progress.isComplete && !slices.Contains(d.droppedPlans, d.planID) {
-			d.droppedPlans = append(d.droppedPlans, d.planID)
-		}
-	}
-
-	if d.planCount++; d.planCount > freePlanCount {
-		d.nextJobTime = l.now + l.computeBackoff(d.planCount-freePlanCount, maxPlanInterval)
-	}
-	d.planID, d.progress, d.isOpen, d.searchCount, d.inlineBytes, d.decodableParts = object.Digest{}, nil, false, 0, 0, nil
-}
-
-// isPlanUnused reports whether d has created its plan and requested no bundle. Any stored bundle then belongs to another
-// plan too.
-func (l *leader) isPlanUnused(d *download) bool {
-	p := d.progress
-	isEarlier := d.isResumed || slices.ContainsFunc(d.earlierPlans, func(plan Plan) bool { return plan.ID == d.planID })
-	return !isEarlier && !p.isComplete && len(p.state.Copies) == 1 && p.state.countBundleBytes(p.credited) == 0 &&
-		findTransfer(l.transfers, d.target.Manifest).Plan != d.planID
-}
-
-// discardPlan deletes a plan for which the site has received no bundle bytes, and restarts the planning of d.
-func (l *leader) discardPlan(d *download) {
-	l.abandonActions(d)
-	l.forgetComparisons(d.planID)
-	restarted := planning{previousBases: d.previousBases, reusedParts: d.reusedParts, needsNewPlan: d.needsNewPlan}
-	if p := d.progress; p.state.countBundleBytes(p.held.Union(p.credited)) == 0 || l.isPlanUnused(d) {
-		l.startAction(d.target.Manifest, DiscardPlan{d.planID})
-		restarted.discardedPlan = d.planID
-	}
-	d.planning, d.progress = restarted, nil
 }
 
 func (l *leader) startJob(d *download) {
 	if d.planID.IsZero() {
 		d.awaitedHolders = l.listAwaitedRobots(d)
-		if slices.ContainsFunc(d.awaitedHolders, l.view.hasMember) && !l.isDue(l.grantTime+confirmationTimeout) {
-			return // That holder is about to confirm the lease.
+		if l.isHolderAboutToConfirm(d) {
+			return
 		}
-		if !d.isStarted() && len(d.reusedPlans) == 0 {
-			d.planID = l.selectStoredPlan(d)
+		if planID := l.selectStoredPlan(d); !d.isStarted() && !planID.IsZero() {
+			l.setPlan(d, planID)
 		}
-		d.knownManifests, d.isResumed, d.earlierPlans = l.view.listManifests(), !d.planID.IsZero(), l.view.ListPlans(d.target.Manifest)
+		d.knownManifests, d.knownClaims = l.view.listManifests(), nil
+		d.isResumed, d.earlierPlans = !d.planID.IsZero(), l.view.ListPlans(d.target.Manifest)
 	}
 
-	var operation any = OpenPlan{d.planID}
-	if d.planID.IsZero() {
+	var operation any
+	switch {
+	case d.planID.IsZero():
 		operation = l.buildPlanOperation(d)
+	case !d.isWhollyNeeded() || d.isEstimateOnly():
+		operation = CopyPlan{d.planID}
+	case d.isOpen:
+		operation = DecodeInputs{d.planID}
+	default:
+		operation = OpenPlan{d.planID}
 	}
 	if creation, isCreation := operation.(CreatePlan); isCreation {
 		if !l.reserveInlineBytes(d, &creation.Request) {
 			return
 		}
-		operation = creation
+		operation = l.completeCreation(d, creation.Request)
 	}
 
 	d.hasJob = true
 	l.startDownloadAction(d, operation)
+}
+
+// isHolderAboutToConfirm reports whether a holder of a record that is related to d is reachable, but not yet in the group.
+func (l *leader) isHolderAboutToConfirm(d *download) bool {
+	hasUnconfirmedHolder := func(record protocol.Transfer) bool {
+		return slices.ContainsFunc(l.listAbsentHolders(record), l.view.hasMember)
+	}
+	return slices.ContainsFunc(l.listRelatedTransfers(d, l.transfers), hasUnconfirmedHolder) && !l.isDue(l.grantTime+confirmationTimeout)
+}
+
+// completeCreation adds the current claims to request. A recorded plan that only absent robots store is preferred to a new one.
+func (l *leader) completeCreation(d *download, request protocol.PlanRequest) CreatePlan {
+	if request.Mode == protocol.PlanManifestOnly {
+		return CreatePlan{request}
+	}
+	if d.addClaims(&request, l.listClaims(d)); d.planCount == 0 && !d.needsNewPlan {
+		request.Current = findTransfer(l.transfers, d.target.Manifest).Plan
+	}
+	return CreatePlan{request}
 }
 
 // selectStoredPlan returns the plan that the lease records, or else the last one that a robot stores, or zero.
@@ -210,14 +193,16 @@ func (l *leader) selectStoredPlan(d *download) (planID object.Digest) {
 	return planID
 }
 
-// listAwaitedRobots returns the unreachable robots whose bytes a new plan of d may repeat. A repair does not wait,
-// because a robot cannot start its image meanwhile.
+// listAwaitedRobots returns the unreachable robots whose images a new plan of d may repeat. What they have of unfinished plans
+// is a claim instead. A repair does not wait, because a robot cannot start its image meanwhile.
 func (l *leader) listAwaitedRobots(d *download) (names []string) {
 	if l.view.isDamaged(d.target.Manifest) {
 		return nil
 	}
 	for _, transfer := range l.listRelatedTransfers(d, l.transfers) {
-		names = append(names, l.listAbsentHolders(transfer)...)
+		if transfer.Plan.IsZero() {
+			names = append(names, l.listAbsentHolders(transfer)...)
+		}
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
@@ -260,40 +245,23 @@ func (l *leader) buildPlanOperation(d *download) any {
 	bases, isExhaustive := view.ListBases(target.Repository)
 
 	// An earlier plan may have delivered files, and an identical request may yield that plan again.
-	isReplacement := len(d.droppedPlans) > 0
-	// The cost of a successor is judged by the site's images alone, because a search would download its manifest.
-	if d.isDormant() || d.planCount == 0 && d.searchCount == 0 && isExhaustive && !isReplacement && len(d.reusedParts) == 0 {
+	isFirstAttempt := d.planCount == 0 && d.searchCount == 0
+	// The cost of a successor is judged without a search, which would download its manifest.
+	if d.isEstimateOnly() || (isFirstAttempt && isExhaustive) {
 		return CreatePlan{request}
 	}
 
 	request.Mode, request.Bases = protocol.PlanContentOnly, l.listDeltaBases(d)
-	var reused, cancelled orderedSet
-	for _, plan := range view[0].Plans {
-		isDropped := plan.Manifest == target.Manifest && !plan.IsComplete
-		if isDropped || l.isReusedAsBase(d, plan) || slices.ContainsFunc(d.reusedParts, func(shared protocol.SharedParts) bool { return shared.Plan == plan.ID }) {
-			reused.addDigests(plan.ID)
+	search := SearchSite{Request: request, IsDamaged: view.isDamaged(target.Manifest)}
+	for _, plan := range view[:1].ListPlans(target.Manifest) {
+		if !plan.IsComplete && d.planCount > 0 {
+			search.DroppedPlans = append(search.DroppedPlans, plan.ID)
 		}
-		if l.isReusedAsBase(d, plan) && !view.HasManifest(plan.Manifest) && !slices.Contains(request.Bases, plan.Manifest) {
-			cancelled.addDigests(plan.Manifest)
-		}
-	}
-	search := SearchSite{
-		Request: request, IsDamaged: view.isDamaged(target.Manifest), ReusedPlans: reused.digests, Comparisons: d.reusedParts, CancelledBases: cancelled.digests,
 	}
 	if d.planCount <= freePlanCount { // A later plan may follow one that has failed for a lost page.
 		search.ManifestBases = slices.DeleteFunc(bases, func(base object.Digest) bool { return slices.Contains(request.Bases, base) })
 	}
 	return search
-}
-
-// isReusedAsBase reports whether the files that plan has delivered are delta bases for d. Naming an unfinished image
-// costs the diff of its manifest, so that of another repository needs a file that is known to be similar.
-func (l *leader) isReusedAsBase(d *download, plan Plan) bool {
-	source := l.findDownload(plan.Manifest)
-	isRelated := source == nil || source.target.Repository == d.target.Repository
-	return source != d && (slices.Contains(d.previousBases, plan.Manifest) || slices.ContainsFunc(d.reusedParts, func(shared protocol.SharedParts) bool {
-		return shared.Plan == plan.ID && (isRelated || !shared.BaseParts.IsEmpty())
-	}))
 }
 
 func (l *leader) finishJob(d *download, operation any, result Result) {
@@ -302,11 +270,14 @@ func (l *leader) finishJob(d *download, operation any, result Result) {
 		l.finishSearch(d, result)
 	case CreatePlan:
 		if d.reservedBytes = 0; result.Outcome == Succeeded {
-			d.planID, d.inlineBytes = result.Plan, result.InlineBytes
+			l.setPlan(d, result.Plan)
+			d.inlineBytes = result.InlineBytes
 			l.chargePolicy(result.InlineBytes)
 		}
 	case OpenPlan:
 		d.isOpen = result.Outcome == Succeeded
+	case DecodeInputs:
+		l.finishInputs(d, result)
 	}
 }
 
@@ -320,7 +291,7 @@ func (l *leader) finishSearch(d *download, result Result) {
 		if !l.reserveInlineBytes(d, &result.Request) {
 			d.reservedBytes, result.Request.InlineBytes = 0, 0
 		}
-		l.startDownloadAction(d, CreatePlan{result.Request})
+		l.startDownloadAction(d, l.completeCreation(d, result.Request))
 		return
 	}
 

@@ -100,12 +100,17 @@ func (v View) lacksBase(plan protocol.Plan) bool {
 	return slices.ContainsFunc(plan.Bases, func(base object.Digest) bool { return base != plan.Manifest && !v.HasManifest(base) })
 }
 
+// IsPlanUnopened reports whether the leader has yet to obtain the inputs of a plan, or a base that no member lists.
+func (v View) IsPlanUnopened(planID object.Digest) bool {
+	leader, _ := v.FindLeader()
+	return slices.Contains(leader.Lease.UnopenedPlans, planID)
+}
+
 // MayRegainBases reports whether the leader has yet to restore bases of plan. An attempt that starts now and lacks content does not
 // exhaust the plan: if the leader cannot restore them, it replaces the plan itself.
 func (v View) MayRegainBases(plan protocol.Plan) bool {
-	leader, _ := v.FindLeader()
 	downloaded, _ := v.FindDownload(plan.Manifest)
-	return v.lacksBase(plan) && (downloaded != plan.ID || slices.Contains(leader.Lease.UnopenedPlans, plan.ID))
+	return v.lacksBase(plan) && (downloaded != plan.ID || v.IsPlanUnopened(plan.ID))
 }
 
 // IsPlanExhausted reports whether no robot can complete manifest with the plan.
@@ -201,8 +206,19 @@ func (v View) ListCommonCodecs() []uint8 {
 // ListCancelledPlans returns the plans of view[0] for manifests that no member holds or requests, newest first.
 func (v View) ListCancelledPlans() []Plan {
 	plans := slices.DeleteFunc(slices.Clone(v[0].Plans), func(plan Plan) bool { return v.HasManifest(plan.Manifest) || len(v.ListRequests(plan.Manifest)) > 0 })
-	slices.SortStableFunc(plans, func(left, right Plan) int { return cmp.Compare(right.StartTime, left.StartTime) })
+	return sortNewestFirst(plans)
+}
+
+func sortNewestFirst(plans []Plan) []Plan {
+	slices.SortStableFunc(plans, func(left, right Plan) int { return cmp.Compare(right.Sequence, left.Sequence) })
 	return plans
+}
+
+// isFinishedPlan reports whether view[0] has no further use for plan, because the site holds its image. If only a peer does, and
+// view[0] may have files outside of its images, only the plan could name those files as bases once that peer has left.
+func (v View) isFinishedPlan(plan Plan) bool {
+	mayHaveUnnamedFiles := v[0].HasUnreferencedContent || len(v[0].Requests) > 0
+	return v[0].HasManifest(plan.Manifest) || (v.HasManifest(plan.Manifest) && !mayHaveUnnamedFiles)
 }
 
 // ListEvictablePlans returns the plans that view[0] deletes when it lacks disk space: the cancelled ones, those whose images the
@@ -235,16 +251,17 @@ func (v View) ListObsoletePlans() []Plan {
 		isKept := leader.Name != v[0].Name && slices.ContainsFunc(leader.Plans, func(other Plan) bool { return other.ID == plan.ID })
 		return isKept || len(v.ListRequests(plan.Manifest)) > 0
 	})
-	if !slices.ContainsFunc(unrequested, func(plan Plan) bool { return v.HasManifest(plan.Manifest) }) {
+	if !slices.ContainsFunc(unrequested, v.isFinishedPlan) {
 		return nil
 	}
 	if len(listMissingTargets(v)) > 0 {
-		return slices.DeleteFunc(unrequested, func(plan Plan) bool { return !v.HasManifest(plan.Manifest) })
+		return slices.DeleteFunc(unrequested, func(plan Plan) bool { return !v.isFinishedPlan(plan) })
 	}
 
 	var kept orderedSet
-	for _, plan := range v.ListCancelledPlans() {
-		if plan.StartTime != 0 && len(kept.digests) < maxCancelledUpdateCount {
+	unfinished := slices.DeleteFunc(slices.Clone(v[0].Plans), func(plan Plan) bool { return v.isFinishedPlan(plan) || len(v.ListRequests(plan.Manifest)) > 0 })
+	for _, plan := range sortNewestFirst(unfinished) {
+		if plan.Sequence != 0 && len(kept.digests) < maxCancelledUpdateCount {
 			kept.addDigests(plan.Manifest)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -38,14 +37,9 @@ type planProgress struct {
 	expiredNames []string
 	isRepeated   bool
 
-	// isCompared reports that no other plan is known to deliver the same files.
-	isCompared, isComparing bool
-	comparedPlans           []object.Digest
-	hasBundleCredit         bool
-	// wasRunning is download.isRunning at the latest step.
-	wasRunning bool
-	review
-	extension
+	// hasBundleCredit reports that this leader has requested more than the recipe.
+	hasBundleCredit bool
+	admission
 
 	// isRecorded reports that this leader maintains the record of the plan.
 	isRecorded bool
@@ -69,21 +63,6 @@ func (p *planProgress) listRequestable() protocol.SegmentSet {
 	return p.listMissing().Difference(p.inFlight).Difference(p.withheld)
 }
 
-// isBlocked reports whether all segments that d still needs are withheld.
-func (l *leader) isBlocked(d *download) bool {
-	p := d.progress
-	if p == nil || p.withheld.IsEmpty() {
-		return false
-	}
-
-	needed := l.listRequiredSegments(d)
-	if d.isWhollyNeeded() {
-		needed = needed.Union(d.listNeededParts())
-	}
-	needed = needed.Intersection(p.listMissing())
-	return !needed.IsEmpty() && needed.Difference(p.withheld).IsEmpty()
-}
-
 // updateProgress applies the current copies of the plan of d.
 func (l *leader) updateProgress(d *download) {
 	state, isStored := l.plans[d.planID]
@@ -104,6 +83,9 @@ func (l *leader) updateProgress(d *download) {
 	}
 
 	p := d.progress
+	if d.knownClaims == nil {
+		d.assumeRequest(state.Plan)
+	}
 	p.state = state
 	p.isComplete = state.getAllSegments().Difference(state.Copies[l.view[0].Name].Present).IsEmpty()
 	l.readCopies(p)
@@ -112,6 +94,16 @@ func (l *leader) updateProgress(d *download) {
 		l.runHolderTimeout(d)
 	}
 	p.credited = p.credited.Intersection(p.held.Union(p.inFlight).Union(p.withheld))
+}
+
+// assumeRequest takes the request of a resumed plan to have named only what the plan uses.
+func (d *download) assumeRequest(plan protocol.Plan) {
+	if d.knownClaims = (claimSet{}); d.isResumed {
+		d.knownManifests = slices.Clone(plan.Bases)
+	}
+	for _, source := range plan.Inputs.Sources {
+		d.knownClaims[source.Plan] = source.Segments.Difference(recipeSegments)
+	}
 }
 
 // newPlanProgress derives from the lease's records which segments absent robots may hold.
@@ -126,7 +118,6 @@ func (l *leader) newPlanProgress(d *download, state PlanState) *planProgress {
 	}
 
 	record := findTransfer(l.transfers, d.target.Manifest)
-	p.isCompared, p.needsReview = l.isRecordedPlan(state.Plan) || !d.isWhollyNeeded(), d.isResumed
 	switch {
 	case l.view.isDamaged(d.target.Manifest):
 	case record.Plan == state.Plan.ID:
@@ -137,7 +128,7 @@ func (l *leader) newPlanProgress(d *download, state PlanState) *planProgress {
 		for _, name := range record.Holders {
 			p.possibleCopies[name] = record.Sent
 		}
-	default:
+	case d.isWhollyNeeded():
 		for _, name := range slices.Concat(d.awaitedHolders, l.listAwaitedRobots(d)) {
 			p.possibleCopies[name], p.ignoresHolders = protocol.NewFullSegmentSet(), true
 		}
@@ -187,7 +178,7 @@ func (l *leader) readCopies(p *planProgress) {
 // isCopyRecreated reports whether a holder has no bundle bytes although more than a window is known to have been sent. It
 // has then deleted the plan and stored it again, and proves nothing about the other holders.
 func (l *leader) isCopyRecreated(p *planProgress, stored Copy) bool {
-	record := findTransfer(l.transfers, p.state.Plan.Manifest)
+	record, _ := findRecord(l.transfers, p.state.Plan.ID)
 	isSentKnown := record.Sent.Difference(p.state.getAllSegments()).IsEmpty()
 	return isSentKnown && p.state.countBundleBytes(stored.Present) == 0 && p.state.countBundleBytes(record.Sent.Difference(record.Withheld)) > WindowSize
 }
@@ -196,7 +187,7 @@ func (l *leader) isCopyRecreated(p *planProgress, stored Copy) bool {
 // window more than the one that this leader has reached. That lag is deducted from repeatableBytes.
 func (l *leader) continueFromHolder(p *planProgress) {
 	var repeated protocol.SegmentSet
-	record := findTransfer(l.transfers, p.state.Plan.Manifest)
+	record, _ := findRecord(l.transfers, p.state.Plan.ID)
 	for _, name := range p.formerHolders {
 		if !p.state.Copies[name].IsUnresponsive {
 			repeated = repeated.Union(p.possibleCopies[name])
@@ -239,7 +230,7 @@ func (l *leader) releaseSmallGaps() {
 	var gaps []*download
 	var byteCount int64
 	for _, d := range l.downloads {
-		if p := d.progress; d.isActive && !d.isDormant() && p != nil && !p.withheld.IsEmpty() && !l.isAwaitingConfirmation(p) {
+		if p := d.progress; d.isActive && !d.isEstimateOnly() && p != nil && !p.withheld.IsEmpty() && !l.isAwaitingConfirmation(p) {
 			gaps, byteCount = append(gaps, d), byteCount+p.state.countBytes(p.withheld)
 		}
 	}
@@ -320,13 +311,14 @@ func (l *leader) runHolderTimeout(d *download) {
 	}
 
 	if !p.isRecorded {
-		if !p.isCompared {
+		if !l.isPlanInUse(d) {
 			return
 		}
 		l.takeOverRecord(d)
 		record = findTransfer(l.transfers, d.target.Manifest)
 	}
 	if !l.waitForHolders(&record) {
+		l.addExpiredTransfer(record)
 		record.WaitDuration, p.isRepeated = 0, true
 		p.expiredNames = append(p.expiredNames, slices.DeleteFunc(slices.Clone(p.absentHolders), func(name string) bool { return !l.view.hasMember(name) })...)
 		l.releaseWithheld(p)

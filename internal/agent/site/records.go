@@ -119,6 +119,16 @@ func findTransfer(transfers []protocol.Transfer, manifest object.Digest) protoco
 	return protocol.Transfer{Manifest: manifest}
 }
 
+// findRecord returns the record of a plan, whichever Manifest it has.
+func findRecord(transfers []protocol.Transfer, planID object.Digest) (record protocol.Transfer, found bool) {
+	for index := range transfers {
+		if transfers[index].Plan == planID {
+			return transfers[index], true
+		}
+	}
+	return record, false
+}
+
 // setTransfer adds or replaces a record. It fails if there are too many.
 func (l *leader) setTransfer(transfer protocol.Transfer) (isSet bool) {
 	index, found := slices.BinarySearchFunc(l.transfers, transfer, func(left, right protocol.Transfer) int { return left.Manifest.Compare(right.Manifest) })
@@ -188,17 +198,31 @@ func (l *leader) refreshTransfer(transfer protocol.Transfer) (updated protocol.T
 		return updated, len(updated.Holders) > 0 && (updated.Series != 0 || l.view.isNeeded(manifest))
 	}
 
+	// A holder that has deleted the plan must not count as one once it stores that plan again.
+	hasDeletedPlan := func(name string) bool {
+		member, isInGroup := l.group.findMember(name)
+		return isInGroup && !transfer.Plan.IsZero() && !member.IsDistrusted && !member.hasPlan(transfer.Plan)
+	}
+	if holders := slices.DeleteFunc(slices.Clone(transfer.Holders), hasDeletedPlan); len(holders) > 0 {
+		transfer.Holders = holders
+	}
+
 	if len(l.listAbsentHolders(transfer)) == 0 {
 		delete(l.waitStartTimes, manifest)
 		transfer.WaitDuration = 0
-		return transfer, len(transfer.Holders) > 0 && slices.ContainsFunc(l.view, func(member Member) bool { return member.hasPlanFor(manifest) })
+		isStored := slices.ContainsFunc(l.view, func(member Member) bool { return member.hasPlanFor(manifest) || member.hasPlan(manifest) })
+		return transfer, len(transfer.Holders) > 0 && isStored
 	}
 
 	if l.waitForHolders(&transfer) {
 		return transfer, true
 	}
-	l.expiredTransfers = append(l.expiredTransfers[max(0, len(l.expiredTransfers)-protocol.MaxTransfers):], transfer)
+	l.addExpiredTransfer(transfer)
 	return transfer, false
+}
+
+func (l *leader) addExpiredTransfer(transfer protocol.Transfer) {
+	l.expiredTransfers = append(l.expiredTransfers[max(0, len(l.expiredTransfers)-protocol.MaxTransfers):], transfer)
 }
 
 // selectFinishedHolders keeps the recorded holders where it can, because each change is a metadata write.
@@ -248,17 +272,29 @@ func (v View) staysFollowed(manifest, finished object.Digest) bool {
 	})
 }
 
-// markSuspendedRecords sets IsSuspended from when a plan stops running until it has been compared again.
+// markSuspendedRecords sets IsSuspended from when a plan stops running until it is admitted again.
 func (l *leader) markSuspendedRecords() {
 	for index, transfer := range l.transfers {
 		switch d := l.findDownload(transfer.Manifest); {
 		case transfer.Plan.IsZero():
-		case !l.isRunningPlan(transfer.Manifest, transfer.Plan):
+		case !l.isRunningPlan(transfer):
 			l.transfers[index].IsSuspended = true
-		case d.progress != nil && d.progress.wasRunning && d.progress.isCompared:
+		case d.isAdmitted():
 			l.transfers[index].IsSuspended, l.transfers[index].IsStale = false, false
 		}
 	}
+}
+
+// isRunningPlan reports whether a running download has the plan of record, or is about to resume it.
+func (l *leader) isRunningPlan(record protocol.Transfer) bool {
+	d := l.findDownload(record.Manifest)
+	if d == nil || !d.isRunning() {
+		return false
+	}
+	if d.planID.IsZero() || d.progress == nil {
+		return isRunningRecord(record)
+	}
+	return d.planID == record.Plan && (d.isAdmitted() || isRunningRecord(record))
 }
 
 func isRunningRecord(transfer protocol.Transfer) bool {
@@ -267,7 +303,7 @@ func isRunningRecord(transfer protocol.Transfer) bool {
 
 // isStaleRecord reports whether the site has finished another download of the series since it stopped the plan of transfer.
 func (l *leader) isStaleRecord(transfer protocol.Transfer) bool {
-	return transfer.IsStale && !l.isRunningPlan(transfer.Manifest, transfer.Plan)
+	return transfer.IsStale && !l.isRunningPlan(transfer)
 }
 
 // listAbsentHolders returns the robots outside of the group that may hold bytes of transfer which the group lacks.
@@ -303,7 +339,7 @@ func (l *leader) storesAllSent(transfer protocol.Transfer) bool {
 // reachesHolder reports whether a holder of transfer is in the group and still has its plan.
 func (l *leader) reachesHolder(transfer protocol.Transfer) bool {
 	return !transfer.Plan.IsZero() && slices.ContainsFunc(l.group, func(member Member) bool {
-		return slices.Contains(transfer.Holders, member.Name) && slices.ContainsFunc(member.Plans, func(plan Plan) bool { return plan.ID == transfer.Plan })
+		return slices.Contains(transfer.Holders, member.Name) && member.hasPlan(transfer.Plan)
 	})
 }
 
@@ -367,8 +403,10 @@ func (l *leader) updateNeededManifests() {
 		for _, base := range d.previousBases {
 			l.neededManifests[base] = true
 		}
-		if d.prerequisite != nil {
-			l.neededManifests[d.prerequisite.manifest] = true
+		for _, source := range l.listPendingInputs(d) {
+			if record, found := findRecord(l.transfers, source.Plan); found {
+				l.neededManifests[record.Manifest] = true
+			}
 		}
 	}
 	maps.DeleteFunc(l.neededManifests, func(manifest object.Digest, _ bool) bool {

@@ -1,7 +1,6 @@
 package site_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -156,21 +155,12 @@ func TestSimulatedStoppedPlansRepeatNoPartOfAFile(t *testing.T) {
 		"a robot returns with a plan that has no record":          {20626, 45633, 46999},
 		"a limited plan is about to download the file":            {32724},
 		"a stopped plan only lists a resumed plan's started file": {21491, 25306, 32233, 57283, 58490, 59790},
+		"three or more builds overlap":                            {21671, 30089, 32369},
 	} {
 		for _, seed := range seeds {
 			assert.NoError(t, newWorkload(seed, 1+int(seed%4)).runRandomReleases(), "%s, seed %d", description, seed)
 		}
 	}
-}
-
-// A plan is compared with the others one at a time, and not with those that appear once it has started.
-func TestKnownIssueOverlappingPlansRepeatPartOfAFile(t *testing.T) {
-	t.Parallel()
-	var err error
-	for _, seed := range []uint64{21671, 30089, 32369} {
-		err = errors.Join(err, newWorkload(seed, 1+int(seed%4)).runRandomReleases())
-	}
-	testenv.ExpectFailure(t, err == nil, err)
 }
 
 func TestKnownIssueConcurrentUpdatesRepeatASmallSharedFile(t *testing.T) {

@@ -16,8 +16,8 @@ type demand struct {
 	segments protocol.SegmentSet
 	// remainingBytes is how much is missing until a robot benefits.
 	remainingBytes int64
-	// isDormant marks a demand that gets only descriptors.
-	isDormant bool
+	// isInput marks segments that another download waits for.
+	isInput bool
 }
 
 // listDemands returns what the downloads need, with the fewest remaining bytes first. The segments that another
@@ -29,14 +29,14 @@ func (l *leader) listDemands() (demands []demand) {
 			continue
 		}
 
-		needed := []protocol.SegmentSet{l.listRequiredSegments(d)}
-		if d.isWhollyNeeded() && l.isDue(p.pauseEndTime) {
-			needed = append(needed, d.listNeededParts())
-		}
-		for index, segments := range needed {
+		addDemand := func(segments protocol.SegmentSet, isInput bool) {
 			if !segments.Intersection(p.listRequestable()).IsEmpty() {
-				demands = append(demands, demand{d, segments, estimateBytes(p.state, segments.Intersection(p.listMissing())), index > 0 && d.isDormant()})
+				demands = append(demands, demand{d, segments, estimateBytes(p.state, segments.Intersection(p.listMissing())), isInput})
 			}
+		}
+		addDemand(l.listRequiredSegments(d), true)
+		if d.isWhollyNeeded() && l.isDue(p.pauseEndTime) {
+			addDemand(p.state.getAllSegments(), false)
 		}
 	}
 
@@ -95,15 +95,30 @@ func (l *leader) findOldestDemand(demands []demand) demand {
 	})
 }
 
-// findCreditableRange returns the next segments of a demand, if they may be requested now. Bundles are useless without
-// their bases, which the recipe names, and wasted if another plan has their files.
+// findCreditableRange returns the next segments of a demand, if they may be requested now.
 func (next demand) findCreditableRange() (protocol.SegmentRange, bool) {
-	d, p := next.download, next.download.progress
+	p := next.download.progress
 	for segments := range next.segments.Intersection(p.listRequestable()).Ranges(p.state.PartSizes) {
-		isAllowed := d.isOpen && p.isCompared || segments.Part == 0 && (d.isOpen || d.hasJob)
-		return segments, isAllowed && !next.isDormant && p.state.PartSizes[segments.Part] >= 0
+		return segments, next.allowsPart(segments.Part) && p.state.PartSizes[segments.Part] >= 0
 	}
 	return protocol.SegmentRange{}, false
+}
+
+// allowsPart reports whether the part with the given index may be requested. Bundles are useless without their bases, which
+// the recipe names, and may repeat other plans unless theirs is admitted.
+func (next demand) allowsPart(index int) bool {
+	d := next.download
+	switch {
+	case next.isInput:
+		return true
+	case d.isEstimateOnly():
+		return false
+	case index == 0:
+		return d.isOpen || (d.hasJob && !d.isReviewing)
+	default:
+		isCheckingInputs := d.lacksInputs() && d.hasJob && !d.isReviewing && !d.progress.hasBundleCredit
+		return d.isOpen && d.isAdmitted() && !isCheckingInputs
+	}
 }
 
 func (next demand) hasCreditableSegment() bool {

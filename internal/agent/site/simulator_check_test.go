@@ -9,6 +9,8 @@ import (
 const (
 	// maxRepeatedSegments is the 1 MiB that a fault may cost: the window, and the first credits of a plan beside it.
 	maxRepeatedSegments = 1 << 20 / segmentSize
+	// maxSharedSegments is the 64 KiB that concurrent updates may have in common.
+	maxSharedSegments = 64 << 10 / segmentSize
 	// maxIdleDuration is how long a failure may idle the uplink. Each robot that cannot lead adds rankDelay, and a
 	// side of a split LAN that was refused the lease asks again after refusalBackoff.
 	maxIdleDuration, rankDelay, refusalBackoff = 10 * time.Second, 6 * time.Second, time.Minute

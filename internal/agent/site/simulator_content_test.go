@@ -3,6 +3,7 @@ package site_test
 import (
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -82,16 +83,48 @@ func (c content) countSegments() (count int) {
 	return count
 }
 
-// plan delivers some files of an image. Its recipe is empty, and its ID encodes it.
+// plan delivers some files of an image. Its recipe is empty.
 type plan struct {
 	image int
 	files fileSet
 	// base is the image whose files are bases of the deltas.
 	base int
+	// sources has the ID of the plan that yields each input.
+	sources [len(fileSegmentCounts)]object.Digest
 }
 
+// planTable has the ID of each plan, and the plan of each ID.
+var planTable sync.Map
+
 func (p plan) getID() object.Digest {
-	return object.Digest{2, byte(p.image), byte(p.base), byte(p.files), byte(p.files >> 8)}
+	id := object.Digest{2, byte(p.image), byte(p.base), byte(p.files), byte(p.files >> 8)}
+	if p.listInputs() == 0 {
+		return id
+	}
+	if known, found := planTable.Load(p); found {
+		return known.(object.Digest)
+	}
+	hash := computeID(p.sources)
+	copy(id[5:], hash[:])
+	planTable.Store(id, p)
+	planTable.Store(p, id)
+	return id
+}
+
+func decodePlan(id object.Digest) plan {
+	if known, found := planTable.Load(id); found {
+		return known.(plan)
+	}
+	return plan{image: int(id[1]), base: int(id[2]), files: fileSet(id[3]) | fileSet(id[4])<<8}
+}
+
+func (p plan) listInputs() (files fileSet) {
+	for file := range p.sources {
+		if p.sources[file][0] != 0 {
+			files |= 1 << file
+		}
+	}
+	return files
 }
 
 func (p plan) describe() protocol.Plan {
@@ -99,11 +132,34 @@ func (p plan) describe() protocol.Plan {
 	for _, size := range p.listPartSizes() {
 		described.OutputSize += size
 	}
+	for _, file := range (plan{files: p.listInputs()}).listFiles() {
+		source := decodePlan(p.sources[file])
+		addSource(&described, protocol.InputSource{
+			Plan: p.sources[file], Manifest: getTarget(source.image).Manifest, Segments: source.convertContent(newContent(1 << file)),
+		})
+	}
 	return described
 }
 
-func decodePlan(id object.Digest) plan {
-	return plan{image: int(id[1]), base: int(id[2]), files: fileSet(id[3]) | fileSet(id[4])<<8}
+// addSource also adds the manifest of the inputs to the bases of described.
+func addSource(described *protocol.Plan, added protocol.InputSource) {
+	sources := described.Inputs.Sources
+	if index := slices.IndexFunc(sources, func(source protocol.InputSource) bool { return source.Plan == added.Plan }); index >= 0 {
+		sources[index].Segments = sources[index].Segments.Union(added.Segments)
+		return
+	}
+	if described.Inputs.Sources = append(sources, added); len(sources) == 0 {
+		described.Bases = append(described.Bases, object.Digest{4})
+	}
+}
+
+// selectContent is the inverse of convertContent.
+func (p plan) selectContent(segments protocol.SegmentSet) (c content) {
+	files := p.listFiles()
+	for run := range segments.Ranges(p.listPartSizes()) {
+		c[files[run.Part-1]] |= (1<<run.SegmentCount - 1) << run.FirstSegment
+	}
+	return c
 }
 
 // listFiles returns the file of each part after the recipe.

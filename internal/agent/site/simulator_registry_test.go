@@ -120,8 +120,8 @@ func (s *simulation) sendToRegistry(sender *session, handle func()) {
 func (s *simulation) saveUpdate(r *robot, sender *session, update protocol.TransferUpdate) {
 	s.registry.record.Transfers, s.registry.record.UpdateID = update.Transfers, update.ID
 	for _, transfer := range update.Transfers {
-		s.tracef("the record of image %d has plan %v, holders %v, absent holders %v, withheld %v",
-			getImageIndex(transfer.Manifest), decodePlan(transfer.Plan), transfer.Holders, transfer.AbsentHolders, transfer.Withheld)
+		s.tracef("the record of image %d has plan %.7x, holders %v, absent holders %v, withheld %v",
+			getImageIndex(transfer.Manifest), transfer.Plan[:], transfer.Holders, transfer.AbsentHolders, transfer.Withheld)
 	}
 	if r.process != nil && r.session == sender && !sender.isBroken {
 		s.deliver(r, oneWayLatency+s.drawDuration(s.maxControlDelay), func(time.Duration) { r.machine.HandleTransfersSaved(update.ID) })

@@ -1,6 +1,7 @@
 package site_test
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -69,7 +70,7 @@ func (s *simulation) stepRobot(r *robot) {
 
 	input := site.Input{View: s.buildView(r), RoundTrip: s.measuredRoundTrip}
 	if r.machine.IsLeader() {
-		input.Plans = s.describePlans(r)
+		input.Plans, input.PeerSegments = s.describePlans(r), s.listPeerSegments(r)
 	}
 	for _, action := range s.stepMachine(r, input) {
 		s.performAction(r, action)
@@ -263,16 +264,19 @@ func (s *simulation) buildView(r *robot) site.View {
 // listExhaustedPlans returns the complete plans of an image whose other files no reachable robot supplies.
 func (s *simulation) listExhaustedPlans(r *robot, index int) (planIDs []object.Digest) {
 	for _, stored := range r.plans {
-		if stored.image == index && newContent(stored.files).subtract(r.stored) == (content{}) && !s.hasBases(r, stored) {
+		if stored.image != index || newContent(stored.files).subtract(r.stored) != (content{}) {
+			continue
+		}
+		isPremature := stored.listInputs() != 0 && r.view.MayRegainBases(stored.describe())
+		if !isPremature && s.listAbsentFiles(r, images[index].files&^stored.files) != 0 {
 			planIDs = append(planIDs, stored.getID())
 		}
 	}
 	return planIDs
 }
 
-func (s *simulation) hasBases(r *robot, p plan) bool {
-	missing := newContent(images[p.image].files &^ p.files).subtract(r.stored)
-	return missing.subtract(newContent(s.findSiteFiles(r))) == content{}
+func (s *simulation) listAbsentFiles(r *robot, files fileSet) fileSet {
+	return files &^ s.findSiteFiles(r)
 }
 
 func (s *simulation) findSiteFiles(r *robot) (files fileSet) {
@@ -308,6 +312,19 @@ func (s *simulation) describePlans(r *robot) map[object.Digest]site.PlanState {
 	return plans
 }
 
+func (s *simulation) listPeerSegments(r *robot) map[object.Digest]protocol.SegmentSet {
+	segments := map[object.Digest]protocol.SegmentSet{}
+	for index := range r.contacts {
+		peer := &r.contacts[index]
+		for _, stored := range peer.disk.plans {
+			if s.isLive(peer) && !slices.Contains(r.plans, stored) {
+				segments[stored.getID()] = segments[stored.getID()].Union(stored.convertContent(peer.disk.stored))
+			}
+		}
+	}
+	return segments
+}
+
 func (s *simulation) performAction(r *robot, action site.Action) {
 	s.tracef("%s starts %T %v", r.name, action.Operation, describeOperation(action))
 	result := site.Result{ID: action.ID}
@@ -318,10 +335,12 @@ func (s *simulation) performAction(r *robot, action site.Action) {
 		s.searchSite(r, operation, result)
 	case site.CreatePlan:
 		s.requestPlan(r, operation.Request, result)
-	case site.ComparePlans:
-		s.callWithEpoch(r, result, operation.Request.Epoch, 0, func(result *site.Result) { result.Shared = comparePlans(operation.Request) })
 	case site.ReviewPlan:
-		s.callWithEpoch(r, result, operation.Request.Epoch, 2*oneWayLatency, func(result *site.Result) { reviewPlan(operation, result) })
+		s.callWithEpoch(r, result, operation.Request.Epoch, 2*oneWayLatency, func(result *site.Result) { result.ShouldReplace = shouldReplace(operation.Request) })
+	case site.CopyPlan:
+		s.copyPlan(r, decodePlan(operation.Plan), result)
+	case site.DecodeInputs:
+		s.decodeInputs(r, decodePlan(operation.Plan), result)
 	case site.OpenPlan:
 		s.openPlan(r, decodePlan(operation.Plan), result)
 	case site.FetchDescriptor:
@@ -335,25 +354,11 @@ func (s *simulation) performAction(r *robot, action site.Action) {
 	}
 }
 
-func reviewPlan(operation site.ReviewPlan, result *site.Result) {
-	result.Plan = computePlan(operation.Request).getID()
-	result.Shared = comparePlans(protocol.ComparisonRequest{Plan: result.Plan, Others: []object.Digest{operation.Plan}})
-}
-
-func comparePlans(request protocol.ComparisonRequest) (shared []protocol.SharedParts) {
-	for _, otherID := range request.Others {
-		if files := decodePlan(otherID).files & decodePlan(request.Plan).files; files != 0 {
-			shared = append(shared, protocol.SharedParts{Plan: otherID, Parts: decodePlan(otherID).convertContent(newContent(files))})
-		}
-	}
-	return shared
-}
-
 func describeOperation(action site.Action) any {
 	if credit, isCredit := action.Operation.(site.Credit); isCredit {
-		return []any{decodePlan(credit.Plan), credit.Segments}
+		return []any{credit.Plan[:7], credit.Segments}
 	}
-	return getImageIndex(action.Manifest)
+	return action.Manifest[:7]
 }
 
 func (s *simulation) deliverResult(r *robot, delay time.Duration, result site.Result) {
@@ -405,7 +410,86 @@ func computePlan(request protocol.PlanRequest) plan {
 		excluded = fileSet(request.Excluded[0])
 	}
 	created.files = images[created.image].files &^ excluded
+
+	// Like a delta, a started file is finished in the plan that has most of it.
+	var segmentCounts [len(fileSegmentCounts)]int
+	for _, claim := range request.Claims {
+		segments := decodePlan(claim.Plan).selectContent(claim.ListSegments())
+		for _, file := range (plan{files: created.files &^ listLostFiles(request)}).listFiles() {
+			if count := bits.OnesCount64(segments[file]); count > segmentCounts[file] {
+				segmentCounts[file], created.sources[file] = count, claim.Plan
+			}
+		}
+	}
+	if created.describe().OutputSize <= maxSharedSegments*segmentSize {
+		created.sources = plan{}.sources
+	}
+	created.files &^= created.listInputs()
+
+	if !request.Current.IsZero() && decodePlan(request.Current).countCost(request) <= created.countCost(request)+maxSharedSegments {
+		return decodePlan(request.Current)
+	}
 	return created
+}
+
+// countCost returns the segments of p and of its inputs that request does not claim.
+func (p plan) countCost(request protocol.PlanRequest) int {
+	segmentCount := newContent(p.files).subtract(findClaimedContent(request, p.getID())).countSegments()
+	for file, source := range p.sources {
+		if !source.IsZero() && findClaim(request, source).Plan == source {
+			segmentCount += newContent(1 << file).subtract(findClaimedContent(request, source)).countSegments()
+		}
+	}
+	return segmentCount
+}
+
+func shouldReplace(request protocol.PlanRequest) bool {
+	return computePlan(request).getID() != request.Current
+}
+
+func findClaimedContent(request protocol.PlanRequest, planID object.Digest) content {
+	return decodePlan(planID).selectContent(findClaim(request, planID).ListSegments())
+}
+
+func findClaim(request protocol.PlanRequest, planID object.Digest) protocol.Claim {
+	for _, claim := range request.Claims {
+		if claim.Plan == planID {
+			return claim
+		}
+	}
+	return protocol.Claim{}
+}
+
+// listLostFiles decodes the results of decodeInputs.
+func listLostFiles(request protocol.PlanRequest) (files fileSet) {
+	for _, lost := range request.LostInputs {
+		files |= fileSet(lost[0])
+	}
+	return files
+}
+
+func (s *simulation) copyPlan(r *robot, copied plan, result site.Result) {
+	store := func(result *site.Result) {
+		if r.isDiskFull {
+			result.Outcome = site.DiskFull
+		} else {
+			r.addPlan(copied)
+		}
+	}
+	if slices.ContainsFunc(s.robots, func(other *robot) bool { return r.canReach(other) && slices.Contains(other.plans, copied) }) {
+		store(&result)
+		s.deliverResult(r, 0, result)
+	} else {
+		s.callWithEpoch(r, result, r.published.Lease.Epoch, 0, store)
+	}
+}
+
+func (s *simulation) decodeInputs(r *robot, opened plan, result site.Result) {
+	lost := s.listAbsentFiles(r, opened.listInputs())
+	if r.stored = r.stored.add(newContent(opened.listInputs() &^ lost)); lost != 0 {
+		result.LostInputs = protocol.IndexSet{uint32(lost)}
+	}
+	s.deliverResult(r, 0, result)
 }
 
 func (s *simulation) openPlan(r *robot, opened plan, result site.Result) {
@@ -416,8 +500,9 @@ func (s *simulation) openPlan(r *robot, opened plan, result site.Result) {
 	case !isStored:
 		result.Outcome = site.ContentMissing
 	default:
-		if r.addPlan(opened); s.hasBases(r, opened) {
-			r.stored = r.stored.add(newContent(images[opened.image].files &^ opened.files))
+		bases := images[opened.image].files &^ opened.files &^ opened.listInputs()
+		if r.addPlan(opened); s.listAbsentFiles(r, bases) == 0 {
+			r.stored = r.stored.add(newContent(bases))
 		} else {
 			result.Outcome = site.ContentMissing
 		}

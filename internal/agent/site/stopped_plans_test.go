@@ -6,50 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wisp-registry/wisp/internal/agent/site"
-	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
-
-func TestFileIsFinishedInTheStoppedPlanThatHasMostOfIt(t *testing.T) {
-	t.Parallel()
-	// Both plans yield one file. The second seems to lack less of it, because only its smaller bundle is described.
-	expected, other := plan{image: firstImage, files: 1}, plan{image: otherImage, files: 1<<6 | 1<<8}
-	for _, changesDuringComparison := range []bool{false, true} {
-		m := newTestLeader(nil, newRequester("a", secondTarget))
-		var shared []protocol.SharedParts
-		for stopped, stored := range map[plan]content{expected: {0: 1<<20 - 1}, other: {6: 1<<8 - 1}} {
-			m.storePlan(stopped, 0)
-			state := m.Plans[stopped.getID()]
-			state.Copies["a"], state.PartIDs = site.Copy{Present: stopped.convertContent(stored)}, make([]uint64, len(state.PartSizes))
-			m.Plans[stopped.getID()] = state
-			shared = append(shared, protocol.SharedParts{Plan: stopped.getID(), Parts: protocol.NewPartSet(1, len(state.PartSizes))})
-		}
-		m.Plans[other.getID()].PartSizes[2] = -1
-		creation := m.stepAt(time.Second).Actions[0]
-		m.storePlan(secondPlan, 0)
-		m.HandleResult(m.now, site.Result{ID: creation.ID, Plan: secondPlan.getID()})
-
-		decision := m.openPlans()
-		if changesDuringComparison {
-			for _, targets := range [][]site.Target{{secondTarget, testTarget}, {secondTarget}} {
-				m.View[0].Requests = newRequester("a", targets...).Requests
-				m.openPlans()
-			}
-		}
-		for count := 0; count < 2 && len(listOperations[site.ComparePlans](decision)) > 0; count++ {
-			m.HandleResult(m.now, site.Result{ID: decision.Actions[0].ID, Shared: shared})
-			decision = m.openPlans()
-		}
-
-		credits := listOperations[site.Credit](decision)
-		require.NotEmpty(t, credits, "changesDuringComparison: %t", changesDuringComparison)
-		for _, credit := range credits {
-			require.Equal(t, expected, decodePlan(credit.Plan), "changesDuringComparison: %t", changesDuringComparison)
-		}
-	}
-}
 
 func TestSimulatedLimitedPlanDownloadsItsUnsharedFilesWithoutItsHolder(t *testing.T) {
 	t.Parallel()
@@ -180,8 +137,7 @@ func TestSimulatedReviewKeepsTheNextUnsharedFileOfALimitedPlan(t *testing.T) {
 	}
 }
 
-// Requesting that bundle would repeat the shared file, and a new plan gets no credits while a holder is absent.
-func TestKnownIssueUnsentFileInASharedBundleWaitsForAHolder(t *testing.T) {
+func TestSimulatedUnsentFileInASharedBundleDoesNotWaitForAHolder(t *testing.T) {
 	t.Parallel()
 	w := newWorkload(0, 2)
 	shared, bundled := w.generateFiles(1, 192), w.generateFiles(2, maxBundleSize/2)
@@ -193,7 +149,7 @@ func TestKnownIssueUnsentFileInASharedBundleWaitsForAHolder(t *testing.T) {
 	w.revertTag(w.tags[0])
 	w.runFor(2 * time.Minute)
 	require.Nil(t, w.members[1].process)
-	requestCount := w.requestCounts[[2]int{bundled[1].name, 0}]
+	require.Equal(t, 1, w.requestCounts[[2]int{bundled[1].name, 0}])
 	require.NoError(t, w.finishUpdates())
-	testenv.ExpectFailure(t, requestCount > 0, "the unsent file was not requested in 2 minutes without the holder")
+	require.Zero(t, w.fileWasteCount+w.bundleWasteCount)
 }

@@ -102,7 +102,7 @@ type LeaseState struct {
 	LastAttempt Attempt `cbor:"4,keyasint,omitzero"`
 	// Downloads lists the plans that a leader downloads.
 	Downloads []Download `cbor:"12,keyasint,omitempty"`
-	// UnopenedPlans are those of Downloads that have a base which no robot lists, and which the leader has not yet restored.
+	// UnopenedPlans are those of Downloads that have inputs, or a base which no robot lists, that the leader has not yet obtained.
 	UnopenedPlans []object.Digest `cbor:"21,keyasint,omitempty"`
 	// AcceptedManifests are the successors to which robots switch at once.
 	AcceptedManifests []object.Digest `cbor:"13,keyasint,omitempty"`
@@ -191,8 +191,8 @@ type Plan struct {
 	Mode     protocol.PlanMode `cbor:"3,keyasint,omitempty"`
 	// IsComplete reports that the robot holds every segment.
 	IsComplete bool `cbor:"4,keyasint,omitempty"`
-	// StartTime orders this robot's plans, in Unix seconds. It is zero for a plan with too few or too old bytes to be kept.
-	StartTime int64 `cbor:"-"`
+	// Sequence increases in the order in which this robot has stored its plans. It is zero for a plan with too few or too old bytes to be kept.
+	Sequence int64 `cbor:"-"`
 }
 
 // Download is a plan that the leader is downloading.
@@ -214,6 +214,10 @@ func (m Member) IsStalled() bool {
 // HasCompletePlan reports whether m stores every segment of a plan.
 func (m Member) HasCompletePlan(planID object.Digest) bool {
 	return slices.ContainsFunc(m.Plans, func(plan Plan) bool { return plan.ID == planID && plan.IsComplete })
+}
+
+func (m Member) hasPlan(planID object.Digest) bool {
+	return slices.ContainsFunc(m.Plans, func(plan Plan) bool { return plan.ID == planID })
 }
 
 func (m Member) hasPlanFor(manifest object.Digest) bool {

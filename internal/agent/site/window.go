@@ -67,7 +67,11 @@ func (l *leader) countExposedBytes(d *download) (byteCount int64) {
 	// A finished download has no record once its version is superseded, or if its holders are transient.
 	p, needsHolders := d.progress, len(findTransfer(l.transfers, d.target.Manifest).Holders) > 0
 	for _, update := range l.possibleRecords {
-		switch record := findTransfer(update.Transfers, d.target.Manifest); {
+		record, found := findRecord(update.Transfers, d.planID)
+		if !found {
+			record = findTransfer(update.Transfers, d.target.Manifest)
+		}
+		switch {
 		case record.Plan == d.planID && len(record.Holders) > 0:
 			for _, name := range record.Holders {
 				byteCount = max(byteCount, p.countLag(name))
@@ -151,14 +155,14 @@ func (l *leader) updateHolders() {
 }
 
 // needsRecord reports whether the plan of d is to be recorded now. That waits for the first segment, by which time
-// the peers store the plan, and for the comparison, because every leader resumes a recorded plan without one. The
+// the peers store the plan, and for the admission, because every leader resumes a recorded plan without one. The
 // record of an absent robot is never replaced by that of a plan which ignores it.
 func (l *leader) needsRecord(d *download) bool {
 	p := d.progress
 	if findTransfer(l.transfers, d.target.Manifest).Plan == d.planID {
 		return true
 	}
-	if p.credited.IsEmpty() || !p.isCompared || p.ignoresHolders && len(l.listAwaitedRobots(d)) > 0 {
+	if p.credited.IsEmpty() || !l.isPlanInUse(d) || (p.ignoresHolders && len(l.listAwaitedRobots(d)) > 0) {
 		return false
 	}
 	if slices.ContainsFunc(l.downloads, (*download).isRecorded) {
@@ -172,7 +176,8 @@ func (l *leader) needsRecord(d *download) bool {
 func (l *leader) limitUnrecordedBytes(d *download, freeBytes int64) int64 {
 	isUnrecorded := func(other *download) bool {
 		p := other.progress
-		return other.isActive && p != nil && !p.isComplete && !p.ignoresHolders && findTransfer(l.possibleRecords[0].Transfers, other.target.Manifest).Plan != other.planID
+		_, isSaved := findRecord(l.possibleRecords[0].Transfers, other.planID)
+		return other.isActive && p != nil && !p.isComplete && !p.ignoresHolders && !isSaved
 	}
 	isConfirmed := func(other *download) bool { return other.isRecorded() && !isUnrecorded(other) }
 	isOtherRunning := func(transfer protocol.Transfer) bool { return isRunningRecord(transfer) && transfer.Plan != d.planID }

@@ -2,6 +2,7 @@ package site_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
@@ -47,6 +48,8 @@ type buildPlan struct {
 	parts map[buildFile]protocol.SegmentSet
 	// bases has the base of each file that is a delta.
 	bases map[buildFile]buildFile
+	// inputs has, by file name, the input that is that file, its base or its start.
+	inputs map[int]claimedFile
 }
 
 // planner models what the registry computes: like the real one, it divides a file at offsets that depend on the whole plan.
@@ -68,7 +71,21 @@ func (p *planner) addBuild(repository, platform string, files []buildFile) *buil
 
 // createPlan takes the files of request.Bases to be at the site, unless found has the result of a search.
 func (p *planner) createPlan(request protocol.PlanRequest, found map[buildFile]bool) *buildPlan {
-	created := &buildPlan{Plan: protocol.Plan{Manifest: request.Manifest, Mode: request.Mode}, parts: map[buildFile]protocol.SegmentSet{}, bases: map[buildFile]buildFile{}}
+	created := p.buildPlan(request, found, nil)
+	if p.countCost(created, protocol.PlanRequest{}) > maxSharedSegments {
+		created = p.buildPlan(request, found, p.selectInputs(request, created))
+	}
+	if current := p.plans[request.Current]; current != nil && p.countCost(current, request) <= p.countCost(created, request)+maxSharedSegments {
+		return current
+	}
+	return created
+}
+
+func (p *planner) buildPlan(request protocol.PlanRequest, found map[buildFile]bool, inputs map[int]claimedFile) *buildPlan {
+	created := &buildPlan{
+		Plan:  protocol.Plan{Manifest: request.Manifest, Mode: request.Mode},
+		parts: map[buildFile]protocol.SegmentSet{}, bases: map[buildFile]buildFile{}, inputs: inputs,
+	}
 	roots, revisions := map[buildFile]object.Digest{}, map[int]buildFile{}
 	for _, root := range slices.Backward(request.Bases) {
 		for _, file := range p.builds[root].files {
@@ -81,11 +98,20 @@ func (p *planner) createPlan(request protocol.PlanRequest, found map[buildFile]b
 	var deltas, whole []piece
 	for _, file := range p.builds[request.Manifest].files {
 		base, hasBase := revisions[file.name]
+		input, hasInput := inputs[file.name]
 		switch {
 		case found[file]:
 			continue
 		case !roots[file].IsZero():
 			base = file
+		case hasInput:
+			if input.file != file {
+				deltas = append(deltas, piece{file: file, base: input.file, length: input.length})
+			}
+			if input.length < file.size {
+				whole = append(whole, piece{file: file, offset: input.length, length: file.size - input.length})
+			}
+			continue
 		case hasBase:
 			deltas, created.bases[file] = append(deltas, piece{file: file, base: base, length: file.size}), base
 		default:
@@ -95,10 +121,15 @@ func (p *planner) createPlan(request protocol.PlanRequest, found map[buildFile]b
 			created.Bases = append(created.Bases, roots[base])
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(inputs)) {
+		for _, source := range inputs[name].sources {
+			addSource(&created.Plan, source)
+		}
+	}
 
 	p.addBundle(created, deltas, (len(deltas)+deltasPerSegment-1)/deltasPerSegment)
 	p.addWholeFiles(created, whole)
-	created.ID = computeID(created.Plan, deltas, whole)
+	created.ID = computeID(created.Plan, deltas, whole, inputs)
 	p.plans[created.ID] = created
 	return created
 }
@@ -138,61 +169,130 @@ func (p *planner) addBundle(created *buildPlan, pieces []piece, size int) {
 	created.bundles = append(created.bundles, p.bundles[key])
 	created.OutputSize += int64(sumLengths(pieces)) * segmentSize
 	for _, next := range pieces {
-		if next.offset == 0 {
+		if created.parts[next.file] == nil {
 			created.files = append(created.files, next.file)
 		}
 		created.parts[next.file] = created.parts[next.file].Union(protocol.NewPartSet(len(created.bundles), len(created.bundles)+1))
 	}
 }
 
-// comparePlans, like the registry, finds no resemblance between small files.
-func (p *planner) comparePlans(request protocol.ComparisonRequest) (results []protocol.SharedParts) {
-	compared := p.plans[request.Plan]
-	for otherIndex, otherID := range request.Others {
-		other, shared := p.plans[otherID], protocol.SharedParts{Plan: otherID}
-		isEqual, isSimilar, isStarted := map[buildFile]bool{}, map[buildFile]bool{}, map[buildFile]bool{}
-		for _, file := range compared.files {
-			var counterpart buildFile
-			index := slices.IndexFunc(other.files, file.resembles)
-			switch base, isDelta := compared.bases[file]; {
-			case other.parts[file] != nil:
-				counterpart, isEqual[file], shared.Parts = file, true, shared.Parts.Union(other.parts[file])
-			case file.size > smallFileSize && index >= 0 && (!isDelta || base == other.bases[other.files[index]]):
-				counterpart = other.files[index]
-				isSimilar[counterpart], shared.BaseParts = true, shared.BaseParts.Union(other.parts[counterpart])
-			}
-			isStarted[file] = !compared.parts[file].Intersection(request.Started).IsEmpty() &&
-				other.parts[counterpart].Intersection(request.GetUsedSegments(otherIndex)).IsEmpty()
-		}
-
-		if !shared.Parts.IsEmpty() || !shared.BaseParts.IsEmpty() {
-			shared.Files, shared.StartedFiles = other.describeFiles(isEqual, compared), compared.describeFiles(isStarted, compared)
-			shared.BaseFiles = other.describeFiles(isSimilar, other)
-			for index, share := range shared.Files.Shares {
-				share.Permille = min(1000, share.Permille+shared.BaseFiles.Shares[index].Permille)
-				shared.Files.Shares[index], shared.BaseFiles.Shares[index] = share, share
-			}
-			results = append(results, shared)
-		}
-	}
-	return results
+// claimedFile is the first length segments of a file, which sources yield.
+type claimedFile struct {
+	file    buildFile
+	length  int
+	sources []protocol.InputSource
 }
 
-func (p *buildPlan) describeFiles(isListed map[buildFile]bool, compared *buildPlan) protocol.FileParts {
-	described := protocol.FileParts{Shares: map[int]protocol.PartShare{}}
-	for index, next := range p.bundles {
-		sharedLength := 0
+func (p *buildPlan) listPartSizes() []int64 {
+	sizes := []int64{0}
+	for _, next := range p.bundles {
+		sizes = append(sizes, int64(next.size)*segmentSize)
+	}
+	return sizes
+}
+
+// countCost returns the segments of counted and of its inputs that request does not claim.
+func (p *planner) countCost(counted *buildPlan, request protocol.PlanRequest) (segmentCount int) {
+	for _, source := range append([]protocol.InputSource{{Plan: counted.ID, Segments: protocol.NewFullSegmentSet()}}, counted.Inputs.Sources...) {
+		if source.Plan == counted.ID || findClaim(request, source.Plan).Plan == source.Plan {
+			missing := source.Segments.Difference(findClaim(request, source.Plan).ListSegments())
+			segmentCount += int(missing.CountBytes(p.plans[source.Plan].listPartSizes()) / segmentSize)
+		}
+	}
+	return segmentCount
+}
+
+// listClaimedFiles returns what segments yield of each file, if the gaps before them are filled and a started delta is finished.
+func (p *planner) listClaimedFiles(request protocol.PlanRequest, source *buildPlan, segments protocol.SegmentSet) map[int]claimedFile {
+	sizes := source.listPartSizes()
+	counts := make([]int, len(sizes))
+	for run := range segments.Ranges(sizes) {
+		counts[run.Part] = run.FirstSegment + run.SegmentCount
+	}
+
+	files := map[int]claimedFile{}
+	for index, next := range source.bundles {
+		part, count := index+1, counts[index+1]
+		if count > 0 && next.pieces[0].base.size > 0 {
+			count = next.size
+		}
+		needed := protocol.NewSegmentSet(protocol.SegmentRange{Part: part, SegmentCount: count}, sizes[part]).Union(protocol.NewPartSet(0, 1))
 		for _, item := range next.pieces {
-			if !isListed[item.file] {
+			if count <= 0 {
+				break
+			}
+			length := item.length
+			if item.base.size == 0 {
+				length, count = min(length, count), count-length
+			}
+			input := source.inputs[item.file.name]
+			if p.isLost(request, source, item.file) || (input.length == input.file.size && !isClaimed(request, input.sources)) {
 				continue
 			}
-			if described.Groups = append(described.Groups, p.parts[item.file]); item.base.size > 0 || compared.bases[item.file].size == 0 {
-				sharedLength += item.length
+			own := protocol.InputSource{Plan: source.ID, Manifest: source.Manifest, Segments: source.parts[item.file].Intersection(protocol.NewPartSet(0, part)).Union(needed)}
+			files[item.file.name] = claimedFile{item.file, item.offset + length, append(slices.Clone(input.sources), own)}
+		}
+	}
+	return files
+}
+
+func isClaimed(request protocol.PlanRequest, sources []protocol.InputSource) bool {
+	return !slices.ContainsFunc(sources, func(source protocol.InputSource) bool {
+		claim := findClaim(request, source.Plan)
+		return claim.Plan == source.Plan && !source.Segments.Difference(protocol.NewPartSet(0, 1)).Difference(claim.ListSegments()).IsEmpty()
+	})
+}
+
+// isLost decodes the results of decodeInputFiles, which list file names.
+func (p *planner) isLost(request protocol.PlanRequest, source *buildPlan, file buildFile) bool {
+	for planID, names := range request.LostInputs {
+		if input := p.plans[planID].inputs[file.name]; slices.Contains(names, uint32(file.name)) && input.sources[len(input.sources)-1].Plan == source.ID {
+			return true
+		}
+	}
+	return false
+}
+
+// selectInputs returns the longest claimed content for each file that plain sends whole, and the received files among its deltas.
+// Like the registry, it finds no resemblance to a small file that is only scheduled or incomplete.
+func (p *planner) selectInputs(request protocol.PlanRequest, plain *buildPlan) map[int]claimedFile {
+	inputs, gains := map[int]claimedFile{}, map[int]int{}
+	for _, claim := range request.Claims {
+		source := p.plans[claim.Plan]
+		received, claimed := p.listClaimedFiles(request, source, claim.Received), p.listClaimedFiles(request, source, claim.ListSegments())
+		for _, file := range plain.files {
+			candidate := received[file.name]
+			isReceived := candidate.length == file.size
+			if !isReceived {
+				candidate = claimed[file.name]
+			}
+			_, isDelta := plain.bases[file]
+			_, isSourceDelta := source.bases[candidate.file]
+
+			isUseful := isReceived || file.size > smallFileSize || (candidate.file == file && candidate.length == file.size)
+			if isDelta {
+				isUseful = candidate.file == file && (isReceived || isSourceDelta)
+			}
+			if !isUseful || candidate.length == 0 {
+				continue
+			}
+			gain, best := candidate.length-source.countGaps(candidate, claim), inputs[file.name]
+			if best.length == 0 || gain > gains[file.name] || (gain == gains[file.name] && candidate.file == file && best.file != file) {
+				inputs[file.name], gains[file.name] = candidate, gain
 			}
 		}
-		length := sumLengths(next.pieces)
-		described.Shares[index+1] = protocol.PartShare{Permille: int64((1000*sharedLength + length - 1) / length)}
 	}
-	described.Groups = slices.CompactFunc(described.Groups, slices.Equal)
-	return described
+	return inputs
+}
+
+func (p *buildPlan) describeSources() (names []string) {
+	for _, source := range p.Inputs.Sources {
+		names = append(names, source.Plan.Hex()[:4])
+	}
+	return names
+}
+
+// countGaps returns the segments of p that file needs and claim lacks.
+func (p *buildPlan) countGaps(file claimedFile, claim protocol.Claim) int {
+	return int(file.sources[len(file.sources)-1].Segments.Difference(claim.ListSegments()).CountBytes(p.listPartSizes()) / segmentSize)
 }

@@ -2,6 +2,7 @@ package site_test
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
@@ -21,6 +22,8 @@ type workloadRobot struct {
 	storedPlans          []site.Plan
 	// segments has one bit for each stored segment of a bundle whose descriptor is stored.
 	segments map[*encodedBundle]uint64
+	// prefixLengths has the decoded segments of incomplete inputs, until a restart or a collection.
+	prefixLengths map[buildFile]int
 	// searchResults has, by manifest, the files that the latest search has found.
 	searchResults map[object.Digest]map[buildFile]bool
 }
@@ -51,7 +54,7 @@ func (r *workloadRobot) listPresentSegments(stored *buildPlan) protocol.SegmentS
 
 func (w *workload) storePlan(r *workloadRobot, added *buildPlan) {
 	if !r.hasPlan(added.ID) {
-		r.storedPlans = append(r.storedPlans, site.Plan{ID: added.ID, Manifest: added.Manifest, Mode: added.Mode, StartTime: int64(w.now)})
+		r.storedPlans = append(r.storedPlans, site.Plan{ID: added.ID, Manifest: added.Manifest, Mode: added.Mode, Sequence: int64(w.now)})
 	}
 }
 
@@ -68,6 +71,7 @@ func (w *workload) stepMember(r *workloadRobot) {
 			return
 		}
 		w.endFault(r.robot)
+		r.prefixLengths = map[buildFile]int{}
 		for _, tag := range r.tags {
 			if tag.pending.sequence != 0 {
 				r.machine.AddRequest(r.getBuild(tag.pending).Target)
@@ -87,7 +91,7 @@ func (w *workload) stepMember(r *workloadRobot) {
 
 	input := site.Input{View: w.buildMemberView(r)}
 	if r.machine.IsLeader() {
-		input.Plans = w.describeStoredPlans(r)
+		input.Plans, input.PeerSegments = w.describeStoredPlans(r), w.listSegmentsOfPeers(r)
 	}
 	for _, action := range w.stepMachine(r.robot, input) {
 		w.performMemberAction(r, action)
@@ -119,14 +123,72 @@ func (w *workload) copyPlans(r *workloadRobot) {
 	}
 }
 
+func (w *workload) hasInput(input claimedFile) bool {
+	return input.length == 0 || w.isAtSite(input.file) ||
+		slices.ContainsFunc(w.members, func(r *workloadRobot) bool { return r.process != nil && r.prefixLengths[input.file] >= input.length })
+}
+
+func (w *workload) canDecode(decoded *buildPlan, file buildFile) bool {
+	base, isDelta := decoded.bases[file]
+	return (!isDelta || w.isAtSite(base)) && w.hasInput(decoded.inputs[file.name])
+}
+
 // decodePlan stores the files whose bundles r has, and whose bases the site has.
 func (w *workload) decodePlan(r *workloadRobot, decoded *buildPlan) {
 	present := r.listPresentSegments(decoded)
 	for _, file := range decoded.files {
-		if base, isDelta := decoded.bases[file]; !r.files[file] && decoded.parts[file].Difference(present).IsEmpty() && (!isDelta || w.isAtSite(base)) {
+		if !r.files[file] && decoded.parts[file].Difference(present).IsEmpty() && w.canDecode(decoded, file) {
 			r.files[file] = true
 		}
 	}
+}
+
+// decodePrefixes is decodePlan for each bundle up to its first missing segment.
+func (w *workload) decodePrefixes(r *workloadRobot, decoded *buildPlan) {
+	lengths := map[buildFile]int{}
+	for _, input := range decoded.inputs {
+		lengths[input.file] = input.length
+	}
+	for _, next := range decoded.bundles {
+		count := bits.TrailingZeros64(^r.segments[next])
+		for _, item := range next.pieces {
+			length := 0
+			if item.base.size == 0 {
+				length, count = max(0, min(item.length, count)), count-item.length
+			} else if count == next.size {
+				length = item.length
+			}
+			if length == 0 || item.offset > lengths[item.file] || !w.canDecode(decoded, item.file) {
+				continue
+			}
+			if lengths[item.file] = item.offset + length; lengths[item.file] == item.file.size {
+				r.files[item.file] = true
+			} else {
+				r.prefixLengths[item.file] = max(r.prefixLengths[item.file], lengths[item.file])
+			}
+		}
+	}
+}
+
+// decodeInputFiles returns the names of the inputs of opened that it cannot obtain.
+func (w *workload) decodeInputFiles(r *workloadRobot, opened *buildPlan) (lostNames protocol.IndexSet) {
+	for _, name := range slices.Sorted(maps.Keys(opened.inputs)) {
+		input := opened.inputs[name]
+		for _, source := range input.sources {
+			if !w.hasInput(input) && r.hasPlan(source.Plan) {
+				w.decodePrefixes(r, w.plans[source.Plan])
+			}
+		}
+		switch {
+		case w.isAtSite(input.file):
+			r.files[input.file] = true
+		case w.hasInput(input):
+			r.prefixLengths[input.file] = max(r.prefixLengths[input.file], input.length)
+		default:
+			lostNames = append(lostNames, uint32(name))
+		}
+	}
+	return lostNames
 }
 
 func (w *workload) followTag(r *workloadRobot, tag *followedTag) {
@@ -164,6 +226,7 @@ func (w *workload) collectFiles(r *workloadRobot) {
 		return
 	}
 	r.files, r.hasUnreferencedFiles = map[buildFile]bool{}, false
+	clear(r.prefixLengths)
 	for _, manifest := range r.images {
 		for _, file := range w.builds[manifest].files {
 			r.files[file] = true
@@ -195,6 +258,7 @@ func (w *workload) installBuild(r *workloadRobot, target *build) (isReady bool) 
 		w.tracef("%s has %.4s", r.name, target.Manifest.Hex())
 		r.images = slices.Concat([]object.Digest{target.Manifest}, r.images)
 	} else if !isReady && !slices.ContainsFunc(planIDs, func(planID object.Digest) bool { return !r.view[0].HasCompletePlan(planID) }) {
+		planIDs = slices.DeleteFunc(planIDs, func(planID object.Digest) bool { return r.view.MayRegainBases(w.plans[planID].Plan) })
 		r.machine.HandleResult(w.now-r.startTime, site.Result{ID: attempt.ID, Outcome: site.ContentMissing, ExhaustedPlans: planIDs})
 	}
 	return isReady
@@ -212,7 +276,7 @@ func (w *workload) buildMemberView(r *workloadRobot) site.View {
 		bundles := w.plans[stored.ID].bundles
 		stored.IsComplete = !slices.ContainsFunc(bundles, func(next *encodedBundle) bool { return r.segments[next] != 1<<next.size-1 })
 		if !slices.ContainsFunc(bundles, func(next *encodedBundle) bool { return r.segments[next] != 0 }) {
-			stored.StartTime = 0
+			stored.Sequence = 0
 		}
 		self.Plans = append(self.Plans, stored)
 	}
@@ -249,6 +313,18 @@ func (w *workload) describeStoredPlans(r *workloadRobot) map[object.Digest]site.
 	return states
 }
 
+func (w *workload) listSegmentsOfPeers(r *workloadRobot) map[object.Digest]protocol.SegmentSet {
+	segments := map[object.Digest]protocol.SegmentSet{}
+	for _, other := range w.listRunningMembers() {
+		for _, stored := range other.storedPlans {
+			if !r.hasPlan(stored.ID) {
+				segments[stored.ID] = segments[stored.ID].Union(other.listPresentSegments(w.plans[stored.ID]))
+			}
+		}
+	}
+	return segments
+}
+
 func (w *workload) performMemberAction(r *workloadRobot, action site.Action) {
 	w.tracef("%s starts %T %.4s", r.name, action.Operation, action.Manifest.Hex())
 	result := site.Result{ID: action.ID}
@@ -266,17 +342,22 @@ func (w *workload) performMemberAction(r *workloadRobot, action site.Action) {
 				found = r.searchResults[action.Manifest]
 			}
 			created := w.createPlan(operation.Request, found)
-			w.tracef("plan %.4s of %.4s has %d files in %d bundles", created.ID.Hex(), created.Manifest.Hex(), len(created.files), len(created.bundles))
+			w.tracef("plan %.4s of %.4s has %d files in %d bundles, and %d inputs from %s",
+				created.ID.Hex(), created.Manifest.Hex(), len(created.files), len(created.bundles), len(created.inputs), created.describeSources())
 			w.storePlan(r, created)
 			result.Plan = created.ID
 		})
 	case site.ReviewPlan:
 		callRegistry(func(result *site.Result) {
-			result.Plan = w.createPlan(operation.Request, nil).ID
-			result.Shared = w.comparePlans(protocol.ComparisonRequest{Plan: result.Plan, Others: []object.Digest{operation.Plan}})
+			result.ShouldReplace = w.createPlan(operation.Request, nil).ID != operation.Request.Current
 		})
-	case site.ComparePlans:
-		callRegistry(func(result *site.Result) { result.Shared = w.comparePlans(operation.Request) })
+	case site.CopyPlan:
+		w.storePlan(r, w.plans[operation.Plan])
+		w.deliverResult(r.robot, 0, result)
+	case site.DecodeInputs:
+		result.LostInputs = w.decodeInputFiles(r, w.plans[operation.Plan])
+		w.tracef("%d inputs are lost", len(result.LostInputs))
+		w.deliverResult(r.robot, 0, result)
 	case site.OpenPlan:
 		w.openStoredPlan(r, w.plans[operation.Plan], result)
 	case site.FetchDescriptor:
@@ -289,7 +370,7 @@ func (w *workload) performMemberAction(r *workloadRobot, action site.Action) {
 }
 
 func (w *workload) searchFiles(r *workloadRobot, operation site.SearchSite, result site.Result) {
-	for _, planID := range operation.ReusedPlans {
+	for _, planID := range operation.DroppedPlans {
 		w.decodePlan(r, w.plans[planID])
 	}
 	found := map[buildFile]bool{}
@@ -299,7 +380,7 @@ func (w *workload) searchFiles(r *workloadRobot, operation site.SearchSite, resu
 	}
 
 	result.Request, r.searchResults[operation.Request.Manifest] = operation.Request, found
-	result.Request.Bases = slices.Concat(operation.CancelledBases, operation.Request.Bases, operation.ManifestBases)
+	result.Request.Bases = slices.Concat(operation.Request.Bases, operation.ManifestBases)
 	if !slices.ContainsFunc(w.builds[operation.Request.Manifest].files, func(file buildFile) bool { return !found[file] }) {
 		result.Outcome = site.NothingMissing
 	}
@@ -308,18 +389,11 @@ func (w *workload) searchFiles(r *workloadRobot, operation site.SearchSite, resu
 
 func (w *workload) openStoredPlan(r *workloadRobot, opened *buildPlan, result site.Result) {
 	w.storePlan(r, opened)
-	for _, stored := range r.storedPlans {
-		if slices.Contains(opened.Bases, stored.Manifest) {
-			w.decodePlan(r, w.plans[stored.ID])
-		}
-	}
-
-	result.DecodableParts = protocol.NewPartSet(0, len(opened.bundles)+1)
-	for file, base := range opened.bases {
+	for _, base := range opened.bases {
 		if w.isAtSite(base) {
 			r.files[base] = true
 		} else {
-			result.Outcome, result.DecodableParts = site.ContentMissing, result.DecodableParts.Difference(opened.parts[file])
+			result.Outcome = site.ContentMissing
 		}
 	}
 	w.deliverResult(r.robot, 0, result)

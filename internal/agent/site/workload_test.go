@@ -239,7 +239,6 @@ func (w *workload) finishUpdates() error {
 		}
 	}
 
-	const maxSharedSegments = 64 << 10 / segmentSize
 	sharedCount, interruptionCount := int(w.lastSequence)*maxSharedSegments, len(w.cancelledSequences)+w.shiftCount
 	if w.fileWasteCount > sharedCount || w.bundleWasteCount > sharedCount+interruptionCount*maxBundleSize {
 		return fmt.Errorf("%d segments within large files and %d others were repeated or not needed, after %d interruptions",

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,24 +48,7 @@ func (s *Store) loadTransfers() {
 	if err := errors.Join(logErr, partErr, group.Wait()); err != nil {
 		s.logger.Warn("load stored plans", "error", err)
 	}
-	for _, t := range s.transfers {
-		t.loadStartTime()
-	}
-}
-
-// loadStartTime restarts the age of a plan that should have been deleted long ago, because a clock was probably unset.
-func (t *Transfer) loadStartTime() {
-	for _, described := range t.parts {
-		if info, err := os.Stat(described.path); err == nil && info.ModTime().After(t.startTime) {
-			t.startTime = info.ModTime()
-		}
-	}
-	if time.Since(t.startTime) > 2*MaxCancelledPlanAge {
-		t.startTime = time.Now()
-		for _, described := range t.parts {
-			_ = os.Chtimes(described.path, time.Time{}, t.startTime) // After a failure, the next process restarts the age again.
-		}
-	}
+	s.loadAges()
 }
 
 // visitFiles creates directory if necessary, and calls visit for each entry.

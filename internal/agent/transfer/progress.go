@@ -10,9 +10,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// MaxCancelledPlanAge limits how long the bytes of an update that no robot requests occupy the disk.
-const MaxCancelledPlanAge = 30 * 24 * time.Hour
-
 // Progress is a snapshot of a transfer.
 type Progress struct {
 	// LocalBytes is the size of the segments that this robot holds.
@@ -59,7 +56,7 @@ func (s *Store) ListPlans() (plans []site.Plan) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, t := range s.listLocked() {
-		plans = append(plans, site.Plan{ID: t.ID(), Manifest: t.plan.Manifest, Mode: t.plan.Mode, IsComplete: t.isCompleteLocked(), StartTime: t.getStartTimeLocked()})
+		plans = append(plans, site.Plan{ID: t.ID(), Manifest: t.plan.Manifest, Mode: t.plan.Mode, IsComplete: t.isCompleteLocked(), Sequence: t.getSequenceLocked()})
 	}
 	return plans
 }
@@ -83,20 +80,6 @@ func (s *Store) CountStoredBytes(plans []site.Plan) (byteCount int64) {
 	return byteCount
 }
 
-// getStartTimeLocked returns the value of site.Plan.StartTime.
-func (t *Transfer) getStartTimeLocked() int64 {
-	var byteCount int64
-	for index, described := range t.parts {
-		if index > 0 {
-			byteCount += described.countBytes(described.present)
-		}
-	}
-	if byteCount <= protocol.MaxInlineBytes || time.Since(t.startTime) > MaxCancelledPlanAge {
-		return 0
-	}
-	return max(t.startTime.Unix(), 1)
-}
-
 // DescribePlans returns the value of site.Input.Plans.
 func (s *Store) DescribePlans() map[object.Digest]site.PlanState {
 	s.mutex.Lock()
@@ -115,6 +98,31 @@ func (s *Store) DescribePlans() map[object.Digest]site.PlanState {
 		}
 	}
 	return plans
+}
+
+// ListPeerSegments returns the value of site.Input.PeerSegments.
+func (s *Store) ListPeerSegments() map[object.Digest]protocol.SegmentSet {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	segments, now := map[object.Digest]protocol.SegmentSet{}, time.Now()
+	for _, member := range s.members {
+		if member.HasSentInvalidData && now.Before(member.IgnoredUntil) {
+			continue
+		}
+		for _, entry := range member.announcements {
+			if s.transfers[entry.Plan] == nil {
+				segments[entry.Plan] = segments[entry.Plan].Union(entry.Present)
+			}
+		}
+	}
+	return segments
+}
+
+// ListPresentSegments returns the segments that this robot stores.
+func (t *Transfer) ListPresentSegments() protocol.SegmentSet {
+	t.store.mutex.Lock()
+	defer t.store.mutex.Unlock()
+	return t.buildInventoryLocked().Present
 }
 
 // listCopiesLocked omits the peers that have sent invalid data: what they announce must not postpone a download.

@@ -53,6 +53,9 @@ func (s *Store) setReadFailureLocked(cause error, duration time.Duration) {
 // updateReadFailure sets or ends the read failure by a probe, so that the robot need not download a window to find out.
 func (s *Store) updateReadFailure() {
 	err := s.probeReads(s.GetReadFailure() != "")
+	if err == nil {
+		err = s.storeRetained()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.reliability = (reliability{}); err != nil {

@@ -44,6 +44,7 @@ type Config struct {
 // Store holds a robot's transfers. Its methods, and those of its transfers, are safe for concurrent use.
 type Store struct {
 	planDirectory, partDirectory string
+	agePath                      string
 	trust                        protocol.TrustSource
 	mesh                         *peer.Mesh
 	logger                       *slog.Logger
@@ -65,6 +66,10 @@ type Store struct {
 	// removed has the removed plans that an origin still announces, which must not be adopted again.
 	removed  map[object.Digest]bool
 	unsynced syncBatch
+	// retained has the segments that the disk has failed to store.
+	retained map[segmentKey][]byte
+	// lastSequence is the highest planAge.Sequence.
+	lastSequence int64
 	// orphans has the paths of the parts that may belong to a log which could not be read whole. logMutex guards it.
 	orphans map[object.Digest]string
 	// trustChangeCount identifies the keys for which markRetiredLocked has run.
@@ -81,6 +86,7 @@ type Store struct {
 func Open(config Config) *Store {
 	s := &Store{
 		planDirectory: filepath.Join(config.Directory, "v1", "plans"), partDirectory: filepath.Join(config.Directory, "v1", "parts"),
+		agePath: filepath.Join(config.Directory, "v1", "ages"), retained: map[segmentKey][]byte{},
 		trust: config.Trust, mesh: config.Mesh, logger: cmp.Or(config.Logger, slog.Default()),
 		transfers: map[object.Digest]*Transfer{}, parts: map[object.Digest]*part{}, removed: map[object.Digest]bool{},
 		unsynced: newSyncBatch(), orphans: map[object.Digest]string{}, checkSpace: func(*Transfer) error { return nil },
@@ -103,6 +109,7 @@ func (s *Store) Run(ctx context.Context) error {
 	if s.mesh != nil {
 		group.Go(func() { s.runReplication(ctx) })
 	}
+	group.Go(func() { s.saveAgesPeriodically(ctx) })
 	s.syncBatches(ctx)
 	return nil
 }
@@ -133,7 +140,8 @@ func (s *Store) Add(signed protocol.Signed[protocol.Plan]) (*Transfer, error) {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	t.startTime = time.Now()
+	s.lastSequence++
+	t.sequence, t.useTime = s.lastSequence, time.Now()
 	s.transfers[t.ID()], s.unsynced.paths[t.logPath], s.unsynced.paths[s.planDirectory] = t, true, true
 	s.notifyLocalChange()
 	return t, nil

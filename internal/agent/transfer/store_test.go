@@ -316,16 +316,18 @@ func TestFailingSyncsStopDownloads(t *testing.T) {
 	require.Contains(t, store.GetReadFailure(), "sync")
 }
 
-func TestFailedSyncStopsDownloadsAlthoughTheProbeSucceeds(t *testing.T) {
+func TestFailedSyncRepeatsNoSegmentAlthoughTheProbeSucceeds(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		store, plan := openStore(t, t.TempDir()), newTestPlan("plan", segmentSize)
 		transfer := plan.addTo(t, store)
-		store.unsynced.paths[filepath.Join(transfer.logPath, "child")] = true // Its sync fails with ENOTDIR.
+		regularFile := filepath.Join(t.TempDir(), "file")
+		require.NoError(t, os.WriteFile(regularFile, nil, 0o600))
+		store.unsynced.paths[filepath.Join(regularFile, "child")] = true // Its sync fails with ENOTDIR.
 		peertest.RunInBackground(t, store.Run)
 
 		downloadCount := 0
-		for range time.Hour / time.Second {
+		for range 5 * time.Minute / time.Second {
 			if store.GetReadFailure() == "" && transfer.Progress().LocalBytes == 0 {
 				plan.putMissing(t, transfer)
 				downloadCount++
@@ -333,8 +335,13 @@ func TestFailedSyncStopsDownloadsAlthoughTheProbeSucceeds(t *testing.T) {
 			time.Sleep(time.Second)
 			synctest.Wait()
 		}
-		require.Equal(t, 41, downloadCount, "pauses of 30 s, 60 s and then 90 s")
+		require.Equal(t, 1, downloadCount)
 		require.Contains(t, store.GetReadFailure(), "not a directory")
+
+		require.NoError(t, os.Remove(regularFile))
+		time.Sleep(time.Minute)
+		require.Empty(t, store.GetReadFailure())
+		require.True(t, transfer.Progress().IsComplete)
 	})
 }
 
@@ -379,27 +386,36 @@ func TestSegmentsOutliveAnUnreadableLog(t *testing.T) {
 	}
 }
 
-// isPlanKeptAfterRestart reports whether a plan is unexpired in a reopened store if its parts' modification times are age ago.
-func isPlanKeptAfterRestart(t *testing.T, age time.Duration) bool {
-	t.Helper()
-	directory, plan := t.TempDir(), newTestPlan("plan", 1, 2*protocol.MaxInlineBytes)
-	transfer := plan.addTo(t, openStore(t, directory))
-	plan.putMissing(t, transfer)
-	for _, described := range transfer.parts {
-		require.NoError(t, os.Chtimes(described.path, time.Time{}, time.Now().Add(-age)))
-	}
-	return openStore(t, directory).ListPlans()[0].StartTime != 0
+func TestPlanExpiresByUptimeWhateverTheClockSays(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		directory, plan := t.TempDir(), newTestPlan("plan", 1, 2*protocol.MaxInlineBytes)
+		store := openStore(t, directory)
+		transfer := plan.addTo(t, store)
+		plan.putMissing(t, transfer)
+		for _, described := range transfer.parts {
+			require.NoError(t, os.Chtimes(described.path, time.Time{}, time.Now().Add(-45*24*time.Hour)))
+		}
+
+		// The robot runs for a part of the limit, and is then switched off for longer than all of it.
+		for _, isKept := range []bool{true, true, false} {
+			time.Sleep(MaxCancelledPlanAge * 2 / 5)
+			store.saveAges()
+			time.Sleep(2 * MaxCancelledPlanAge)
+			store = openStore(t, directory)
+			require.Equal(t, isKept, store.ListPlans()[0].Sequence != 0)
+		}
+	})
 }
 
-func TestPlanExpiresOnlyAtAPlausibleAge(t *testing.T) {
+func TestPlansKeepTheirOrderAcrossARestart(t *testing.T) {
 	t.Parallel()
-	for age, isKept := range map[time.Duration]bool{time.Hour: true, MaxCancelledPlanAge + time.Hour: false, time.Since(time.Unix(600, 0)): true} {
-		require.Equal(t, isKept, isPlanKeptAfterRestart(t, age), "age %s", age)
+	directory := t.TempDir()
+	store := openStore(t, directory)
+	for index, name := range []string{"c", "a", "d", "b"} {
+		plan := newTestPlan(name, 1, 2*protocol.MaxInlineBytes+index)
+		plan.putMissing(t, plan.addTo(t, store))
 	}
-}
-
-func TestKnownIssueClockThatWas45DaysBehindExpiresAPlan(t *testing.T) {
-	t.Parallel()
-	const clockOffset = 45 * 24 * time.Hour
-	testenv.ExpectFailure(t, isPlanKeptAfterRestart(t, clockOffset), "a new plan has expired after a clock correction of", clockOffset)
+	store.saveAges()
+	require.Equal(t, store.ListPlans(), openStore(t, directory).ListPlans())
 }

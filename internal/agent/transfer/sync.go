@@ -71,6 +71,7 @@ func (s *Store) syncBatches(ctx context.Context) {
 		s.mutex.Unlock()
 
 		if err = errors.Join(err, batch.syncFiles()); err != nil && batch.segmentCount > 0 {
+			s.retainBatch(batch)
 			s.recordStorageFailure(err) // A leader would request the segments again as soon as they are missing.
 		} else if err != nil {
 			s.detectReadFailure()

@@ -30,8 +30,9 @@ type Transfer struct {
 	parts     map[int]*describedPart // by index in the plan
 	isOrigin  bool
 	isRemoved bool
-	// startTime is when this process added the plan, or else when a segment of it was last written.
-	startTime time.Time
+	// sequence is planAge.Sequence, and useTime is planAge.Uptime before now.
+	sequence int64
+	useTime  time.Time
 	// writeFailure is the time of the last write, if that failed.
 	writeFailure time.Time
 	tree         treePosition
@@ -173,6 +174,7 @@ func (t *Transfer) PutSegment(partIndex, segmentIndex int, data []byte) error {
 	offset, _ := described.layout.SegmentRange(segmentIndex)
 	s := t.store
 	if err = writeFileAt(described.path, data, offset); err != nil && !errors.Is(err, syscall.ENOSPC) {
+		s.retainSegment(segmentKey{described.part, segmentIndex}, data)
 		s.recordStorageFailure(err)
 	}
 
@@ -185,6 +187,7 @@ func (t *Transfer) PutSegment(partIndex, segmentIndex int, data []byte) error {
 	defer s.mutex.Unlock()
 	if err == nil {
 		s.addSegmentLocked(described.part, segmentIndex)
+		t.useTime = time.Now()
 	}
 	return t.recordWriteLocked(err)
 }

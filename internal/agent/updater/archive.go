@@ -48,7 +48,7 @@ func (u *Updater) LoadArchive(ctx context.Context, source *archive.Archive) (sta
 	if err = output.decodeArchive(ctx, source); isDiskFull(err) && u.suspendAttempts(ctx, isReplaced) > 0 {
 		err = output.decodeArchive(ctx, source)
 	}
-	if shortage, _ := errors.AsType[store.ShortageError](err); shortage.MissingBytes > 0 && u.evictPlans(err) > 0 {
+	if shortage, _ := errors.AsType[store.ShortageError](err); shortage.MissingBytes > 0 && u.evictPlans(ctx, object.Digest{}, err) > 0 {
 		err = output.decodeArchive(ctx, source)
 	}
 	if errors.Is(err, errNotAtSite) {

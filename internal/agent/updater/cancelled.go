@@ -151,24 +151,3 @@ func isRecordObsolete(snapshot coordinator.Snapshot, manifest object.Digest, pat
 	info, err := os.Stat(path)
 	return err == nil && (info.Size() == 0 || time.Since(info.ModTime()) > transfer.MaxCancelledPlanAge)
 }
-
-// evictPlansBeyondBudget deletes abandoned plans, oldest first, to meet a configured budget. It waits for running
-// updates, which may use their files.
-func (u *Updater) evictPlansBeyondBudget() {
-	snapshot := u.coordinator.Snapshot()
-	if slices.ContainsFunc(snapshot.View, func(member site.Member) bool { return len(member.Requests) > 0 }) {
-		return
-	}
-	records := u.indexRecords()
-	plans := slices.DeleteFunc(snapshot.View.ListCancelledPlans(), func(plan site.Plan) bool { return !isAbandoned(snapshot, plan.Manifest, records[plan.Manifest]) })
-	for ; len(plans) > 0 && u.store.ExceedsConfiguredBudget(u.config.Transfers.CountStoredBytes(plans)); plans = plans[:len(plans)-1] {
-		u.removePlan(plans[len(plans)-1].ID)
-	}
-}
-
-// RemoveCancelledPlans deletes the plans that no robot requests.
-func (u *Updater) RemoveCancelledPlans() {
-	for _, plan := range u.coordinator.Snapshot().View.ListCancelledPlans() {
-		u.removePlan(plan.ID)
-	}
-}

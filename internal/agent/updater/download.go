@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
-	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -39,8 +38,8 @@ type download struct {
 	bases *workspace
 	// restoredPageCount is the number of manifest pages that were requested singly.
 	restoredPageCount int
-	// reusedSegments has, by plan, the segments that were stored when it was decoded into bases.
-	reusedSegments map[object.Digest]protocol.SegmentSet
+	// isDecoded has the dropped plans whose files are in bases.
+	isDecoded map[object.Digest]bool
 }
 
 // runActions performs actions until ctx ends.
@@ -71,12 +70,6 @@ func (e *executor) startAction(ctx context.Context, action site.Action) {
 	case site.FetchDescriptor:
 		lifetime := e.getDownload(ctx, action.Manifest).lifetime
 		e.runInBackground(ctx, action, func(*site.Result) error { return e.fetchDescriptor(lifetime, operation) })
-	case site.ComparePlans:
-		lifetime := e.getDownload(ctx, action.Manifest).lifetime
-		e.runInBackground(ctx, action, func(result *site.Result) (err error) {
-			result.Shared, err = client.Call(lifetime, e.config.Registry, protocol.ComparePlans, operation.Request)
-			return markUnusable(err)
-		})
 	case site.WithdrawCredit:
 		if withdrawn, isRunning := e.withdrawals.LoadAndDelete(operation.ID); isRunning {
 			close(withdrawn.(chan struct{}))
@@ -137,7 +130,7 @@ func (d *download) runJob(ctx context.Context, operation any, result *site.Resul
 		if err != nil {
 			return err
 		}
-		d.bases, d.reusedSegments = bases, map[object.Digest]protocol.SegmentSet{}
+		d.bases, d.isDecoded = bases, map[object.Digest]bool{}
 	}
 
 	switch operation := operation.(type) {
@@ -146,7 +139,11 @@ func (d *download) runJob(ctx context.Context, operation any, result *site.Resul
 	case site.CreatePlan:
 		err = d.createPlan(ctx, operation.Request, result)
 	case site.OpenPlan:
-		err = d.openPlan(ctx, operation.Plan, result)
+		err = d.openPlan(ctx, operation.Plan)
+	case site.CopyPlan:
+		err = d.copyPlan(ctx, operation.Plan)
+	case site.DecodeInputs:
+		err = d.decodeInputs(ctx, operation.Plan, result)
 	case site.ReviewPlan:
 		err = d.reviewPlan(ctx, operation, result)
 	default:
@@ -174,7 +171,7 @@ func (e *executor) runInBackground(ctx context.Context, action site.Action, perf
 		}
 		switch result.Outcome {
 		case site.DiskFull:
-			e.evictPlans(cmp.Or(e.checkRequestedUpdateSpace(action.Manifest), err))
+			e.evictPlans(ctx, action.Manifest, cmp.Or(e.checkRequestedUpdateSpace(action.Manifest), err))
 			e.publishDiskFailure(result.Failure)
 		case site.ContentMissing, site.PlanExpired:
 			e.config.Logger.Warn("plan is unusable", "manifest", action.Manifest, "error", err)

@@ -19,8 +19,9 @@ type decoderEstimate struct {
 	bases, output *workspace
 	// others has the segments and the headroom that are needed at the same time.
 	others spaceUsage
-	// isPresent, unless nil, selects the only bundles that are decoded.
-	isPresent func(bundleIndex int) bool
+	// isPresent, unless nil, selects the only bundles that are decoded, and presentSizes are those of their stored objects.
+	isPresent    func(bundleIndex int) bool
+	presentSizes []int64
 }
 
 // selectUsage returns the space to reserve. Unless the fastest way to decode is certain to fit, it changes e.update to need the
@@ -59,11 +60,7 @@ func (e decoderEstimate) computeUsage(ctx context.Context) spaceUsage {
 		usage.files.Bytes -= sumHoleSizes(e.plan, e.isDecoded)
 		return usage
 	}
-	for index := range e.update.BundleCount() { // The holes of a file may lie in its absent bundles, so none is deducted.
-		if e.isDecoded(index) {
-			usage.files.Bytes += e.update.GetSpec(index).DecodedSize()
-		}
-	}
+	usage.files = store.ComputeSpace(e.presentSizes) // The holes of a file may lie in its absent bundles, so none is deducted.
 	return usage
 }
 

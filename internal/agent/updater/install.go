@@ -96,7 +96,7 @@ func (i *installation) performAttempts(ctx context.Context) error {
 		if i.failedPlans = nil; attempt.RepeatsPlans {
 			i.appliedPlans = nil
 		}
-		if err = i.runAttempt(ctx, view); isDiskFull(err) && i.evictPlans(err) > 0 {
+		if err = i.runAttempt(ctx, view); isDiskFull(err) && i.evictPlans(ctx, i.target.Manifest, err) > 0 {
 			i.failedPlans = nil
 			err = i.runAttempt(ctx, i.coordinator.Snapshot().View)
 		}

@@ -3,6 +3,7 @@ package updater
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -33,7 +34,11 @@ func (i *installation) applyPlan(ctx context.Context, planID object.Digest, outp
 		return err
 	}
 	i.latestPlan = source.Plan()
-	mayRegainBases := i.coordinator.Snapshot().View.MayRegainBases(source.Plan())
+	view := i.coordinator.Snapshot().View
+	if len(source.Plan().Inputs.Objects) > 0 && view.IsPlanUnopened(planID) {
+		return fmt.Errorf("%w: the leader has yet to decode the inputs of plan %s", errNotAtSite, planID)
+	}
+	mayRegainBases := view.MayRegainBases(source.Plan())
 	if err = i.decodePlan(ctx, source, output); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/recipe"
 )
 
 var errPlanUnusable = errors.New("another plan is needed")
@@ -47,6 +46,9 @@ func (d *download) createPlan(ctx context.Context, request protocol.PlanRequest,
 
 // receivePlan uses the plan that came with the tag, if there is one.
 func (d *download) receivePlan(ctx context.Context, request protocol.PlanRequest) (protocol.PlanResponse, error) {
+	if request.IsReview {
+		return client.Call(ctx, d.config.Registry, protocol.CreatePlan, request)
+	}
 	pushed, isUsable := d.coordinator.WaitForPushedPlan(ctx, request)
 	if isUsable {
 		return pushed, nil
@@ -59,20 +61,29 @@ func (d *download) receivePlan(ctx context.Context, request protocol.PlanRequest
 	return response, err
 }
 
+// copyPlan performs a site.CopyPlan.
+func (d *download) copyPlan(ctx context.Context, planID object.Digest) error {
+	current, err := d.obtainPlan(ctx, planID)
+	if err != nil {
+		return markUnusable(err)
+	}
+	return d.ensureSegmentSpace(ctx, current)
+}
+
 // openPlan performs a site.OpenPlan.
-func (d *download) openPlan(ctx context.Context, planID object.Digest, result *site.Result) error {
+func (d *download) openPlan(ctx context.Context, planID object.Digest) error {
 	current, err := d.obtainPlan(ctx, planID)
 	if err != nil {
 		return markUnusable(err)
 	}
 	plan, self := current.Plan(), d.coordinator.Snapshot().View[0]
 	d.config.Logger.Info("downloading", "manifest", plan.Manifest, "plan", plan.ID, "mode", plan.Mode,
-		"output_bytes", plan.OutputSize, "received_bytes", current.Progress().LocalBytes)
+		"output_bytes", plan.OutputSize, "inputs", len(plan.Inputs.Objects), "received_bytes", current.Progress().LocalBytes)
 
 	// A robot that holds the base images need not wait for the recipe.
-	lacksBase := slices.ContainsFunc(plan.Bases, func(base object.Digest) bool { return base != plan.Manifest && !self.HasManifest(base) })
+	lacksBase := slices.ContainsFunc(plan.ListImageBases(), func(base object.Digest) bool { return base != plan.Manifest && !self.HasManifest(base) })
 	if lacksBase || plan.Mode == protocol.PlanManifestOnly {
-		if err := d.obtainBases(ctx, current, result); err != nil {
+		if err := d.obtainBases(ctx, current); err != nil {
 			return markUnusable(err)
 		}
 	}
@@ -92,27 +103,21 @@ func (d *download) obtainPlan(ctx context.Context, planID object.Digest) (*trans
 	return d.config.Transfers.Fetch(ctx, planID)
 }
 
-// obtainBases copies the bases of a plan to this robot. It yields the manifest of a PlanManifestOnly.
-func (d *download) obtainBases(ctx context.Context, current *transfer.Transfer, result *site.Result) error {
-	if err := d.restoreBases(ctx, current.Plan()); err != nil {
+// obtainBases copies the bases of a plan, except its inputs, to this robot. It yields the manifest of a PlanManifestOnly.
+func (d *download) obtainBases(ctx context.Context, current *transfer.Transfer) error {
+	plan := current.Plan()
+	if err := d.restoreBases(ctx, plan, d.bases); err != nil {
+		return err
+	}
+	update, err := d.bases.decodeRecipe(ctx, current)
+	if err != nil {
 		return err
 	}
 
-	update, err := d.bases.prepareUpdate(ctx, current)
-	if update != nil && errors.Is(err, errNotAtSite) {
-		result.DecodableParts = d.listDecodableParts(ctx, update)
-	}
-	if err != nil || current.Plan().Mode != protocol.PlanManifestOnly {
+	isInput := newDigestSet(object.ListDigests(plan.Inputs.ListObjects()))
+	err = d.bases.obtainObjects(ctx, slices.DeleteFunc(update.BaseObjects(), func(base object.Info) bool { return isInput[base.Digest] }))
+	if err != nil || plan.Mode != protocol.PlanManifestOnly {
 		return err
 	}
 	return d.bases.decodeBundles(ctx, update, current, d.bases)
-}
-
-// listDecodableParts returns the recipe and the bundles of update whose bases d has obtained.
-func (d *download) listDecodableParts(ctx context.Context, update *recipe.Update) protocol.SegmentSet {
-	parts := protocol.NewPartSet(0, 1)
-	for _, index := range update.ListDecodableBundles(func(base object.Digest) bool { return hasObject(ctx, d.bases, base) }) {
-		parts = parts.Union(protocol.NewPartSet(index+1, index+2))
-	}
-	return parts
 }

@@ -5,36 +5,27 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/client"
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // reviewPlan performs a site.ReviewPlan.
 func (d *download) reviewPlan(ctx context.Context, operation site.ReviewPlan, result *site.Result) error {
-	alternative, err := d.verifyPlan(client.Call(ctx, d.config.Registry, protocol.CreatePlan, operation.Request))
-	if err == nil && alternative.Mode == protocol.PlanManifestOnly {
-		alternative, err = d.verifyPlan(d.requestPlanBySearch(ctx, operation))
-	}
-	if result.Plan = alternative.ID; err != nil || alternative.ID == operation.Plan {
+	response, err := client.Call(ctx, d.config.Registry, protocol.CreatePlan, operation.Request)
+	if err != nil {
 		return err
 	}
-
-	request := protocol.ComparisonRequest{Epoch: operation.Request.Epoch, Plan: alternative.ID, Others: []object.Digest{operation.Plan}}
-	result.Shared, err = client.Call(ctx, d.config.Registry, protocol.ComparePlans, request)
-	return err
-}
-
-func (d *download) verifyPlan(response protocol.PlanResponse, requestErr error) (protocol.Plan, error) {
-	if requestErr != nil {
-		return protocol.Plan{}, requestErr
+	plain, err := response.Plan.Verify(d.config.Trust)
+	if err == nil && plain.Mode == protocol.PlanManifestOnly && response.Verdict != protocol.VerdictNone {
+		response, err = d.requestPlanBySearch(ctx, operation)
 	}
-	return response.Plan.Verify(d.config.Trust)
+	result.ShouldReplace = response.Verdict == protocol.VerdictReplace
+	return err
 }
 
 // requestPlanBySearch requests a plan for a site with an image that the registry does not hold.
 func (d *download) requestPlanBySearch(ctx context.Context, operation site.ReviewPlan) (protocol.PlanResponse, error) {
 	request := operation.Request
-	if _, err := (&search{download: d, epoch: request.Epoch}).downloadManifest(ctx, d.manifest); err != nil {
+	if _, err := (&search{download: d, bases: d.bases, epoch: request.Epoch}).downloadManifest(ctx, d.manifest); err != nil {
 		return protocol.PlanResponse{}, err
 	}
 

@@ -24,6 +24,8 @@ var errNothingMissing = errors.New("the site holds every file")
 // search is the state of one site.SearchSite.
 type search struct {
 	*download
+	// bases receives the manifests and pages that the search obtains.
+	bases *workspace
 	epoch uint64
 	// searchedPeers names the peers that have answered every query.
 	searchedPeers []string
@@ -33,16 +35,9 @@ type search struct {
 // lacks it.
 func (d *download) completeRequest(ctx context.Context, operation site.SearchSite) (protocol.PlanRequest, []string, error) {
 	request := operation.Request
-	s := &search{download: d, epoch: request.Epoch, searchedPeers: d.coordinator.Snapshot().View.ListPeerNames()}
-	for _, planID := range operation.ReusedPlans {
-		// A small update may fit although the files of another build do not.
-		stored := d.config.Transfers.FindTransfer(planID)
-		isOptional := stored == nil || stored.Plan().Manifest != d.manifest
-		if err := d.decodeReusedPlan(ctx, planID, operation.Comparisons); isOptional && isDiskFull(err) {
-			d.config.Logger.Info("the files of a cancelled download do not fit, so they are no bases", "plan", planID, "cause", err)
-		} else if err != nil {
-			return request, nil, err
-		}
+	s := &search{download: d, bases: d.bases, epoch: request.Epoch, searchedPeers: d.coordinator.Snapshot().View.ListPeerNames()}
+	if err := d.decodeDroppedPlans(ctx, operation.DroppedPlans); err != nil {
+		return request, nil, err
 	}
 
 	loadManifest := d.bases.obtainManifest
@@ -55,18 +50,40 @@ func (d *download) completeRequest(ctx context.Context, operation site.SearchSit
 	if isContentUnavailable(err) {
 		request.Mode, err = protocol.PlanManifestOnly, nil
 	} else if err == nil {
-		objects, request.Bases = object.ListDigests(targetManifest.Objects()), slices.Concat(operation.CancelledBases, request.Bases)
+		objects = object.ListDigests(targetManifest.Objects())
 		request.Excluded, err = s.findSiteContent(ctx, objects)
 	}
 
 	if err == nil {
-		err = s.checkBases(ctx, &request, operation.CancelledBases, objects)
+		err = s.checkBases(ctx, &request, objects)
 	}
 	if request.Mode == protocol.PlanManifestOnly {
 		request.Bases = append(request.Bases, operation.ManifestBases...)
 	}
 	request.Bases = request.Bases[:min(len(request.Bases), protocol.MaxPlanBases)]
 	return request, s.searchedPeers, err
+}
+
+// decodeDroppedPlans puts the files that have arrived in the given plans among the bases of d, from where all robots can copy them.
+func (d *download) decodeDroppedPlans(ctx context.Context, planIDs []object.Digest) error {
+	planIDs = slices.DeleteFunc(slices.Clone(planIDs), func(planID object.Digest) bool { return d.isDecoded[planID] })
+	if len(planIDs) == 0 {
+		return nil
+	}
+	decoder, err := d.newPlanDecoder()
+	if err != nil {
+		return err
+	}
+	defer decoder.bases.Close()
+
+	selectWholeFile := func(_ int, size int64) int64 { return size }
+	for _, planID := range planIDs {
+		if err := decoder.decodePlan(ctx, planID, protocol.NewFullSegmentSet(), selectWholeFile, d.bases); err != nil {
+			return err
+		}
+		d.isDecoded[planID] = true
+	}
+	return nil
 }
 
 // findSiteContent returns the indexes of the target's objects that some robot holds.
@@ -95,17 +112,11 @@ func (s *search) findMissing(ctx context.Context, digests []object.Digest) (map[
 
 // checkBases removes from request the bases whose manifests are unavailable. For a PlanContentOnly, it sets
 // request.Lost. A robot may list an image as complete long after it has lost a file.
-func (s *search) checkBases(ctx context.Context, request *protocol.PlanRequest, cancelledBases, targetObjects []object.Digest) error {
+func (s *search) checkBases(ctx context.Context, request *protocol.PlanRequest, targetObjects []object.Digest) error {
 	candidates, isInTarget := request.Bases, newDigestSet(targetObjects)
 	request.Bases, request.Lost = nil, map[object.Digest]protocol.IndexSet{}
 	for _, root := range candidates {
-		loadManifest := s.restoreManifest
-		if slices.Contains(cancelledBases, root) {
-			loadManifest = func(ctx context.Context, root object.Digest) (*manifest.Manifest, error) {
-				return s.downloadManifest(ctx, root, s.manifest)
-			}
-		}
-		base, err := loadManifest(ctx, root)
+		base, err := s.restoreManifest(ctx, root)
 		if isContentUnavailable(err) {
 			s.config.Logger.Warn("base is unusable", "manifest", root, "error", err)
 			continue

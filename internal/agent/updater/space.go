@@ -191,40 +191,6 @@ func (u *Updater) checkRequestedUpdateSpace(manifest object.Digest) error {
 	return nil
 }
 
-// evictPlans frees the disk space of the plans that neither this robot nor the site depends on, for the error cause. The
-// bytes of a cancelled plan may have to cross the uplink again, so those go last, oldest first, and only if that ends the shortage.
-func (u *Updater) evictPlans(cause error) (planCount int) {
-	view := u.coordinator.Snapshot().View
-	plans, cancelled, sizes := view.ListEvictablePlans(), view.ListCancelledPlans(), map[object.Digest]int64{}
-	var totalBytes, freedBytes int64
-	for _, plan := range plans {
-		if stored := u.config.Transfers.FindTransfer(plan.ID); stored != nil {
-			sizes[plan.ID] = stored.Progress().LocalBytes
-			totalBytes += sizes[plan.ID]
-		}
-	}
-
-	shortage, _ := errors.AsType[store.ShortageError](cause)
-	for _, plan := range slices.Backward(plans) {
-		isUseful := shortage.MissingBytes <= 0 || freedBytes < shortage.MissingBytes && shortage.MissingBytes <= totalBytes
-		if isUseful || !slices.Contains(cancelled, plan) {
-			u.config.Logger.Info("deleting a stored download to free disk space", "plan", plan.ID, "cause", cause)
-			u.removePlan(plan.ID)
-			planCount, freedBytes = planCount+1, freedBytes+sizes[plan.ID]
-		}
-	}
-	return planCount
-}
-
-// evictPlansBelowMinFree leaves the configured free space to other programs.
-func (u *Updater) evictPlansBelowMinFree() {
-	for _, plan := range slices.Backward(u.coordinator.Snapshot().View.ListCancelledPlans()) {
-		if isDiskFull(u.store.CheckSpace(store.SpaceRequest{IgnoresReservations: true})) {
-			u.removePlan(plan.ID)
-		}
-	}
-}
-
 // spaceShortage is what an installation lacked. Once all requests have failed, the leader ends the download, and the recipe
 // is not usable. The installation checks this instead, so that waiting costs no uplink bytes.
 type spaceShortage struct {

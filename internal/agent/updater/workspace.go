@@ -178,10 +178,13 @@ func (w *workspace) prepareUpdate(ctx context.Context, source planSource) (*reci
 
 func (w *workspace) decodeRecipe(ctx context.Context, source planSource) (*recipe.Update, error) {
 	plan := source.Plan()
-	for _, root := range plan.Bases {
+	for _, root := range plan.ListImageBases() {
 		if err := w.ProtectImage(root); err != nil {
 			return nil, err
 		}
+	}
+	if err := w.storeInputManifest(ctx, plan.Inputs); err != nil {
+		return nil, err
 	}
 	part, err := source.OpenPart(ctx, 0)
 	if err != nil {

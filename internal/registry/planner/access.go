@@ -144,7 +144,7 @@ func (s *Service) recordReader(ctx context.Context, planJob job, result artifact
 	if stored.Variant != nil {
 		key = stored.Variant.computeKey()
 	}
-	if planJob.Request.Base == nil {
+	if planJob.Request.Base == nil && len(stored.InputFiles) == 0 {
 		reader = s.config.Visibility.NarrowPatterns(reader, stored.Plan.Bases)
 	}
 	return s.saveReader(ctx, key.Hex(), stored.Plan.ID, reader)

@@ -49,6 +49,8 @@ type job struct {
 	IsDeferred bool `cbor:"8,keyasint,omitempty"`
 	// IsRare marks a precomputed job for few sites. It preempts nothing, and its result shares a pack with others.
 	IsRare bool `cbor:"9,keyasint,omitempty"`
+	// Inputs are the files of other plans that the plan for Request may use.
+	Inputs []claimedFile `cbor:"40,keyasint,omitempty"`
 	// isChoice marks a bundle with choiceFirstReady. Any node decides that itself.
 	isChoice bool
 	// isLastResort means that no node could compute the job as specified.

@@ -26,8 +26,7 @@ func (s *Service) getDescriptor(ctx context.Context, request protocol.Descriptor
 		return signed, err
 	}
 	if request.Index == 0 {
-		content, err := s.loadObject(ctx, stored.Recipe)
-		return protocol.Sign(s.config.Signer, protocol.NewDescriptor(request.Plan, 0, content)), err
+		return s.signRecipe(ctx, stored)
 	}
 	if request.Index < 0 || request.Index > len(stored.Bundles) {
 		return signed, protocol.Errorf(protocol.CodeInvalid, "plan %s has no part %d", request.Plan, request.Index)
@@ -127,7 +126,7 @@ func (s *Service) encodeBundle(ctx context.Context, job job) (jobOutput, error) 
 		job: job, queue: s.workers, memory: spec.EstimateEncoderMemory(), plainMemory: spec.RemoveBases().EstimateEncoderMemory(),
 		timeLimit: computeTimeLimit(max(spec.MeasureInput(), spec.WorkSize), bundleTimePerMiB),
 		encode: func(ctx context.Context, tier encodingTier, reserveMemory func(int64) error) (jobOutput, error) {
-			return s.encodeSpec(ctx, job, s.config.Packs, reduceSpec(spec, tier), reduceCodecs(codecs, tier), reserveMemory)
+			return s.encodeSpec(ctx, job, s.openBases(stored), reduceSpec(spec, tier), reduceCodecs(codecs, tier), reserveMemory)
 		},
 	})
 }

@@ -30,7 +30,9 @@ type storedPlan struct {
 	Bundles      []bundle.Spec   `cbor:"5,keyasint,omitempty"`
 	// Variant is the only field of an encoded variant, besides Format. loadPlan copies the others from parent.
 	Variant *planVariant `cbor:"6,keyasint,omitempty"`
-	parent  *storedPlan
+	// InputFiles has the origin of each of Plan.Inputs.Objects.
+	InputFiles []claimedFile `cbor:"40,keyasint,omitempty"`
+	parent     *storedPlan
 	// bundleKeys has the cache key of each of Bundles. loadPlan derives it.
 	bundleKeys []object.Digest
 }
@@ -39,7 +41,7 @@ func (p *storedPlan) countItems() (itemCount int) {
 	for _, spec := range p.Bundles {
 		itemCount += len(spec.Items)
 	}
-	return itemCount
+	return itemCount + len(p.InputFiles)
 }
 
 func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, sendParts func([][]byte)) (response protocol.PlanResponse, err error) {
@@ -61,27 +63,64 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, 
 	if err != nil {
 		return response, err
 	}
-	result, stored, err := s.computePlan(ctx, planJob, s.getArtifact)
-	if err == nil {
-		result, err = s.selectVariant(ctx, result, stored)
+	plain := computedPlan{job: planJob}
+	if plain.result, plain.stored, err = s.computePlan(ctx, planJob, s.getArtifact); err != nil {
+		return response, err
 	}
-	if err == nil {
-		stored, err = s.loadPlan(ctx, result.Plan)
+	response.UnknownBases = slices.Concat(plain.stored.UnknownBases, removedBases)
+	computed, isKept, err := s.applyClaims(ctx, request, plain)
+	if err != nil {
+		return response, err
 	}
-	if err == nil {
-		err = s.recordReader(ctx, planJob, result, stored)
+
+	if request.IsReview {
+		if response.Verdict = protocol.VerdictReplace; isKept {
+			response.Verdict = protocol.VerdictKeep
+		}
+		response.Plan = protocol.Sign(s.config.Signer, plain.stored.Plan)
+		response.Recipe, err = s.signDescriptor(ctx, plain.result, plain.stored.Plan.ID, 0)
+		return response, err
+	}
+	var stored *storedPlan
+	if isKept {
+		stored, err = s.loadPlan(ctx, request.Current)
+		if response.UnknownBases = nil; err == nil {
+			response.Recipe, err = s.signRecipe(ctx, stored)
+		}
+	} else {
+		stored, response.Recipe, err = s.publishPlan(ctx, computed)
 	}
 	if err != nil {
 		return response, err
 	}
+
 	s.startBundles(stored, 1)
-	response.Plan, response.UnknownBases = protocol.Sign(s.config.Signer, stored.Plan), slices.Concat(stored.UnknownBases, removedBases)
+	response.Plan = protocol.Sign(s.config.Signer, stored.Plan)
 	if len(response.UnknownBases) > 0 { // The client may describe those, and request another plan.
 		request.InlineBytes = 0
 	}
 	response.Bundles, response.Parts = s.listInlineParts(ctx, stored, min(request.InlineBytes, protocol.MaxInlineBytes), sendParts)
-	response.Recipe, err = s.signDescriptor(ctx, result, stored.Plan.ID, 0)
-	return response, err
+	return response, nil
+}
+
+// publishPlan returns the variant of computed for the caller of ctx, who may read it from now on, and its recipe's descriptor.
+func (s *Service) publishPlan(ctx context.Context, computed computedPlan) (stored *storedPlan, recipe protocol.Signed[protocol.Descriptor], err error) {
+	result, err := s.selectVariant(ctx, computed.result, computed.stored)
+	if err == nil {
+		stored, err = s.loadPlan(ctx, result.Plan)
+	}
+	if err == nil {
+		err = s.recordReader(ctx, computed.job, result, stored)
+	}
+	if err == nil {
+		recipe, err = s.signDescriptor(ctx, result, stored.Plan.ID, 0)
+	}
+	return stored, recipe, err
+}
+
+func (s *Service) signRecipe(ctx context.Context, stored *storedPlan) (protocol.Signed[protocol.Descriptor], error) {
+	content, err := s.loadObject(ctx, stored.Recipe)
+	return protocol.Sign(s.config.Signer, protocol.NewDescriptor(stored.Plan.ID, 0, content)), err
 }
 
 func (s *Service) getPlan(ctx context.Context, request protocol.DescriptorRequest) (signed protocol.Signed[protocol.Plan], err error) {
@@ -99,6 +138,9 @@ func (s *Service) validateRequest(ctx context.Context, request protocol.PlanRequ
 	switch {
 	case len(request.Bases) > protocol.MaxPlanBases:
 		return protocol.Errorf(protocol.CodeInvalid, "plan request has %d bases; the limit is %d", len(request.Bases), protocol.MaxPlanBases)
+	case len(request.Claims) > protocol.MaxClaims || len(request.LostInputs) > protocol.MaxClaims:
+		return protocol.Errorf(protocol.CodeInvalid, "plan request has %d claims and lost inputs of %d plans; the limit is %d",
+			len(request.Claims), len(request.LostInputs), protocol.MaxClaims)
 	case request.Mode > protocol.PlanContentOnly:
 		return protocol.Errorf(protocol.CodeInvalid, "unknown plan mode %d", request.Mode)
 	case !slices.Contains(request.Codecs, uint8(bundle.CodecZstd)):
@@ -128,7 +170,7 @@ func (s *Service) resolveVersion(ctx context.Context, reference protocol.Referen
 
 // newPlanJob removes from request what does not affect its plan, so that sites with different histories share one.
 func (s *Service) newPlanJob(ctx context.Context, request protocol.PlanRequest) (_ job, err error) {
-	request.InlineBytes = 0
+	request.InlineBytes, request.Claims, request.Current, request.IsReview, request.LostInputs = 0, nil, object.Digest{}, false, nil
 	request.Epoch, request.Repository, request.Version, request.Codecs = 0, "", object.Digest{}, protocol.ListCodecIDs(selectCodecs(request.Codecs))
 	if len(request.Bases) > 1 && request.Base == nil {
 		request.Bases, err = s.selectRequestBases(ctx, request)
@@ -231,15 +273,18 @@ func (s *Service) encodePlan(ctx context.Context, job job, isLost map[object.Dig
 		encode: func(ctx context.Context, tier encodingTier, _ func(int64) error) (jobOutput, error) {
 			// Without CodecContainer, planning inflates no archive.
 			searched := slices.DeleteFunc(reduceCodecs(codecs, tier), func(codec bundle.Codec) bool { return tier > tierFull && codec == bundle.CodecContainer })
-			return s.buildPlan(ctx, *job.Request, searched, maps.Clone(isLost))
+			return s.buildPlan(ctx, *job.Request, job.Inputs, searched, maps.Clone(isLost))
 		},
 	})
 }
 
 // buildPlan searches for the bases that codecs can use.
-func (s *Service) buildPlan(ctx context.Context, request protocol.PlanRequest, codecs []bundle.Codec, isLost map[object.Digest]bool) (output jobOutput, err error) {
-	if output, err := s.buildPlanFromChunks(ctx, request, codecs, isLost); !errors.Is(err, errNeedsWholeManifests) {
-		return output, err
+func (s *Service) buildPlan(ctx context.Context, request protocol.PlanRequest, inputFiles []claimedFile, codecs []bundle.Codec, isLost map[object.Digest]bool,
+) (output jobOutput, err error) {
+	if len(inputFiles) == 0 {
+		if output, err := s.buildPlanFromChunks(ctx, request, codecs, isLost); !errors.Is(err, errNeedsWholeManifests) {
+			return output, err
+		}
 	}
 
 	target, err := s.loadManifest(ctx, request.Manifest)
@@ -266,8 +311,14 @@ func (s *Service) buildPlan(ctx context.Context, request protocol.PlanRequest, c
 	if request.Mode == protocol.PlanComplete && len(unknownBases) > 0 {
 		request.Mode = protocol.PlanManifestOnly
 	}
-	built, err := encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (*recipe.Recipe, error) {
-		return buildRecipe(ctx, source, request, target, bases, roots, isLost, codecs)
+	inputs, err := s.loadInputs(ctx, inputFiles, request.Manifest, target)
+	if err != nil {
+		return output, err
+	}
+	var used []recipe.Input
+	built, err := encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (built *recipe.Recipe, err error) {
+		built, used, err = buildRecipe(ctx, source, request, target, bases, roots, isLost, inputs, codecs)
+		return built, err
 	})
 	if err != nil {
 		return output, err
@@ -276,22 +327,31 @@ func (s *Service) buildPlan(ctx context.Context, request protocol.PlanRequest, c
 	if err != nil {
 		return output, err
 	}
+	if len(used) > 0 {
+		listing := built.Bases[len(built.Bases)-1]
+		if roots[listing], err = listing.ComputeRoot(); err != nil {
+			return output, err
+		}
+	}
+
 	var baseRoots []object.Digest
 	for _, base := range built.Bases {
 		baseRoots = append(baseRoots, roots[base])
 	}
 	holeSizes, err := s.measureHoles(ctx, built.Bundles)
-	return newPlanOutput(request, content, baseRoots, built.Bundles, holeSizes, unknownBases), err
+	stored := newStoredPlan(request, content, baseRoots, built.Bundles, holeSizes, unknownBases)
+	stored.setInputs(inputFiles, used)
+	return stored.newOutput(content), err
 }
 
 func buildRecipe(ctx context.Context, source object.Source, request protocol.PlanRequest, target *manifest.Manifest, bases []*manifest.Manifest,
-	roots map[*manifest.Manifest]object.Digest, isLost map[object.Digest]bool, codecs []bundle.Codec,
-) (*recipe.Recipe, error) {
+	roots map[*manifest.Manifest]object.Digest, isLost map[object.Digest]bool, inputs recipe.Inputs, codecs []bundle.Codec,
+) (*recipe.Recipe, []recipe.Input, error) {
 	switch request.Mode {
 	case protocol.PlanManifestOnly:
-		return recipe.BuildManifestOnly(target, bases), nil
+		return recipe.BuildManifestOnly(target, bases), nil, nil
 	case protocol.PlanComplete:
-		return recipe.Build(ctx, source, target, bases, isLost, codecs)
+		return recipe.BuildWithInputs(ctx, source, target, bases, nil, isLost, inputs, codecs)
 	}
 	isExcluded := map[object.Digest]bool{}
 	err := markObjects(isExcluded, target, request.Excluded)
@@ -301,9 +361,9 @@ func buildRecipe(ctx context.Context, source object.Source, request protocol.Pla
 		}
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return recipe.BuildContentOnly(ctx, source, target, bases, isExcluded, isLost, codecs)
+	return recipe.BuildWithInputs(ctx, source, target, bases, isExcluded, isLost, inputs, codecs)
 }
 
 // markObjects adds to set the objects of image that indexes selects.
@@ -322,11 +382,21 @@ func markObjects(set map[object.Digest]bool, image *manifest.Manifest, indexes p
 func newPlanOutput(request protocol.PlanRequest, content []byte, bases []object.Digest, bundles []bundle.Spec, holeSizes map[int]int64,
 	unknownBases []object.Digest,
 ) jobOutput {
+	return newStoredPlan(request, content, bases, bundles, holeSizes, unknownBases).newOutput(content)
+}
+
+func newStoredPlan(request protocol.PlanRequest, content []byte, bases []object.Digest, bundles []bundle.Spec, holeSizes map[int]int64,
+	unknownBases []object.Digest,
+) *storedPlan {
 	plan := protocol.Plan{Manifest: request.Manifest, Bases: bases, PartCount: 1 + len(bundles), Mode: request.Mode, Codecs: request.Codecs, HoleSizes: holeSizes}
 	for _, spec := range bundles {
 		plan.OutputSize += spec.DecodedSize()
 	}
 
-	stored := storedPlan{Format: storedPlanFormat, Plan: plan, UnknownBases: unknownBases, Recipe: object.ComputeDigest(content), Bundles: bundles}
-	return jobOutput{part: content, plan: protocol.Marshal(stored), bases: bundle.ListBaseDigests(bundles)}
+	return &storedPlan{Format: storedPlanFormat, Plan: plan, UnknownBases: unknownBases, Recipe: object.ComputeDigest(content), Bundles: bundles}
+}
+
+// newOutput takes the content of the recipe of p.
+func (p *storedPlan) newOutput(content []byte) jobOutput {
+	return jobOutput{part: content, plan: protocol.Marshal(p), bases: listStoredBases(p.Bundles, p.Plan.Inputs)}
 }

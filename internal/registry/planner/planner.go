@@ -83,6 +83,8 @@ type Service struct {
 	plans        *cache[*storedPlan]
 	variants     *cache[planVariant]
 	objects      *cache[[]byte]
+	// progressTables has the results of bundle.MeasureProgress.
+	progressTables *cache[[]int64]
 }
 
 // NewService returns a Service. The caller closes it before its dependencies. ctx bounds only the call.
@@ -111,6 +113,7 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 		comparisons:    newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
 		plans:          newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
 		variants:       newCache(tasks, variantCacheSize, func(variant planVariant) int { return entrySize + len(variant.Choices) }),
+		progressTables: newCache(tasks, artifactCacheSize, func(progress []int64) int { return entrySize + 8*len(progress) }),
 		objects:        newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
 	}
 	s.attempts = newAttemptLog(config.Metadata, config.NodeName, s.getProcessID)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -80,7 +79,7 @@ func (r ArtifactRoots) buildRoots(ctx context.Context, records []kv.Record[artif
 		isPinned := slices.Contains(pinnedIDs, stored.Plan.ID)
 		for index, key := range stored.bundleKeys {
 			if isPinned || !isRecorded[key.Hex()] {
-				roots.CachedObjects = append(roots.CachedObjects, bundle.ListBaseDigests(stored.Bundles[index:index+1])...)
+				roots.CachedObjects = append(roots.CachedObjects, listStoredBases(stored.Bundles[index:index+1], stored.Plan.Inputs)...)
 			}
 		}
 	})

@@ -1,0 +1,264 @@
+package site
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// maxReviewPause limits how long an admitted plan gets no credits while the registry computes its alternative.
+	maxReviewPause   = 30 * time.Second
+	reviewRetryDelay = time.Minute
+)
+
+// admissionState says whether the leader may request the bundles of a plan for its own target.
+type admissionState uint8
+
+const (
+	// statePending is that of a new plan, and of one that no robot needs.
+	statePending admissionState = iota
+	// stateEstimate is that of a successor's plan which is up to date, and only shows what a switch would cost.
+	stateEstimate
+	// stateAdmitted makes all segments of the plan and of its inputs a claim.
+	stateAdmitted
+)
+
+// sourceState says whether an admitted plan has been reviewed since a plan stopped that was to yield some of its inputs.
+type sourceState uint8
+
+const (
+	sourcesChecked sourceState = iota
+	sourceStopped
+	// sourcesInReview is sourceStopped while the review runs.
+	sourcesInReview
+)
+
+// admission keeps this invariant:
+//
+//	A plan with more than maxSharedBytes to download gets credits only while the registry has computed or reviewed it
+//	against every image and every claim of the site.
+//
+// Admitted plans therefore have no file in common. The one that is admitted later has been checked against the other.
+type admission struct {
+	admissionState admissionState
+	sourceState    sourceState
+	// needsReview requests a ReviewPlan from nextReviewTime on, although no image or claim is new.
+	needsReview    bool
+	nextReviewTime time.Duration
+	// pauseEndTime, unless zero, postpones the credits of an admitted plan that may be outdated.
+	pauseEndTime time.Duration
+}
+
+func (d *download) isAdmitted() bool {
+	return d.progress != nil && d.progress.admissionState == stateAdmitted
+}
+
+// isRunning reports whether d is to download all of its plan, once that is admitted.
+func (d *download) isRunning() bool {
+	return d.isActive && d.isWhollyNeeded() && !d.isEstimateOnly() && !d.stall.IsPermanent
+}
+
+// stepAdmissions admits, reviews or replaces the plan of each download.
+func (l *leader) stepAdmissions() {
+	for _, d := range l.downloads {
+		if p := d.progress; p != nil && d.isWhollyNeeded() && !p.isProvisional() && l.canProceed(d) {
+			l.stepAdmission(d)
+		}
+	}
+}
+
+// stopPlan ends the claim of d on unrequested segments. What its plan has delivered since the other plans were computed may
+// have bases for them, so those get a review without a pause.
+func (l *leader) stopPlan(d *download) {
+	if !d.isAdmitted() {
+		return
+	}
+	p := d.progress
+	p.admissionState, p.sourceState = statePending, sourcesChecked
+	released := claimSet{d.planID: p.state.getAllSegments()}
+	for _, source := range p.state.Plan.Inputs.Sources {
+		released.addSegments(source.Plan, source.Segments)
+	}
+
+	for _, other := range l.downloads {
+		if !other.isAdmitted() {
+			continue
+		}
+		if !p.state.isSmall() {
+			other.progress.needsReview, other.progress.nextReviewTime = true, l.now
+		}
+		for _, source := range l.listPendingInputs(other) {
+			owner := l.findOwner(source.Plan)
+			unrequested := source.Segments.Intersection(released[source.Plan]).Difference(l.listReceivedSegments(source.Plan, other))
+			if !unrequested.IsEmpty() && (owner == nil || !owner.isAdmitted()) {
+				other.progress.sourceState = sourceStopped
+			}
+		}
+	}
+}
+
+func (l *leader) stepAdmission(d *download) {
+	p, claims := d.progress, l.listClaims(d)
+	if d.isReviewing && !d.isAdmitted() {
+		return
+	}
+	if !d.isAdmitted() && d.isRunning() && l.isRecordedPlan(p.state.Plan) {
+		l.continuePlan(d, claims)
+	}
+
+	hasNewImage := l.view.hasManifestBesides(d.knownManifests)
+	isOutdated := hasNewImage || p.sourceState == sourceStopped || l.hasNewClaim(d, claims) || l.hasWithdrawnClaim(d, claims)
+	switch {
+	case !l.isWorthReviewing(d):
+		p.needsReview, p.pauseEndTime, p.sourceState = false, 0, sourcesChecked
+		l.admitPlan(d)
+	case (hasNewImage || d.isResumed) && l.isReplaceable(d):
+		l.replacePlan(d)
+	case isOutdated || (p.needsReview && l.isDue(p.nextReviewTime)):
+		if !d.isAdmitted() {
+			p.admissionState = statePending
+		} else if isOutdated {
+			p.pauseEndTime = cmp.Or(p.pauseEndTime, l.now+maxReviewPause)
+		}
+		if !d.hasJob {
+			l.startReview(d, claims)
+		}
+	case d.isReviewing:
+	case p.needsReview && !d.isAdmitted(): // The review is about to be retried.
+	case d.isAdmitted() || !slices.ContainsFunc(l.downloads, l.isLoadingRecordedPlan):
+		p.pauseEndTime = 0
+		l.admitPlan(d)
+	}
+}
+
+// continuePlan admits a plan that the previous leader was downloading. That leader has checked it against the images and the
+// plans that the lease records, so those need only a review without a pause.
+func (l *leader) continuePlan(d *download, claims []protocol.Claim) {
+	p := d.progress
+	p.needsReview = l.view.hasManifestBesides(d.knownManifests) || l.hasNewClaim(d, claims)
+	d.knownManifests = l.view.listManifests()
+	for _, claim := range claims {
+		if _, isRecorded := findRecord(l.transfers, claim.Plan); isRecorded {
+			d.knownClaims.addSegments(claim.Plan, claim.ListSegments())
+		}
+	}
+	l.admitPlan(d)
+}
+
+// admitPlan tells the other admitted plans that they have nothing in common with what d schedules.
+func (l *leader) admitPlan(d *download) {
+	p := d.progress
+	if d.isAdmitted() {
+		return
+	}
+	if !d.isRunning() {
+		p.admissionState = stateEstimate
+		return
+	}
+
+	for _, other := range l.downloads {
+		if !other.isAdmitted() {
+			continue
+		}
+		other.knownClaims.addSegments(d.planID, p.listMissing().Difference(p.withheld))
+		for _, source := range l.listPendingInputs(d) {
+			other.knownClaims.addSegments(source.Plan, source.Segments.Difference(l.listReceivedSegments(source.Plan, d)))
+		}
+	}
+	p.admissionState = stateAdmitted
+}
+
+// isWorthReviewing reports whether another plan could save more than maxSharedBytes. The started plan of a successor is kept
+// until a robot needs it.
+func (l *leader) isWorthReviewing(d *download) bool {
+	p := d.progress
+	if p.state.Plan.Mode == protocol.PlanManifestOnly || (d.isEstimateOnly() && l.isPlanStarted(d)) {
+		return false
+	}
+
+	byteCount := p.state.countMaxBytes(p.listMissing().Difference(p.inFlight))
+	for _, source := range l.listPendingInputs(d) {
+		missing := source.Segments.Difference(l.plans[source.Plan].listStoredSegments()).Difference(l.peerSegments[source.Plan])
+		if state, isStored := l.plans[source.Plan]; isStored {
+			byteCount += state.countMaxBytes(missing)
+		} else if !missing.IsEmpty() {
+			return true
+		}
+	}
+	return byteCount > maxSharedBytes
+}
+
+// isReplaceable reports whether requesting another plan for d is cheaper than a review, because nothing depends on its plan.
+func (l *leader) isReplaceable(d *download) bool {
+	return !d.isAdmitted() && !l.isSource(d) && !l.isPlanStarted(d)
+}
+
+func (l *leader) startReview(d *download, claims []protocol.Claim) {
+	var known orderedSet
+	known.addDigests(slices.Concat(d.knownManifests, l.view.listManifests())...)
+	d.knownManifests, d.hasJob, d.isReviewing, d.progress.needsReview = known.digests, true, true, false
+
+	if d.progress.sourceState == sourceStopped {
+		d.progress.sourceState = sourcesInReview
+	}
+
+	request := l.buildPlanRequest(d)
+	d.addClaims(&request, claims)
+	request.Current, request.IsReview = d.planID, true
+	l.startDownloadAction(d, ReviewPlan{Request: request, DeltaBases: l.listDeltaBases(d)})
+}
+
+// finishReview replaces the plan of d if the registry has a better one. A plan whose review is refused continues.
+func (l *leader) finishReview(d *download, result Result) {
+	p := d.progress
+	if d.hasJob, d.isReviewing = false, false; p.sourceState == sourcesInReview {
+		p.sourceState = sourcesChecked
+	}
+	switch {
+	case result.Outcome == RegistryFailed && d.isAdmitted():
+		p.needsReview, p.nextReviewTime = true, l.now+reviewRetryDelay
+	case result.Outcome == RegistryFailed:
+		p.needsReview = true
+		l.handleDownloadFailure(d, result)
+	case result.Outcome == NothingMissing, result.Outcome == Succeeded && result.ShouldReplace:
+		l.replacePlan(d)
+	}
+}
+
+// noteFinishedImage keeps the image of finished from pausing the admitted plans, which have no file in common with its plan.
+// A large one may have bases for them.
+func (l *leader) noteFinishedImage(finished *download) {
+	state, isStored := l.plans[finished.planID]
+	if !isStored || !state.getAllSegments().Difference(state.listStoredSegments()).IsEmpty() {
+		return
+	}
+	isSmall := state.Plan.Mode == protocol.PlanComplete && state.isSmall()
+	for _, d := range l.downloads {
+		if isSmall || (finished.isAdmitted() && d.isAdmitted()) {
+			d.knownManifests = append(d.knownManifests, finished.target.Manifest)
+		}
+	}
+}
+
+// hasManifestBesides reports whether the site holds a manifest that is not among known.
+func (v View) hasManifestBesides(known []object.Digest) bool {
+	return slices.ContainsFunc(v, func(member Member) bool {
+		return slices.ContainsFunc(member.Manifests, func(manifest object.Digest) bool { return !slices.Contains(known, manifest) })
+	})
+}
+
+// isRecordedPlan reports whether a leader has admitted plan and not suspended it.
+func (l *leader) isRecordedPlan(plan protocol.Plan) bool {
+	record := findTransfer(l.transfers, plan.Manifest)
+	return record.Plan == plan.ID && !record.IsSuspended
+}
+
+// isLoadingRecordedPlan reports whether d may be about to get a plan that is admitted without a review.
+func (l *leader) isLoadingRecordedPlan(d *download) bool {
+	isLoading := d.progress == nil && (d.hasJob || !d.planID.IsZero())
+	return d.isRunning() && isLoading && isRunningRecord(findTransfer(l.transfers, d.target.Manifest))
+}
