@@ -1,6 +1,8 @@
 package agent_test
 
 import (
+	"archive/tar"
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -46,5 +48,21 @@ func TestSmallerAdoptedImageShortensAManifest(t *testing.T) {
 
 	writeTree(t, related, fileSizes{"added": 10})
 	s.pushSource("rootfs:"+related, followedTag)
+	robot.requireCheapPull()
+}
+
+func TestTarOfHeldSmallFilesIsNotSentAgain(t *testing.T) {
+	s := startSite(t)
+	robot, directory := s.newRobot(), t.TempDir()
+	writeTree(t, directory, buildSmallFiles("tile-", 100, 10_000))
+	s.pushSource("rootfs:"+directory, followedTag)
+	robot.pullImage(followedTag)
+
+	var archive bytes.Buffer
+	writer := tar.NewWriter(&archive)
+	require.NoError(t, writer.AddFS(os.DirFS(directory)))
+	require.NoError(t, writer.Close())
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "tiles.tar"), archive.Bytes(), 0o644))
+	s.pushSource("rootfs:"+directory, followedTag)
 	robot.requireCheapPull()
 }

@@ -1,7 +1,6 @@
 package agent_test
 
 import (
-	"archive/tar"
 	"bytes"
 	"encoding/hex"
 	"fmt"
@@ -144,18 +143,3 @@ func TestKnownIssueCorruptBaseRepeatsTheOtherDeltasOfItsBundle(t *testing.T) {
 	testenv.ExpectFailure(t, byteCount <= 100_000+addedBytes+controlBytes, "uplink bytes:", byteCount)
 }
 
-func TestKnownIssueTarOfHeldSmallFilesIsSentWhole(t *testing.T) {
-	s := startSite(t)
-	robot, directory := s.newRobot(), t.TempDir()
-	writeTree(t, directory, buildSmallFiles("tile-", 100, 10_000))
-	s.pushSource("rootfs:"+directory, followedTag)
-	robot.pullImage(followedTag)
-
-	var archive bytes.Buffer
-	writer := tar.NewWriter(&archive)
-	require.NoError(t, writer.AddFS(os.DirFS(directory)))
-	require.NoError(t, writer.Close())
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "tiles.tar"), archive.Bytes(), 0o644))
-	s.pushSource("rootfs:"+directory, followedTag)
-	robot.expectExpensivePull()
-}

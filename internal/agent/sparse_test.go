@@ -9,9 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/delta/gpu/gputest"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestHolesNeedNoDiskSpace(t *testing.T) {
@@ -71,7 +69,7 @@ func TestUpdateOfASparseExecutableNeedsNoSpaceForHoles(t *testing.T) {
 	require.NotEqual(t, first.Digest, robot.pullImage(otherTag).Digest)
 }
 
-func TestKnownIssueSparseExecutableNeedsItsApparentSize(t *testing.T) {
+func TestSparseExecutableWithGPUCodeOrSeveralBasesNeedsNoSpaceForHoles(t *testing.T) {
 	t.Parallel()
 	data := make([]byte, 2*mebibyte)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // It cannot fail.
@@ -105,11 +103,7 @@ func TestKnownIssueSparseExecutableNeedsItsApparentSize(t *testing.T) {
 			robot.pullImage(otherTag)
 
 			pushSparseFiles(versions[1])
-			_, err := s.runCommand(robot.endpoint, robot.token, "pull", otherTag, "--data-dir", robot.directory)
-			if err != nil {
-				require.ErrorContains(t, err, store.ErrInsufficientSpace.Error())
-			}
-			testenv.ExpectFailure(t, err == nil, err)
+			robot.pullImage(otherTag)
 		})
 	}
 }

@@ -114,6 +114,21 @@ func (s Spec) RemoveBases() Spec {
 	return s
 }
 
+// SelectPlainDeltas returns s for an encoder that has no other delta codec than CodecDelta. An item keeps its base if a
+// decoder can hold that in memory. A decoder of s also decodes the bundle of the result.
+func (s Spec) SelectPlainDeltas() Spec {
+	s.Items, s.WorkSize, s.OtherBases = slices.Clone(s.Items), 0, nil
+	for index, item := range s.Items {
+		if item.Kind == KindCopied {
+			continue
+		}
+		if s.Items[index].Kind = KindEncoded; item.Base.Size() > MaxBaseSize {
+			s.Items[index].Base = Base{}
+		}
+	}
+	return s
+}
+
 // encoderMemory keeps the reservation of one encoding at least as large as its expansions require.
 type encoderMemory struct {
 	reserve func(size int64) error

@@ -136,6 +136,7 @@ func buildBundles(ctx context.Context, source object.Source, files []*file, targ
 		if slices.Contains(codecs, bundle.CodecWeights) {
 			selectModelBases(ctx, source, files, bases, chunks)
 		}
+		selectTarMembers(ctx, source, files, bases)
 		if slices.Contains(codecs, bundle.CodecGPU) {
 			findGPUUnits(ctx, source, files)
 		}
@@ -159,7 +160,7 @@ func orderDeltas(files []*file) []*file {
 	var small, large, models []*file
 	for _, current := range files {
 		switch {
-		case current.modelPieces != nil:
+		case current.fixedPieces != nil:
 			models = append(models, current)
 		case current.Size >= maxBundleCapacity:
 			large = append(large, current)

@@ -27,7 +27,7 @@ func findGPUUnits(ctx context.Context, source object.Source, files []*file) {
 			continue
 		}
 		group.Go(func() error {
-			if !hasFatbinSection(ctx, source, current.Digest) {
+			if !hasFatbinSection(ctx, source, current.Digest) || isMostlyHoles(ctx, source, current) {
 				return nil
 			}
 			base, target, _ := readBothSides(current, func(digest object.Digest) (*gpu.Library, error) {

@@ -32,8 +32,8 @@ type file struct {
 	newSize int64
 	// regions covers the file if findMovedContent found content of it outside its first base.
 	regions []region
-	// modelPieces covers the file if selectModelBases found a base for its weights.
-	modelPieces []piece
+	// fixedPieces covers the file if selectModelBases found a base for its weights, or selectTarMembers found its members.
+	fixedPieces []piece
 	// gpuUnits is set if the file has GPU code that bundle.CodecGPU should encode.
 	gpuUnits []gpu.Unit
 	// nameMatches lists the base files that its name matches equally well.

@@ -60,7 +60,7 @@ func canBeModel(entry *manifest.Entry) bool {
 }
 
 // selectModelBases gives each model the base whose numbers are nearest, whatever its name and precision, and sets
-// its modelPieces. That base can be a wider model of the same update.
+// its fixedPieces. That base can be a wider model of the same update.
 func selectModelBases(ctx context.Context, source object.Source, files []*file, bases []*manifest.Manifest, chunks map[object.Digest]*chunkList) {
 	search := &modelSearch{splitter: splitter{source: source, chunks: chunks}, models: map[object.Digest]*weights.Model{}}
 	defer func() {
@@ -142,10 +142,10 @@ func (s *modelSearch) selectBase(ctx context.Context, current *file, candidates 
 	current.base, current.isBaseWeak, current.regions = best, false, regions
 	var start int64
 	for _, next := range unchanged {
-		current.modelPieces = append(append(current.modelPieces, splitModel(current, bestPair, start, next.Target.Offset)...), next)
+		current.fixedPieces = append(append(current.fixedPieces, splitModel(current, bestPair, start, next.Target.Offset)...), next)
 		start = next.getExtent().End()
 	}
-	current.modelPieces = append(current.modelPieces, splitModel(current, bestPair, start, current.Size)...)
+	current.fixedPieces = append(current.fixedPieces, splitModel(current, bestPair, start, current.Size)...)
 }
 
 // splitUnchangedRanges returns pieces, in order, for the ranges in which chunks find much that pair would send again: the

@@ -71,13 +71,6 @@ func TestOnlyExpensiveDeltasGetTheirOwnBundles(t *testing.T) {
 	require.True(t, hasSharedBundle(planUpdate(t, generateNoiseFiles(1, 2<<20+1), base)))
 }
 
-// A site finishes a file of a cancelled plan only with the rest of its bundle.
-func TestKnownIssueSmallFileCannotBeFinishedWithoutItsBundle(t *testing.T) {
-	t.Parallel()
-	specs := planUpdate(t, generateNoiseFiles(3, 900_000), generateNoiseFiles(1, 900_000))
-	testenv.ExpectFailure(t, !hasSharedBundle(specs), "bundles for two replaced files:", len(specs))
-}
-
 func TestSimilarFilesOfAFirstPullShareBundles(t *testing.T) {
 	t.Parallel()
 	const fileCount, fileSize = 12, 1_100_000
@@ -107,5 +100,5 @@ func TestTarWithHeldMembersSendsARepeatedNewMemberOnce(t *testing.T) {
 
 	registry := &object.MemoryStore{}
 	built := buildRecipe(t, registry, fileContents{"data.tar": archive.Bytes()}.storeImage(t, registry), held.storeImage(t, registry))
-	require.Less(t, measureDownload(t, built, registry), heldCount*heldSize+newSize+newSize/10)
+	require.Less(t, measureDownload(t, built, registry), newSize+newSize/10)
 }

@@ -226,7 +226,7 @@ func NeedsWholeBase(ctx context.Context, source object.Source, file object.Info)
 	// An unreadable file is no base.
 	sample, _ := bundle.ReadBase(ctx, source, bundle.Base{Digest: file.Digest, Extents: []bundle.Extent{{Length: min(file.Size, sampleSize)}}})
 	hasSignature := func(signature []byte) bool { return bytes.HasPrefix(sample, signature) }
-	return hasSignature(elfSignature) || slices.ContainsFunc(archiveSignatures, hasSignature) || weights.Detect(sample)
+	return hasSignature(elfSignature) || slices.ContainsFunc(slices.Concat(archiveSignatures, extendedSignatures), hasSignature) || weights.Detect(sample)
 }
 
 // AddPrefixes returns source with the objects of prefixes, which it reads from their files.

@@ -132,8 +132,8 @@ func measureWindowTable(pieces []piece) (size int) {
 }
 
 func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece, err error) {
-	if current.modelPieces != nil {
-		return current.modelPieces, nil
+	if current.fixedPieces != nil {
+		return current.fixedPieces, nil
 	}
 	defer bundle.RecoverPanic(&err)
 	if current.gpuUnits != nil {
@@ -158,7 +158,8 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 		return []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: current.Size}}, nil
 	}
 	// The codecs of executables and archives need the whole file and one base.
-	if hasOtherBases && !isExecutable && !isArchive {
+	needsWholeFile := isExecutable || isArchive
+	if hasOtherBases && (!needsWholeFile || isMostlyHoles(ctx, s.source, current)) {
 		return s.splitRegions(current), nil
 	}
 	canExpand := s.canExpand && size <= maxIndexedSize

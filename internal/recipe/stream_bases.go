@@ -99,59 +99,131 @@ func (m streamMatcher) selectSimilarStream(ctx context.Context, stream *containe
 }
 
 // moveBaseRanges corrects parts, the result of container.Split for base and target, where content has left its relative position.
-func (m streamMatcher) moveBaseRanges(ctx context.Context, parts []container.Piece, base, target *container.Index) {
+func (m streamMatcher) moveBaseRanges(ctx context.Context, parts []container.Piece, base, target *container.Index) (moved []container.Piece) {
 	if base.ExpandedSize() <= maxWholeArchiveSize {
-		return
+		return parts
 	}
-	baseAnchors, targetStreams := streamAnchors{}, target.ListStreams()
+	search := baseRangeSearch{streamMatcher: m, base: base, target: target, streams: target.ListStreams(), baseAnchors: streamAnchors{}}
 	for _, stream := range base.ListStreams() {
 		for anchor, offset := range m.readAnchors(ctx, m.base.Digest, stream) {
-			baseAnchors.addAnchor(anchor, offset)
+			search.baseAnchors.addAnchor(anchor, offset)
 		}
 	}
 
-	for index := range parts {
-		part := &parts[index]
-		offsets, anchorCount, streamSize := m.findBaseOffsets(ctx, bundle.Extent{Offset: part.TargetOffset, Length: part.TargetLength}, targetStreams, baseAnchors)
-		if len(offsets) == 0 {
-			continue
-		}
-		countMatches := func(start, length int64) int64 {
-			first, _ := slices.BinarySearch(offsets, start)
-			end, _ := slices.BinarySearch(offsets, start+length)
-			return int64(end - first)
-		}
-
-		// The bytes outside of streams have no anchors, and may need the present range.
-		start, length := base.SelectBaseRange(offsets[len(offsets)/2], maxWholeArchiveSize)
-		gain := (countMatches(start, length) - countMatches(part.BaseOffset, part.BaseLength)) * streamSize / anchorCount
-		if gain >= part.TargetLength-streamSize+minCutSize {
-			part.BaseOffset, part.BaseLength = start, length
-		}
+	for _, part := range parts {
+		moved = append(moved, search.dividePart(ctx, part, maxJumpDepth)...)
 	}
+	return moved
 }
 
-// findBaseOffsets returns, in order, where the base has the anchors of an extent of the file. It also returns the number of
-// anchors in extent, and how many of its bytes belong to streams.
-func (m streamMatcher) findBaseOffsets(ctx context.Context, extent bundle.Extent, streams []*container.Index, baseAnchors streamAnchors,
-) (offsets []int64, anchorCount, streamSize int64) {
-	for _, stream := range streams {
+// maxJumpDepth limits how often a piece is divided where its content jumps in the base.
+const maxJumpDepth = 3
+
+// baseRangeSearch finds the base ranges of the pieces of one file.
+type baseRangeSearch struct {
+	streamMatcher
+	base, target *container.Index
+	streams      []*container.Index
+	baseAnchors  streamAnchors
+}
+
+// anchorMatch is the offsets of the blocks in which a file and its base have one anchor.
+type anchorMatch struct{ targetOffset, baseOffset int64 }
+
+func (a anchorMatch) isWithin(part container.Piece) bool {
+	return a.baseOffset >= part.BaseOffset && a.baseOffset < part.BaseOffset+part.BaseLength
+}
+
+func countMatchesWithin(matches []anchorMatch, part container.Piece) (count int64) {
+	for _, match := range matches {
+		if match.isWithin(part) {
+			count++
+		}
+	}
+	return count
+}
+
+// dividePart returns part with its best base range, or several pieces if one range lacks much that the base has.
+func (s baseRangeSearch) dividePart(ctx context.Context, part container.Piece, depth int) []container.Piece {
+	matches, anchorCount, streamSize := s.findMatches(ctx, bundle.Extent{Offset: part.TargetOffset, Length: part.TargetLength})
+	if len(matches) == 0 {
+		return []container.Piece{part}
+	}
+
+	// The bytes outside of streams have no anchors, and may need the present range.
+	byBase := slices.SortedFunc(slices.Values(matches), func(left, right anchorMatch) int { return cmp.Compare(left.baseOffset, right.baseOffset) })
+	centered := part
+	centered.BaseOffset, centered.BaseLength = s.base.SelectBaseRange(byBase[len(byBase)/2].baseOffset, maxWholeArchiveSize)
+	gain := (countMatchesWithin(matches, centered) - countMatchesWithin(matches, part)) * streamSize / anchorCount
+	if gain >= part.TargetLength-streamSize+minCutSize {
+		part = centered
+	}
+
+	offset, regainedCount := findJump(matches, part)
+	cutOffset, _ := s.target.SkipPointsBefore(offset).GetRange()
+	if depth == 0 || regainedCount*streamSize/anchorCount < 2*minCutSize || !s.canCut(part, cutOffset) {
+		return []container.Piece{part}
+	}
+
+	first, second := part, part
+	first.TargetLength = cutOffset - part.TargetOffset
+	first.ExpandedSize = s.target.SkipPointsBefore(part.TargetOffset).ExpandedSize() - s.target.SkipPointsBefore(cutOffset).ExpandedSize()
+	second.TargetOffset, second.TargetLength, second.ExpandedSize = cutOffset, part.TargetLength-first.TargetLength, part.ExpandedSize-first.ExpandedSize
+	return append(s.dividePart(ctx, first, depth-1), s.dividePart(ctx, second, depth-1)...)
+}
+
+// canCut reports whether offset divides part. zlib's fastest levels cannot be reproduced from the middle of a stream, so a
+// piece that starts a stream does not risk most of its content for a short start.
+func (s baseRangeSearch) canCut(part container.Piece, offset int64) bool {
+	const minStartDivisor = 8
+	startLength := offset - part.TargetOffset
+	isStreamStart := slices.ContainsFunc(s.streams, func(stream *container.Index) bool {
+		start, end := stream.GetRange()
+		return start >= part.TargetOffset && start < offset && end > offset
+	})
+	return startLength > 0 && startLength < part.TargetLength && (!isStreamStart || startLength >= part.TargetLength/minStartDivisor)
+}
+
+// findJump returns the target offset that best separates the matches within the base range of part from the others, and
+// by how many the others outnumber those on their side of it.
+func findJump(matches []anchorMatch, part container.Piece) (offset, excessCount int64) {
+	totalExcess := int64(len(matches)) - 2*countMatchesWithin(matches, part)
+	var startExcess int64
+	for _, match := range matches {
+		if excess := max(startExcess, totalExcess-startExcess); excess > excessCount {
+			offset, excessCount = match.targetOffset, excess
+		}
+		if match.isWithin(part) {
+			startExcess--
+		} else {
+			startExcess++
+		}
+	}
+	return offset, excessCount
+}
+
+// findMatches returns the anchors of an extent of the file that the base has, in the order of the file. It also returns the
+// number of anchors in extent, and how many of its bytes belong to streams.
+func (s baseRangeSearch) findMatches(ctx context.Context, extent bundle.Extent) (matches []anchorMatch, anchorCount, streamSize int64) {
+	for _, stream := range s.streams {
 		start, end := stream.GetRange()
 		overlap := intersectExtents(extent, bundle.Extent{Offset: start, Length: end - start})
 		if overlap.Length <= 0 {
 			continue
 		}
 		streamSize = min(streamSize+overlap.Length, extent.Length)
-		for anchor, offset := range m.readAnchors(ctx, m.Digest, stream) {
+		for anchor, offset := range s.readAnchors(ctx, s.Digest, stream) {
 			if offset < extent.Offset || offset >= extent.End() {
 				continue
 			}
 			anchorCount++
-			if baseOffset, found := baseAnchors[anchor]; found && baseOffset != ambiguousAnchor {
-				offsets = append(offsets, baseOffset)
+			if baseOffset, found := s.baseAnchors[anchor]; found && baseOffset != ambiguousAnchor {
+				matches = append(matches, anchorMatch{offset, baseOffset})
 			}
 		}
 	}
-	slices.Sort(offsets)
-	return offsets, anchorCount, streamSize
+	slices.SortFunc(matches, func(left, right anchorMatch) int {
+		return cmp.Or(cmp.Compare(left.targetOffset, right.targetOffset), cmp.Compare(left.baseOffset, right.baseOffset))
+	})
+	return matches, anchorCount, streamSize
 }

@@ -77,7 +77,7 @@ func (m streamMatcher) listContainerPieces(ctx context.Context, base, target *co
 		targetLimit = maxWholeArchiveSize
 	}
 	parts := container.Split(base, target, targetLimit, maxWholeArchiveSize)
-	m.moveBaseRanges(ctx, parts, base, target)
+	parts = m.moveBaseRanges(ctx, parts, base, target)
 	for _, part := range parts {
 		item := bundle.NewItem(m.Object(), object.Info{})
 		item.Kind, item.Target.Offset, item.Target.Length = bundle.KindContainerPiece, part.TargetOffset, part.TargetLength

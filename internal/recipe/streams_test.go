@@ -16,7 +16,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 	"github.com/wisp-registry/wisp/internal/delta/gpu/gputest"
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func planUpdate(t *testing.T, target, base fileContents) []bundle.Spec {
@@ -134,12 +133,10 @@ func TestBaseRangeFollowsContentThatMovedWithinALongStream(t *testing.T) {
 	require.Less(t, measureUpdate(t, fileContents{"map.zip": archivetest.BuildZip(t, zip.Deflate, slices.Concat(text, make([]byte, 1<<20)))}, base), 50_000)
 }
 
-func TestKnownIssueStreamThatLosesItsLongMiddleIsPartlySentAgain(t *testing.T) {
+func TestStreamThatLosesItsLongMiddleIsNotSentAgain(t *testing.T) {
 	t.Parallel()
 	start, end := archivetest.GenerateText(1, 6<<20), archivetest.GenerateText(2, 1<<20)
 	base := archivetest.Compress(t, gzip.NewWriterLevel, gzip.BestSpeed, slices.Concat(start, make([]byte, 66<<20), end))
-	specs := planUpdate(t, fileContents{"map.gz": archivetest.BuildGzip(t, slices.Concat(start, end))}, fileContents{"map.gz": base})
-	require.Len(t, specs, 1)
-	omittedSize := int64(len(base)) - specs[0].Items[0].Base.Size()
-	testenv.ExpectFailure(t, omittedSize < 100_000, "bytes outside of the base range:", omittedSize)
+	target := archivetest.BuildGzip(t, slices.Concat(start, end))
+	require.Less(t, measureUpdate(t, fileContents{"map.gz": target}, fileContents{"map.gz": base}), 100_000)
 }

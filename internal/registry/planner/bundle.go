@@ -124,7 +124,8 @@ func (s *Service) encodeBundle(ctx context.Context, job job) (jobOutput, error) 
 	}
 	return s.runBounded(ctx, boundedTask{
 		job: job, queue: s.workers, memory: spec.EstimateEncoderMemory(), plainMemory: spec.RemoveBases().EstimateEncoderMemory(),
-		timeLimit: computeTimeLimit(max(spec.MeasureInput(), spec.WorkSize), bundleTimePerMiB),
+		unexpandedMemory: spec.SelectPlainDeltas().EstimateEncoderMemory(),
+		timeLimit:        computeTimeLimit(max(spec.MeasureInput(), spec.WorkSize), bundleTimePerMiB),
 		encode: func(ctx context.Context, tier encodingTier, reserveMemory func(int64) error) (jobOutput, error) {
 			return s.encodeSpec(ctx, job, s.openBases(stored), reduceSpec(spec, tier), reduceCodecs(codecs, tier), reserveMemory)
 		},
@@ -135,10 +136,14 @@ func reduceSpec(spec bundle.Spec, tier encodingTier) bundle.Spec {
 	if tier >= tierReduced {
 		spec.Effort = max(spec.Effort, bundle.EffortHigh)
 	}
-	if tier == tierPlain {
+	switch tier {
+	case tierUnexpanded:
+		return spec.SelectPlainDeltas()
+	case tierPlain:
 		return spec.RemoveBases()
+	default:
+		return spec
 	}
-	return spec
 }
 
 func (s *Service) encodeSpec(ctx context.Context, job job, source object.Source, spec bundle.Spec, codecs []bundle.Codec, reserveMemory func(int64) error) (jobOutput, error) {

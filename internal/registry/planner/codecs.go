@@ -34,5 +34,8 @@ func requireCodecs(ids []uint8) ([]bundle.Codec, error) {
 
 // reduceCodecs returns those of codecs that tier permits.
 func reduceCodecs(codecs []bundle.Codec, tier encodingTier) []bundle.Codec {
-	return slices.DeleteFunc(slices.Clone(codecs), func(codec bundle.Codec) bool { return tier == tierPlain && codec != bundle.CodecZstd })
+	return slices.DeleteFunc(slices.Clone(codecs), func(codec bundle.Codec) bool {
+		isPermitted := tier < tierUnexpanded || codec == bundle.CodecZstd || (tier == tierUnexpanded && codec == bundle.CodecDelta)
+		return !isPermitted
+	})
 }

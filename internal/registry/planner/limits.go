@@ -20,12 +20,17 @@ const (
 	// tierReduced runs alone on its node, without the slowest models. It keeps the deltas, because most nodes that
 	// die with a job do not die of it.
 	tierReduced
+	// tierUnexpanded has only plain deltas, whose memory and time are linear in the files and bases as they are stored.
+	tierUnexpanded
 	// tierPlain reads no base and uses only zstd. It has no time limit, because nothing is cheaper.
 	tierPlain
 )
 
 // minTimeLimit is the part of every time limit that does not depend on the input.
 const minTimeLimit = 2 * time.Minute
+
+// unexpandedTimeDivisor shortens the time limit of tierUnexpanded.
+const unexpandedTimeDivisor = 4
 
 // maxTimeLimit leaves time for all tiers within jobTimeout.
 const maxTimeLimit = jobTimeout * 2 / 5
@@ -44,9 +49,9 @@ var (
 type boundedTask struct {
 	job   job
 	queue *scheduler
-	// memory is the estimate for the tiers with deltas, and plainMemory that for tierPlain.
-	memory, plainMemory int64
-	timeLimit           time.Duration
+	// memory is the estimate for the first two tiers, and the others those for tierUnexpanded and tierPlain.
+	memory, unexpandedMemory, plainMemory int64
+	timeLimit                             time.Duration
 	// encode calls reserveMemory with its total size before it exceeds the estimate.
 	encode func(ctx context.Context, tier encodingTier, reserveMemory func(size int64) error) (jobOutput, error)
 }
@@ -62,7 +67,7 @@ func (s *Service) runBounded(ctx context.Context, task boundedTask) (jobOutput, 
 	if err != nil {
 		return jobOutput{}, err
 	}
-	tier := min(encodingTier(lostCount), tierPlain)
+	tier := []encodingTier{tierFull, tierReduced, tierPlain}[min(lostCount, 2)] // No further node may be put at risk.
 	if tier > tierFull {
 		s.config.Logger.Warn("job uses a cheaper encoding, because nodes stopped while they ran it", "job", task.job.Key, "count", lostCount)
 	}
@@ -75,7 +80,7 @@ func (s *Service) runBounded(ctx context.Context, task boundedTask) (jobOutput, 
 		case errors.Is(err, scratch.ErrTemporaryFile) && !task.job.isLastResort:
 			return output, fmt.Errorf("%w: %w", errNoSpoolSpace, err)
 		case (errors.Is(err, errMemoryLimit) || errors.Is(err, scratch.ErrTemporaryFile)) && tier < tierPlain:
-			tier = tierPlain
+			tier = max(tier+1, tierUnexpanded)
 		case errors.Is(err, errTimeLimit) || errors.Is(err, errEncoderDefect) && tier < tierPlain:
 			tier++
 		default:
@@ -88,9 +93,10 @@ func (s *Service) runBounded(ctx context.Context, task boundedTask) (jobOutput, 
 // runTier makes one attempt. It raises the memory estimate of task if the encoder needs more.
 func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingTier) (jobOutput, error) {
 	budget := task.queue.memoryBudget
+	estimate := [...]*int64{tierFull: &task.memory, tierReduced: &task.memory, tierUnexpanded: &task.unexpandedMemory, tierPlain: &task.plainMemory}[tier]
 	checkMemory := func() error {
-		if tier < tierPlain && task.memory > budget {
-			return fmt.Errorf("%w: required %d bytes, limit %d bytes", errMemoryLimit, task.memory, budget)
+		if tier < tierPlain && *estimate > budget {
+			return fmt.Errorf("%w: required %d bytes, limit %d bytes", errMemoryLimit, *estimate, budget)
 		}
 		return nil
 	}
@@ -98,7 +104,10 @@ func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingT
 		return jobOutput{}, err
 	}
 
-	memory := [...]int64{tierFull: task.memory, tierReduced: budget, tierPlain: task.plainMemory}[tier]
+	memory := *estimate
+	if tier == tierReduced {
+		memory = budget
+	}
 	worker, err := task.queue.acquireWorker(ctx, task.job, memory)
 	if err != nil {
 		return jobOutput{}, err
@@ -115,15 +124,13 @@ func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingT
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go s.cancelOnPreemption(ctx, task.job, cancel)
-	if tier < tierPlain {
+	if tier == tierUnexpanded {
+		go cancelAfterRunning(ctx, task.timeLimit/unexpandedTimeDivisor, cancel)
+	} else if tier < tierPlain {
 		go cancelAfterRunning(ctx, task.timeLimit, cancel)
 	}
 	output, err := task.encode(ctx, tier, func(size int64) error {
-		if tier == tierPlain {
-			task.plainMemory = max(task.plainMemory, size)
-		} else {
-			task.memory = max(task.memory, size)
-		}
+		*estimate = max(*estimate, size)
 		if err := checkMemory(); err != nil || worker.tryGrow(size) {
 			return err
 		}

@@ -44,9 +44,11 @@ func succeed(context.Context, encodingTier, func(int64) error) error { return ni
 func TestJobBeyondItsBoundsFallsBack(t *testing.T) {
 	t.Parallel()
 	s := newBoundedService(metadatatest.NewStore(t), "node1", map[string]string{})
-	require.Equal(t, []encodingTier{tierPlain}, listTiers(t, s, boundedTask{memory: testMemoryBudget + 1, timeLimit: time.Hour}, succeed))
+	require.Equal(t, []encodingTier{tierUnexpanded}, listTiers(t, s, boundedTask{memory: testMemoryBudget + 1, timeLimit: time.Hour}, succeed))
+	oversized := boundedTask{memory: testMemoryBudget + 1, unexpandedMemory: testMemoryBudget + 1, timeLimit: time.Hour}
+	require.Equal(t, []encodingTier{tierPlain}, listTiers(t, s, oversized, succeed))
 
-	require.Equal(t, []encodingTier{tierFull, tierPlain}, listTiers(t, s, boundedTask{timeLimit: time.Hour},
+	require.Equal(t, []encodingTier{tierFull, tierUnexpanded, tierPlain}, listTiers(t, s, boundedTask{timeLimit: time.Hour},
 		func(_ context.Context, tier encodingTier, reserveMemory func(int64) error) error {
 			if tier == tierPlain {
 				return nil
@@ -54,7 +56,7 @@ func TestJobBeyondItsBoundsFallsBack(t *testing.T) {
 			return reserveMemory(testMemoryBudget + 1)
 		}))
 
-	require.Equal(t, []encodingTier{tierFull, tierReduced, tierPlain}, listTiers(t, s, boundedTask{timeLimit: time.Millisecond},
+	require.Equal(t, []encodingTier{tierFull, tierReduced, tierUnexpanded, tierPlain}, listTiers(t, s, boundedTask{timeLimit: time.Millisecond},
 		func(ctx context.Context, tier encodingTier, _ func(int64) error) error {
 			if tier < tierPlain {
 				<-ctx.Done()
@@ -64,7 +66,7 @@ func TestJobBeyondItsBoundsFallsBack(t *testing.T) {
 	require.Zero(t, s.workers.measureLoad())
 }
 
-func TestKnownIssueFileOfAJobBeyondItsMemoryBudgetIsSentWhole(t *testing.T) {
+func TestJobBeyondItsMemoryBudgetKeepsPlainDeltas(t *testing.T) {
 	t.Parallel()
 	s, source := newBoundedService(metadatatest.NewStore(t), "node1", map[string]string{}), &object.MemoryStore{}
 	content := testenv.GenerateContent(1, 100_000)
@@ -79,9 +81,7 @@ func TestKnownIssueFileOfAJobBeyondItsMemoryBudgetIsSentWhole(t *testing.T) {
 	}
 	const maxDeltaSize = 1000
 	require.Less(t, measureBundle(testMemoryBudget), maxDeltaSize)
-
-	size := measureBundle(testMemoryBudget + 1)
-	testenv.ExpectFailure(t, size < maxDeltaSize, "bundle size for one added byte:", size)
+	require.Less(t, measureBundle(testMemoryBudget+1), maxDeltaSize)
 }
 
 func TestJobWaitsForMemoryThatOthersUse(t *testing.T) {
@@ -133,7 +133,7 @@ func TestFullDiskFallsBackOnlyAsALastResort(t *testing.T) {
 	encode := func(_ context.Context, tier encodingTier, _ func(int64) error) error {
 		return map[encodingTier]error{tierFull: scratch.ErrTemporaryFile}[tier]
 	}
-	require.Equal(t, []encodingTier{tierFull, tierPlain}, listTiers(t, s, boundedTask{job: job{isLastResort: true}, timeLimit: time.Hour}, encode))
+	require.Equal(t, []encodingTier{tierFull, tierUnexpanded}, listTiers(t, s, boundedTask{job: job{isLastResort: true}, timeLimit: time.Hour}, encode))
 
 	_, err := s.runBounded(t.Context(), boundedTask{queue: s.workers, timeLimit: time.Hour, encode: func(context.Context, encodingTier, func(int64) error) (jobOutput, error) {
 		return jobOutput{}, scratch.ErrTemporaryFile
@@ -163,7 +163,8 @@ func TestPlainJobMayReserveMoreThanTheBudget(t *testing.T) {
 	t.Parallel()
 	s := newBoundedService(metadatatest.NewStore(t), "node1", map[string]string{})
 	for _, plainMemory := range []int64{1, 2 * testMemoryBudget} {
-		tiers := listTiers(t, s, boundedTask{memory: 2 * testMemoryBudget, plainMemory: plainMemory}, func(_ context.Context, _ encodingTier, reserveMemory func(int64) error) error {
+		task := boundedTask{memory: 2 * testMemoryBudget, unexpandedMemory: 2 * testMemoryBudget, plainMemory: plainMemory}
+		tiers := listTiers(t, s, task, func(_ context.Context, _ encodingTier, reserveMemory func(int64) error) error {
 			require.NoError(t, reserveMemory(2*testMemoryBudget), "no other job runs, so a retry cannot succeed")
 			return nil
 		})

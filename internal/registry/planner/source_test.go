@@ -98,6 +98,6 @@ func TestEncoderDefectLowersTheTier(t *testing.T) {
 			})
 			return err
 		})
-		require.Equal(t, []encodingTier{tierFull, tierReduced, tierPlain}, tiers, name)
+		require.Equal(t, []encodingTier{tierFull, tierReduced, tierUnexpanded, tierPlain}, tiers, name)
 	}
 }
