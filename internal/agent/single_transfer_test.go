@@ -89,3 +89,20 @@ func TestFourBuildsInTwoRepositoriesSendTheEditedFilesOfACancelledOneOnce(t *tes
 	s.waitForVersion(appVersion, robots...)
 	s.requireUplinkBytes(6 * mebibyte)
 }
+
+func TestFollowerOfRelease3DecodesAPlanWithInputs(t *testing.T) {
+	s := startSite(t)
+	s.pushContents(followedTag, fileContents{"readme.txt": {1}})
+	leader := s.newRobot().startAgent()
+	leader.waitForLogText("acquired the site lease")
+	s.executable = testenv.BuildRelease3(t)
+	follower := s.newRobot().startAgent("--follow", followedTag, leader.formatPeersFlag())
+	s.waitUntil("the first image is ready", func() bool { return len(follower.getStatus().Images) > 0 })
+	s.uplinkBytes.Store(0)
+
+	content := testenv.GenerateContent("map", 4*mebibyte)
+	s.cancelBuild(follower, fileContents{"map": content}, mebibyte)
+	s.waitForVersion(s.pushContents(followedTag, fileContents{"map": insertText(content, "edit", 1000, 3*mebibyte)}), follower)
+	leader.waitForLogText("inputs=1")
+	s.requireUplinkBytes(4 * mebibyte)
+}

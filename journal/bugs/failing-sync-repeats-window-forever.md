@@ -8,6 +8,9 @@
 
 **Fix.** A failed sync of segments itself stops downloads, for 30 s that double up to 90 s. `ENOSPC` in the probe prolongs that. A first failure that the probe shows too ends as soon as the probe succeeds.
 
-**Cost.** One transient failure delays a lone robot by 30 s. A disk that passes every probe and fails every other sync still costs a window in 90 s. The first limit was [too long](recovered-disk-waits-for-backoff.md).
+**Cost.** One transient failure delays a lone robot by 30 s. The first limit was [too long](recovered-disk-waits-for-backoff.md).
 
-**Test.** `TestFailedSyncStopsDownloadsAlthoughTheProbeSucceeds`.
+**The remainder.** A disk that passed every probe and failed for segments still cost a window in 90 s. A larger probe would only move that limit. The segments of a failed write or sync
+now stay in memory, up to 4 MiB, and downloads resume only once those very segments are synced.
+
+**Test.** `TestFailedSyncRepeatsNoSegmentAlthoughTheProbeSucceeds`.

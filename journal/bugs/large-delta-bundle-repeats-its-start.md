@@ -14,6 +14,6 @@ Dropping tiny bases would not have helped a replaced file of equal size.
 **Regression** (first-pull-repeats-similar-files). A further change ended a bundle after each incompressible new file of 1 MiB, so similar files no longer shared a compression window.
 An independent tester (a model) showed that a first pull of 30 such files cost 33 MB instead of 6.6. 6949f25 undid it, and `TestSimilarFilesOfAFirstPullShareBundles` fails before that commit.
 
-**Open.** A new file or a smaller delta that was arriving at the cancellation can still repeat its start. Finishing it alone needs its end offset in the bundle, which a zstd section does not have.
+**The remainder.** A new file or a smaller delta that was arriving at the cancellation could still repeat its start. The registry now [decodes the bundle](../plan-inputs.md) to find what each segment yields.
 
-**Test.** `TestLaterBuildFinishesAStartedFileWithAUselessBase`, `TestOnlyExpensiveDeltasGetTheirOwnBundles`. `TestKnownIssueSmallFileCannotBeFinishedWithoutItsBundle` shows what remains.
+**Test.** `TestLaterBuildFinishesAStartedFileWithAUselessBase`, `TestOnlyExpensiveDeltasGetTheirOwnBundles`. `TestCancelledBuildsCostNoMoreThanTheLastOneAlone` has the remainder.

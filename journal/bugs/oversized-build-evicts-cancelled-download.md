@@ -10,6 +10,7 @@
 
 **Cost.** A leader that cannot install a build yields to a robot that can, instead of deleting its cancelled downloads to relay it.
 
-**What remains.** By reading, the estimate is still a lower bound: if the files fit but later segments do not, the deletion can be in vain.
+**The remainder** was that the files fit and the segments of later bundles do not, whose sizes were unknown. A leader now requests all descriptors of the build before it deletes
+a cancelled download. A follower decides from the descriptors that it has.
 
 **Test.** `TestLeaderKeepsItsCancelledDownloadIfABuildFitsOnlyOnAPeer`, which failed 10 of 10 runs without the fix. The first test failed only 1 of 15, because the failed installation usually ends the download before the descriptors arrive. A peer's request prevents that.

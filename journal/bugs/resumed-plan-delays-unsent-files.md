@@ -16,5 +16,5 @@
 optional field, and only their files count as shared. The leader compares again when those segments grow, or when a running plan stops.
 `TestSimulatedUnsentFileOfTwoPlansCrossesOnceWithoutTheirHolder` shows it.
 
-**What remains.** An unsent file waits if its bundle has a file that the site gets elsewhere (`TestKnownIssueUnsentFileInASharedBundleWaitsForAHolder`). Requesting that bundle would repeat bytes.
-Only a second running plan for the manifest would avoid that, and the lease records one. No fix was attempted, because the update cannot finish without the holder in either case.
+**The remainder.** An unsent file waited if its bundle had a file that the site got elsewhere. A new plan now takes the withheld segments as [inputs](../plan-inputs.md), and downloads all else at once
+(`TestSimulatedUnsentFileInASharedBundleDoesNotWaitForAHolder`).

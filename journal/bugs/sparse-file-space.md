@@ -14,7 +14,9 @@ Holes that the samples miss still count as data, as do those in plans, archives 
 
 **Executables.** A second tester found that the delta of a sparse executable above 32 MiB still needed its whole base and target. The estimate now measures the labels of the base,
 which the robot holds by then, and concurrent units decode into a sparse file instead of an allocated mapping. The holes of a mapped base are replaced by anonymous zeros, because
-tmpfs would allocate them. Planning such a file without the executable codec would have cost uplink bytes. One with several bases or with GPU code still counts its apparent size (`TestKnownIssueSparseExecutableNeedsItsApparentSize`).
+tmpfs would allocate them. Planning such a file without the executable codec would have cost uplink bytes. One with several bases or with GPU code counted its apparent size.
+If three quarters of such a file are zeros, it now gets chunk windows or the executable codec instead (`TestSparseExecutableWithGPUCodeOrSeveralBasesNeedsNoSpaceForHoles`). That costs bytes even on a robot
+with space, but a second plan after a shortage would have repeated the first one's bundles.
 Those decoders copy their bases, or write their target, to allocated mappings, because a write to a mapped hole faults on a full disk. A lower estimate needs a bound for each of them, and one
 that is too low fills the disk. No fix was written.
 

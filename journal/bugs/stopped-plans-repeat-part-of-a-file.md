@@ -25,7 +25,5 @@ Letting a download return to its own replaced plan, instead of the first fix, st
 
 A [fix for resumed plans](resumed-plan-drops-started-file.md) reduced the failures of the 40,000 workloads from seed 20000 from 14 to 9, none of them new.
 
-**What remains.** In some workloads, only an absent robot has the image, of another platform, that would name a delta base. In the others, a robot returns with a stopped plan after other downloads depend on a new one,
-a manifest has two stopped plans, a review gives up a started file whose last bundle is mostly held, or the small files of another platform's cancelled build are no bases.
-`TestKnownIssueOverlappingPlansRepeatPartOfAFile` has the seeds of the latter.
-On real processes, an independent tester (a model) of the site fixes saw 2.2 to 5.2 MB cross twice when four builds in two repositories had edited copies of a cancelled build's files. That case is not reduced.
+**The remainder** was about 1 workload in 4,000, and 2.2 to 5.2 MB on real processes when four builds in two repositories had edited copies of a cancelled build's files.
+It ended with the comparison of plans, which [inputs](../plan-inputs.md) replaced. `TestFourBuildsInTwoRepositoriesSendTheEditedFilesOfACancelledOneOnce` has that case.

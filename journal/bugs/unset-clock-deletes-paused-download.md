@@ -10,4 +10,6 @@
 
 **Cost.** A plan of a robot that has finished no update for that long stays for 30 more days. A clock that was 30 to 60 days behind cannot be told from time that has passed.
 
-**Test.** `TestPlanExpiresOnlyAtAPlausibleAge`. `TestKnownIssueClockThatWas45DaysBehindExpiresAPlan` shows what is still open.
+**The remainder.** A clock that was 30 to 60 days behind still expired the plan. Its age is now the agent's uptime, saved every hour, and a counter orders the plans.
+
+**Test.** `TestPlanExpiresByUptimeWhateverTheClockSays`.

@@ -14,7 +14,8 @@ An archive that shrank to under an eighth was not divided at all, and was sent w
 
 **Cost.** Planning inflates the candidates once more, and both files if the base expands beyond 64 MiB. It holds about 500,000 anchors for each at most.
 
-**Open.** A piece has one base range, because a decoder expands only one. So content that two distant parts of such a base supply is partly sent again.
+**The remainder.** A piece has one base range, because a decoder expands only one, so content from two distant parts of such a base was partly sent again. A piece is now divided where its anchors
+leave that range, up to three times. It is not if its first eighth would be cut from the start of a stream, because zlib's fastest levels cannot be reproduced from the middle.
 
 **Test.** `TestStreamWithAnotherStartFindsItsBase`, `TestShortSuffixOfAStreamFindsItsBase`, `TestBaseRangeFollowsContentThatMovedWithinALongStream`.
-`TestKnownIssueStreamThatLosesItsLongMiddleIsPartlySentAgain` shows what remains.
+`TestStreamThatLosesItsLongMiddleIsNotSentAgain` has the remainder.

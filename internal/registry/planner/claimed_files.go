@@ -13,6 +13,9 @@ import (
 // allSegments is the segment count of a bundle that is needed or claimed to its end.
 const allSegments = math.MaxInt
 
+// maxPartialBundleCount limits the bundles of one claim that are decoded to learn what their starts yield. Any others are finished.
+const maxPartialBundleCount = 8
+
 // claimedFile is the start of a file, or all of it, that a site can decode from an unfinished plan.
 type claimedFile struct {
 	_      struct{} `cbor:",toarray"`
@@ -111,9 +114,11 @@ func (s *Service) listClaimedFiles(ctx context.Context, stored *storedPlan, coun
 		r.inputs[stored.Plan.Inputs.Objects[index].Digest] = input
 	}
 
+	decodedCount := 0
 	for index, spec := range stored.Bundles {
 		var progress []int64
-		if counts[index] > 0 && counts[index] < allSegments && !isIndivisible(spec) {
+		if isPartial := counts[index] > 0 && counts[index] < allSegments; isPartial && !isIndivisible(spec) && decodedCount < maxPartialBundleCount {
+			decodedCount++
 			var err error
 			if progress, err = s.loadProgress(ctx, stored, index); isTransient(err) {
 				return nil, err
