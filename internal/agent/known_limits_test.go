@@ -142,4 +142,3 @@ func TestKnownIssueCorruptBaseRepeatsTheOtherDeltasOfItsBundle(t *testing.T) {
 	byteCount := s.uplinkBytes.Load()
 	testenv.ExpectFailure(t, byteCount <= 100_000+addedBytes+controlBytes, "uplink bytes:", byteCount)
 }
-

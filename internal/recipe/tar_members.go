@@ -31,7 +31,9 @@ func selectTarMembers(ctx context.Context, source object.Source, files []*file, 
 	remainingSize, remainingCount := int64(maxTarSearchSize), maxMemberCount
 	for _, current := range files {
 		canBeArchive := current.Size >= minCheckedSize && current.Size%tarBlockSize == 0 && current.Size <= remainingSize
-		if len(bases) == 0 || !canBeArchive || current.base.Size > 0 && !current.isBaseWeak || current.regions != nil || current.fixedPieces != nil {
+		hasPreviousVersion := current.base.Size >= current.Size/2 && !current.isBaseWeak
+		hasOtherPlan := hasPreviousVersion || current.hasOtherBases() || current.fixedPieces != nil
+		if len(bases) == 0 || !canBeArchive || hasOtherPlan {
 			continue
 		}
 

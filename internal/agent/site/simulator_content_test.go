@@ -148,7 +148,7 @@ func addSource(described *protocol.Plan, added protocol.InputSource) {
 		sources[index].Segments = sources[index].Segments.Union(added.Segments)
 		return
 	}
-	if described.Inputs.Sources = append(sources, added); len(sources) == 0 {
+	if described.Inputs.Sources = append(described.Inputs.Sources, added); len(sources) == 0 {
 		described.Bases = append(described.Bases, object.Digest{4})
 	}
 }

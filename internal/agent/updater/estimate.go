@@ -35,7 +35,9 @@ func (e decoderEstimate) selectUsage(ctx context.Context) (spaceUsage, error) {
 		return usage, nil
 	}
 
-	e.update.SavesSpace = true
+	if e.update.SavesSpace = true; e.isPresent != nil { // The caller has selected the files.
+		return e.computeUsage(ctx), nil
+	}
 	err := e.skipStoredFiles(ctx)
 	return e.computeUsage(ctx), err
 }

@@ -192,14 +192,16 @@ func (p *planDecoder) decodeBundles(ctx context.Context, update *recipe.Update, 
 	}
 
 	estimate.others.headroom.Bytes = 2 * site.WindowSize // The download that reuses the files must still be able to start.
-	usage := estimate.computeLeastUsage(ctx)
+	usage, err := estimate.selectUsage(ctx)
+	if err != nil {
+		return err
+	}
 	sink, err := output.reserveSpace(ctx, usage)
 	if err != nil {
 		return err
 	}
 	defer sink.release()
 
-	update.SavesSpace = true
 	_, err = update.Apply(ctx, func(ctx context.Context, index int) (io.ReadCloser, error) {
 		if !isStarted(index) {
 			return nil, recipe.ErrTruncated

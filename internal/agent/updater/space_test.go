@@ -138,7 +138,7 @@ func TestReceivedBundlesAreDecodedAheadOnlyIfTheirTemporaryFilesFit(t *testing.T
 	const fileBytes = 8 << 20
 	for freeBytes, decodesAhead := range map[int]bool{fileBytes + 512<<10: false, 2 * fileBytes: true} {
 		estimate, _, _ := newTestEstimate(t, freeBytes, fileBytes)
-		estimate.isPresent = func(int) bool { return true }
+		estimate.isPresent, estimate.presentSizes = func(int) bool { return true }, []int64{fileBytes}
 		usage, err := estimate.selectUsage(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, !decodesAhead, estimate.update.SavesSpace)
