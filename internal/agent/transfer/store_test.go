@@ -339,7 +339,7 @@ func TestFailedSyncRepeatsNoSegmentAlthoughTheProbeSucceeds(t *testing.T) {
 		require.Contains(t, store.GetReadFailure(), "not a directory")
 
 		require.NoError(t, os.Remove(regularFile))
-		time.Sleep(time.Minute)
+		time.Sleep(2 * maxStorageRetryDelay)
 		require.Empty(t, store.GetReadFailure())
 		require.True(t, transfer.Progress().IsComplete)
 	})
