@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"bytes"
-	"errors"
 	"maps"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -29,6 +28,10 @@ func (s *Store) retainSegment(key segmentKey, data []byte) {
 
 // retainBatch reads the segments of a batch whose sync has failed, as far as the kernel still has them.
 func (s *Store) retainBatch(batch syncBatch) {
+	s.mutex.Lock()
+	maps.Copy(s.failedPaths, batch.paths)
+	s.mutex.Unlock()
+
 	buffer, count := make([]byte, protocol.SegmentSize), 0
 	for p, segments := range batch.segments {
 		for index := range segments.EachSet() {
@@ -42,23 +45,25 @@ func (s *Store) retainBatch(batch syncBatch) {
 	}
 }
 
-// storeRetained writes and syncs the retained segments, with the logs that describe them.
+// storeRetained writes and syncs the retained segments, with the other files of their batches.
 func (s *Store) storeRetained() error {
 	s.mutex.Lock()
 	maps.DeleteFunc(s.retained, func(key segmentKey, _ []byte) bool { return key.part.referenceCount == 0 })
-	retained, batch := maps.Clone(s.retained), syncBatch{paths: maps.Clone(s.unsynced.paths)}
+	retained, batch := maps.Clone(s.retained), syncBatch{paths: maps.Clone(s.failedPaths)}
+	if len(retained) == 0 {
+		clear(s.failedPaths)
+	}
 	s.mutex.Unlock()
 	if len(retained) == 0 {
 		return nil
 	}
 
-	var err error
 	for key, data := range retained {
 		offset, _ := key.part.layout.SegmentRange(key.index)
-		err, batch.paths[key.part.path] = errors.Join(err, writeFileAt(key.part.path, data, offset)), true
-		if err != nil {
+		if err := writeFileAt(key.part.path, data, offset); err != nil {
 			return err
 		}
+		batch.paths[key.part.path] = true
 	}
 	if err := batch.syncFiles(); err != nil {
 		return err
@@ -66,6 +71,7 @@ func (s *Store) storeRetained() error {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	clear(s.failedPaths)
 	for key := range retained {
 		delete(s.retained, key)
 		s.addSegmentLocked(key.part, key.index) // The next batch marks it as synced.

@@ -66,8 +66,9 @@ type Store struct {
 	// removed has the removed plans that an origin still announces, which must not be adopted again.
 	removed  map[object.Digest]bool
 	unsynced syncBatch
-	// retained has the segments that the disk has failed to store.
-	retained map[segmentKey][]byte
+	// retained has the segments that the disk has failed to store, and failedPaths the files of their syncs.
+	retained    map[segmentKey][]byte
+	failedPaths map[string]bool
 	// lastSequence is the highest planAge.Sequence.
 	lastSequence int64
 	// orphans has the paths of the parts that may belong to a log which could not be read whole. logMutex guards it.
@@ -86,7 +87,7 @@ type Store struct {
 func Open(config Config) *Store {
 	s := &Store{
 		planDirectory: filepath.Join(config.Directory, "v1", "plans"), partDirectory: filepath.Join(config.Directory, "v1", "parts"),
-		agePath: filepath.Join(config.Directory, "v1", "ages"), retained: map[segmentKey][]byte{},
+		agePath: filepath.Join(config.Directory, "v1", "ages"), retained: map[segmentKey][]byte{}, failedPaths: map[string]bool{},
 		trust: config.Trust, mesh: config.Mesh, logger: cmp.Or(config.Logger, slog.Default()),
 		transfers: map[object.Digest]*Transfer{}, parts: map[object.Digest]*part{}, removed: map[object.Digest]bool{},
 		unsynced: newSyncBatch(), orphans: map[object.Digest]string{}, checkSpace: func(*Transfer) error { return nil },
