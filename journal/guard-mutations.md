@@ -61,3 +61,5 @@ average of 250. The other guards were detected in their first run, `connection-w
 
 At 72599c1, with the stricter `single-transfer` and seed 74000000, `object-fsync`, `directory-fsync`, `state-fsync`, `pack-fsync` and `segment-verification` were each
 detected in their first run, with 73, 72, 48, 347 and 3 violations. The other guards were not run again.
+
+Layers have since become [checksummed files that are not synced](stub-images.md), so `directory-fsync` removes only the fsync of the objects' directories.

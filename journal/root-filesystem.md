@@ -120,3 +120,5 @@ runc put containers beside the caller's cgroup v2, and forwarded a killed `wisp 
 
 The supervisor enters a child cgroup first. By its source, runc otherwise turns the unit's cgroup into a threaded subtree. `runc run` was replaced by
 `create` and `start`: in the foreground runc repeats the SIGTERM that systemd sends to the whole unit.
+
+The trees of stubs were later replaced by [ext4 images](stub-images.md).

@@ -39,7 +39,7 @@ stop_process() { kill "$1" && { wait "$1" || true; }; }
 attach_disk() {
   lower_device=$(losetup --find --show disk.img)
   device=$(losetup --find --show --direct-io=on "$lower_device")
-  exec {device_holder}<"$device"
+  exec 9<"$device"
   losetup --detach "$device" "$lower_device" # They end with this script.
   mount --mkdir -o noinit_itable "$device" disk
 }
@@ -127,8 +127,8 @@ write_runc_bundle() {
 run_boot_stage() {
   for release in ${RELEASES:-old new}; do
     simulate_boot
-    start_agent $release
-    measure_command "$release: first start after a boot" run_image $release -- /bin/busybox true
+    start_agent "$release"
+    measure_command "$release: first start after a boot" run_image "$release" -- /bin/busybox true
     stop_process $agent_pid
   done
 }
@@ -155,14 +155,14 @@ run_later_stage() {
   printf '%s\n' 'version = 2' 'disabled_plugins = ["io.containerd.grpc.v1.cri"]' '[proxy_plugins.wisp]' 'type = "snapshot"' \
     "address = \"$WISP_DATA_DIR/containerd/snapshotter.sock\"" >containerd.toml
   for release in ${RELEASES:-old new}; do
-    start_agent $release --containerd-address /run/containerd.sock
+    start_agent "$release" --containerd-address /run/containerd.sock
     wait_until "${binaries[$release]}" status
     containerd --config containerd.toml --root containerd --address /run/containerd.sock &>>containerd.log &
     local containerd_pid=$!
     wait_until start_in_containerd
-    run_image $release -- /bin/busybox true
+    run_image "$release" -- /bin/busybox true
     sleep 10 # The agent seals the store.
-    measure_command "$release: later start, wisp run" run_image $release -- /bin/busybox true
+    measure_command "$release: later start, wisp run" run_image "$release" -- /bin/busybox true
     measure_command "$release: later start, containerd" start_in_containerd
     stop_process $containerd_pid
     stop_process $agent_pid

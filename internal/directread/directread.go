@@ -145,11 +145,11 @@ func (r *Reader) ReadFiles(files []*File) [][]byte {
 
 // ioControlBlock is a struct iocb, whose zero opcode is IOCB_CMD_PREAD.
 type ioControlBlock struct {
-	index                uint64
-	_                    [3]uint32
-	descriptor           uint32
-	address, size, start uint64
-	_                    [2]uint64
+	index         uint64
+	_             [3]uint32
+	descriptor    uint32
+	address, size uint64
+	_             [3]uint64 // The first is the offset in the file.
 }
 
 // ioEvent is a struct io_event.
