@@ -100,7 +100,11 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	}
 	r, objects := &robot{store: imageStore, stopWatch: imageStore.Watch(), logger: config.Logger}, updater.NewObjects(imageStore)
 	// The daemon checks a sealed store too, because a write after "chattr -i" does not change its directory's inode.
-	if !isTransient || !imageStore.IsSealed() {
+	needsCheck := !isTransient
+	if !imageStore.IsSealed() { // Updates then look up each file. After a boot, keepStoreSealed may have to leave the disk to a start.
+		needsCheck = isTransient || !config.Runtimes.Containerd.VerifiesOnAccess
+	}
+	if needsCheck {
 		if _, err := imageStore.CheckImages(ctx); err != nil {
 			return nil, err
 		}

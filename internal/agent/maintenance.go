@@ -98,8 +98,13 @@ func (r *robot) keepSpaceFree(ctx context.Context, logger *slog.Logger) {
 // keepStoreSealed spares updates the lookup of each file, also after another process has changed the store. After a boot it
 // first verifies every file. With verifiesOnAccess, applications start meanwhile, and get the disk first.
 func (r *robot) keepStoreSealed(ctx context.Context, verifiesOnAccess bool) {
-	if verifiesOnAccess && notify.Sleep(ctx, store.BackgroundVerificationDelay) != nil {
-		return
+	if verifiesOnAccess {
+		if notify.Sleep(ctx, store.BackgroundVerificationDelay) != nil {
+			return
+		}
+		if _, err := r.store.CheckImages(ctx); err != nil && ctx.Err() == nil { // newRobot has omitted that.
+			r.logger.Warn("check the images", "error", err)
+		}
 	}
 	if r.sealStore(ctx); verifiesOnAccess && ctx.Err() == nil {
 		r.logger.Info("the background verification of the store has ended")

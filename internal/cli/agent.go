@@ -37,7 +37,7 @@ func newAgentCommand() *cobra.Command {
 	addDiskLimitFlags(command, &diskLimits)
 	var runtimes agent.RuntimeOptions
 	command.Flags().StringVar(&runtimes.Containerd.Address, "containerd-address", "", "socket of a containerd that may start the active images, through a snapshotter")
-	command.Flags().BoolVar(&runtimes.Containerd.VerifiesOnAccess, "verify-on-access", false, verifyOnAccessUsage+"; applies to containerd")
+	command.Flags().BoolVar(&runtimes.Containerd.VerifiesOnAccess, "verify-on-access", false, verifyOnAccessUsage+"; applies to containerd, and delays the agent's own verification")
 	command.Flags().StringVar(&runtimes.Containerd.Namespace, "containerd-namespace", "default", "containerd namespace for the active images")
 	command.Flags().StringVar(&runtimes.DockerAddress, "docker-address", "", "socket of a Docker Engine into which each image is imported, as localhost/REF, before it is ready")
 	command.Flags().StringVar(&runtimes.DockerContainerd.Directory, "docker-containerd-directory", "", "root directory of Docker's containerd image store, if the agent cannot find it")
