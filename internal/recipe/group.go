@@ -150,6 +150,7 @@ func (g *grouper) addSeries(pieces []piece, next series) {
 			g.addPiece(current, effort, next.capacity)
 			continue
 		}
+		item.Kind = bundle.KindEncoded // A window of an executable must stay whole, but this loop divides the item.
 		for end := item.Target.Offset + item.Target.Length; item.Target.Offset < end; item.Target.Offset += item.Target.Length {
 			remainingSize := end - item.Target.Offset
 			if (index > 0 || item.Target.Offset > 0) && g.measureSpace(effort, next.capacity) < max(remainingSize, minItemCost) {

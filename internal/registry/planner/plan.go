@@ -3,6 +3,7 @@ package planner
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -324,8 +325,8 @@ func (s *Service) buildPlan(ctx context.Context, request protocol.PlanRequest, i
 		return output, err
 	}
 	content, err := built.Encode()
-	if err != nil {
-		return output, err
+	if err != nil { // The last tier uses no base and no prefix.
+		return output, fmt.Errorf("%w: %w", errEncoderDefect, err)
 	}
 	if len(used) > 0 {
 		listing := built.Bases[len(built.Bases)-1]
