@@ -255,6 +255,14 @@ func (l *leader) measureRate() {
 	l.isSlow = l.isSlow || l.now > l.measurementTime+maxDuration && l.view.hasFasterCandidate()
 }
 
+// postponeYield makes a slow leader measure again. A robot that has just left its group is about to request the lease, and would
+// get a yielded one although it lacks the latest segments.
+func (l *leader) postponeYield() {
+	if l.isSlow {
+		l.isSlow, l.measurementTime, l.measurementBytes = false, l.now, l.receivedBytes
+	}
+}
+
 // hasFasterCandidate reports whether another robot should try a download that is slow on view[0].
 func (v View) hasFasterCandidate() bool {
 	slowNames := v.selectNames(func(member Member) bool { return member.Lease.WasSlow })

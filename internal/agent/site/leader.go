@@ -154,6 +154,7 @@ func (l *leader) updateGroup() {
 	for _, name := range l.groupNames {
 		if !slices.Contains(names, name) {
 			l.departureTimes[name], l.repeatableBytes = l.now, WindowSize
+			l.postponeYield()
 		}
 	}
 	for _, name := range names {

@@ -148,14 +148,18 @@ func TestSimulatedReleaseSequencesCostOnlyTheirMissingBytes(t *testing.T) {
 func TestSimulatedStoppedPlansRepeatNoPartOfAFile(t *testing.T) {
 	t.Parallel()
 	for description, seeds := range map[string][]uint64{
-		"a plan that never ran has the first bundles of another":  {3335, 5829, 8783, 11766, 12138, 13174},
-		"a file ends in a bundle with complete files":             {2125, 4048},
-		"a small delta yields the base of a large file":           {1902, 10814},
-		"only an absent robot has the rest of a stopped plan":     {6245},
-		"a robot returns with a plan that has no record":          {20626, 45633, 46999},
-		"a limited plan is about to download the file":            {32724},
-		"a stopped plan only lists a resumed plan's started file": {21491, 25306, 32233, 57283, 58490, 59790},
-		"three or more builds overlap":                            {21671, 30089, 32369},
+		"a plan that never ran has the first bundles of another":     {3335, 5829, 8783, 11766, 12138, 13174},
+		"a file ends in a bundle with complete files":                {2125, 4048},
+		"a small delta yields the base of a large file":              {1902, 10814},
+		"only an absent robot has the rest of a stopped plan":        {6245},
+		"a robot returns with a plan that has no record":             {20626, 45633, 46999},
+		"a limited plan is about to download the file":               {32724},
+		"a stopped plan only lists a resumed plan's started file":    {21491, 25306, 32233, 57283, 58490, 59790},
+		"three or more builds overlap":                               {21671, 30089, 32369},
+		"a successor's started plan is accepted before its review":   {420183},
+		"two downloads keep each other's inputs scheduled":           {100570, 108310, 109429},
+		"only a deleted plan could name a follower's files as bases": {101969, 103514},
+		"an input needs unclaimed segments of a third plan":          {108795},
 	} {
 		for _, seed := range seeds {
 			assert.NoError(t, newWorkload(seed, 1+int(seed%4)).runRandomReleases(), "%s, seed %d", description, seed)

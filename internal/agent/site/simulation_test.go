@@ -56,6 +56,8 @@ func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 		101004783: "a peer has scattered segments of a bundle that the leader has not described",
 		22003522:  "only an absent robot stores a recorded plan with shared files",
 		73020999:  "a gap and an unrecorded plan are both repeated",
+		425678:    "a slow leader yields just after a robot is cut off",
+		107127:    "two plans schedule an identical bundle",
 		75799:     "a successor lacks a gap of one download, and its own lag in another",
 		81176:     "the credits of a cancelled download fail on a full disk",
 		5004197:   "a successor lacks a gap of one download, and a returning holder its lag in the next",

@@ -26,7 +26,7 @@ func (l *leader) stepSuccessors() {
 	for _, d := range l.downloads {
 		if d.isActive && d.isEstimateOnly() && l.shouldSwitch(d) {
 			d.isAccepted, l.findDownload(d.predecessor).isSuperseded = true, true
-			l.admitPlan(d)
+			l.stepAdmission(d)
 		}
 	}
 
