@@ -27,3 +27,16 @@ order; otherwise repair would move most new packs in a cluster of more than 3 no
   caught up before the node starts.
 - A disk reserve that also bound the collector would deadlock a full cluster in which every pack is partly referenced.
   Repacking may use half of it, and batches start at 8 MiB (`TestCollectionRepacksOnFullDisk`).
+
+## Scans of 500,000 packs
+
+`wisp cluster status` and each scan sent every replica's name to its node, which read each file's size. That took 6 to 12 s, and 21 to 41 CPU seconds.
+
+The plan was to compare one digest of each node's list. But the digests differ whenever a push runs, and after a mismatch the lists must be sent anyway. Every node
+mirrors the catalog, so it can instead report what it lacks. A healthy node's answer is empty, with or without pushes. A report covers only the records that have not changed
+since the request: a replica that was listed meanwhile, and never written, would otherwise count as present.
+
+The first version took 2.7 to 3.3 s for only 300,000 packs on a loaded machine. Its profile had cache misses in the catalog, the parsing of file names, and garbage collection.
+With the directory listed beside the catalog, and the summary in four parts, the status takes [1.3 to 2.0 s](../docs/benchmarks.md#zones). Those changes were not measured separately.
+
+A node checks the sizes of only 10,000 files in each call, so a truncated file in a large store may count for several scans. No deletion rests on a report.

@@ -40,14 +40,15 @@ func decodeRow(encoded []byte, row *mvccpb.KeyValue) error {
 
 // setField takes a well-formed field without its tag. Like proto.Unmarshal, it ignores one of another number or type.
 func setField(row *mvccpb.KeyValue, number protowire.Number, wireType protowire.Type, field []byte) {
-	if wireType == protowire.BytesType {
+	switch wireType {
+	case protowire.BytesType:
 		switch content, _ := protowire.ConsumeBytes(field); number {
 		case keyField:
 			row.Key = content
 		case valueField:
 			row.Value = content
 		}
-	} else if wireType == protowire.VarintType {
+	case protowire.VarintType:
 		switch value, _ := protowire.ConsumeVarint(field); number {
 		case createRevisionField:
 			row.CreateRevision = int64(value)
