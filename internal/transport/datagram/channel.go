@@ -1,0 +1,339 @@
+package datagram
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+const (
+	// mappingLifetime is shorter than the time for which a NAT keeps an idle UDP mapping.
+	mappingLifetime = 25 * time.Second
+	// A port that changes within rebindingTime of a report shows a NAT that has dropped all its mappings.
+	rebindingTime = 3 * time.Second
+	// A batch is below the limits of UDP_SEGMENT, which are 64 datagrams and 64 KiB.
+	maxBatchCount = 40
+	maxBatchSize  = maxBatchCount * maxMTU
+)
+
+// clockOrigin is the zero of all times in this process.
+var clockOrigin = time.Now()
+
+func readClock() time.Duration { return time.Since(clockOrigin) }
+
+var batchBuffers = sync.Pool{New: func() any { return new([maxBatchSize + maxMTU]byte) }}
+
+// ChannelConfig describes the node's end of a channel.
+type ChannelConfig struct {
+	Keys Keys
+	// Local and Remote are the IP addresses of the TLS connection. The channel sends to no other address than Remote.
+	Local, Remote netip.Addr
+	Path          Path
+	// CountIPBytes receives the size of what is sent, and of each accepted report.
+	CountIPBytes func(byteCount int)
+}
+
+// Channel is the node's end of a channel. It sends nothing until a report has told it the client's port.
+// It is safe for concurrent use, except that only one goroutine may read.
+type Channel struct {
+	config   ChannelConfig
+	listener *Listener
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+	// opener belongs to the listener's goroutine.
+	opener     *packetCipher
+	inputAdded chan struct{}
+
+	mutex  sync.Mutex
+	sender *sender
+	sealer *packetCipher
+	timer  *time.Timer
+	// port is zero before the first report. nextReport is the lowest fresh report number.
+	port       uint16
+	nextReport int
+	reportTime time.Duration
+	// The NAT's mapping is trusted for mappingLifetime after a report. Later messages wait for the next one, with isHeld.
+	mappingLifetime time.Duration
+	isHeld          bool
+	// While hasHeartbeats, the mapping is trusted at any time, unless it has once expired. sendTime is that of the latest packet.
+	hasHeartbeats, hasExpired bool
+	sendTime                  time.Duration
+	// roomAdded, unless nil, receives a value when HasRoom has become true.
+	roomAdded chan<- struct{}
+}
+
+// OpenChannel returns a channel that lasts until ctx ends or it is closed.
+func (l *Listener) OpenChannel(ctx context.Context, config ChannelConfig) (*Channel, error) {
+	config.Local, config.Remote = config.Local.Unmap(), config.Remote.Unmap()
+	ipHeaderSize := ipv6HeaderSize
+	if config.Remote.Is4() {
+		ipHeaderSize = ipv4HeaderSize
+	}
+	if config.Path.MTU < minMTU {
+		return nil, fmt.Errorf("the path's MTU of %d bytes is below %d", config.Path.MTU, minMTU)
+	}
+	c := &Channel{
+		config: config, listener: l, opener: newPacketCipher(config.Keys.reports), sealer: newPacketCipher(config.Keys.packets),
+		inputAdded: make(chan struct{}, 1), sender: newSender(config.Path, ipHeaderSize), mappingLifetime: mappingLifetime, isHeld: true,
+	}
+	c.timer = time.AfterFunc(never, c.handleTimer)
+	c.lifetime, c.cancel = context.WithCancelCause(ctx)
+	if _, isTaken := l.channels.LoadOrStore(config.Keys.channelID, c); isTaken {
+		c.cancel(nil)
+		c.timer.Stop()
+		return nil, errors.New("the ID of the datagram channel is in use")
+	}
+	context.AfterFunc(c.lifetime, c.releaseChannel)
+	return c, nil
+}
+
+// GetLifetime returns a context that ends, with the reason as its cause, when the channel closes.
+func (c *Channel) GetLifetime() context.Context { return c.lifetime }
+
+// Close discards all that has not arrived, and tells the client.
+func (c *Channel) Close(cause error) { c.cancel(cause) }
+
+func (c *Channel) releaseChannel() {
+	c.listener.channels.CompareAndDelete(c.config.Keys.channelID, c)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.timer.Stop()
+	if now := readClock(); c.port != 0 && now-c.reportTime < rebindingTime && !errors.Is(context.Cause(c.lifetime), errClosedByPeer) {
+		c.sendEmptyLocked(kindClose, now)
+	}
+}
+
+func (c *Channel) sendEmptyLocked(kind packetKind, now time.Duration) {
+	if c.sender.getSentCount() < maxPacketCount {
+		number, plaintext := c.sender.buildEmptyPacket(nil, kind, now)
+		sealed := c.sealer.appendSealed(nil, number, plaintext)
+		c.sendBatchLocked(sealed, len(sealed))
+	}
+}
+
+// handleDatagram changes nothing unless the datagram is an authentic, fresh and valid report from the client's IP address.
+func (c *Channel) handleDatagram(datagram []byte, source netip.AddrPort) {
+	if source.Addr().Unmap() != c.config.Remote || source.Port() == 0 {
+		return
+	}
+	number, plaintext, err := c.opener.openSealed(datagram)
+	if err != nil {
+		return
+	}
+	received, err := parseReport(plaintext)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err != nil || number < c.nextReport || c.sender.checkReport(received) != nil || c.lifetime.Err() != nil {
+		return
+	}
+
+	now := readClock()
+	c.config.CountIPBytes(c.sender.ipHeaderSize + channelIDSize + len(datagram))
+	if c.port != 0 && c.port != source.Port() {
+		c.handleRebindingLocked(now)
+	}
+	c.port, c.nextReport, c.reportTime, c.isHeld = source.Port(), number+1, now, false
+	if err := c.sender.handleReport(received, now); err != nil {
+		c.cancel(err)
+	}
+	if len(c.sender.input) > 0 {
+		sendSignal(c.inputAdded)
+	}
+	c.scheduleLocked(now)
+}
+
+func (c *Channel) handleRebindingLocked(now time.Duration) {
+	c.sender.controller.IgnoreLossInFlight()
+	if idleTime := now - c.reportTime; idleTime < rebindingTime {
+		c.sender.requestPing(flagTestConnection|flagReportNow, now)
+	} else {
+		c.sender.requestPing(flagReportNow, now)
+		c.mappingLifetime, c.hasExpired, c.hasHeartbeats = min(c.mappingLifetime, idleTime/2), true, false
+	}
+}
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Channel) scheduleLocked(now time.Duration) {
+	if c.roomAdded != nil && c.sender.hasRoom(now) {
+		sendSignal(c.roomAdded)
+		c.roomAdded = nil
+	}
+	if wakeTime := c.sender.getWakeTime(now); wakeTime == never || c.isHeld {
+		c.timer.Stop()
+	} else {
+		c.timer.Reset(wakeTime - now)
+	}
+}
+
+// handleTimer sends the packets that are due.
+func (c *Channel) handleTimer() {
+	buffer := batchBuffers.Get().(*[maxBatchSize + maxMTU]byte)
+	defer batchBuffers.Put(buffer)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lifetime.Err() != nil || c.isHeld {
+		return
+	}
+
+	now, batch, segmentSize := readClock(), buffer[:0], 0
+	for c.sender.getSendTime() <= now {
+		if c.sender.getSentCount() >= maxPacketCount-1 {
+			c.cancel(errExhausted)
+			break
+		}
+		number, plaintext := c.sender.buildPacket(buffer[maxBatchSize:maxBatchSize], now)
+		size := numberSize + len(plaintext) + tagSize
+		if len(batch) > 0 && (size > segmentSize || len(batch)%segmentSize != 0 || len(batch) == maxBatchCount*segmentSize) {
+			c.sendBatchLocked(batch, segmentSize)
+			batch = batch[:0]
+		}
+		if len(batch) == 0 {
+			segmentSize = size
+		}
+		batch = c.sealer.appendSealed(batch, number, plaintext)
+	}
+	if len(batch) > 0 {
+		c.sendBatchLocked(batch, segmentSize)
+	}
+	c.scheduleLocked(now)
+}
+
+func (c *Channel) sendBatchLocked(batch []byte, segmentSize int) {
+	c.config.CountIPBytes(len(batch) + divideRoundingUp(len(batch), segmentSize)*c.sender.ipHeaderSize)
+	c.sendTime = readClock()
+	c.listener.sendBatch(batch, segmentSize, c.config.Local, netip.AddrPortFrom(c.config.Remote, c.port))
+}
+
+// HasRoom reports whether the channel needs another message to stay busy. If not, roomAdded, of capacity 1, receives a
+// value when it does. A caller that waits until then can select its most urgent message.
+func (c *Channel) HasRoom(roomAdded chan<- struct{}) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hasRoom := c.sender.hasRoom(readClock())
+	if !hasRoom {
+		c.roomAdded = roomAdded
+	}
+	return hasRoom
+}
+
+// SendMessage queues header followed by body, which must not change afterward. followingBytes estimates what the caller
+// will send next in this transfer. The last packets of a transfer are protected against loss.
+func (c *Channel) SendMessage(header, body []byte, followingBytes int64) error {
+	if size := len(header) + len(body); size == 0 || size > MaxMessageSize {
+		return fmt.Errorf("message size %d is not between 1 and %d", size, MaxMessageSize)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sender.messageCount-c.sender.completeCount >= messageWindow {
+		c.cancel(fmt.Errorf("%d messages have not arrived", messageWindow))
+	}
+	if c.lifetime.Err() != nil {
+		return context.Cause(c.lifetime)
+	}
+
+	now, wasEmpty := readClock(), c.sender.backlog.byteCount == 0
+	c.isHeld = c.isHeld || !c.isMappedLocked(now)
+	if c.sender.addMessage(header, body, followingBytes); wasEmpty {
+		c.scheduleLocked(now)
+	}
+	return nil
+}
+
+func (c *Channel) isMappedLocked(now time.Duration) bool {
+	return c.port != 0 && (c.hasHeartbeats || now-c.reportTime < c.mappingLifetime)
+}
+
+// SetHeartbeats states whether the caller would send heartbeats on the channel, and reports whether it should.
+func (c *Channel) SetHeartbeats(isAllowed bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasHeartbeats = isAllowed && !c.isHeld && !c.hasExpired && c.lifetime.Err() == nil
+	return c.hasHeartbeats
+}
+
+// SendHeartbeatIfDue sends a packet that needs no report, if nothing has been sent for interval. It returns the time until
+// the next one is due. isConnectionSuspect asks the client to test its TLS connection.
+func (c *Channel) SendHeartbeatIfDue(interval time.Duration, isConnectionSuspect bool) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := readClock()
+	if delay := c.sendTime + interval - now; delay > 0 {
+		return delay
+	}
+	if isConnectionSuspect {
+		c.sender.pendingFlags |= flagTestConnection
+	}
+	if c.port != 0 && c.lifetime.Err() == nil {
+		c.sendEmptyLocked(kindHeartbeat, now)
+	}
+	return interval
+}
+
+// Reachability states how soon a message would leave.
+type Reachability int
+
+const (
+	// Unreachable means that the channel is closed, has never had a report, or holds messages that wait for one.
+	Unreachable Reachability = iota
+	// ReachableAfterReport means that the client's NAT may have dropped its mapping.
+	ReachableAfterReport
+	// Reachable means that a message leaves at once.
+	Reachable
+)
+
+// GetReachability returns the current Reachability.
+func (c *Channel) GetReachability() Reachability {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.isHeld || c.lifetime.Err() != nil:
+		return Unreachable
+	case !c.isMappedLocked(readClock()):
+		return ReachableAfterReport
+	}
+	return Reachable
+}
+
+// GetReportTime returns when the latest report arrived, or the zero time.
+func (c *Channel) GetReportTime() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.port == 0 {
+		return time.Time{}
+	}
+	return clockOrigin.Add(c.reportTime)
+}
+
+// SetRateLimit limits the IP bits per second. Zero removes the limit.
+func (c *Channel) SetRateLimit(bitsPerSecond int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sender.controller.SetRateLimit(float64(bitsPerSecond) / 8)
+}
+
+// Read returns the next bytes of the client's stream. It fails only once the channel has closed.
+func (c *Channel) Read(buffer []byte) (int, error) {
+	for c.lifetime.Err() == nil {
+		c.mutex.Lock()
+		count := copy(buffer, c.sender.input)
+		c.sender.input = c.sender.input[count:]
+		c.mutex.Unlock()
+		if count > 0 || len(buffer) == 0 {
+			return count, nil
+		}
+		select {
+		case <-c.inputAdded:
+		case <-c.lifetime.Done():
+		}
+	}
+	return 0, context.Cause(c.lifetime)
+}

@@ -1,0 +1,144 @@
+package datagram
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	testKeys = Keys{channelID: 7, packets: [keySize]byte{1}, reports: [keySize]byte{2}}
+	loopback = netip.MustParseAddr("127.0.0.1")
+)
+
+func openTestChannel(t *testing.T, address string, host netip.Addr) (*Channel, *net.UDPAddr) {
+	listener, err := Listen(t.Context(), address)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, listener.Close()) })
+	channel, err := listener.OpenChannel(t.Context(), ChannelConfig{
+		Keys: testKeys, Local: host, Remote: loopback, Path: Path{MTU: maxMTU, RoundTrip: time.Millisecond}, CountIPBytes: func(int) {},
+	})
+	require.NoError(t, err)
+	return channel, &net.UDPAddr{IP: host.AsSlice(), Port: listener.socket.LocalAddr().(*net.UDPAddr).Port}
+}
+
+func TestChannelAnswersFromTheAddressThatWasDialed(t *testing.T) {
+	t.Parallel()
+	channel, address := openTestChannel(t, ":0", netip.MustParseAddr("127.0.0.2"))
+	socket, err := net.DialUDP("udp", &net.UDPAddr{IP: loopback.AsSlice()}, address)
+	require.NoError(t, err)
+	client, err := NewClient(socket, ClientConfig{Keys: testKeys, RoundTrip: time.Millisecond})
+	require.NoError(t, err)
+	defer client.Close(io.EOF)
+	defer client.BeginWait()()
+
+	// The stream exceeds the range of its positions on the wire.
+	expected := slices.Repeat(segmentContent, 2)[:70_000]
+	_, err = client.Write(expected)
+	require.NoError(t, err)
+	actual := make([]byte, len(expected))
+	_, err = io.ReadFull(channel, actual)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+
+	require.NoError(t, channel.SendMessage([]byte("header"), segmentContent[:MaxMessageSize-6], 0))
+	require.Equal(t, append([]byte("header"), segmentContent[:MaxMessageSize-6]...), <-client.GetMessages())
+}
+
+func sealReport(key [keySize]byte, number int, plaintext []byte) []byte {
+	return newPacketCipher(key).appendSealed(nil, number, plaintext)
+}
+
+func describeChannel(channel *Channel) string {
+	channel.mutex.Lock()
+	defer channel.mutex.Unlock()
+	return fmt.Sprint(channel.config.Remote, channel.port, channel.nextReport, channel.reportTime, channel.lifetime.Err(), channel.sender.input,
+		channel.sender.resolvedCount, channel.sender.completeCount)
+}
+
+func TestOnlyAFreshAuthenticReportChangesAChannel(t *testing.T) {
+	t.Parallel()
+	channel, _ := openTestChannel(t, "127.0.0.1:0", loopback)
+	var ports []uint16
+	for range 2 {
+		socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: loopback.AsSlice()})
+		require.NoError(t, err)
+		defer socket.Close()
+		ports = append(ports, uint16(socket.LocalAddr().(*net.UDPAddr).Port))
+	}
+	original, moved := netip.AddrPortFrom(loopback, ports[0]), netip.AddrPortFrom(loopback, ports[1])
+	channel.handleDatagram(sealReport(testKeys.reports, 5, appendReport(nil, report{})), original)
+	expected := describeChannel(channel)
+
+	harmful := appendReport(nil, report{flags: flagClose, input: []byte("credit")})
+	rejected := map[string][]byte{
+		"empty":                nil,
+		"replayed":             sealReport(testKeys.reports, 5, harmful),
+		"older":                sealReport(testKeys.reports, 4, harmful),
+		"another key":          sealReport([keySize]byte{3}, 6, harmful),
+		"reflected":            sealReport(testKeys.packets, 6, harmful),
+		"exhausted number":     sealReport(testKeys.reports, maxPacketCount, harmful),
+		"truncated report":     sealReport(testKeys.reports, 6, harmful[:5]),
+		"packet never sent":    sealReport(testKeys.reports, 6, appendReport(nil, report{flags: flagClose, endPacket: 1000})),
+		"message never sent":   sealReport(testKeys.reports, 6, appendReport(nil, report{flags: flagClose, completeCount: 1})),
+		"run beyond the range": sealReport(testKeys.reports, 6, appendReport(nil, report{flags: flagClose, missingRuns: []packetRun{{0, 9}}})),
+	}
+	authentic := sealReport(testKeys.reports, 6, harmful)
+	for index := range authentic {
+		flipped := slices.Clone(authentic)
+		flipped[index] ^= 1
+		rejected[fmt.Sprint("flipped byte ", index)], rejected[fmt.Sprint("cut at ", index)] = flipped, slices.Clone(authentic[:index])
+	}
+	for name, datagram := range rejected {
+		channel.handleDatagram(datagram, moved)
+		require.Equal(t, expected, describeChannel(channel), name)
+	}
+	channel.handleDatagram(authentic, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), ports[1]))
+	require.Equal(t, expected, describeChannel(channel), "another IP address")
+
+	channel.handleDatagram(sealReport(testKeys.reports, 6, appendReport(nil, report{})), moved)
+	channel.mutex.Lock()
+	defer channel.mutex.Unlock()
+	require.Equal(t, moved, netip.AddrPortFrom(channel.config.Remote, channel.port))
+}
+
+func TestClientTakesOnlyFreshAuthenticPackets(t *testing.T) {
+	t.Parallel()
+	node, err := net.ListenUDP("udp", &net.UDPAddr{IP: loopback.AsSlice()})
+	require.NoError(t, err)
+	defer node.Close()
+	socket, err := net.DialUDP("udp", nil, node.LocalAddr().(*net.UDPAddr))
+	require.NoError(t, err)
+	client, err := NewClient(socket, ClientConfig{Keys: testKeys, RoundTrip: time.Second})
+	require.NoError(t, err)
+	defer client.Close(io.EOF)
+
+	sealMessage := func(key [keySize]byte, number int, id uint16, text string) []byte {
+		return newPacketCipher(key).appendSealed(nil, number, append(appendFragmentHeader(appendPacketHeader(nil, kindFragment, 0, 0), id, 0, true), text...))
+	}
+	closing := appendPacketHeader(nil, kindClose, 0, 0)
+	for _, datagram := range [][]byte{
+		sealMessage(testKeys.packets, 0, 0, "first"),
+		sealMessage(testKeys.packets, 0, 1, "replayed number"),
+		sealMessage(testKeys.packets, 1, 0, "repeated message"),
+		sealMessage(testKeys.reports, 2, 1, "reflected"),
+		newPacketCipher([keySize]byte{3}).appendSealed(nil, 2, closing),
+		newPacketCipher(testKeys.packets).appendSealed(nil, 1, closing),
+		newPacketCipher(testKeys.packets).appendSealed(nil, 2, appendPacketHeader(nil, kindMask, 0, 0)),
+		binary.BigEndian.AppendUint32(nil, 2),
+		sealMessage(testKeys.packets, 2, 1, "second"),
+	} {
+		_, err := node.WriteTo(datagram, socket.LocalAddr())
+		require.NoError(t, err)
+	}
+	require.Equal(t, "first", string(<-client.GetMessages()))
+	require.Equal(t, "second", string(<-client.GetMessages()))
+	require.NoError(t, client.GetLifetime().Err())
+}

@@ -1,0 +1,327 @@
+package datagram
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/transport/ratecontrol"
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// A ping follows the last packet after pingDelay, and is repeated at doubling intervals up to maxPingInterval.
+	pingDelay, maxPingInterval = 30 * time.Millisecond, 8 * time.Second
+	// The backlog holds minBacklogBytes, which suffice for a probe, or backlogDuration at the link's rate.
+	minBacklogBytes, backlogDuration = 40 << 10, 0.1
+	// The interval between bursts is a multiple of burstStep, and leaves that much for a late timer.
+	burstStep = 5 * time.Millisecond
+	// maxInputBacklog limits the bytes of the client's stream that are received and not read. The client then repeats them.
+	maxInputBacklog = 16 << 10
+)
+
+var (
+	errBlackHole    = errors.New("the path drops all large datagrams")
+	errExhausted    = errors.New("the channel has used all its packet numbers")
+	errClosedByPeer = errors.New("the other end has closed the datagram channel")
+)
+
+type sentPacket struct {
+	kind    packetKind
+	content messageRange
+	// probeSize is the IP size of a probe of the MTU, or zero.
+	probeSize int
+	group     *repairGroup
+}
+
+// repairGroup is a range of packets and their repair packets.
+type repairGroup struct {
+	// spareCount is the number of further losses that the receiver can repair.
+	spareCount int
+}
+
+// coveredLoss is a lost range that the receiver should recover from the repair packets of group.
+type coveredLoss struct {
+	content messageRange
+	group   *repairGroup
+}
+
+type pendingRepair struct {
+	firstPacket int
+	repair      repair
+	group       *repairGroup
+}
+
+// sender is the node's state of a channel. It does no I/O and reads no clock.
+// Invariant: each byte of an incomplete message has arrived, or is in backlog, inFlight or coveredLosses.
+type sender struct {
+	controller   *ratecontrol.Controller
+	mtu          mtuSearch
+	ipHeaderSize int
+
+	backlog backlog
+	// followingBytes estimates what the caller will add to backlog in this transfer.
+	followingBytes int64
+	// All of the messageCount messages before completeCount have arrived.
+	messageCount, completeCount int
+
+	// inFlight holds the packets from resolvedCount on. Those before protectedCount need no further repair packets.
+	inFlight                      []sentPacket
+	resolvedCount, protectedCount int
+	repairs                       []pendingRepair
+	coveredLosses                 []coveredLoss
+
+	pingTime, pingInterval time.Duration
+	// pendingFlags go with the next packet.
+	pendingFlags packetFlags
+
+	// input holds the unread bytes of the client's stream, up to inputEnd.
+	input    []byte
+	inputEnd uint16
+}
+
+// Path describes the route to a client.
+type Path struct {
+	// MTU is an upper limit on the size of an IP packet.
+	MTU       int
+	RoundTrip time.Duration
+	// ExpectedRate is the IP bytes per second of an earlier transfer, or zero.
+	ExpectedRate float64
+}
+
+func newSender(path Path, ipHeaderSize int) *sender {
+	return &sender{controller: ratecontrol.New(path.ExpectedRate, path.RoundTrip), mtu: newMTUSearch(path.MTU), ipHeaderSize: ipHeaderSize, pingTime: never}
+}
+
+func (s *sender) getSentCount() int { return s.resolvedCount + len(s.inFlight) }
+
+// hasRoom reports whether the caller should add another message.
+func (s *sender) hasRoom(now time.Duration) bool {
+	limit := max(minBacklogBytes, backlogDuration*s.controller.GetStatus(now).Capacity)
+	return float64(s.backlog.byteCount) < limit && s.messageCount-s.completeCount < messageWindow/2
+}
+
+// addMessage queues a message of 1 to MaxMessageSize bytes.
+func (s *sender) addMessage(header, body []byte, followingBytes int64) {
+	s.backlog.addMessage(&outgoingMessage{s.messageCount, header, body})
+	s.messageCount, s.followingBytes = s.messageCount+1, followingBytes
+}
+
+func (s *sender) getContentTime() time.Duration {
+	if sendTime, isOpen := s.controller.GetSendTime(); isOpen && (s.backlog.byteCount > 0 || len(s.repairs) > 0) {
+		return sendTime
+	}
+	return never
+}
+
+// getSendTime returns when buildPacket is due.
+func (s *sender) getSendTime() time.Duration { return min(s.getContentTime(), s.pingTime) }
+
+// requestPing makes some packet, with flags, leave by deadline.
+func (s *sender) requestPing(flags packetFlags, deadline time.Duration) {
+	s.pendingFlags, s.pingTime = s.pendingFlags|flags, min(s.pingTime, deadline)
+}
+
+// buildPacket appends the plaintext of the next packet to output.
+func (s *sender) buildPacket(output []byte, now time.Duration) (number int, plaintext []byte) {
+	if s.getContentTime() > now {
+		if s.pingTime = never; s.completeCount < s.messageCount && s.pingInterval < maxPingInterval {
+			s.pendingFlags |= flagReportNow
+			s.pingTime, s.pingInterval = now+s.pingInterval, 2*s.pingInterval
+		}
+		return s.buildEmptyPacket(output, kindPing, now)
+	}
+
+	s.controller.StartTransfer(s.backlog.byteCount+s.followingBytes, now)
+	number, status := s.getSentCount(), s.controller.GetStatus(now)
+	sent, plaintext := s.appendContent(append(output, make([]byte, packetHeaderSize)...))
+	s.inFlight = append(s.inFlight, sent)
+	if s.controller.RecordPacket(s.computeIPSize(len(plaintext)-len(output)), s.backlog.byteCount, s.backlog.byteCount+s.followingBytes, now) {
+		s.pendingFlags |= flagReportNow
+	}
+	if status.IsPoliced {
+		s.pendingFlags |= flagPoliced
+	}
+	appendPacketHeader(plaintext[:len(output)], sent.kind, s.pendingFlags, s.inputEnd)
+	s.pendingFlags, s.pingInterval = 0, status.RoundTrip+2*reportInterval
+
+	// Under a rate limit, the client's credits are so far apart that each one looks like the last.
+	if sent.kind == kindFragment && s.backlog.byteCount+s.followingBytes == 0 && !status.IsLimited {
+		s.protectTail(status.RandomLoss)
+	}
+	if s.pingTime = never; s.getContentTime() == never {
+		s.pingTime = now + pingDelay
+	}
+	return number, plaintext
+}
+
+func (s *sender) computeIPSize(plaintextSize int) int {
+	return s.ipHeaderSize + numberSize + plaintextSize + tagSize
+}
+
+func (s *sender) buildEmptyPacket(output []byte, kind packetKind, now time.Duration) (number int, plaintext []byte) {
+	plaintext, s.pendingFlags = appendPacketHeader(output, kind, s.pendingFlags, s.inputEnd), 0
+	s.inFlight = append(s.inFlight, sentPacket{kind: kind})
+	s.controller.RecordPing(s.computeIPSize(packetHeaderSize), now)
+	return s.getSentCount() - 1, plaintext
+}
+
+func (s *sender) appendContent(output []byte) (sentPacket, []byte) {
+	if len(s.repairs) > 0 {
+		next := s.repairs[0]
+		s.repairs, next.repair.distance = slices.Delete(s.repairs, 0, 1), s.getSentCount()-next.firstPacket
+		return sentPacket{kind: kindRepair, group: next.group}, appendRepair(output, next.repair)
+	}
+
+	sent, overhead := sentPacket{kind: kindFragment}, s.ipHeaderSize+fragmentOverhead
+	// A probe has no repair packets, which would be larger. So it is sent only if the transfer is long enough to gain from it.
+	if s.mtu.needsProbe() && s.backlog.getUnsentSize() >= s.mtu.candidate-overhead && s.followingBytes > 0 {
+		sent.content, sent.probeSize, s.mtu.isProbeInFlight = s.backlog.takeRange(s.mtu.candidate-overhead, false), s.mtu.candidate, true
+		s.protectedCount = s.getSentCount() + 1
+	} else {
+		sent.content = s.backlog.takeRange(s.mtu.confirmed-overhead-repairOverhead, true)
+	}
+	return sent, sent.content.appendFragment(output)
+}
+
+// protectTail schedules repair packets for the packets in flight that have none.
+func (s *sender) protectTail(loss float64) {
+	end := s.getSentCount()
+	start := max(s.resolvedCount, s.protectedCount, end-2*maxGroupSize)
+	for groupCount := divideRoundingUp(end-start, maxGroupSize); groupCount > 0; groupCount-- {
+		members := s.inFlight[start-s.resolvedCount:][:(end-start)/groupCount]
+		group, shards := &repairGroup{spareCount: computeRepairCount(len(members), loss)}, make([][]byte, len(members))
+		for index := range members {
+			if members[index].group = group; members[index].kind == kindFragment && group.spareCount > 0 {
+				shards[index] = appendShard(nil, members[index].content.appendFragment(nil))
+			}
+		}
+		for row := range group.spareCount {
+			s.repairs = append(s.repairs, pendingRepair{start, repair{count: len(members), row: row, shard: encodeRepair(shards, row)}, group})
+		}
+		start += len(members)
+	}
+	s.protectedCount = end + len(s.repairs)
+}
+
+// checkReport refuses a report that names a packet or a message that was never sent.
+func (s *sender) checkReport(r report) error {
+	if r.endPacket > s.getSentCount() || int(r.completeCount-uint16(s.completeCount)) > s.messageCount-s.completeCount {
+		return errMalformed
+	}
+	return nil
+}
+
+// handleReport takes a report that has passed checkReport, and is newer than all earlier ones. An error ends the channel.
+func (s *sender) handleReport(r report, now time.Duration) error {
+	s.completeCount += int(r.completeCount - uint16(s.completeCount))
+	s.receiveInput(r, now)
+	if r.flags&flagReply != 0 {
+		s.requestPing(0, now)
+	}
+	if r.endPacket > s.resolvedCount {
+		s.resolvePackets(listOutcomes(r, s.resolvedCount), now)
+	}
+	s.backlog.discardComplete(s.completeCount)
+	s.coveredLosses = slices.DeleteFunc(s.coveredLosses, func(loss coveredLoss) bool { return loss.content.message.id < s.completeCount })
+	if len(s.inFlight) == 0 && len(s.repairs) == 0 { // The receiver has had every repair packet that it will get.
+		s.repeatCoveredLosses(nil)
+		s.inFlight = nil
+	}
+	if s.completeCount < s.messageCount && s.pingTime == never && s.getContentTime() == never {
+		s.pingInterval = s.controller.GetStatus(now).RoundTrip + 2*reportInterval
+		s.pingTime = now + s.pingInterval
+	}
+
+	switch {
+	case r.flags&flagClose != 0:
+		return errClosedByPeer
+	case s.mtu.isBlackHole():
+		return errBlackHole
+	}
+	return nil
+}
+
+// receiveInput accepts the client's stream only in order.
+func (s *sender) receiveInput(r report, now time.Duration) {
+	if len(r.input) == 0 {
+		return
+	}
+	if knownCount := int(s.inputEnd - r.inputOffset); knownCount < len(r.input) && len(s.input) < maxInputBacklog {
+		s.input, s.inputEnd = append(s.input, r.input[knownCount:]...), r.inputOffset+uint16(len(r.input))
+	}
+	s.requestPing(0, now+reportInterval)
+}
+
+// listOutcomes returns the outcomes of the packets from start to r.endPacket.
+func listOutcomes(r report, start int) []ratecontrol.Outcome {
+	outcomes, runs, ticks := make([]ratecontrol.Outcome, r.endPacket-start), r.missingRuns, r.ticks
+	for number := r.endPacket - 1; number >= start; number-- {
+		for len(runs) > 0 && runs[len(runs)-1].start > number {
+			runs = runs[:len(runs)-1]
+		}
+		outcome := &outcomes[number-start]
+		isListed := len(runs) > 0 && number < runs[len(runs)-1].end
+		if outcome.IsLost = isListed || number < r.firstPacket; !outcome.IsLost && len(ticks) > 0 {
+			tick := ticks[len(ticks)-1]
+			outcome.ArrivalTime, outcome.IsTimed, ticks = time.Duration(tick)*tickDuration, tick != untimedTick, ticks[:len(ticks)-1]
+		}
+	}
+	return outcomes
+}
+
+func (s *sender) resolvePackets(outcomes []ratecontrol.Outcome, now time.Duration) {
+	for index := range outcomes {
+		sent, outcome := s.inFlight[index], &outcomes[index]
+		s.mtu.resolvePacket(s.resolvedCount+index, sent.kind == kindFragment || sent.kind == kindRepair, outcome.IsLost, s.getSentCount())
+		if outcome.IsLost {
+			s.handleLoss(sent)
+		}
+		if sent.probeSize > 0 {
+			s.mtu.resolveProbe(sent.probeSize, outcome.IsLost)
+		}
+		if sent.kind == kindHeartbeat { // Its report may be hours late.
+			outcome.IsTimed = false
+		}
+	}
+	s.inFlight, s.resolvedCount = slices.Delete(s.inFlight, 0, len(outcomes)), s.resolvedCount+len(outcomes)
+	s.controller.ResolvePackets(outcomes, now)
+}
+
+func (s *sender) handleLoss(sent sentPacket) {
+	switch {
+	case sent.kind == kindFragment && sent.group == nil:
+		s.backlog.addLost(sent.content)
+	case sent.kind == kindFragment:
+		s.coveredLosses = append(s.coveredLosses, coveredLoss{sent.content, sent.group})
+	}
+	if sent.group != nil {
+		if sent.group.spareCount--; sent.group.spareCount < 0 {
+			s.repeatCoveredLosses(sent.group)
+		}
+	}
+}
+
+// repeatCoveredLosses gives up on the repair packets of failed or, if that is nil, of all groups.
+func (s *sender) repeatCoveredLosses(failed *repairGroup) {
+	s.coveredLosses = slices.DeleteFunc(s.coveredLosses, func(loss coveredLoss) bool {
+		if failed != nil && loss.group != failed {
+			return false
+		}
+		s.backlog.addLost(loss.content)
+		return true
+	})
+}
+
+// getWakeTime returns when the caller should next send what is due. Content leaves in bursts that the link's queue accepts,
+// because a node pays for each wakeup and system call, and hardly for each packet.
+func (s *sender) getWakeTime(now time.Duration) time.Duration {
+	contentTime := s.getContentTime()
+	if contentTime != never && contentTime > now {
+		// All channels with one interval wake together.
+		interval := max((s.controller.GetStatus(now).BurstDuration - burstStep).Truncate(burstStep), time.Millisecond)
+		contentTime = (contentTime + interval - 1).Truncate(interval)
+	}
+	return min(contentTime, s.pingTime)
+}
