@@ -14,6 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/updater"
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -47,6 +48,8 @@ type Status struct {
 	NameConflicts []string `cbor:"10,keyasint,omitempty" json:"name_conflicts,omitempty"`
 	// RuntimeFailures states, by reference, why a container runtime cannot start its image.
 	RuntimeFailures map[string]string `cbor:"20,keyasint,omitempty" json:"runtime_failures,omitempty"`
+	// Transport is that of a site leader's downloads.
+	Transport client.Transport `cbor:"42,keyasint,omitzero" json:"transport,omitzero"`
 }
 
 // GetStatus returns the state of dataDirectory, with or without an agent. It uses no network.
@@ -117,5 +120,13 @@ func (r *robot) getStatus() Status {
 		Updates:       r.updater.ListProgress(),
 		StallReason:   cmp.Or(snapshot.View[0].Agent.DescribeDuplicate(), snapshot.Decision.StallReason, r.trustStore.describeRefusal()),
 		RepeatedBytes: r.updater.GetRepeatedBytes(),
+		Transport:     r.getSiteTransport(snapshot.Decision.Lease),
 	}
+}
+
+func (r *robot) getSiteTransport(lease site.LeaseState) client.Transport {
+	if lease.Role != site.RoleLeader {
+		return client.Transport{}
+	}
+	return r.registry.GetTransport()
 }

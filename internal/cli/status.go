@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wisp-registry/wisp/internal/agent"
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -57,8 +58,19 @@ func describeAgent(status agent.Status) string {
 	case status.Name == "":
 		return "the agent is not ready"
 	default:
-		return fmt.Sprintf("robot: %s, site: %s, peers: %d, site leader: %s", status.Name, status.Site, status.PeerCount, cmp.Or(status.SiteLeader, "none"))
+		return fmt.Sprintf("robot: %s, site: %s, peers: %d, site leader: %s", status.Name, status.Site, status.PeerCount, cmp.Or(status.SiteLeader, "none")) +
+			describeTransport(status.Transport)
 	}
+}
+
+func describeTransport(transport client.Transport) string {
+	switch {
+	case transport.Name == "":
+		return ""
+	case transport.Reason == "":
+		return ", downloads: " + transport.Name
+	}
+	return fmt.Sprintf(", downloads: %s (%s)", transport.Name, transport.Reason)
 }
 
 func formatImageRows(images []protocol.ImageStatus) [][]any {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -33,7 +34,8 @@ func newUplinkCommand(name, summary string, fill func(*cobra.Command, *protocol.
 			[]any{"Rate limit:", formatLimit(settings.BitsPerSecond, "bit/s")},
 			[]any{"Monthly budget:", formatLimit(settings.MonthlyBytes, "B")},
 			[]any{"Download windows:", cmp.Or(strings.Join(settings.Windows, ", "), "always")},
-			[]any{"Time zone:", cmp.Or(settings.TimeZone, "UTC")})
+			[]any{"Time zone:", cmp.Or(settings.TimeZone, "UTC")},
+			[]any{"Heartbeat interval:", formatHeartbeatInterval(settings.HeartbeatSeconds)})
 	}})
 }
 
@@ -42,6 +44,13 @@ func formatLimit(limit int64, unit string) string {
 		return "none"
 	}
 	return humanize.SI(float64(limit), unit)
+}
+
+func formatHeartbeatInterval(seconds int64) string {
+	if seconds == 0 {
+		return "default"
+	}
+	return (time.Duration(seconds) * time.Second).String()
 }
 
 func newUplinkShowCommand() *cobra.Command {
@@ -61,6 +70,7 @@ func newUplinkSetCommand() *cobra.Command {
 	var megabitRate float64
 	var windows []string
 	var timeZone, budget string
+	var heartbeatInterval time.Duration
 	command := newUplinkCommand("set", "Change the given limits of a site", func(command *cobra.Command, change *protocol.UplinkChange) error {
 		monthlyBytes, err := humanize.ParseBytes(budget)
 		if err != nil || strings.Contains(budget, ",") {
@@ -69,6 +79,10 @@ func newUplinkSetCommand() *cobra.Command {
 		if megabitRate != 0 && !(megabitRate >= 0.064 && megabitRate <= 1e6) {
 			return fmt.Errorf("invalid --mbps %v: expected 0.064 to 1000000, or 0 for no limit", megabitRate)
 		}
+		if heartbeatInterval%time.Second != 0 {
+			return fmt.Errorf("invalid --heartbeat-interval %s: expected whole seconds", heartbeatInterval)
+		}
+		change.HeartbeatSeconds = selectIfChanged(command, "heartbeat-interval", int64(heartbeatInterval/time.Second))
 		change.BitsPerSecond = selectIfChanged(command, "mbps", int64(megabitRate*1e6))
 		change.Windows = selectIfChanged(command, "window", append([]string{}, windows...))
 		change.TimeZone = selectIfChanged(command, "time-zone", timeZone)
@@ -80,7 +94,8 @@ func newUplinkSetCommand() *cobra.Command {
 	flags.StringSliceVar(&windows, "window", nil, `daily download periods such as 22:00-06:00; "" removes them`)
 	flags.StringVar(&timeZone, "time-zone", "UTC", "IANA time zone of the windows")
 	flags.StringVar(&budget, "monthly-budget", "0", "uplink bytes per UTC month, such as 20GB; 0 removes the limit")
-	command.MarkFlagsOneRequired("mbps", "window", "time-zone", "monthly-budget")
+	flags.DurationVar(&heartbeatInterval, "heartbeat-interval", 0, "5s to 1h: a longer one saves idle bytes, and delays a release after a dropped connection by that long; 0 restores the default")
+	command.MarkFlagsOneRequired("mbps", "window", "time-zone", "monthly-budget", "heartbeat-interval")
 	return command
 }
 

@@ -12,9 +12,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // minSwitchInterval limits, for each switchReason, how often a session leaves a connection that may still work.
@@ -158,9 +156,7 @@ func (c *Client) replaceIdleConnection(previous, next *connection, reason switch
 	close(pending.done)
 	c.pending, c.switchTimes[reason] = pending, time.Now()
 	time.AfterFunc(unusedConnectionTimeout, func() { c.cancelDial(pending) })
-	if next.isPromoted.Store(true); next.isStandby {
-		go next.pingWithoutHeartbeats()
-	}
+	next.isPromoted.Store(true)
 
 	if reason == switchAfterFailure {
 		previous.target.recordFailure()
@@ -169,21 +165,6 @@ func (c *Client) replaceIdleConnection(previous, next *connection, reason switch
 		previous.close(errSessionMoved)
 	}
 	return true
-}
-
-// pingWithoutHeartbeats tests a former standby connection, whose HTTP/2 pings are rare, as soon as those of a session's would.
-func (c *connection) pingWithoutHeartbeats() {
-	interval := transport.ComputePingInterval(0)
-	for delay := interval; notify.Sleep(c.lifetime, delay) == nil; {
-		info, err := transport.ReadTCPInfo(c.socket)
-		if err != nil {
-			return
-		}
-		if delay = interval - time.Duration(info.Last_data_recv)*time.Millisecond; delay <= 0 {
-			c.testConnection(false)
-			delay = interval
-		}
-	}
 }
 
 // testConnection sends a ping under the watchdog. If isSuspect, the watchdog does not wait for it to be overdue.

@@ -44,6 +44,9 @@ func Call[Request, Response any](ctx context.Context, client *Client, route prot
 // An error of either is retried like a network failure unless it is marked with Permanent.
 func (c *Client) Do(ctx context.Context, path string, openBody func() io.Reader, consume func(io.Reader) error) error {
 	return c.retryCall(ctx, func(current *connection) error {
+		if path == protocol.CreatePlan.Path {
+			c.prepareChannel(current) // It is established when the plan arrives.
+		}
 		if current.callCount.Load() == 1 && current.isUplink() {
 			defer time.AfterFunc(followUpPingDelay, current.sendPing).Stop()
 		}

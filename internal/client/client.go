@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"crypto/x509"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -50,6 +51,7 @@ type Client struct {
 	config       Config
 	endpoints    endpointList
 	expectedRate atomic.Int64
+	channels     channelSelector
 
 	mutex   sync.Mutex
 	current *connection
@@ -59,12 +61,14 @@ type Client struct {
 	idleTimeout     idleTimeoutEstimate
 	failedDialCount int
 	hasConnected    bool
+	// streamDropTime is when a NAT last dropped an idle connection, and kept its channel.
+	streamDropTime time.Time
 	// failoverTime is when PrepareFailover last dialed.
 	failoverTime time.Time
 	// switchTimes has the latest success of replaceIdleConnection for each reason.
 	switchTimes [switchReasonCount]time.Time
 	// remainingBytes is the argument of the latest PrepareDownload.
-	remainingBytes int64
+	remainingBytes atomic.Int64
 }
 
 // New validates config and returns a Client. Each Client tries the endpoints in its own random order, which
@@ -106,6 +110,7 @@ func (c *Client) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.cancelDialLocked()
+	c.channels.closeChannel()
 	if c.current != nil {
 		c.current.close(net.ErrClosed)
 	}
@@ -113,6 +118,8 @@ func (c *Client) Close() {
 
 // SetExpectedRate sets the rate of the protocol.LinkHint for later connections.
 func (c *Client) SetExpectedRate(bytesPerSecond int64) { c.expectedRate.Store(bytesPerSecond) }
+
+func (c *Client) getExpectedRate() uint32 { return uint32(min(c.expectedRate.Load(), math.MaxUint32)) }
 
 // isUnreachable reports whether every endpoint has failed repeatedly and none ever accepted a connection.
 func (c *Client) isUnreachable() bool {

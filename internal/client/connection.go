@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
@@ -15,12 +16,14 @@ import (
 
 // connection is one HTTP/2 connection with a watchdog. An idle connection costs nothing.
 type connection struct {
-	options dialOptions
-	target  target
-	baseURL string
-	socket  *net.TCPConn
-	wire    net.Conn
-	http    *http.ClientConn
+	options  dialOptions
+	target   target
+	baseURL  string
+	socket   *net.TCPConn
+	wire     net.Conn
+	tlsState *tls.ConnectionState
+	dialTime time.Time
+	http     *http.ClientConn
 	// minLatency is the shortest time.Duration of the handshake or until a response. Unlike the kernel's round
 	// trip, it includes the path beyond a proxy.
 	minLatency  atomic.Int64
@@ -50,6 +53,11 @@ type connection struct {
 	linkHint protocol.LinkHint
 	segments *streamSource
 	stripes  atomic.Pointer[stripeSet]
+	// channel is the latest datagram channel, or nil. channelRefusal, unless nil, is why the node has none.
+	channel        atomic.Pointer[channel]
+	channelRefusal atomic.Pointer[error]
+	// wasReportedDropped means that the channel has reported the loss of this connection, and no ping has disproved it.
+	wasReportedDropped atomic.Bool
 	// lifetime ends, with the reason as its cause, when close is called.
 	lifetime context.Context
 	close    context.CancelCauseFunc
@@ -58,6 +66,7 @@ type connection struct {
 func newConnection(options dialOptions, dialed dialedSocket, httpConnection *http.ClientConn, handshakeTime time.Duration) *connection {
 	c := &connection{options: options, target: dialed.target, baseURL: "https://" + dialed.target.address, socket: dialed.socket, wire: dialed.wire, http: httpConnection}
 	c.isStandby, c.options.isStandby = options.isStandby, false
+	c.tlsState, c.dialTime = dialed.tlsState, time.Now()
 	c.segments = newStreamSource(c.openStream)
 	c.acceptsSlowNode = dialed.target.isSlow()
 	c.minLatency.Store(int64(handshakeTime))

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"syscall"
 	"time"
@@ -47,6 +48,8 @@ type dialedSocket struct {
 	// wire is the result of coalesceWrites for socket.
 	wire        net.Conn
 	connectTime time.Duration
+	// tlsState is set by the handshake.
+	tlsState *tls.ConnectionState
 }
 
 func (o dialOptions) dialConnection(ctx context.Context, destination target) (*connection, error) {
@@ -65,7 +68,7 @@ func (o dialOptions) dialSocket(ctx context.Context, destination target) (dialed
 	if err != nil {
 		return dialedSocket{}, fmt.Errorf("connect to %s: %w", destination, err)
 	}
-	return dialedSocket{destination, socket.(*net.TCPConn), coalesceWrites(socket.(*net.TCPConn)), time.Since(startTime)}, nil
+	return dialedSocket{target: destination, socket: socket.(*net.TCPConn), wire: coalesceWrites(socket.(*net.TCPConn)), connectTime: time.Since(startTime)}, nil
 }
 
 func (o dialOptions) configureSocket(_, _ string, socket syscall.RawConn) (err error) {
@@ -92,6 +95,9 @@ func (o dialOptions) runHandshake(ctx context.Context, dialed dialedSocket) (*co
 	defer cancel()
 
 	startTime := time.Now()
+	var tlsState tls.ConnectionState
+	dialed.tlsState = &tlsState
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{TLSHandshakeDone: func(state tls.ConnectionState, _ error) { tlsState = state }})
 	httpConnection, err := o.newTransport(dialed).NewClientConn(ctx, "https", dialed.target.address)
 	if err != nil {
 		dialed.abortSocket()
@@ -112,7 +118,7 @@ func (o dialOptions) newTransport(dialed dialedSocket) *http.Transport {
 	httpTransport.TLSHandshakeTimeout = 0
 	// A frame is delivered only when it is complete, so a larger one would delay its first segment.
 	httpTransport.HTTP2.MaxReadFrameSize = protocol.MaxSegmentFrameSize
-	httpTransport.HTTP2.SendPingTimeout = transport.ComputePingInterval(o.heartbeatInterval)
+	httpTransport.HTTP2.SendPingTimeout = 0 // The watchdog tests a connection with calls, and a Session its own.
 	if o.isStandby {
 		httpTransport.HTTP2.SendPingTimeout = transport.ComputePingInterval(transport.ServerPingInterval)
 	}

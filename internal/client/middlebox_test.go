@@ -106,7 +106,7 @@ func serveIdleSession(ctx context.Context, input io.Reader, output *protocol.Res
 	if err := output.SendFrame(protocol.RegistryMessage{Decision: &protocol.LeaseDecision{IsGranted: true}, Version: protocol.SessionVersion}); err != nil {
 		return err
 	}
-	return transport.SendHeartbeats(ctx, func() error { return output.SendFrame(protocol.RegistryMessage{}) })
+	return new(transport.Heartbeats).SendUntilError(ctx, func() error { return output.SendFrame(protocol.RegistryMessage{}) })
 }
 
 func TestSessionOutlastsIdleTimeoutOfHAProxy(t *testing.T) {

@@ -23,14 +23,20 @@ type Credit struct {
 // has not arrived, on any node.
 func (c *Client) ReadCredit(ctx context.Context, credit Credit, receive func(index int, data []byte) error) error {
 	download := &segmentDownload{
-		Credit: credit, receive: receive,
+		Credit: credit, receive: receive, owner: c,
 		index: credit.FirstSegment, endIndex: min(credit.FirstSegment+credit.SegmentCount, credit.Descriptor.SegmentCount()),
 	}
 	if download.isComplete() {
 		return nil
 	}
 
-	request := func(selected *connection) error { return selected.segments.readCredit(ctx, download) }
+	if isFinal, err := c.readFromChannel(ctx, download); isFinal {
+		return err
+	}
+
+	request := func(selected *connection) error {
+		return selected.segments.readCredit(ctx, download, download.buildFrame())
+	}
 	return c.retryCall(ctx, func(primary *connection) error {
 		if stripes := c.openStripes(primary); stripes != nil {
 			return stripes.runRequest(ctx, int64(download.endIndex-download.index)*protocol.SegmentSize, request)
@@ -42,6 +48,7 @@ func (c *Client) ReadCredit(ctx context.Context, credit Credit, receive func(ind
 // segmentDownload is the progress of one ReadCredit call, which persists across its attempts.
 type segmentDownload struct {
 	Credit
+	owner           *Client
 	receive         func(index int, data []byte) error
 	index, endIndex int
 }
@@ -68,5 +75,6 @@ func (d *segmentDownload) acceptResult(result segmentResult) error {
 		return Permanent(err)
 	}
 	d.index++
+	d.owner.channels.countSegment(len(result.data), d.owner.remainingBytes.Load())
 	return nil
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/delivery"
 	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/transport/datagram"
 )
 
 // partServer serves content on real streams, as every part of every plan.
@@ -45,8 +46,11 @@ func (s *partServer) RecordSent(planID object.Digest, _ protocol.SegmentSet) err
 	return nil
 }
 
-func (s *partServer) newHandler() http.Handler {
+func (s *partServer) newHandler() http.Handler { return s.newService(nil).NewHandler() }
+
+func (s *partServer) newService(datagrams *datagram.Listener) *delivery.Service {
 	return delivery.NewService(delivery.Config{
+		Datagrams: datagrams,
 		BeginRead: func(_ context.Context, epoch uint64) (delivery.SentLog, error) {
 			if s.checkCount.Add(1); epoch < s.minEpoch.Load() {
 				return nil, protocol.Errorf(protocol.CodeStaleEpoch, "stale")
@@ -60,7 +64,7 @@ func (s *partServer) newHandler() http.Handler {
 			return s.content, nil
 		},
 		WaitForCPU: func(context.Context) error { return nil },
-	}).NewHandler()
+	})
 }
 
 func (s *partServer) buildCredit(plan string) Credit {

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -193,13 +192,16 @@ func (c *Client) adoptConnection(pending *pendingDial) (*connection, error) {
 	}
 
 	dialed.owner.Store(c)
-	dialed.linkHint = protocol.LinkHint{ExpectedRate: uint32(min(c.expectedRate.Load(), math.MaxUint32)), GroupID: rand.Uint64()}
+	dialed.linkHint = protocol.LinkHint{ExpectedRate: c.getExpectedRate(), GroupID: rand.Uint64()}
 	if pending.isFailover && dialed.isUplink() {
 		go dialed.sendStartupPings()
 	}
-	if pending.needsStripes && transport.IsUplink(dialed.socket) {
+	if pending.needsStripes && transport.IsUplink(dialed.socket) && !c.expectsChannel(dialed) {
 		// The handshakes overlap with the registry's probe, and the initial windows replace slow start.
 		dialed.stripes.Store(newStripeSet(dialed))
+	}
+	if pending.isFailover {
+		c.prepareChannel(dialed) // The first credit then knows whether UDP works.
 	}
 	go c.avoidSlowNode(dialed)
 	c.current, c.pending, c.hasConnected = dialed, nil, true

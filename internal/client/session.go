@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -26,6 +27,9 @@ type Session struct {
 	connection *connection
 	// maxIdleTime is the longest period without traffic that the session has survived.
 	maxIdleTime time.Duration
+	// siteInterval is the latest protocol.UplinkPolicy.HeartbeatInterval. stopStandby belongs to the goroutine that receives.
+	siteInterval atomic.Int64
+	stopStandby  context.CancelFunc
 }
 
 // OpenSession requests the site lease. The session lasts until ctx ends or Close is called. The registry may
@@ -33,11 +37,13 @@ type Session struct {
 func (c *Client) OpenSession(ctx context.Context, request protocol.LeaseRequest, watches ...protocol.TagWatch) (*Session, error) {
 	var session *Session
 	err := c.retryCall(ctx, func(current *connection) (err error) {
-		session, err = openSession(ctx, current, protocol.LeaderMessage{Lease: &request, Watch: watches, Version: protocol.SessionVersion})
+		session, err = openSession(ctx, current, protocol.LeaderMessage{Lease: &request, Watch: watches, Version: protocol.SessionVersion, Heartbeats: c.selectHeartbeatMode()})
 		return err
 	})
 	if err == nil && session.Decision.IsGranted {
-		c.keepStandby(session.lifetime, session.connection)
+		c.prepareChannel(session.connection)
+		session.applyHeartbeatInterval(c, session.Uplink.HeartbeatInterval)
+		go session.watchHeartbeats()
 	}
 	return session, err
 }
@@ -88,6 +94,10 @@ func (s *Session) Send(message protocol.LeaderMessage) error {
 func (s *Session) Receive() (protocol.RegistryMessage, error) {
 	var message protocol.RegistryMessage
 	err := protocol.ReadFrame(s.input, &message)
+	if message.Uplink != nil && s.Decision.IsGranted {
+		s.applyHeartbeatInterval(s.connection.owner.Load(), message.Uplink.HeartbeatInterval)
+	}
+	message.Plan = s.resolvePushedParts(message.Plan)
 
 	idleTime := time.Since(*s.connection.activeTime.Swap(new(time.Now())))
 	if s.connection.callCount.Load() > 0 {
@@ -96,6 +106,7 @@ func (s *Session) Receive() (protocol.RegistryMessage, error) {
 	if err == nil {
 		s.maxIdleTime = max(s.maxIdleTime, idleTime)
 	} else if owner := s.connection.owner.Load(); owner != nil && s.lifetime.Err() == nil {
+		owner.recordStreamDrop(s.connection, idleTime)
 		owner.recordSessionFailure(s.connection, idleTime, s.maxIdleTime, err)
 	}
 	return message, err

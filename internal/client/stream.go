@@ -51,6 +51,9 @@ type segmentReceiver struct {
 	results chan segmentResult
 	// done is closed when the credit's caller returns.
 	done chan struct{}
+	// earlyResults are those beyond nextIndex. Both belong to the goroutine that receives a channel's messages.
+	earlyResults map[uint32]segmentResult
+	nextIndex    uint32
 }
 
 type segmentResult struct {
@@ -99,6 +102,12 @@ func (s *streamSource) findReceiver(id uint64) *segmentReceiver {
 	return s.receivers[id]
 }
 
+func (s *streamSource) isIdle() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.current == nil
+}
+
 func (s *streamSource) endIdleStream() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -112,6 +121,23 @@ func (r *segmentReceiver) deliverResult(result segmentResult) {
 	select {
 	case r.results <- result:
 	case <-r.done:
+	}
+}
+
+// deliverInOrder takes the frames of a datagram channel.
+func (r *segmentReceiver) deliverInOrder(frame protocol.SegmentFrame, data []byte) {
+	result := segmentResult{data: data}
+	if frame.Error != nil {
+		result.err = frame.Error
+	}
+	if r.earlyResults == nil {
+		r.earlyResults = map[uint32]segmentResult{}
+	}
+	r.earlyResults[frame.Index] = result
+	for next, isFound := r.earlyResults[r.nextIndex]; isFound; next, isFound = r.earlyResults[r.nextIndex] {
+		delete(r.earlyResults, r.nextIndex)
+		r.nextIndex++
+		r.deliverResult(next)
 	}
 }
 
@@ -175,15 +201,14 @@ func (s *creditStream) sendCredit(frame protocol.CreditFrame) {
 	_ = protocol.WriteFrame(s.output, frame)
 }
 
-// readCredit requests the segments that download lacks, and passes them to it.
-func (s *streamSource) readCredit(ctx context.Context, download *segmentDownload) error {
+// readCredit sends frame, which requests the segments that download lacks, and passes them to it.
+func (s *streamSource) readCredit(ctx context.Context, download *segmentDownload, frame protocol.CreditFrame) error {
 	select {
 	case <-download.Withdrawn:
 		return Permanent(context.Canceled)
 	default:
 	}
 
-	frame := download.buildFrame()
 	receiver := &segmentReceiver{results: make(chan segmentResult, min(frame.SegmentCount, maxBufferedSegments)), done: make(chan struct{})}
 	stream, id := s.addReceiver(receiver)
 	defer s.removeReceiver(id)

@@ -54,8 +54,10 @@ type stripe struct {
 func (c *Client) PrepareDownload(remainingBytes int64, allowedCount int) (segmentCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.remainingBytes = remainingBytes
+	c.remainingBytes.Store(remainingBytes)
 	switch {
+	case c.current != nil && c.expectsChannel(c.current):
+		return 1 // A loss then delays only its own segment.
 	case c.current == nil || c.openStripesLocked(c.current, remainingBytes) == nil:
 		return allowedCount
 	case c.current.getStriping() == protocol.StripingOn:
@@ -68,13 +70,13 @@ func (c *Client) PrepareDownload(remainingBytes int64, allowedCount int) (segmen
 func (c *Client) openStripes(primary *connection) *stripeSet {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.openStripesLocked(primary, c.remainingBytes)
+	return c.openStripesLocked(primary, c.remainingBytes.Load())
 }
 
 // openStripesLocked returns the open set of primary, or a new one if a download of remainingBytes needs it, or nil.
 // It does not wait for a dial.
 func (c *Client) openStripesLocked(primary *connection, remainingBytes int64) *stripeSet {
-	if primary.getStriping() == protocol.StripingOff {
+	if primary.getStriping() == protocol.StripingOff || c.expectsChannel(primary) {
 		return nil
 	}
 	if primary.getStripes() == nil && remainingBytes >= smallDownloadSize/3 &&

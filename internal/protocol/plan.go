@@ -15,8 +15,10 @@ const (
 	MaxPlanBases = 32
 	// MinSharedDecodeTime is the Descriptor.DecodeTime from which copying content from a peer can be faster than decoding.
 	MinSharedDecodeTime = 100 * time.Millisecond
-	// MaxInlineBytes is the limit on PlanRequest.InlineBytes.
+	// MaxInlineBytes is what a leader allows in PlanRequest.InlineBytes. More would wait for the slow start of TCP.
 	MaxInlineBytes = 64 << 10
+	// MaxPushedBytes is the limit on PlanOffer.InlineBytes and PlanRequest.InlineBytes.
+	MaxPushedBytes = 224 << 10
 	// MaxComparedPlans is the limit on ComparisonRequest.Others.
 	MaxComparedPlans = 32
 )

@@ -32,6 +32,10 @@ type CreditFrame struct {
 	Priority uint64 `cbor:"5,keyasint,omitempty"`
 	// Link is set in the first frame.
 	Link LinkHint `cbor:"6,keyasint,omitzero"`
+	// UnrequestedBytes is set on a datagram channel. It is about how much the client will request, from this credit on.
+	UnrequestedBytes uint64 `cbor:"7,keyasint,omitempty"`
+	// IsEnd, without other fields, ends a stream. On a datagram channel, the next one may follow.
+	IsEnd bool `cbor:"8,keyasint,omitempty"`
 }
 
 // LinkHint describes the uplink of a client. It affects only the pacing of downloads to that client's site.
@@ -48,6 +52,10 @@ type SegmentFrame struct {
 	Size     uint32   `cbor:"2,keyasint,omitempty"`
 	Striping Striping `cbor:"3,keyasint,omitempty"`
 	Error    *Error   `cbor:"4,keyasint,omitempty"`
+	// Index is the number of earlier frames with this ID. It is set on a datagram channel, which keeps no order.
+	Index uint32 `cbor:"5,keyasint,omitempty"`
+	// IsPushed means that ID is that of ChannelParts.
+	IsPushed bool `cbor:"6,keyasint,omitempty"`
 }
 
 // MaxSegmentFrameSize limits a SegmentFrame with a segment, including its size prefix and that segment.

@@ -45,7 +45,19 @@ type LeaderMessage struct {
 	Progress *DownloadProgress `cbor:"16,keyasint,omitempty"`
 	// Version is SessionVersion. It comes with Lease.
 	Version int `cbor:"23,keyasint,omitempty"`
+	// Heartbeats, unless zero, replaces the session's mode.
+	Heartbeats HeartbeatMode `cbor:"17,keyasint,omitempty"`
 }
+
+// HeartbeatMode states which heartbeats a leader accepts. A leader that states none ignores UplinkPolicy.HeartbeatInterval.
+type HeartbeatMode uint8
+
+const (
+	// HeartbeatsOverTCP are empty RegistryMessage frames.
+	HeartbeatsOverTCP HeartbeatMode = iota + 1
+	// HeartbeatsOverUDP may use the connection's datagram channel instead.
+	HeartbeatsOverUDP
+)
 
 // RegistryMessage is one frame from the registry. Any combination of fields may be set.
 type RegistryMessage struct {
@@ -202,6 +214,8 @@ type PushedPlan struct {
 	BasesHash uint64 `cbor:"3,keyasint,omitempty"`
 	// EarlyParts, unless empty, belong to the Response.Parts of a later message, which waits for other parts.
 	EarlyParts [][]byte `cbor:"4,keyasint,omitempty"`
+	// ChannelParts, unless nil, replaces Response.Parts or, without a Response, EarlyParts.
+	ChannelParts *ChannelParts `cbor:"5,keyasint,omitempty"`
 }
 
 // HashBases returns the value of PushedPlan.BasesHash, which does not depend on the order of bases.

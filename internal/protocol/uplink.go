@@ -1,5 +1,7 @@
 package protocol
 
+import "time"
+
 // ChangeUplinkSettings returns a site's settings after the change, which may be empty.
 var ChangeUplinkSettings = NewRoute[UplinkChange, UplinkSettings]("uplink", ScopeAdmin).WithRequestIDHeader()
 
@@ -13,16 +15,19 @@ type UplinkSettings struct {
 	IsPaused bool   `cbor:"4,keyasint,omitempty" json:"is_paused"`
 	// MonthlyBytes limits the site's IP bytes in each UTC calendar month.
 	MonthlyBytes int64 `cbor:"5,keyasint,omitempty" json:"monthly_bytes"`
+	// HeartbeatSeconds, unless zero, replaces the default interval at which an idle leader hears from the registry.
+	HeartbeatSeconds int64 `cbor:"6,keyasint,omitempty" json:"heartbeat_seconds"`
 }
 
 // UplinkChange replaces those of a site's UplinkSettings that are not nil.
 type UplinkChange struct {
-	Site          string    `cbor:"1,keyasint"`
-	BitsPerSecond *int64    `cbor:"2,keyasint"`
-	Windows       *[]string `cbor:"3,keyasint"`
-	TimeZone      *string   `cbor:"4,keyasint"`
-	IsPaused      *bool     `cbor:"5,keyasint"`
-	MonthlyBytes  *int64    `cbor:"6,keyasint"`
+	Site             string    `cbor:"1,keyasint"`
+	BitsPerSecond    *int64    `cbor:"2,keyasint"`
+	Windows          *[]string `cbor:"3,keyasint"`
+	TimeZone         *string   `cbor:"4,keyasint"`
+	IsPaused         *bool     `cbor:"5,keyasint"`
+	MonthlyBytes     *int64    `cbor:"6,keyasint"`
+	HeartbeatSeconds *int64    `cbor:"7,keyasint,omitempty"`
 }
 
 // UplinkPolicy is what a site's UplinkSettings allow now. The registry evaluates them, because robots have no
@@ -36,4 +41,6 @@ type UplinkPolicy struct {
 	RemainingBytes int64 `cbor:"3,keyasint,omitempty"`
 	// AreTagsWithheld reports that the registry sends no tag record either, so HoldReason applies to every robot of the site.
 	AreTagsWithheld bool `cbor:"4,keyasint,omitempty"`
+	// HeartbeatInterval is that of UplinkSettings.
+	HeartbeatInterval time.Duration `cbor:"5,keyasint,omitempty"`
 }

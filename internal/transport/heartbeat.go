@@ -5,13 +5,22 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport/datagram"
 )
 
 // heartbeatHeader holds the seconds between the heartbeats that a client needs.
 const heartbeatHeader = "Wisp-Heartbeat"
+
+const (
+	// datagramHeartbeatInterval also keeps a NAT's UDP mapping, so that a small update leaves at once.
+	datagramHeartbeatInterval = 58 * time.Second
+	minOverdueTime            = time.Second
+)
 
 type heartbeatIntervalKey struct{}
 
@@ -22,7 +31,7 @@ func RequestHeartbeats(header http.Header, interval time.Duration) {
 	}
 }
 
-// ComputePingInterval returns the silence after which a client pings, given the argument of RequestHeartbeats.
+// ComputePingInterval returns the silence after which a client pings, given the interval of its heartbeats, or zero.
 func ComputePingInterval(interval time.Duration) time.Duration {
 	return cmp.Or(interval, MaxHeartbeatInterval) + maxHeartbeatDelay
 }
@@ -37,37 +46,105 @@ func withRequestedHeartbeats(next http.Handler) http.Handler {
 	})
 }
 
-// SendHeartbeats calls send whenever the connection of the request that ctx belongs to has sent nothing for
-// MaxHeartbeatInterval. A requested interval applies regardless of other traffic, which a load balancer may deliver
-// to other clients. A heartbeat needs no reply, so it costs about half as much as the client's ping that it
-// prevents. Unlike a TCP keepalive, it stops when this process or a proxy hangs. SendHeartbeats returns the first
-// error of send, or the cause of ctx.
-func SendHeartbeats(ctx context.Context, send func() error) error {
-	requestedInterval, isRequested := ctx.Value(heartbeatIntervalKey{}).(time.Duration)
-	interval := cmp.Or(requestedInterval, MaxHeartbeatInterval)
-	for delay := interval; ; {
-		if err := notify.Sleep(ctx, delay); err != nil {
-			return err
-		}
-		if delay = interval - getSendIdleTime(ctx); delay > 0 && !isRequested {
-			continue
-		}
-		if err := send(); err != nil {
-			return err
-		}
-		delay = interval
+// Heartbeats keeps one site session open while it is idle. A heartbeat needs no reply, so it costs about half as much as the
+// client's ping that it prevents, and a third of that as a datagram. Unlike a TCP keepalive, it stops when this process or a
+// proxy hangs. The zero value suits a leader of release 3. It is safe for concurrent use.
+type Heartbeats struct {
+	// mode is a protocol.HeartbeatMode, and siteInterval the site's protocol.UplinkPolicy.HeartbeatInterval.
+	mode         atomic.Uint32
+	siteInterval atomic.Int64
+	isWatching   atomic.Bool
+}
+
+// SetMode applies a protocol.LeaderMessage.Heartbeats, unless that is zero.
+func (h *Heartbeats) SetMode(mode protocol.HeartbeatMode) {
+	if mode != 0 {
+		h.mode.Store(uint32(mode))
 	}
+}
+
+// SetSiteInterval applies the interval that the leader has been told.
+func (h *Heartbeats) SetSiteInterval(interval time.Duration) { h.siteInterval.Store(int64(interval)) }
+
+// SelectHeartbeatInterval returns the longest silence of a session, given the argument of RequestHeartbeats and the site's
+// setting. Either may be zero.
+func SelectHeartbeatInterval(requestedInterval, siteInterval time.Duration) time.Duration {
+	interval := cmp.Or(siteInterval, MaxHeartbeatInterval)
+	return min(cmp.Or(requestedInterval, interval), interval)
+}
+
+// SendUntilError calls send whenever the connection of the request that ctx belongs to has sent nothing for the interval, or
+// sends a datagram instead. A requested interval applies regardless of other traffic, which a load balancer may deliver to
+// other clients. It returns the first error of send, or the cause of ctx.
+func (h *Heartbeats) SendUntilError(ctx context.Context, send func() error) error {
+	requestedInterval, isRequested := ctx.Value(heartbeatIntervalKey{}).(time.Duration)
+	socket := GetSocket(ctx)
+	for sendTime, delay := time.Now(), MinHeartbeatInterval; ; {
+		if err := notify.Sleep(ctx, min(delay, datagramHeartbeatInterval)); err != nil { // The settings may change.
+			return err
+		}
+		mode, siteInterval := protocol.HeartbeatMode(h.mode.Load()), time.Duration(h.siteInterval.Load())
+		if mode == 0 {
+			siteInterval = 0
+		}
+		idleTime := time.Since(sendTime)
+		if !isRequested {
+			idleTime = min(idleTime, getSendIdleTime(ctx))
+		}
+
+		channel := socket.selectHeartbeatChannel(mode == protocol.HeartbeatsOverUDP && !isRequested && siteInterval == 0)
+		if channel != nil {
+			delay = channel.SendHeartbeatIfDue(datagramHeartbeatInterval, socket.isDeliveryOverdue())
+		} else if delay = SelectHeartbeatInterval(requestedInterval, siteInterval) - idleTime; delay <= 0 {
+			if err := send(); err != nil {
+				return err
+			}
+			sendTime, delay = time.Now(), SelectHeartbeatInterval(requestedInterval, siteInterval)
+		}
+	}
+}
+
+// selectHeartbeatChannel returns the channel that carries the heartbeats of s, or nil. s may be nil.
+func (s *Socket) selectHeartbeatChannel(isAllowed bool) *datagram.Channel {
+	if s == nil {
+		return nil
+	}
+	if channel := s.channel.Load(); channel != nil && channel.SetHeartbeats(isAllowed) {
+		return channel
+	}
+	return nil
+}
+
+// WatchDelivery follows each message of the session. Datagram heartbeats do not show a leader that only its connection has
+// been dropped, so it is told when a message is not acknowledged.
+func (h *Heartbeats) WatchDelivery(ctx context.Context) {
+	socket := GetSocket(ctx)
+	if socket == nil || socket.channel.Load() == nil || h.isWatching.Swap(true) {
+		return
+	}
+	time.AfterFunc(2*minOverdueTime+4*ReadMinRoundTrip(socket.TCPConn), func() {
+		h.isWatching.Store(false)
+		if channel := socket.channel.Load(); channel != nil && socket.isDeliveryOverdue() {
+			channel.SendHeartbeatIfDue(0, true)
+		}
+	})
+}
+
+// isDeliveryOverdue reports whether a retransmission has gone unanswered.
+func (s *Socket) isDeliveryOverdue() bool {
+	info, err := ReadTCPInfo(s.TCPConn)
+	return err == nil && info.Unacked > 0 && info.Retransmits > 0 && time.Duration(info.Last_ack_recv)*time.Millisecond > minOverdueTime
 }
 
 // idleTimer is a connection that knows the time since it last sent data.
 type idleTimer interface{ getSendIdleTime() time.Duration }
 
-// getSendIdleTime returns MaxHeartbeatInterval if the connection of ctx is no idleTimer.
+// getSendIdleTime returns MaxSiteHeartbeatInterval if the connection of ctx is no idleTimer.
 func getSendIdleTime(ctx context.Context) time.Duration {
 	if connection, found := ctx.Value(socketKey{}).(idleTimer); found {
 		return connection.getSendIdleTime()
 	}
-	return MaxHeartbeatInterval
+	return MaxSiteHeartbeatInterval
 }
 
 func (s *Socket) getSendIdleTime() time.Duration {

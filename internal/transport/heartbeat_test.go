@@ -68,7 +68,7 @@ func openIdleSession(t *testing.T) (uplink *modelUplink, ended chan struct{}) {
 		if err := send(); err != nil {
 			return err
 		}
-		return SendHeartbeats(ctx, send)
+		return new(Heartbeats).SendUntilError(ctx, send)
 	}), nil)
 	server.Protocols, transport.Protocols = protocols, protocols
 	go func() { _ = server.Serve(uplink) }() // Post reports a failure.

@@ -7,9 +7,12 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/transport/datagram"
 )
 
 const (
@@ -33,6 +36,10 @@ type Socket struct {
 	mutex       sync.Mutex
 	ipByteCount int64
 	receiveTime time.Time
+
+	// channel is the latest datagram channel, or nil. datagramByteCount has the IP bytes of all of them.
+	channel           atomic.Pointer[datagram.Channel]
+	datagramByteCount atomic.Int64
 }
 
 type socketKey struct{}
@@ -53,20 +60,23 @@ func withSocket(ctx context.Context, connection net.Conn) context.Context {
 // isNodeBusy reports that half of the listener's connections are in use. The rest is not for stripes.
 func (s *Socket) isNodeBusy() bool { return len(s.slots) > cap(s.slots)/2 }
 
-// CountIPBytes returns the IP bytes sent and received so far, retransmissions included, and whether s is open.
+// CountIPBytes returns the IP bytes sent and received so far, retransmissions and datagrams included, and whether s is open.
 func (s *Socket) CountIPBytes() (byteCount int64, isOpen bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	info, err := ReadTCPInfo(s.TCPConn)
 	if err == nil {
 		s.receiveTime = time.Now().Add(-time.Duration(info.Last_data_recv) * time.Millisecond)
-		headerSize := int64(packetHeaderSize)
-		if s.RemoteAddr().(*net.TCPAddr).IP.To4() == nil {
-			headerSize += ipv6ExtraHeaderSize
-		}
-		s.ipByteCount = int64(info.Bytes_sent+info.Bytes_received) + headerSize*(int64(info.Segs_in)+int64(info.Segs_out))
+		s.ipByteCount = int64(info.Bytes_sent+info.Bytes_received) + s.getHeaderSize()*(int64(info.Segs_in)+int64(info.Segs_out))
 	}
-	return s.ipByteCount, err == nil
+	return s.ipByteCount + s.datagramByteCount.Load(), err == nil
+}
+
+func (s *Socket) getHeaderSize() int64 {
+	if s.RemoteAddr().(*net.TCPAddr).IP.To4() == nil {
+		return packetHeaderSize + ipv6ExtraHeaderSize
+	}
+	return packetHeaderSize
 }
 
 // GetLastReceiveTime returns when the last data before the latest CountIPBytes arrived. An acknowledgment does not
@@ -74,6 +84,9 @@ func (s *Socket) CountIPBytes() (byteCount int64, isOpen bool) {
 func (s *Socket) GetLastReceiveTime() time.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if channel := s.channel.Load(); channel != nil && channel.GetReportTime().After(s.receiveTime) {
+		return channel.GetReportTime()
+	}
 	return s.receiveTime
 }
 

@@ -14,17 +14,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// An idle site receives three heartbeats and one ping in every ServerPingInterval, which costs 8 KB an hour and
+// Over TCP, an idle site receives three heartbeats and one ping in every ServerPingInterval, which costs 8 KB an hour and
 // keeps carrier NAT mappings open. journal/idle-connections.md has the alternatives.
 const (
-	// MaxHeartbeatInterval is the longest time for which a registry sends nothing to a site leader.
-	MaxHeartbeatInterval = 75 * time.Second
+	// MaxHeartbeatInterval is the longest time for which a registry sends nothing to a site leader, unless an operator
+	// allows up to MaxSiteHeartbeatInterval.
+	MaxHeartbeatInterval     = 75 * time.Second
+	MaxSiteHeartbeatInterval = time.Hour
 	// MinHeartbeatInterval is the shortest interval that a client can request.
 	MinHeartbeatInterval = 5 * time.Second
-	// A client whose heartbeat is maxHeartbeatDelay late sends an HTTP/2 PING, and closes the connection
-	// after clientPingTimeout without a reply.
+	// A client whose heartbeat is maxHeartbeatDelay late sends a ping.
 	maxHeartbeatDelay = 5 * time.Second
-	clientPingTimeout = 10 * time.Second
+	// ClientPingTimeout is how long it then waits for any reply.
+	ClientPingTimeout = 10 * time.Second
 	// ServerPingInterval is the longest time for which a connected client sends nothing.
 	ServerPingInterval = 4*MaxHeartbeatInterval - 5*time.Second
 	serverPingTimeout  = 30 * time.Second
@@ -88,6 +90,6 @@ func NewTransport(tlsConfig *tls.Config) *http.Transport {
 		TLSHandshakeTimeout: handshakeTimeout,
 		DisableCompression:  true,
 		Protocols:           protocols,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: ComputePingInterval(0), PingTimeout: clientPingTimeout},
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: ComputePingInterval(0), PingTimeout: ClientPingTimeout},
 	}
 }

@@ -42,6 +42,7 @@ func TestHoldCoversEveryRouteToTagsAndContent(t *testing.T) {
 	downloadPatterns := []string{
 		protocol.Resolve.Pattern(), protocol.CreatePlan.Pattern(), protocol.GetPlan.Pattern(), protocol.GetDescriptor.Pattern(),
 		protocol.ComparePlans.Pattern(), protocol.ReadPage.Pattern(), protocol.ReadManifestDiff.Pattern(), protocol.StreamSegments.Pattern(),
+		protocol.OpenChannel.Pattern(),
 	}
 	pullPatterns := append([]string{
 		protocol.ListTags.Pattern(), protocol.GetTagHistory.Pattern(), protocol.DescribeTagHistory.Pattern(), protocol.ListImages.Pattern(),

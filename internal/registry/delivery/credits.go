@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"sync"
 
@@ -30,6 +31,8 @@ type stream struct {
 
 	mutex   sync.Mutex
 	credits []*credit
+	// unrequestedBytes is that of the latest credit.
+	unrequestedBytes int64
 }
 
 // part is shared by consecutive credits. stream.mutex guards the result of loading it.
@@ -46,6 +49,8 @@ type credit struct {
 	rank                    transport.Rank
 	part                    *part
 	nextSegment, endSegment int64
+	// frameCount is shared with the credit that replaces a withdrawn one.
+	frameCount *uint32
 	// sentLog and err are the result of Config.BeginRead.
 	sentLog SentLog
 	err     error
@@ -64,7 +69,7 @@ func (s *stream) serveCredits(ctx context.Context, input *bufio.Reader, frames [
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer s.tasks.Wait()
 	defer cancel(nil)
-	defer s.sender.CloseInput()
+	defer func() { s.sender.CloseInput(context.Cause(ctx)) }()
 
 	s.tasks.Go(func() { cancel(s.receiveCredits(ctx, input, frames)) })
 	if err := s.sendSegments(ctx); !errors.Is(err, io.EOF) {
@@ -80,7 +85,9 @@ func readFrames(input *bufio.Reader) (frames []protocol.CreditFrame, err error) 
 		if err := protocol.ReadLimitedFrame(input, &frame, protocol.StreamSegments.MaxRequestSize); err != nil {
 			return nil, err
 		}
-		frames = append(frames, frame)
+		if frames = append(frames, frame); frame.IsEnd {
+			break // Later frames belong to the next stream.
+		}
 	}
 	return frames, nil
 }
@@ -104,6 +111,9 @@ func (s *stream) receiveCredits(ctx context.Context, input *bufio.Reader, frames
 func (s *stream) applyFrames(ctx context.Context, frames []protocol.CreditFrame) error {
 	var previous *credit
 	for _, frame := range frames {
+		if frame.IsEnd {
+			return io.EOF
+		}
 		if frame.SegmentCount == 0 {
 			s.withdrawCredit(frame.ID)
 			continue
@@ -114,7 +124,7 @@ func (s *stream) applyFrames(ctx context.Context, frames []protocol.CreditFrame)
 
 		added := &credit{
 			id: frame.ID, rank: transport.Rank{Priority: frame.Priority, Sequence: s.service.creditCount.Add(1)}, part: s.latestPart,
-			nextSegment: int64(frame.FirstSegment), endSegment: int64(frame.FirstSegment) + int64(frame.SegmentCount),
+			nextSegment: int64(frame.FirstSegment), endSegment: int64(frame.FirstSegment) + int64(frame.SegmentCount), frameCount: new(uint32),
 		}
 		if epoch := added.part.request.Epoch; previous != nil && previous.part.request.Epoch == epoch {
 			added.sentLog, added.err = previous.sentLog, previous.err
@@ -124,7 +134,7 @@ func (s *stream) applyFrames(ctx context.Context, frames []protocol.CreditFrame)
 		if frame.Part != nil {
 			s.startLoading(ctx, added)
 		}
-		if err := s.addCredit(added); err != nil {
+		if err := s.addCredit(added, int64(min(frame.UnrequestedBytes, math.MaxInt64/2))); err != nil {
 			return err
 		}
 		previous = added
@@ -160,13 +170,13 @@ func (s *stream) startLoading(ctx context.Context, first *credit) {
 	})
 }
 
-func (s *stream) addCredit(added *credit) error {
+func (s *stream) addCredit(added *credit, unrequestedBytes int64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.credits) == protocol.MaxStreamCredits {
 		return protocol.Errorf(protocol.CodeInvalid, "stream exceeds the limit of %d unfinished credits", protocol.MaxStreamCredits)
 	}
-	s.credits = append(s.credits, added)
+	s.credits, s.unrequestedBytes = append(s.credits, added), unrequestedBytes
 	return nil
 }
 
@@ -175,7 +185,9 @@ func (s *stream) withdrawCredit(id uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if index := slices.IndexFunc(s.credits, func(candidate *credit) bool { return candidate.id == id }); index >= 0 {
-		s.credits[index] = &credit{id: id, part: &part{isLoaded: true}, err: protocol.Errorf(protocol.CodeConflict, "credit %d was withdrawn", id)}
+		s.credits[index] = &credit{
+			id: id, part: &part{isLoaded: true}, frameCount: s.credits[index].frameCount, err: protocol.Errorf(protocol.CodeConflict, "credit %d was withdrawn", id),
+		}
 	}
 }
 
@@ -195,6 +207,16 @@ func (s *stream) selectCredit() (best *credit) {
 		}
 	}
 	return best
+}
+
+// countUnsentBytes belongs to the sending goroutine. It takes each segment for a full one.
+func (s *stream) countUnsentBytes() (creditedBytes, unrequestedBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, unfinished := range s.credits {
+		creditedBytes += (unfinished.endSegment - unfinished.nextSegment) * protocol.SegmentSize
+	}
+	return creditedBytes, s.unrequestedBytes
 }
 
 func (s *stream) wakeSender() {

@@ -15,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/transport"
+	"github.com/wisp-registry/wisp/internal/transport/datagram"
 )
 
 // With more than busyStreamCount streams, credits are checked together once in checkInterval. They then share
@@ -36,6 +37,8 @@ type Config struct {
 	LoadPart func(ctx context.Context, request protocol.PartRequest) ([]byte, error)
 	// GetUplinkPolicy returns the current policy of a site.
 	GetUplinkPolicy func(site string) protocol.UplinkPolicy
+	// Datagrams, unless nil, is at the address of the node's TCP listener, and carries the channels of protocol.OpenChannel.
+	Datagrams *datagram.Listener
 	// WaitForCPU delays a download while the node is saturated.
 	WaitForCPU func(ctx context.Context) error
 }
@@ -54,9 +57,10 @@ type Service struct {
 // NewService returns a Service.
 func NewService(config Config) *Service { return &Service{config: config} }
 
-// RegisterRoutes serves protocol.StreamSegments.
+// RegisterRoutes serves protocol.StreamSegments and protocol.OpenChannel.
 func (s *Service) RegisterRoutes(router *access.Router) {
 	router.Handle(protocol.StreamSegments.Pattern(), protocol.StreamSegments.Scope, s.NewHandler())
+	router.Handle(protocol.OpenChannel.Pattern(), protocol.OpenChannel.Scope, s.newChannelHandler(router))
 }
 
 // NewHandler returns the handler of protocol.StreamSegments.

@@ -20,8 +20,8 @@ type segmentSender interface {
 	GetPermit() *transport.Permit
 	// SendFrame sends frame and, unless that has an Error, segment, which must not change afterward.
 	SendFrame(frame protocol.SegmentFrame, segment []byte) error
-	// CloseInput ends a blocked read of the stream's credits.
-	CloseInput()
+	// CloseInput ends a blocked read of the stream's credits. cause is io.EOF if the client has ended the stream.
+	CloseInput(cause error)
 }
 
 // sendSegments returns the first error of s.sender, or the cause of ctx.
@@ -76,12 +76,18 @@ func (s *stream) sendNextSegment() (time.Duration, error) {
 		s.removeCredit(next.id)
 	}
 	sentBytesCounter.Add(float64(len(segment)))
-	return 0, s.sender.SendFrame(protocol.SegmentFrame{ID: next.id, Size: uint32(len(segment))}, segment)
+	return 0, s.sender.SendFrame(protocol.SegmentFrame{ID: next.id, Index: next.countFrame(), Size: uint32(len(segment))}, segment)
 }
 
 func (s *stream) sendError(failed *credit, err error) error {
 	s.removeCredit(failed.id)
-	return s.sender.SendFrame(protocol.SegmentFrame{ID: failed.id, Error: protocol.ConvertError(err)}, nil)
+	return s.sender.SendFrame(protocol.SegmentFrame{ID: failed.id, Index: failed.countFrame(), Error: protocol.ConvertError(err)}, nil)
+}
+
+// countFrame returns the index of the next frame of c.
+func (c *credit) countFrame() uint32 {
+	*c.frameCount++
+	return *c.frameCount - 1
 }
 
 func (c *credit) getSegment() ([]byte, error) {

@@ -36,7 +36,7 @@ func (s responseSender) SendFrame(frame protocol.SegmentFrame, segment []byte) e
 	buffer := frameBuffers.Get().(*bytes.Buffer)
 	defer frameBuffers.Put(buffer)
 	buffer.Reset()
-	frame.Striping = s.GetStriping()
+	frame.Striping, frame.Index = s.GetStriping(), 0
 	_ = protocol.WriteFrame(buffer, frame) // A Buffer never fails.
 	buffer.Write(segment)
 
@@ -46,4 +46,4 @@ func (s responseSender) SendFrame(frame protocol.SegmentFrame, segment []byte) e
 	return s.output.Flush()
 }
 
-func (s responseSender) CloseInput() { _ = s.body.Close() } // Closing a request body never fails.
+func (s responseSender) CloseInput(error) { _ = s.body.Close() } // Closing a request body never fails.

@@ -12,6 +12,8 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -19,6 +21,9 @@ const (
 	maxWindowCount      = 24
 	policyCheckInterval = time.Second
 	timeOfDayLayout     = "15:04"
+
+	minHeartbeatSeconds = int64(transport.MinHeartbeatInterval / time.Second)
+	maxHeartbeatSeconds = int64(transport.MaxSiteHeartbeatInterval / time.Second)
 )
 
 func (s *Service) changeUplinkSettings(ctx context.Context, change protocol.UplinkChange) (settings protocol.UplinkSettings, err error) {
@@ -33,10 +38,16 @@ func (s *Service) changeUplinkSettings(ctx context.Context, change protocol.Upli
 		assignIfSet(&settings.TimeZone, change.TimeZone)
 		assignIfSet(&settings.IsPaused, change.IsPaused)
 		assignIfSet(&settings.MonthlyBytes, change.MonthlyBytes)
+		assignIfSet(&settings.HeartbeatSeconds, change.HeartbeatSeconds)
 		return settings
 	}
 	if err := validateSettings(applyChange(settings)); err != nil {
 		return settings, protocol.Errorf(protocol.CodeInvalid, "%w", err)
+	}
+	if applyChange(settings).HeartbeatSeconds != 0 { // Release 3 would ignore the setting, and erase it with the next change.
+		if err := s.config.Metadata.Format.RequireUpgradedNodes(ctx, metadata.Release4FormatVersion); err != nil {
+			return settings, err
+		}
 	}
 	return s.settings.table.UpdateOnce(ctx, change.Site, func(settings protocol.UplinkSettings) (protocol.UplinkSettings, error) {
 		_, err := s.listSites(ctx, change.Site)
@@ -56,6 +67,8 @@ func validateSettings(settings protocol.UplinkSettings) error {
 		return fmt.Errorf("invalid rate of %d bit/s: expected at least %d, or 0 for no limit", settings.BitsPerSecond, minBitsPerSecond)
 	case settings.MonthlyBytes < 0:
 		return fmt.Errorf("invalid monthly budget of %d bytes: expected a positive size, or 0 for no limit", settings.MonthlyBytes)
+	case settings.HeartbeatSeconds != 0 && (settings.HeartbeatSeconds < minHeartbeatSeconds || settings.HeartbeatSeconds > maxHeartbeatSeconds):
+		return fmt.Errorf("invalid heartbeat interval of %d s: expected %d to %d, or 0 for the default", settings.HeartbeatSeconds, minHeartbeatSeconds, maxHeartbeatSeconds)
 	case len(settings.Windows) > maxWindowCount:
 		return fmt.Errorf("%d windows exceed the limit of %d", len(settings.Windows), maxWindowCount)
 	}
@@ -152,7 +165,7 @@ func (s *Service) CheckDownload(caller access.Principal) error {
 }
 
 func evaluateSettings(settings protocol.UplinkSettings, monthBytes int64, now time.Time) protocol.UplinkPolicy {
-	policy := protocol.UplinkPolicy{BitsPerSecond: settings.BitsPerSecond}
+	policy := protocol.UplinkPolicy{BitsPerSecond: settings.BitsPerSecond, HeartbeatInterval: time.Duration(settings.HeartbeatSeconds) * time.Second}
 	isInside, _ := isInsideWindow(settings, now) // Stored settings are valid.
 	switch {
 	case settings.IsPaused:

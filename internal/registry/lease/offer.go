@@ -105,12 +105,18 @@ func (s *session) pushPlan(ctx context.Context, request protocol.PlanRequest) {
 	sendParts := func(parts [][]byte) {
 		if s.offer.takeBytes(protocol.PlanResponse{Parts: parts}.CountInlineBytes()) {
 			early := protocol.PushedPlan{Manifest: request.Manifest, EarlyParts: parts}
+			if early.ChannelParts = transport.GetSocket(ctx).PushParts(parts); early.ChannelParts != nil {
+				early.EarlyParts = nil
+			}
 			_ = s.sendMessage(ctx, protocol.RegistryMessage{Plan: &early}) // It fails only if the session has ended.
 		}
 	}
 
 	if response, err := s.service.createPlan(ctx, request, sendParts); err == nil { // The leader's own request gets the error.
 		if !s.offer.takeBytes(response.CountInlineBytes()) {
+			response.Parts = nil
+		}
+		if pushed.ChannelParts = transport.GetSocket(ctx).PushParts(response.Parts); pushed.ChannelParts != nil {
 			response.Parts = nil
 		}
 		pushed.Response = &response

@@ -26,13 +26,14 @@ var errSessionEnded = errors.New("session ended")
 
 // session is the registry's side of one leader's control channel.
 type session struct {
-	service  *Service
-	caller   access.Principal
-	granted  Record
-	policy   policyState
-	offer    standingOffer
-	reporter *fleet.Reporter
-	leaseKey string
+	service    *Service
+	caller     access.Principal
+	granted    Record
+	policy     policyState
+	offer      standingOffer
+	heartbeats transport.Heartbeats
+	reporter   *fleet.Reporter
+	leaseKey   string
 	// outgoing is read by the handler's goroutine, the only one that writes the response.
 	outgoing    chan protocol.RegistryMessage
 	isWatched   map[protocol.Reference]bool
@@ -93,6 +94,7 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	}
 	policy := current.getPolicy()
 	current.policy.sent, current.policy.remainingBytes = policy, policy.RemainingBytes
+	current.heartbeats.SetSiteInterval(policy.HeartbeatInterval)
 	if err := output.SendFrame(protocol.RegistryMessage{Decision: &decision, Uplink: &policy, Version: protocol.SessionVersion}); err != nil || !decision.IsGranted {
 		return err
 	}
@@ -115,7 +117,7 @@ func (s *session) runSession(ctx context.Context, first protocol.LeaderMessage, 
 	group.Go(func() error { return s.reporter.FollowUnlistedKeys(ctx, s.sendMessage) })
 	group.Go(func() error { return s.endOnTrustChange(ctx, s.trustVersion) })
 	group.Go(func() error {
-		return transport.SendHeartbeats(ctx, func() error { return s.sendMessage(ctx, protocol.RegistryMessage{}) })
+		return s.heartbeats.SendUntilError(ctx, func() error { return s.sendMessage(ctx, protocol.RegistryMessage{}) })
 	})
 	// This goroutine may be blocked in a read that only the handler's return ends, so run does not wait for the group.
 	group.Go(func() error {
@@ -135,6 +137,7 @@ func (s *session) runSession(ctx context.Context, first protocol.LeaderMessage, 
 			if err := output.SendFrame(message); err != nil {
 				return err
 			}
+			s.heartbeats.WatchDelivery(ctx)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -151,6 +154,7 @@ func (s *session) sendMessage(ctx context.Context, message protocol.RegistryMess
 }
 
 func (s *session) handleMessage(ctx context.Context, group *errgroup.Group, message protocol.LeaderMessage) error {
+	s.heartbeats.SetMode(message.Heartbeats)
 	if message.ProbeReply != nil {
 		s.lastReply.Store(message.ProbeReply)
 		s.replied.Broadcast()

@@ -36,12 +36,13 @@ func (s *session) sendPolicyChange(ctx context.Context) error {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	policy := s.getPolicy()
-	isChanged := policy.BitsPerSecond != state.sent.BitsPerSecond || policy.HoldReason != state.sent.HoldReason ||
+	isChanged := policy.BitsPerSecond != state.sent.BitsPerSecond || policy.HoldReason != state.sent.HoldReason || policy.HeartbeatInterval != state.sent.HeartbeatInterval ||
 		policy.RemainingBytes > state.remainingBytes || policy.RemainingBytes < state.sent.RemainingBytes/2
 	if state.remainingBytes = policy.RemainingBytes; !isChanged {
 		return nil
 	}
 	state.sent = policy
+	s.heartbeats.SetSiteInterval(policy.HeartbeatInterval)
 	return s.sendMessage(ctx, protocol.RegistryMessage{Uplink: &policy})
 }
 

@@ -26,7 +26,7 @@ var routesWithoutRequestID = []string{
 	// They only read, or fill caches.
 	"ping", "node/readiness", "resolve", "tags/withdrawals", "trust", "trust/chain", "trust/revoked-nodes", "tags/list", "tags/history", "tags/describe", "images/list", "diff", "tokens/list", "audit",
 	"cluster/status", "cluster/check-metadata", "fsck", "retention/list", "fleet/status", "rollout/status", "backup/metadata", "backup/objects",
-	"backup/confirm", "backup/pin", "plan", "plan/compare", "plan/get", "descriptor", "page", "manifest-diff", "segments", "lease/check", "standby", "push/missing",
+	"backup/confirm", "backup/pin", "plan", "plan/compare", "plan/get", "descriptor", "page", "manifest-diff", "segments", "channel", "lease/check", "standby", "push/missing",
 	"robots/related",
 	"jobs/poll", "backup/pack", "diff/start", "fsck/start",
 	// They store content that nothing references.

@@ -27,6 +27,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 	"github.com/wisp-registry/wisp/internal/registry/visibility"
 	"github.com/wisp-registry/wisp/internal/transport"
+	"github.com/wisp-registry/wisp/internal/transport/datagram"
 )
 
 const (
@@ -59,6 +60,7 @@ type Node struct {
 	fleet               *fleet.Service
 	leases              *lease.Service
 	member              *cluster.Member
+	datagrams           *datagram.Listener
 	server              *http.Server
 	serveErrors         chan error
 	closers             []func() error
@@ -131,6 +133,7 @@ func (n *Node) startComponents(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	n.listenForDatagrams(ctx, listener.Addr())
 	access.Register(startupRouter, getNodeStatus, n.getNodeStatus)
 	n.registerHealthRoutes(startupRouter)
 	startupRouter.Handle("/", protocol.ScopePublic, refuseUnsupportedClients(http.HandlerFunc(n.dispatchToServices)))

@@ -118,7 +118,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 		BeginRead: func(ctx context.Context, epoch uint64) (delivery.SentLog, error) {
 			return leaseService.BeginRead(ctx, epoch)
 		},
-		LoadPart: plannerService.LoadPart, GetUplinkPolicy: fleetService.GetUplinkPolicy, WaitForCPU: n.downloads.waitForCPU,
+		LoadPart: plannerService.LoadPart, GetUplinkPolicy: fleetService.GetUplinkPolicy, WaitForCPU: n.downloads.waitForCPU, Datagrams: n.datagrams,
 	}).RegisterRoutes(router)
 	plannerService.StartPrecomputation(fleetService.ListSiteVersions)
 	n.ingest.ObserveUpload = plannerService.PrecomputeUpload

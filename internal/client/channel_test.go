@@ -1,0 +1,261 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	tcprelay "github.com/wisp-registry/wisp/internal/relay"
+	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/transport"
+	"github.com/wisp-registry/wisp/internal/transport/datagram"
+)
+
+// channelTestbed is a node behind a relay that delays its TCP responses like an uplink, and forwards UDP at the same port.
+type channelTestbed struct {
+	partServer
+	client *Client
+	// streamBytes and datagramBytes are the payload toward the client.
+	streamBytes   tcprelay.Counter
+	datagramBytes atomic.Int64
+	// isRevoked refuses the client's token.
+	isUDPBlocked, isRevoked atomic.Bool
+}
+
+func (b *channelTestbed) copyWithDelay(output io.Writer, input io.Reader) {
+	writes := make(chan func(), 1024)
+	defer close(writes)
+	go func() {
+		for write := range writes {
+			write()
+		}
+	}()
+	for {
+		buffer := make([]byte, 64<<10)
+		count, err := input.Read(buffer)
+		dueTime := time.Now().Add(transport.MinUplinkRoundTrip)
+		b.streamBytes.Add(int64(count))
+		writes <- func() { time.Sleep(time.Until(dueTime)); _, _ = output.Write(buffer[:count]) }
+		if err != nil {
+			return
+		}
+	}
+}
+
+func (b *channelTestbed) relayDatagrams(socket net.PacketConn, node netip.AddrPort) {
+	var clientAddress net.Addr
+	for buffer := make([]byte, 1500); ; {
+		count, source, err := socket.ReadFrom(buffer)
+		switch {
+		case err != nil:
+			return
+		case b.isUDPBlocked.Load():
+		case source.(*net.UDPAddr).Port == int(node.Port()):
+			b.datagramBytes.Add(int64(count))
+			_, _ = socket.WriteTo(buffer[:count], clientAddress)
+		default:
+			clientAddress = source
+			_, _ = socket.WriteTo(buffer[:count], net.UDPAddrFromAddrPort(node))
+		}
+	}
+}
+
+// listenOnBothProtocols repeats listenTCP until the same UDP port is free.
+func listenOnBothProtocols(t *testing.T, listenTCP func() (endpoint string), listenUDP func(address string) (io.Closer, error)) (endpoint string) {
+	for {
+		endpoint = listenTCP()
+		if closer, err := listenUDP(strings.TrimPrefix(endpoint, "https://")); err == nil {
+			t.Cleanup(func() { _ = closer.Close() })
+			return endpoint
+		}
+	}
+}
+
+// newChannelTestbed returns a node that has a UDP listener if hasDatagrams. Its sessions push its content as two parts.
+func newChannelTestbed(t *testing.T, segmentCount int, hasDatagrams bool) *channelTestbed {
+	bed := &channelTestbed{partServer: partServer{content: testenv.GenerateContent(1, segmentCount*protocol.SegmentSize-100)}}
+	router := access.NewRouter(func(*http.Request) (access.Principal, error) {
+		if bed.isRevoked.Load() {
+			return access.Principal{}, protocol.Errorf(protocol.CodeUnauthenticated, "the token is revoked")
+		}
+		return access.Principal{Scope: protocol.ScopeAdmin}, nil
+	})
+	router.Handle(protocol.OpenSession.Pattern(), protocol.ScopePull, protocol.NewRawHandler(bed.serveSession))
+
+	var datagrams *datagram.Listener
+	var server *httptest.Server
+	nodeEndpoint := listenOnBothProtocols(t, func() string { server = startServer(t, router, "127.0.0.1:0"); return server.URL }, func(address string) (_ io.Closer, err error) {
+		datagrams, err = datagram.Listen(t.Context(), address)
+		return datagrams, err
+	})
+	if !hasDatagrams {
+		datagrams = nil
+	}
+	bed.newService(datagrams).RegisterRoutes(router)
+
+	copyUp := func(output io.Writer, input io.Reader) { _, _ = io.Copy(output, input) }
+	endpoint := listenOnBothProtocols(t, func() string {
+		endpoint, err := tcprelay.Listen(t.Context(), "127.0.0.1:0", func(robot net.Conn) { tcprelay.ForwardConnection(robot, nodeEndpoint, copyUp, bed.copyWithDelay) })
+		require.NoError(t, err)
+		return endpoint
+	}, func(address string) (io.Closer, error) {
+		socket, err := net.ListenPacket("udp", address)
+		if err == nil {
+			go bed.relayDatagrams(socket, netip.MustParseAddrPort(strings.TrimPrefix(nodeEndpoint, "https://")))
+		}
+		return socket, err
+	})
+	bed.client = newTestClient(t, server, endpoint)
+	_, err := Call(t.Context(), bed.client, protocol.Ping, protocol.Empty{})
+	require.NoError(t, err)
+	return bed
+}
+
+// serveSession pushes a plan for each message that follows the lease request.
+func (b *channelTestbed) serveSession(ctx context.Context, input io.Reader, output *protocol.ResponseStream) error {
+	message := protocol.RegistryMessage{Decision: &protocol.LeaseDecision{IsGranted: true}, Version: protocol.SessionVersion}
+	for {
+		if _, err := input.Read(make([]byte, 1024)); err != nil {
+			return err
+		}
+		if message.Decision == nil {
+			message.Plan = &protocol.PushedPlan{Response: &protocol.PlanResponse{}, ChannelParts: transport.GetSocket(ctx).PushParts([][]byte{b.content[:10], b.content[10:]})}
+		}
+		if err := output.SendFrame(message); err != nil {
+			return err
+		}
+		message = protocol.RegistryMessage{}
+	}
+}
+
+func (b *channelTestbed) requireDownload(t *testing.T, afterSegment func(index int)) {
+	t.Helper()
+	var actual []byte
+	require.NoError(t, b.client.ReadCredit(t.Context(), b.buildCredit("plan"), func(index int, data []byte) error {
+		actual = append(actual, data...)
+		afterSegment(index)
+		return nil
+	}))
+	require.True(t, bytes.Equal(b.content, actual))
+}
+
+func TestChannelCarriesSegmentsUnderTheRulesOfAStream(t *testing.T) {
+	t.Parallel()
+	bed := newChannelTestbed(t, 4, true)
+	bed.beforeSend = func(planID object.Digest) error {
+		if planID == object.ComputeDigest([]byte("taken over")) {
+			return protocol.Errorf(protocol.CodeStaleEpoch, "a takeover has begun")
+		}
+		return nil
+	}
+	bed.requireDownload(t, func(int) {})
+	require.Equal(t, Transport{Name: "udp"}, bed.client.GetTransport())
+
+	failSegment := func(int, []byte) error { return io.ErrShortWrite }
+	require.True(t, protocol.HasCode(bed.client.ReadCredit(t.Context(), bed.buildCredit("taken over"), failSegment), protocol.CodeStaleEpoch))
+	bed.minEpoch.Store(1)
+	require.True(t, protocol.HasCode(bed.client.ReadCredit(t.Context(), bed.buildCredit("plan"), failSegment), protocol.CodeStaleEpoch))
+	require.EqualValues(t, 3, bed.checkCount.Load())
+
+	bed.minEpoch.Store(0)
+	bed.isRevoked.Store(true)
+	bed.client.getCurrentConnection().channel.Load().segments.endIdleStream()
+	require.True(t, protocol.HasCode(bed.client.ReadCredit(t.Context(), bed.buildCredit("plan"), failSegment), protocol.CodeUnauthenticated))
+	require.EqualValues(t, 4, bed.sentCount.Load())
+	require.Less(t, bed.streamBytes.Load(), int64(protocol.SegmentSize))
+}
+
+func TestDownloadUsesTCPWithoutAChannel(t *testing.T) {
+	t.Parallel()
+	for reason, hasDatagrams := range map[error]bool{errNoChannel: false, errUDPBlocked: true} {
+		t.Run(reason.Error(), func(t *testing.T) {
+			t.Parallel()
+			bed := newChannelTestbed(t, 4, hasDatagrams)
+			bed.isUDPBlocked.Store(true)
+			bed.requireDownload(t, func(int) {})
+			require.Equal(t, Transport{Name: "tcp", Reason: reason.Error()}, bed.client.GetTransport())
+			require.EqualValues(t, 4, bed.sentCount.Load())
+		})
+	}
+}
+
+func TestDownloadContinuesOverTCPWhenUDPIsBlocked(t *testing.T) {
+	t.Parallel()
+	const segmentCount, blockedIndex = 12, 4
+	bed := newChannelTestbed(t, segmentCount, true)
+	resumed := make(chan struct{})
+	bed.beforeSend = func(object.Digest) error {
+		if bed.sentCount.Load() == blockedIndex+1 {
+			<-resumed
+		}
+		return nil
+	}
+	bed.requireDownload(t, func(index int) {
+		if index == blockedIndex {
+			bed.isUDPBlocked.Store(true)
+			close(resumed)
+		}
+	})
+	require.Equal(t, Transport{Name: "tcp", Reason: errUDPBlocked.Error()}, bed.client.GetTransport())
+	require.Less(t, bed.streamBytes.Load(), int64(segmentCount-blockedIndex)*protocol.SegmentSize)
+}
+
+func TestSessionReceivesPushedPartsOrGoesOnWithoutThem(t *testing.T) {
+	t.Parallel()
+	bed := newChannelTestbed(t, 3, true)
+	session, err := bed.client.OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	defer session.Close()
+	bed.requireDownload(t, func(int) {})
+
+	for _, expected := range [][][]byte{{bed.content[:10], bed.content[10:]}, nil} {
+		bed.isUDPBlocked.Store(expected == nil)
+		require.NoError(t, session.Send(protocol.LeaderMessage{}))
+		message, err := session.Receive()
+		require.NoError(t, err)
+		require.True(t, slices.EqualFunc(expected, message.Plan.Response.Parts, bytes.Equal))
+	}
+	require.Less(t, bed.streamBytes.Load(), int64(protocol.SegmentSize))
+}
+
+func TestTrialKeepsTCPOnlyIfUDPIsThrottled(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		udpRate, tcpRate float64
+		isPoliced        bool
+		remainingBytes   int64
+		expected         []trialDecision
+	}{
+		"throttled":       {32e3, 250e3, false, 100e6, []trialDecision{switchToTCP}},
+		"slow link":       {32e3, 32e3, false, 100e6, []trialDecision{switchToTCP, switchToUDP}},
+		"policed link":    {250e3, 240e3, true, 100e6, []trialDecision{switchToTCP, switchToUDP}},
+		"short download":  {250e3, 600e3, true, 10e6, nil},
+		"ordinary uplink": {120e3, 600e3, false, 100e6, nil},
+	} {
+		var trial transportTrial
+		var actual []trialDecision
+		sample := trialSample{time: time.Now(), byteCount: protocol.SegmentSize, remainingBytes: test.remainingBytes, isUDP: true, isPoliced: test.isPoliced}
+		for endTime := sample.time.Add(10 * time.Minute); sample.time.Before(endTime); {
+			rate := map[bool]float64{true: test.udpRate, false: test.tcpRate}[sample.isUDP]
+			sample.time = sample.time.Add(time.Duration(protocol.SegmentSize / rate * float64(time.Second)))
+			if decision := trial.addSegment(sample); decision != keepTransport {
+				actual, sample.isUDP = append(actual, decision), decision == switchToUDP
+			}
+		}
+		require.Equal(t, test.expected, actual, name)
+	}
+}

@@ -1,0 +1,226 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport/datagram"
+)
+
+const (
+	// After a failure, UDP is tried again during a download. The delay doubles until a channel has lasted for the longer one.
+	minChannelRetryDelay, maxChannelRetryDelay = time.Minute, time.Hour
+	// maxChannelAttempts is the number of channels that one credit tries before TCP.
+	maxChannelAttempts = 2
+)
+
+var (
+	errNoChannel = errors.New("the node offers no UDP")
+	errProxy     = errors.New("the connection uses a proxy")
+	errShortPath = errors.New("the round trip is too short to gain from UDP")
+)
+
+// channelSelector decides between a Client's datagram channel and TCP. Its mutex is taken after that of the Client.
+type channelSelector struct {
+	mutex sync.Mutex
+	// current is open, or nil.
+	current  *channel
+	openTime time.Time
+	// failure, unless nil, is why the last channel failed. The next one is opened after retryTime, and used only once it
+	// is established.
+	failure    error
+	retryTime  time.Time
+	retryDelay time.Duration
+	trial      transportTrial
+}
+
+// Transport states how a Client receives segments.
+type Transport struct {
+	// Name is "udp" or "tcp", or empty without a connection.
+	Name string `cbor:"1,keyasint" json:"name"`
+	// Reason states why it is not UDP.
+	Reason string `cbor:"2,keyasint,omitempty" json:"reason,omitempty"`
+}
+
+// GetTransport returns the transport of the next download.
+func (c *Client) GetTransport() Transport {
+	primary := c.getCurrentConnection()
+	if primary == nil || !primary.isOpen() {
+		return Transport{}
+	}
+	c.channels.mutex.Lock()
+	defer c.channels.mutex.Unlock()
+	reason := primary.checkChannelSupport()
+	if reason == nil && !c.channels.isCurrentUsable() {
+		reason = c.channels.failure
+	}
+	if reason != nil {
+		return Transport{Name: "tcp", Reason: reason.Error()}
+	}
+	return Transport{Name: "udp"}
+}
+
+func (c *Client) getCurrentConnection() *connection {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.current
+}
+
+// checkChannelSupport returns why c cannot have a channel, or nil.
+func (c *connection) checkChannelSupport() error {
+	switch refusal := c.channelRefusal.Load(); {
+	case c.target.proxy != nil:
+		return errProxy
+	case !c.isUplink():
+		return errShortPath
+	case refusal != nil:
+		return *refusal
+	}
+	return nil
+}
+
+func (s *channelSelector) isCurrentUsable() bool {
+	return s.current != nil && (s.failure == nil || s.current.datagrams.GetStatus().IsEstablished)
+}
+
+// expectsChannel reports whether a download on primary will probably use UDP.
+func (c *Client) expectsChannel(primary *connection) bool {
+	c.channels.mutex.Lock()
+	defer c.channels.mutex.Unlock()
+	return primary.checkChannelSupport() == nil && (c.channels.failure == nil || c.channels.isCurrentUsable())
+}
+
+// prepareChannel returns the channel for the next credit, or nil for TCP. It opens one on primary if that is due.
+func (c *Client) prepareChannel(primary *connection) *channel {
+	s := &c.channels
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current := s.current; current != nil && current.connection != primary && current.segments.isIdle() {
+		current.datagrams.Close(errChannelMoved)
+	}
+	if current := s.current; current != nil && current.datagrams.GetLifetime().Err() != nil {
+		s.recordEndLocked(current, context.Cause(current.datagrams.GetLifetime()))
+	}
+	if primary.checkChannelSupport() != nil {
+		return nil
+	}
+
+	if s.current == nil && primary.isOpen() && time.Now().After(s.retryTime) {
+		opened, err := c.openChannel(primary)
+		if s.current, s.openTime = opened, time.Now(); err != nil {
+			s.recordFailureLocked(err)
+		}
+		primary.channel.Store(opened)
+	}
+	if !s.isCurrentUsable() {
+		return nil
+	}
+	s.failure = nil
+	return s.current
+}
+
+// selectChannel is prepareChannel for the connection that a call would use.
+func (c *Client) selectChannel(ctx context.Context) *channel {
+	if previous := c.getCurrentConnection(); previous == nil || (previous.isOpen() && previous.checkChannelSupport() != nil) || !previous.isUplink() {
+		return nil
+	}
+	primary, err := c.getConnection(ctx)
+	if err != nil {
+		return nil // The attempt over TCP retries, and reports the failure.
+	}
+	return c.prepareChannel(primary)
+}
+
+// readFromChannel reports whether its result is final. Otherwise the rest of download must use TCP.
+func (c *Client) readFromChannel(ctx context.Context, download *segmentDownload) (isFinal bool, _ error) {
+	for range maxChannelAttempts {
+		selected := c.selectChannel(ctx)
+		if selected == nil {
+			break
+		}
+		err := selected.readCredit(ctx, download)
+		closed, isClosed := errors.AsType[*channelError](err)
+		if !isClosed {
+			if err == nil || ctx.Err() != nil || isPermanent(err) {
+				return true, err
+			}
+			if _ = selected.connection.handleFailure(err); !selected.connection.isOpen() { // Its node cannot serve.
+				selected.datagrams.Close(errChannelMoved)
+			}
+			break
+		}
+		if unreachable, isUnreachable := errors.AsType[*unreachableError](closed.cause); isUnreachable {
+			return true, unreachable.error
+		}
+	}
+	return false, nil
+}
+
+func (c *Client) recordChannelEnd(ended *channel, cause error) {
+	c.channels.mutex.Lock()
+	defer c.channels.mutex.Unlock()
+	c.channels.recordEndLocked(ended, cause)
+}
+
+func (s *channelSelector) recordEndLocked(ended *channel, cause error) {
+	if s.current != ended {
+		return
+	}
+	s.current = nil
+	primary := ended.connection
+	_, isUnreachable := errors.AsType[*unreachableError](cause)
+	switch {
+	case errors.Is(cause, errChannelMoved) || isUnreachable || !primary.isOpen():
+	case errors.Is(cause, errNoChannel):
+		primary.channelRefusal.Store(&errNoChannel)
+	case datagram.IsClosedByPeer(cause):
+		s.recordFailureLocked(cause)
+	default:
+		s.recordFailureLocked(cause)
+		go primary.closeChannelAtNode()
+	}
+}
+
+func (s *channelSelector) recordFailureLocked(cause error) {
+	if time.Since(s.openTime) > maxChannelRetryDelay {
+		s.retryDelay = 0
+	}
+	s.retryDelay = min(max(2*s.retryDelay, minChannelRetryDelay), maxChannelRetryDelay)
+	if s.failure, s.retryTime = cause, time.Now().Add(s.retryDelay); errors.Is(cause, errUDPSlow) {
+		s.retryTime = time.Now().Add(maxChannelRetryDelay)
+	}
+}
+
+// closeChannelAtNode stops the node from pushing into a channel whose last report may not reach it.
+func (c *connection) closeChannelAtNode() {
+	if ended := c.channel.Load(); ended != nil && ended.datagrams.GetStatus().IsEstablished {
+		_, _ = protocol.OpenChannel.Invoke(c.lifetime, c, c.baseURL, protocol.ChannelRequest{}) // The channel also ends with c.
+	}
+}
+
+func (s *channelSelector) closeChannel() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.current != nil {
+		s.current.datagrams.Close(errChannelMoved)
+	}
+}
+
+// countSegment compares the transports, when a carrier may be throttling UDP. remainingBytes are not yet requested.
+func (s *channelSelector) countSegment(byteCount int, remainingBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isPoliced := s.current != nil && s.current.datagrams.GetStatus().IsPoliced
+	switch s.trial.addSegment(trialSample{time.Now(), byteCount, remainingBytes, s.isCurrentUsable(), isPoliced}) {
+	case switchToTCP:
+		s.current.datagrams.Close(errUDPSlow)
+	case switchToUDP:
+		if errors.Is(s.failure, errUDPSlow) {
+			s.failure, s.retryTime = nil, time.Time{}
+		}
+	case keepTransport:
+	}
+}

@@ -1,0 +1,25 @@
+package protocol
+
+// OpenChannel replaces the datagram channel of the request's TLS connection. The channel carries what a StreamSegments request
+// does, between the IP addresses of that connection and at the node's own port. A node without channels fails with CodeNotFound.
+var OpenChannel = NewRoute[ChannelRequest, Empty]("channel", ScopePull).WithRequestLimit(1 << 10)
+
+// ChannelSaltSize is the size of ChannelRequest.Salt.
+const ChannelSaltSize = 16
+
+// ChannelRequest describes a new channel. The zero value only closes the previous one.
+type ChannelRequest struct {
+	// Salt is random. Both ends derive the channel's keys from it and the TLS connection.
+	Salt []byte `cbor:"1,keyasint,omitempty"`
+	// ExpectedRate is as in LinkHint.
+	ExpectedRate uint32 `cbor:"2,keyasint,omitempty"`
+	// RoundTripMilliseconds includes the path beyond a TCP proxy, which the node cannot measure.
+	RoundTripMilliseconds uint16 `cbor:"3,keyasint,omitempty"`
+}
+
+// ChannelParts stands for parts that the connection's channel delivers. Their concatenation is divided into pieces of
+// SegmentSize, each after a SegmentFrame with IsPushed and that ID.
+type ChannelParts struct {
+	ID    uint64   `cbor:"1,keyasint"`
+	Sizes []uint32 `cbor:"2,keyasint"`
+}
