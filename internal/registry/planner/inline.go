@@ -14,6 +14,9 @@ const (
 	inlineTimeout = 15 * time.Second
 	// earlyPartDelay lets a plan that is encoded at once travel in one message.
 	earlyPartDelay = 100 * time.Millisecond
+	// A pushed plan waits for its first bundle for less than an uplink's round trip. That bundle's descriptor has a thousandth
+	// of its size, and is wasted if the site discards the plan.
+	firstBundleTimeout, maxFirstBundleSize = 400 * time.Millisecond, 16 << 20
 	// maxCompressionRatio is more than files without a base achieve. A plan with more of those is not waited for.
 	maxCompressionRatio = 16
 )
@@ -45,6 +48,9 @@ func (s *Service) listInlineParts(ctx context.Context, stored *storedPlan, maxBy
 	bundles, parts := s.collectSmallParts(ctx, stored, maxBytes, sendParts)
 	if len(bundles) < len(stored.Bundles) {
 		descriptors, parts = s.listEncodedBundles(ctx, stored), nil
+		if len(descriptors) == 0 && sendParts != nil && maxBytes > 0 {
+			descriptors = s.waitForFirstBundle(ctx, stored)
+		}
 	}
 
 	listedCount := len(descriptors)
@@ -54,6 +60,21 @@ func (s *Service) listInlineParts(ctx context.Context, stored *storedPlan, maxBy
 		}
 	}
 	return descriptors, parts
+}
+
+// waitForFirstBundle returns the descriptor of part 1, or nothing. With it, the first credits need no further round trip.
+func (s *Service) waitForFirstBundle(ctx context.Context, stored *storedPlan) []protocol.Signed[protocol.Descriptor] {
+	waitContext, cancel := context.WithTimeout(ctx, firstBundleTimeout)
+	defer cancel()
+	result, err := s.getArtifact(waitContext, stored.newBundleJob(1))
+	if err != nil || result.Part.Size > maxFirstBundleSize {
+		return nil
+	}
+	descriptor, err := s.signDescriptor(ctx, result, stored.Plan.ID, 1)
+	if err != nil {
+		return nil // The client requests it, and gets the error.
+	}
+	return []protocol.Signed[protocol.Descriptor]{descriptor}
 }
 
 // collectSmallParts returns the bundles in the order in which they are encoded, until the next would exceed maxBytes. unsent

@@ -2,10 +2,15 @@ package datagram
 
 import "slices"
 
+// maxOverlap is enough for the fragments of a segment.
+const maxOverlap = 32
+
 // outgoingMessage is header followed by body. Neither changes.
 type outgoingMessage struct {
 	id           int
 	header, body []byte
+	// fragmentSize is that of the latest even division.
+	fragmentSize int
 }
 
 func (m *outgoingMessage) getSize() int { return len(m.header) + len(m.body) }
@@ -49,22 +54,30 @@ func (b *backlog) getUnsentSize() int {
 	return b.unsent[0].getSize()
 }
 
-// takeRange removes at most maxSize bytes. If isEven, it divides a range into equal fragments, because the kernel
-// sends those with one system call, and their delays are comparable.
+// takeRange removes at most maxSize bytes. If isEven, it divides a range into fragments of one size, because the kernel
+// sends those with one system call, and their delays are comparable. The last one then repeats a few bytes.
 func (b *backlog) takeRange(maxSize int, isEven bool) messageRange {
 	ranges := &b.unsent
 	if len(b.lost) > 0 {
 		ranges = &b.lost
 	}
 	next := &(*ranges)[0]
-	if isEven {
-		maxSize = divideRoundingUp(next.getSize(), divideRoundingUp(next.getSize(), maxSize))
+	message := next.message
+	if count := divideRoundingUp(next.getSize(), maxSize); isEven {
+		isSizeKept := message.fragmentSize <= maxSize && divideRoundingUp(next.getSize(), max(message.fragmentSize, 1)) == count
+		if !isSizeKept {
+			message.fragmentSize = divideRoundingUp(next.getSize(), count)
+		}
+		maxSize = message.fragmentSize
 	}
-	taken := messageRange{next.message, next.start, min(next.start+maxSize, next.end)}
+	taken := messageRange{message, next.start, min(next.start+maxSize, next.end)}
+	b.byteCount -= int64(taken.getSize())
 	if next.start = taken.end; next.start == next.end {
 		*ranges = slices.Delete(*ranges, 0, 1)
 	}
-	b.byteCount -= int64(taken.getSize())
+	if overlap := maxSize - taken.getSize(); isEven && overlap <= min(maxOverlap, taken.start) {
+		taken.start -= overlap
+	}
 	return taken
 }
 

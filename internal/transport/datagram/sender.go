@@ -104,7 +104,7 @@ func (s *sender) hasRoom(now time.Duration) bool {
 
 // addMessage queues a message of 1 to MaxMessageSize bytes.
 func (s *sender) addMessage(header, body []byte, followingBytes int64) {
-	s.backlog.addMessage(&outgoingMessage{s.messageCount, header, body})
+	s.backlog.addMessage(&outgoingMessage{id: s.messageCount, header: header, body: body})
 	s.messageCount, s.followingBytes = s.messageCount+1, followingBytes
 }
 

@@ -100,9 +100,13 @@ func (c *Controller) GetSendTime() (time.Duration, bool) {
 	return convertSeconds(c.sendTime), c.history.sentBytes-c.history.resolvedBytes <= window+minProbeCount*fullPacketSize/2
 }
 
-// StartTransfer must precede the first packet of new content. After an idle time, it distrusts the link's rate.
+// StartTransfer must precede each packet with content. After an idle time, it distrusts the link's rate.
 func (c *Controller) StartTransfer(remainingBytes int64, now time.Duration) {
+	allowedRate := safeRate + unverifiedFraction*float64(remainingBytes)/c.roundTrip
 	if !c.isIdle(now.Seconds()) {
+		if allowedRate = min(allowedRate, c.probe.rememberedCapacity); allowedRate > c.path.capacity { // The transfer has grown.
+			c.path.capacity, c.rate = allowedRate, allowedRate
+		}
 		return
 	}
 	c.activeTime = now.Seconds()
@@ -110,8 +114,8 @@ func (c *Controller) StartTransfer(remainingBytes int64, now time.Duration) {
 	if c.queue.highTime != 0 {
 		c.path.capacity = c.queue.uncongestedCapacity
 	}
-	remembered := max(c.path.capacity, c.probe.rememberedCapacity)
-	c.path.capacity = min(remembered, safeRate+unverifiedFraction*float64(remainingBytes)/c.roundTrip)
+	remembered := max(c.path.capacity, c.probe.rememberedCapacity, c.probe.doubtedCapacity)
+	c.path.capacity = min(remembered, allowedRate)
 	c.probe.restart(remembered, &c.path)
 	c.queue, c.loss = newQueueMonitor(c.path.capacity), lossDetector{start: c.history.getSentCount()}
 	c.rate = c.path.capacity

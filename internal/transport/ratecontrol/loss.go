@@ -96,7 +96,7 @@ func (c *Controller) reduceCapacity(end int) {
 	// An overestimate of the random loss would confirm itself through drops.
 	leastLoss := min(max(link.lostCount-math.Sqrt(link.lostCount), 0)/link.packetCount, maxRandomLoss)
 	link.capacity = max(min(test.previous.capacity, deliveryRate/(1-leastLoss)), minRate)
-	link.hasOverflowed, link.queueDepth, c.probe.rememberedCapacity = true, sample.upperDelay, 0
+	link.hasOverflowed, link.queueDepth, c.probe.rememberedCapacity, c.probe.doubtedCapacity = true, sample.upperDelay, 0, 0
 }
 
 func (c *Controller) evaluateLossTest() {

@@ -26,16 +26,18 @@ type prober struct {
 	rate        float64
 	policerStep float64
 	// isTrain means that the probe measures a link that other traffic fills. trainTime is the start of the latest such probe.
-	isTrain bool
+	isTrain   bool
 	trainTime float64
 	// rememberedCapacity, unless zero, is that of an earlier transfer, which the next probe verifies.
 	rememberedCapacity float64
+	// doubtedCapacity, unless zero, has failed only that short probe. The next transfer tries it again.
+	doubtedCapacity float64
 }
 
 func (p *prober) isRunning() bool { return p.end != 0 }
 
 func (p *prober) restart(rememberedCapacity float64, link *path) {
-	p.end, p.policerStep, p.rememberedCapacity = 0, initialPolicerStep, 0
+	p.end, p.policerStep, p.rememberedCapacity, p.doubtedCapacity = 0, initialPolicerStep, 0, 0
 	if p.isDue = !link.hasShortQueue(); rememberedCapacity > link.capacity {
 		p.rememberedCapacity, p.isDue = rememberedCapacity, true
 	}
@@ -131,6 +133,9 @@ func (c *Controller) applyVerification(estimate float64, sample rateSample, hasO
 	} else {
 		c.probe.interval = 1
 	}
+	if !hasOverflowed && estimate > c.probe.rate/2 {
+		c.probe.doubtedCapacity = c.probe.rate
+	}
 	c.path.capacity, c.queue.uncongestedCapacity = estimate, estimate
 	// So short a probe can be disturbed. Where the queue has room, a longer one follows.
 	c.probe.isSearching = !hasOverflowed && !c.path.hasShortQueue() && (c.probe.isSearching || estimate < c.probe.rate)
@@ -138,6 +143,7 @@ func (c *Controller) applyVerification(estimate float64, sample rateSample, hasO
 
 func (c *Controller) applyProbe(estimate float64, sample rateSample, hasOverflowed bool) {
 	probe, link := &c.probe, &c.path
+	probe.doubtedCapacity = 0
 	isFaster := estimate > 1.15*link.capacity
 	switch {
 	case !isFaster && link.isPoliced():

@@ -125,7 +125,7 @@ func (c *Controller) estimateCapacity(firstNew int) {
 	includesProbe := c.probe.isRunning() && end > c.probe.start
 	canIncrease := c.loss.test == nil && c.loss.excess < 3 && start >= c.loss.start && !includesProbe
 	if sample, isValid := c.measureRate(busyStart, end); isValid && sample.duration > 0.12 {
-		c.probe.rememberedCapacity = 0
+		c.probe.rememberedCapacity, c.probe.doubtedCapacity = 0, 0
 		switch {
 		case sample.linkRate < 0.8*link.capacity && c.queue.delay > 0.04:
 			link.capacity = max(sample.linkRate, minRate)
