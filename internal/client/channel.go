@@ -60,15 +60,7 @@ func (c *Client) openChannel(primary *connection) (*channel, error) {
 	if err != nil {
 		return nil, err
 	}
-	datagrams, err := datagram.NewClient(socket, datagram.ClientConfig{
-		Keys: keys, RoundTrip: primary.getMinRoundTrip(), TestConnection: func() {
-			primary.wasReportedDropped.Store(true)
-			go func() {
-				primary.testConnection(true)
-				primary.wasReportedDropped.Store(!primary.isOpen())
-			}()
-		},
-	})
+	datagrams, err := datagram.NewClient(socket, datagram.ClientConfig{Keys: keys, RoundTrip: primary.getMinRoundTrip()})
 	if err != nil {
 		return nil, err
 	}
@@ -79,6 +71,7 @@ func (c *Client) openChannel(primary *connection) (*channel, error) {
 	go func() { cancel(opened.receiveMessages()) }()
 	go opened.establish(request)
 	go opened.runWatchdog()
+	go opened.handleDropReports()
 	return opened, nil
 }
 
@@ -137,6 +130,17 @@ func (c *channel) establish(request protocol.ChannelRequest) {
 		}
 		if remainingTime < 0 && !c.datagrams.GetStatus().IsEstablished {
 			c.datagrams.Close(errUDPBlocked)
+		}
+	}
+}
+
+func (c *channel) handleDropReports() {
+	for {
+		select {
+		case <-c.datagrams.GetDropReports():
+			c.testReportedDrop()
+		case <-c.lifetime.Done():
+			return
 		}
 	}
 }

@@ -51,7 +51,9 @@ type Client struct {
 	config       Config
 	endpoints    endpointList
 	expectedRate atomic.Int64
-	channels     channelSelector
+	// streamDropTime, unless nil, is when a NAT last dropped an idle connection and kept its channel.
+	streamDropTime atomic.Pointer[time.Time]
+	channels       channelSelector
 
 	mutex   sync.Mutex
 	current *connection
@@ -61,8 +63,6 @@ type Client struct {
 	idleTimeout     idleTimeoutEstimate
 	failedDialCount int
 	hasConnected    bool
-	// streamDropTime is when a NAT last dropped an idle connection, and kept its channel.
-	streamDropTime time.Time
 	// failoverTime is when PrepareFailover last dialed.
 	failoverTime time.Time
 	// switchTimes has the latest success of replaceIdleConnection for each reason.

@@ -56,8 +56,8 @@ type connection struct {
 	// channel is the latest datagram channel, or nil. channelRefusal, unless nil, is why the node has none.
 	channel        atomic.Pointer[channel]
 	channelRefusal atomic.Pointer[error]
-	// wasReportedDropped means that the channel has reported the loss of this connection, and no ping has disproved it.
-	wasReportedDropped atomic.Bool
+	// idlePingCount is the part of callCount that tests an idle session.
+	idlePingCount atomic.Int64
 	// lifetime ends, with the reason as its cause, when close is called.
 	lifetime context.Context
 	close    context.CancelCauseFunc

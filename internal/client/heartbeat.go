@@ -20,20 +20,22 @@ const (
 )
 
 func (c *Client) selectHeartbeatMode() protocol.HeartbeatMode {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if time.Since(c.streamDropTime) < streamHeartbeatPeriod {
+	if dropTime := c.streamDropTime.Load(); dropTime != nil && time.Since(*dropTime) < streamHeartbeatPeriod {
 		return protocol.HeartbeatsOverTCP
 	}
 	return protocol.HeartbeatsOverUDP
 }
 
-// recordStreamDrop is called when the session on failed has ended.
-func (c *Client) recordStreamDrop(failed *connection, idleTime time.Duration) {
-	if failed.wasReportedDropped.Load() && idleTime > transport.MaxHeartbeatInterval {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.streamDropTime = time.Now()
+// testReportedDrop tests the connection of c, which its node suspects to be dropped.
+func (c *channel) testReportedDrop() {
+	silence, err := c.connection.measureSilence()
+	if err != nil || silence.received < transport.MaxHeartbeatInterval || c.datagrams.GetStatus().IsWaiting {
+		c.connection.testConnection(true)
+		return
+	}
+	previous := c.owner.streamDropTime.Swap(new(time.Now())) // The next session opens as soon as the test fails.
+	if c.connection.testConnection(true); c.connection.isOpen() {
+		c.owner.streamDropTime.Store(previous)
 	}
 }
 
@@ -76,7 +78,8 @@ func (s *Session) watchHeartbeats() {
 		limit := transport.ComputePingInterval(transport.SelectHeartbeatInterval(s.connection.options.heartbeatInterval, time.Duration(s.siteInterval.Load())))
 		delay = min(limit-min(silence.received, silence.datagram), transport.MaxHeartbeatInterval) // The setting may change.
 
-		if delay <= 0 {
+		switch {
+		case delay <= 0:
 			if silence.datagram < time.Since(missTime) {
 				missCount = 0
 			}
@@ -84,9 +87,9 @@ func (s *Session) watchHeartbeats() {
 			if s.connection.requireAnswer(); missCount == maxMissCount && s.connection.channel.Load() != nil {
 				_ = s.Send(protocol.LeaderMessage{Heartbeats: protocol.HeartbeatsOverTCP}) // Receive reports a failure.
 			}
-		} else if silence.sent < keepaliveInterval {
+		case silence.sent < keepaliveInterval:
 			delay = min(delay, keepaliveInterval-silence.sent)
-		} else if silence.received > transport.ComputePingInterval(0) {
+		case silence.received > transport.ComputePingInterval(0):
 			_ = s.Send(protocol.LeaderMessage{}) // Receive reports a failure.
 		}
 	}
@@ -100,5 +103,12 @@ func (c *connection) requireAnswer() {
 			c.close(fmt.Errorf("%w for %s", errNoResponse, silence.received))
 		}
 	}).Stop()
-	c.testConnection(false)
+
+	// The watchdog replaces a dropped connection sooner. Unlike a call, the ping does not end the session's idle time.
+	c.idlePingCount.Add(1)
+	defer c.idlePingCount.Add(-1)
+	c.callCount.Add(1)
+	defer c.callCount.Add(-1)
+	c.callStarted.Broadcast()
+	c.sendPing()
 }

@@ -100,13 +100,12 @@ func (s *Session) Receive() (protocol.RegistryMessage, error) {
 	message.Plan = s.resolvePushedParts(message.Plan)
 
 	idleTime := time.Since(*s.connection.activeTime.Swap(new(time.Now())))
-	if s.connection.callCount.Load() > 0 {
+	if s.connection.callCount.Load() > s.connection.idlePingCount.Load() {
 		idleTime = 0
 	}
 	if err == nil {
 		s.maxIdleTime = max(s.maxIdleTime, idleTime)
 	} else if owner := s.connection.owner.Load(); owner != nil && s.lifetime.Err() == nil {
-		owner.recordStreamDrop(s.connection, idleTime)
 		owner.recordSessionFailure(s.connection, idleTime, s.maxIdleTime, err)
 	}
 	return message, err

@@ -45,9 +45,10 @@ type Config struct {
 
 // Service is one node's side of protocol.StreamSegments. It is safe for concurrent use.
 type Service struct {
-	config      Config
-	pacers      transport.PacerSet
-	streamCount atomic.Int64
+	config          Config
+	pacers          transport.PacerSet
+	limitedChannels channelSet
+	streamCount     atomic.Int64
 	// creditCount numbers the credits of all streams in order of arrival.
 	creditCount      atomic.Uint64
 	checkDue         notify.Signal

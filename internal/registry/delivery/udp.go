@@ -93,7 +93,13 @@ func (s channelSender) RequestTurn(transport.Rank, int) time.Duration {
 
 func (channelSender) LeaveQueue() {}
 
-func (s channelSender) SetRateLimit(bitsPerSecond int64) { s.channel.SetRateLimit(bitsPerSecond) }
+// SetRateLimit divides the limit among the site's robots that download separately.
+func (s channelSender) SetRateLimit(bitsPerSecond int64) {
+	if bitsPerSecond > 0 {
+		bitsPerSecond /= s.stream.service.limitedChannels.countActive(s.stream.site, s.channel)
+	}
+	s.channel.SetRateLimit(bitsPerSecond)
+}
 
 func (channelSender) GetPermit() *transport.Permit { return new(transport.Permit) }
 
@@ -108,6 +114,8 @@ func (s channelSender) SendFrame(frame protocol.SegmentFrame, segment []byte) er
 
 // CloseInput keeps the channel for the next stream if the client has ended this one.
 func (s channelSender) CloseInput(cause error) {
+	s.stream.service.limitedChannels.removeChannel(s.stream.site, s.channel)
+	s.channel.SetRateLimit(0) // The limit may change before the next push, which a limited site does not allow.
 	if !errors.Is(cause, io.EOF) {
 		s.channel.Close(errors.Join(errStreamFailed, cause))
 	}

@@ -59,7 +59,7 @@ func sealReport(key [keySize]byte, number int, plaintext []byte) []byte {
 func describeChannel(channel *Channel) string {
 	channel.mutex.Lock()
 	defer channel.mutex.Unlock()
-	return fmt.Sprint(channel.config.Remote, channel.port, channel.nextReport, channel.reportTime, channel.lifetime.Err(), channel.sender.input,
+	return fmt.Sprint(channel.config.Remote, channel.port, channel.nextReport, channel.reportTime, channel.lifetime.Err(), string(channel.sender.input),
 		channel.sender.resolvedCount, channel.sender.completeCount)
 }
 

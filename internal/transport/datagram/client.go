@@ -25,17 +25,16 @@ const (
 type ClientConfig struct {
 	Keys      Keys
 	RoundTrip time.Duration
-	// TestConnection is called when the node suspects that the TLS connection has been dropped. It must not block.
-	TestConnection func()
 }
 
 // Client is the client's end of a channel. It is safe for concurrent use.
 type Client struct {
-	config   ClientConfig
-	socket   *net.UDPConn
-	lifetime context.Context
-	cancel   context.CancelCauseFunc
-	messages chan []byte
+	config      ClientConfig
+	socket      *net.UDPConn
+	lifetime    context.Context
+	cancel      context.CancelCauseFunc
+	messages    chan []byte
+	dropReports chan struct{}
 
 	mutex       sync.Mutex
 	receiver    *receiver
@@ -60,7 +59,7 @@ func NewClient(socket *net.UDPConn, config ClientConfig) (*Client, error) {
 	}
 
 	c := &Client{
-		config: config, socket: socket, messages: make(chan []byte, maxWaitingMessages),
+		config: config, socket: socket, messages: make(chan []byte, maxWaitingMessages), dropReports: make(chan struct{}, 1),
 		receiver: newReceiver(config.RoundTrip), sealer: newPacketCipher(config.Keys.reports),
 	}
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
@@ -91,6 +90,9 @@ func IsClosedByPeer(err error) bool { return errors.Is(err, errClosedByPeer) }
 
 // GetMessages yields each message once. It is closed after the last one, when the channel has closed.
 func (c *Client) GetMessages() <-chan []byte { return c.messages }
+
+// GetDropReports yields a value when the node suspects that the TLS connection has been dropped.
+func (c *Client) GetDropReports() <-chan struct{} { return c.dropReports }
 
 func (c *Client) readPackets() {
 	defer close(c.messages)
@@ -141,7 +143,7 @@ func (c *Client) handlePacket(number int, received packet, arrivalTime time.Dura
 	default:
 	}
 	if received.flags&flagTestConnection != 0 {
-		c.config.TestConnection()
+		sendSignal(c.dropReports)
 	}
 	if c.receiver.getReportTime() < previousTime {
 		c.scheduleLocked()

@@ -17,12 +17,15 @@ const (
 	minBacklogBytes, backlogDuration = 40 << 10, 0.1
 	// The interval between bursts is a multiple of burstStep, and leaves that much for a late timer.
 	burstStep = 5 * time.Millisecond
+	// maxInFlightCount exceeds the packets of messageWindow segments. It bounds the pings that a client can ask for and ignore.
+	maxInFlightCount = 1 << 15
 	// maxInputBacklog limits the bytes of the client's stream that are received and not read. The client then repeats them.
 	maxInputBacklog = 16 << 10
 )
 
 var (
 	errBlackHole    = errors.New("the path drops all large datagrams")
+	errUnreported   = errors.New("the client reports none of its packets")
 	errExhausted    = errors.New("the channel has used all its packet numbers")
 	errClosedByPeer = errors.New("the other end has closed the datagram channel")
 )
@@ -237,6 +240,8 @@ func (s *sender) handleReport(r report, now time.Duration) error {
 	switch {
 	case r.flags&flagClose != 0:
 		return errClosedByPeer
+	case len(s.inFlight) > maxInFlightCount:
+		return errUnreported
 	case s.mtu.isBlackHole():
 		return errBlackHole
 	}
