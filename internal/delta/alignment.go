@@ -18,6 +18,8 @@ type Alignment struct {
 	start        int
 	targetLayout executable.Layout
 	matches      []match.Match
+	// allMatches is set if matches has only the longest of them.
+	allMatches []match.Match
 }
 
 // Align matches target against base, which may be empty. It is safe to call concurrently.
@@ -40,8 +42,22 @@ func Align(ctx context.Context, base, target []byte) (*Alignment, error) {
 	if err := a.realignTypeLinks(ctx); err != nil {
 		return nil, err
 	}
+	if len(a.matches) > maxMatchCount && !a.isExecutable() {
+		a.allMatches = slices.Clone(a.matches)
+	}
 	a.limitMatches(maxMatchCount)
 	return a, nil
+}
+
+// ListDataMatches returns all matches that Align found, or nil for an executable. The caller must not modify them.
+func (a *Alignment) ListDataMatches() []match.Match {
+	switch {
+	case a.isExecutable():
+		return nil
+	case a.allMatches != nil:
+		return a.allMatches
+	}
+	return a.matches
 }
 
 // limitMatches removes the shortest matches beyond maxCount.

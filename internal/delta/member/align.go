@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"iter"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -32,14 +34,14 @@ type Archive struct {
 }
 
 // removeExtents returns content without the ascending extents.
-func removeExtents(content []byte, extents []Extent) []byte {
-	if len(extents) == 0 {
-		return content
-	}
+func removeExtents(content []byte, extents iter.Seq[Extent]) []byte {
 	var remainder []byte
 	position := 0
-	for _, removed := range extents {
+	for removed := range extents {
 		remainder, position = append(remainder, content[position:removed.Start]...), removed.End
+	}
+	if position == 0 {
+		return content
 	}
 	return append(remainder, content[position:]...)
 }
@@ -52,7 +54,7 @@ func (a Archive) findMembers() (members []member) {
 		return nil // The delta codec recognizes it.
 	}
 
-	content, restorer := removeExtents(a.Content, a.Separators), separatorRestorer{separators: a.Separators}
+	content, restorer := removeExtents(a.Content, slices.Values(a.Separators)), separatorRestorer{separators: a.Separators}
 	sizeBudget, partBudget, rejectedCount := getSizeBudget(len(a.Content)), maxPartCount, 0
 	for offset := 0; len(members) < maxMemberCount && rejectedCount < maxRejectedCount+len(members); offset++ {
 		distance := bytes.Index(content[offset:], []byte(Signature))
@@ -171,26 +173,65 @@ func removeEqualMembers(archive Archive, members []member, other Archive, otherM
 
 // Align returns the files to encode for target, in order, and the table for Decode. The table is empty if the only file is target.
 func Align(ctx context.Context, base, target Archive) (files []*delta.Alignment, table []byte, err error) {
-	var pairs []pair
 	if len(base.Content) > 0 {
-		pairs = pairMembers(base, target)
-	}
-	var extents []Extent
-	for _, current := range pairs {
-		for _, stored := range current.target.parts {
-			extents = append(extents, stored.Extent)
+		if pairs := pairMembers(base, target); len(pairs) > 0 {
+			return alignPairs(ctx, base.Content, target.Content, pairs)
 		}
 	}
+	whole, err := delta.Align(ctx, base.Content, target.Content)
+	if err != nil {
+		return nil, nil, err
+	}
+	columns, hasColumns := pairColumns(base.Content, target.Content, whole.ListDataMatches())
+	if !hasColumns {
+		return []*delta.Alignment{whole}, nil, nil
+	}
 
+	if files, table, err = alignPairs(ctx, base.Content, target.Content, []pair{columns}); err != nil {
+		return nil, nil, err
+	}
+	// No estimate can tell how well the models learn regular matches.
+	if size := len(table) + measureEncoding(ctx, files, math.MaxInt); measureEncoding(ctx, []*delta.Alignment{whole}, size) <= size {
+		files, table = []*delta.Alignment{whole}, nil
+	}
+	return files, table, ctx.Err()
+}
+
+// measureEncoding returns the size of files at the fastest level. It stops early above limit.
+func measureEncoding(ctx context.Context, files []*delta.Alignment, limit int) int {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, size := delta.NewEncoder(delta.LevelFast), 0
+	stream.StreamOutput(func(output []byte) {
+		if size += len(output); size > limit {
+			cancel()
+		}
+	})
+	for _, file := range files {
+		if stream.Encode(ctx, file) != nil { // It fails only if ctx ends.
+			break
+		}
+	}
+	return stream.Len()
+}
+
+func alignPairs(ctx context.Context, base, target []byte, pairs []pair) (files []*delta.Alignment, table []byte, err error) {
+	remainder := removeExtents(target, func(yield func(Extent) bool) {
+		for _, current := range pairs {
+			for index := range current.target.countParts() {
+				if !yield(current.target.getPart(index).Extent) {
+					return
+				}
+			}
+		}
+	})
 	files, failures := make([]*delta.Alignment, 1+len(pairs)), make([]error, 1+len(pairs))
-	tasks := []func(){func() { files[0], failures[0] = delta.Align(ctx, base.Content, removeExtents(target.Content, extents)) }}
+	tasks := []func(){func() { files[0], failures[0] = delta.Align(ctx, base, remainder) }}
 	for index, current := range pairs {
-		tasks = append(tasks, func() { files[1+index], failures[1+index] = current.alignContents(ctx, base.Content, target.Content) })
+		tasks = append(tasks, func() { files[1+index], failures[1+index] = current.alignContents(ctx, base, target) })
 	}
-	if parallel.RunTasks(tasks...); len(pairs) > 0 {
-		table = encodeTable(pairs)
-	}
-	return files, table, cmp.Or(failures...)
+	parallel.RunTasks(tasks...)
+	return files, encodeTable(pairs), cmp.Or(failures...)
 }
 
 func (p pair) alignContents(ctx context.Context, base, target []byte) (*delta.Alignment, error) {

@@ -56,5 +56,5 @@ func describeKernel(image []byte) member {
 	}}
 	copy(file.Ident[:], Signature)
 	header, _ := binary.Append(nil, binary.LittleEndian, file) // It fails only for a type of variable size.
-	return member{header, []part{{kernelPageSize, Extent{0, len(image)}}}}
+	return member{header: header, parts: []part{{kernelPageSize, Extent{0, len(image)}}}}
 }

@@ -126,10 +126,12 @@ func TestTableCannotExceedTheArchives(t *testing.T) {
 	t.Parallel()
 	valid := member{parts: []part{{0, Extent{10, 100}}}}
 	for name, pairs := range map[string][]pair{
-		"base beyond its end":   {{member{parts: []part{{0, Extent{10, 101}}}}, valid}},
-		"target beyond its end": {{valid, member{parts: []part{{0, Extent{10, 101}}}}}},
-		"overlapping targets":   {{valid, valid}, {valid, valid}},
-		"large hole":            {{valid, member{parts: []part{{2 << 20, Extent{10, 100}}}}}},
+		"base beyond its end":    {{member{parts: []part{{0, Extent{10, 101}}}}, valid}},
+		"target beyond its end":  {{valid, member{parts: []part{{0, Extent{10, 101}}}}}},
+		"overlapping targets":    {{valid, valid}, {valid, valid}},
+		"overlapping repeats":    {{valid, member{parts: []part{{0, Extent{10, 20}}}, repeatCount: 2, stride: 9}}},
+		"repeats beyond the end": {{member{parts: []part{{0, Extent{10, 20}}}, repeatCount: 9, stride: 9}, valid}},
+		"large hole":             {{valid, member{parts: []part{{2 << 20, Extent{10, 100}}}}}},
 	} {
 		_, err := decodeTable(encodeTable(pairs), 100, 100)
 		require.Error(t, err, name)
