@@ -9,9 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wisp-registry/wisp/internal/delta/arith"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 const testRowCount, testRowLength = 128, 1152
@@ -157,27 +154,32 @@ func TestTallMatricesAreTransposedUnlessTheirRowsHaveFactors(t *testing.T) {
 	requireRoundTrip(t, base, target)
 }
 
-func TestKnownIssueCornerMisjudgesTheOrientationOfAMatrix(t *testing.T) {
+func TestMatrixGetsItsShorterOrientation(t *testing.T) {
 	t.Parallel()
 	const rowLength = 256
-	old, columnFactors := generateNumbers(1, rowLength*rowLength, 0.02), generateNumbers(3, rowLength, 0.02)
-	clear(columnFactors[:rowLength/2]) // The sampled corner is unchanged.
-	changed := slices.Clone(old)
-	for index := range changed {
-		changed[index] *= 1 + columnFactors[index%rowLength]
-	}
-	base, target := buildSafetensors(testTensor{"a", "BF16", rowLength, old}), buildSafetensors(testTensor{"a", "BF16", rowLength, changed})
-	segments := findSegments(base, target, ListTensors(bytes.NewReader(target), int64(len(target))), 0)
-	require.Len(t, segments, 1)
+	for name, isUnchanged := range map[string]func(column int) bool{
+		"a corner is unchanged":   func(column int) bool { return column < rowLength/2 },
+		"the sample is unchanged": func(column int) bool { return column/16%2 == 0 },
+	} {
+		old, columnFactors := generateNumbers(1, rowLength*rowLength, 0.02), generateNumbers(3, rowLength, 0.02)
+		changed := slices.Clone(old)
+		for index := range changed {
+			if !isUnchanged(index % rowLength) {
+				changed[index] *= 1 + columnFactors[index%rowLength]
+			}
+		}
+		base, target := buildSafetensors(testTensor{"a", "BF16", rowLength, old}), buildSafetensors(testTensor{"a", "BF16", rowLength, changed})
+		tensors := ListTensors(bytes.NewReader(target), int64(len(target)))
+		segments := findSegments(base, target, tensors, 0)
+		require.Len(t, segments, 1)
+		byRows, byColumns := measureMatrix(segments[0], base, target, false), measureMatrix(segments[0], base, target, true)
+		require.Less(t, 4*byColumns, byRows, name)
 
-	measureSize := func(isTransposed bool) int {
-		numbers, matrix := &matrixCoder{coder: arith.NewEncoder()}, segments[0]
-		matrix.isTransposed = isTransposed
-		numbers.codeMatrix(matrix, base, target)
-		return len(numbers.coder.Finish())
+		payload, err := Encode(t.Context(), base, target, tensors, 0)
+		require.NoError(t, err)
+		require.Less(t, len(payload), byColumns+100, name)
+		requireRoundTrip(t, base, target)
 	}
-	selectedSize, otherSize := measureSize(segments[0].isTransposed), measureSize(!segments[0].isTransposed)
-	testenv.ExpectFailure(t, selectedSize <= otherSize, "bytes in the selected and the other orientation:", selectedSize, otherSize)
 }
 
 func TestEveryRangeOfAModelRoundTrips(t *testing.T) {

@@ -11,6 +11,8 @@ type segment struct {
 	rowLength, kernelSize int
 	// isTransposed means that the matrix is coded column by column.
 	isTransposed bool
+	// expectedSize is set only in an encoder that has sampled both orientations. It is the estimate for the worse one.
+	expectedSize int
 }
 
 // alignment locates similar numbers in the base.
@@ -61,7 +63,7 @@ func findSegments(base, target []byte, tensors []Tensor, offset int64) []segment
 
 	for index := range s.segments {
 		s.segments[index].kernelSize = selectKernelSize(s.segments[index], base, target)
-		s.segments[index].isTransposed = shouldTranspose(s.segments[index], base, target)
+		s.segments[index].selectOrientation(base, target)
 	}
 	return s.segments
 }

@@ -1,13 +1,21 @@
 package weights
 
-import "github.com/wisp-registry/wisp/internal/delta/arith"
+import (
+	"context"
+
+	"github.com/wisp-registry/wisp/internal/delta/arith"
+)
 
 // A row sends up to one coefficient for each earlier row, so few long rows cost less than many short ones.
 
-// The orientation is selected on a corner with up to 1/maxSampleDivisor of the rows and columns, but minSampleCount numbers.
+// The orientation is selected on up to 1/maxSampleDivisor of the rows and of the columns, but minSampleCount numbers. The columns are
+// about bandCount evenly spaced ranges.
 const (
 	maxSampleDivisor = 4
 	minSampleCount   = 1 << 14
+	bandCount        = 8
+	// A correction encodes all matrices again, so it must save this fraction of its own.
+	minSavingDivisor = 16
 )
 
 // canTranspose reports whether s is a matrix of whole rows whose columns are valid rows.
@@ -57,32 +65,58 @@ func (c *matrixCoder) codeMatrix(current segment, base, target []byte) {
 	}
 }
 
-// shouldTranspose encodes a corner of a matrix in both orientations. The shape alone does not decide, because
-// only rows have factors and kernels.
-func shouldTranspose(current segment, base, target []byte) bool {
-	if !current.canTranspose() || !current.hasBase || 2*current.countNumbers()/current.rowLength < current.rowLength {
-		return false
+// measureMatrix returns the bytes of current alone in the given orientation.
+func measureMatrix(current segment, base, target []byte, isTransposed bool) int {
+	numbers := &matrixCoder{coder: arith.NewEncoder()}
+	current.isTransposed = isTransposed
+	numbers.codeMatrix(current, base, target)
+	return numbers.coder.Len()
+}
+
+// selectOrientation encodes a sample of a matrix in both orientations. The shape alone does not decide, because only rows have
+// factors and kernels. It sets isTransposed and expectedSize.
+func (s *segment) selectOrientation(base, target []byte) {
+	if !s.canTranspose() || !s.hasBase || 2*s.countNumbers()/s.rowLength < s.rowLength {
+		return
 	}
 
 	divisor := maxSampleDivisor
-	for divisor > 1 && current.countNumbers() < minSampleCount*divisor*divisor {
+	for divisor > 1 && s.countNumbers() < minSampleCount*divisor*divisor {
 		divisor--
 	}
-	rowCount, rowLength := current.countNumbers()/current.rowLength/divisor, current.rowLength/divisor
-	copyCorner := func(matrix []byte, size int) (corner []byte) {
-		for row := range rowCount {
-			corner = append(corner, matrix[row*current.rowLength*size:][:rowLength*size]...)
+	rowCount, sample := s.countNumbers()/s.rowLength, *s
+	// A band has whole kernels.
+	bandLength := max(s.rowLength/divisor/bandCount/s.kernelSize, 1) * s.kernelSize
+	copyBands := func(matrix []byte, size int) (bands []byte) {
+		for index := range rowCount / divisor {
+			row := matrix[(index*divisor+index%divisor)*s.rowLength*size:][:s.rowLength*size]
+			start := len(bands)
+			for first := 0; first+bandLength <= s.rowLength; first += divisor * bandLength {
+				bands = append(bands, row[first*size:][:bandLength*size]...)
+			}
+			sample.rowLength = (len(bands) - start) / size
 		}
-		return corner
+		return bands
 	}
-	base, target = copyCorner(base[current.baseStart:], formats[current.baseFormatID].size), copyCorner(target[current.start:], formats[current.formatID].size)
-	current.start, current.end, current.baseStart, current.rowLength = 0, len(target), 0, rowLength
+	base, target = copyBands(base[s.baseStart:], formats[s.baseFormatID].size), copyBands(target[s.start:], formats[s.formatID].size)
+	sample.start, sample.end, sample.baseStart = 0, len(target), 0
+	if len(target) == 0 {
+		return
+	}
 
-	measureSize := func(isTransposed bool) int {
-		numbers := &matrixCoder{coder: arith.NewEncoder()}
-		current.isTransposed = isTransposed
-		numbers.codeMatrix(current, base, target)
-		return len(numbers.coder.Finish())
+	byRows, byColumns := measureMatrix(sample, base, target, false), measureMatrix(sample, base, target, true)
+	s.isTransposed, s.expectedSize = byColumns < byRows, max(byRows, byColumns)*s.countNumbers()/sample.countNumbers()
+}
+
+// correctOrientations turns each of segments that took more bytes than its sample suggested for the worse orientation, if that is
+// shorter. It reports whether there is any.
+func correctOrientations(ctx context.Context, segments []segment, sizes []int, base, target []byte) (isChanged bool) {
+	for index := range segments {
+		current, minSaving := &segments[index], sizes[index]/minSavingDivisor
+		if current.expectedSize > 0 && sizes[index]-minSaving > current.expectedSize && ctx.Err() == nil &&
+			measureMatrix(*current, base, target, !current.isTransposed) < sizes[index]-minSaving {
+			current.isTransposed, isChanged = !current.isTransposed, true
+		}
 	}
-	return measureSize(true) < measureSize(false)
+	return isChanged
 }

@@ -66,21 +66,27 @@ func Encode(ctx context.Context, base, target []byte, tensors []Tensor, offset i
 	if err := remainder.Encode(ctx, alignment); err != nil {
 		return nil, err
 	}
+	numbers, sizes, err := encodeNumbers(ctx, segments, base, target)
+	if err == nil && correctOrientations(ctx, segments, sizes, base, target) {
+		numbers, _, err = encodeNumbers(ctx, segments, base, target)
+	}
 	header := wire.Writer{FormatVersion}
 	header.WriteBlock(encodeSegments(segments), nil)
-	numbers, err := encodeNumbers(ctx, segments, base, target)
 	return slices.Concat(binary.AppendUvarint(nil, uint64(len(header))), header, remainder.Finish(), numbers), err
 }
 
-func encodeNumbers(ctx context.Context, segments []segment, base, target []byte) ([]byte, error) {
+// encodeNumbers also returns the bytes of each segment.
+func encodeNumbers(ctx context.Context, segments []segment, base, target []byte) (_ []byte, sizes []int, err error) {
 	numbers := &matrixCoder{coder: arith.NewEncoder()}
 	for _, current := range segments {
 		if err := context.Cause(ctx); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
+		start := numbers.coder.Len()
 		numbers.codeMatrix(current, base, target)
+		sizes = append(sizes, numbers.coder.Len()-start)
 	}
-	return numbers.coder.Finish(), nil
+	return numbers.coder.Finish(), sizes, nil
 }
 
 func newSegmentDecoder(coder *arith.Coder, version int) (decodeSegment func(current segment, base, target []byte)) {

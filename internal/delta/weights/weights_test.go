@@ -126,7 +126,7 @@ func checkGoldenNumbers(t *testing.T, name string, version int, generate func() 
 	segments, _, err := decodeSegments(table, version, len(base), len(expected))
 	require.NoError(t, err)
 	stream := archivetest.ReadGolden(t, name+".numbers", func() []byte {
-		stream, err := encodeNumbers(t.Context(), segments, base, expected)
+		stream, _, err := encodeNumbers(t.Context(), segments, base, expected)
 		require.NoError(t, err)
 		return stream
 	})
