@@ -7,8 +7,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"unicode/utf8"
 
 	"github.com/wisp-registry/wisp/internal/delta"
+	"github.com/wisp-registry/wisp/internal/delta/bytecode"
 	"github.com/wisp-registry/wisp/internal/delta/container"
 	"github.com/wisp-registry/wisp/internal/delta/member"
 	"github.com/wisp-registry/wisp/internal/delta/xz"
@@ -69,11 +71,14 @@ func (e *encoder) alignInput(ctx context.Context, current *input) (err error) {
 	if expansion := current.expansion; expansion != nil {
 		base, target = member.Archive{Content: expansion.Base, Separators: expansion.BaseSeparators}, member.Archive{Content: expansion.Target, Separators: expansion.Separators}
 	}
-	if e.isOffered(CodecArchive) && len(base.Content) <= MaxExpandedSize-archiveMemory {
+	alignContents := delta.Align
+	if e.hasBytecode && (bytecode.IsWorthExpanding(current.target) || utf8.Valid(current.target)) {
+		alignContents = delta.AlignRepetitive
+	} else if e.isOffered(CodecArchive) && len(base.Content) <= MaxExpandedSize-archiveMemory {
 		current.alignments, current.memberTable, err = member.Align(ctx, base, target)
 		return err
 	}
-	alignment, err := delta.Align(ctx, base.Content, target.Content)
+	alignment, err := alignContents(ctx, base.Content, target.Content)
 	current.alignments, current.memberTable = []*delta.Alignment{alignment}, nil
 	return err
 }
@@ -86,18 +91,30 @@ func selectBase(item Item, flags int) Base {
 	return item.Base
 }
 
+// getSizeOrigins returns what the expanded sizes in a header omit. Many documents expand to their own size.
+func getSizeOrigins(codec Codec, item Item, flags int) (baseOrigin, origin int) {
+	if codec != CodecArchive {
+		return 0, 0
+	}
+	return int(min(selectBase(item, flags).Size(), MaxExpandedSize)), int(min(item.Target.Length, MaxExpandedSize))
+}
+
 // encodeItemHeaders returns the start of the section's payload, and the first codec that can describe all inputs.
 func encodeItemHeaders(inputs []*input) ([]byte, Codec) {
 	codec := CodecDelta
-	var table, block, payload wire.Writer
 	for _, current := range inputs {
-		table.WriteCount(current.getFlags())
 		if own := current.getDeltaCodec(); own != CodecDelta && codec != CodecArchive {
 			codec = own
 		}
+	}
+
+	var table, block, payload wire.Writer
+	for _, current := range inputs {
+		table.WriteCount(current.getFlags())
 		if expansion := current.expansion; expansion != nil {
-			table.WriteCount(len(expansion.Base))
-			table.WriteCount(len(expansion.Target))
+			baseOrigin, origin := getSizeOrigins(codec, current.Item, current.getFlags())
+			table.WriteCount(len(expansion.Base) - baseOrigin)
+			table.WriteCount(len(expansion.Target) - origin)
 			table.WriteString(string(expansion.Record))
 		}
 		if len(current.memberTable) > 0 {
@@ -135,7 +152,7 @@ func (e *encoder) encodeDelta(ctx context.Context, items run, level delta.Level)
 	return result, nil
 }
 
-func readItemHeaders(input *bufio.Reader, codec Codec, itemCount int) ([]itemHeader, error) {
+func readItemHeaders(input *bufio.Reader, codec Codec, items []Item) ([]itemHeader, error) {
 	blockSize, err := readField(input, "header table size", 1, maxHeaderTableSize)
 	if err != nil {
 		return nil, err
@@ -149,7 +166,7 @@ func readItemHeaders(input *bufio.Reader, codec Codec, itemCount int) ([]itemHea
 	if err := block.CheckEnd(); err != nil {
 		return nil, err
 	}
-	headers, maxFlags, extraMemory := make([]itemHeader, itemCount), flagBase, int64(0)
+	headers, maxFlags, extraMemory := make([]itemHeader, len(items)), flagBase, int64(0)
 	switch codec {
 	case CodecContainer:
 		maxFlags |= flagExpanded
@@ -159,7 +176,8 @@ func readItemHeaders(input *bufio.Reader, codec Codec, itemCount int) ([]itemHea
 	for index := range headers {
 		header := &headers[index]
 		if header.flags = table.ReadCount(maxFlags); header.flags&flagExpanded != 0 {
-			header.expandedBaseSize, header.expandedSize = table.ReadCount(MaxExpandedSize), table.ReadCount(MaxExpandedSize)
+			baseOrigin, origin := getSizeOrigins(codec, items[index], header.flags)
+			header.expandedBaseSize, header.expandedSize = baseOrigin+table.ReadCount(MaxExpandedSize-baseOrigin), origin+table.ReadCount(MaxExpandedSize-origin)
 			header.record = table.ReadRaw(table.ReadCount(maxHeaderTableSize))
 		}
 		if header.flags&flagMembers != 0 {
@@ -174,7 +192,7 @@ func readItemHeaders(input *bufio.Reader, codec Codec, itemCount int) ([]itemHea
 
 func (d *decoder) decodeDelta(ctx context.Context, codec Codec, items []Item, output io.Writer, payload io.Reader) error {
 	input := bufio.NewReader(payload)
-	headers, err := readItemHeaders(input, codec, len(items))
+	headers, err := readItemHeaders(input, codec, items)
 	if err != nil {
 		return fmt.Errorf("read item headers: %w", err)
 	}

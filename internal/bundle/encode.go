@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/delta"
+	"github.com/wisp-registry/wisp/internal/delta/bytecode"
 	"github.com/wisp-registry/wisp/internal/delta/container"
 	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -75,8 +76,10 @@ type encoder struct {
 	// expansionBudget is the size that the remaining items may expand to.
 	expansionBudget int
 	hasManyItems    bool
-	memory          encoderMemory
-	report          Report
+	// hasBytecode means that the bundle has .pyc files, so its text is probably their source.
+	hasBytecode bool
+	memory      encoderMemory
+	report      Report
 }
 
 // Encode writes the bundle of spec, at most MaxEncodedSize bytes, using only codecs and CodecStored. It decodes
@@ -188,6 +191,7 @@ func (e *encoder) encodeItems(ctx context.Context, output *wire.Writer, spec Spe
 
 	for _, current := range all.inputs {
 		e.recordFallback(current.baseErr)
+		e.hasBytecode = e.hasBytecode || bytecode.IsWorthExpanding(current.target)
 	}
 	e.expansionBudget, e.hasManyItems = MaxExpandedSize, len(all.inputs) > 1
 	for _, selected := range e.selectCodecs(ctx, all) {

@@ -24,6 +24,15 @@ type Alignment struct {
 
 // Align matches target against base, which may be empty. It is safe to call concurrently.
 func Align(ctx context.Context, base, target []byte) (*Alignment, error) {
+	return alignWith(ctx, base, target, match.Find)
+}
+
+// AlignRepetitive is Align for content as in match.FindInRepetitive.
+func AlignRepetitive(ctx context.Context, base, target []byte) (*Alignment, error) {
+	return alignWith(ctx, base, target, match.FindInRepetitive)
+}
+
+func alignWith(ctx context.Context, base, target []byte, findMatches func(ctx context.Context, base, target []byte) ([]match.Match, error)) (*Alignment, error) {
 	if err := checkSizes(len(base), len(target)); err != nil {
 		return nil, err
 	}
@@ -36,7 +45,7 @@ func Align(ctx context.Context, base, target []byte) (*Alignment, error) {
 		parallel.RunTasks(func() { base = baseLayout.Normalize(base) }, func() { target = a.targetLayout.Normalize(target) })
 	}
 	var err error
-	if a.matches, err = match.Find(ctx, base, target); err != nil {
+	if a.matches, err = findMatches(ctx, base, target); err != nil {
 		return nil, err
 	}
 	if err := a.realignTypeLinks(ctx); err != nil {

@@ -3,7 +3,6 @@
 package recipe
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -126,7 +125,7 @@ func removeUnusedBases(bases []*manifest.Manifest, isNeeded map[object.Digest]bo
 func buildBundles(ctx context.Context, source object.Source, files []*file, target *manifest.Manifest, bases []*manifest.Manifest,
 	prefixes *prefixSearch, isFirstPull bool, codecs []bundle.Codec,
 ) ([]bundle.Spec, error) {
-	slices.SortStableFunc(files, func(left, right *file) int { return cmp.Compare(left.fileType, right.fileType) })
+	slices.SortStableFunc(files, compareForBundles)
 	group := grouper{prefersBytes: slices.Contains(codecs, bundle.OptionPreferBytes)}
 	var chunks map[object.Digest]*chunkList
 	var deltas, dependents []piece

@@ -250,6 +250,7 @@ func FuzzExpand(f *testing.F) {
 	f.Add(archivetest.BuildGzip(f, oldText[:300]), archivetest.BuildZip(f, zip.Deflate, newText[:300], oldText[:200]))
 	f.Add(buildPNG(f, oldText[:300], 50), buildPNG(f, newText[:300], 64))
 	f.Add(buildZstd(f, oldText[:300]), slices.Concat(buildZstd(f, newText[:300]), buildLZ4(f, oldText[:300])))
+	f.Add(archivetest.BuildXZ(f, oldText[:600]), archivetest.BuildXZ(f, newText[:1200], "--block-size=600"))
 	f.Add([]byte{}, buildWheel(f, 1, newText[:300], oldText[:200]))
 	f.Fuzz(func(t *testing.T, base, target []byte) { expandPieces(t, base, target, 200_000) })
 }
@@ -259,6 +260,13 @@ func FuzzDecode(f *testing.F) {
 		base, target := build(f, oldText[:300]), build(f, newText[:300])
 		expansion := expandFiles(f, base, target)
 		f.Add(base, uint8(0), expansion.Target, expansion.Record, len(target))
+	}
+	for _, files := range [][2][]byte{
+		{archivetest.BuildXZ(f, oldText[:600]), archivetest.BuildXZ(f, newText[:600])},
+		{archivetest.GenerateSourceMap(1000, false), archivetest.GenerateSourceMap(1000, true)},
+	} {
+		expansion := expandFiles(f, files[0], files[1])
+		f.Add(files[0], uint8(0), expansion.Target, expansion.Record, len(files[1]))
 	}
 	f.Fuzz(func(t *testing.T, base []byte, offset uint8, expanded, record []byte, size int) {
 		const maxSize = 1 << 16

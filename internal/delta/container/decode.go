@@ -86,6 +86,9 @@ func (b Buffers) ExpandBase(base Input, record []byte, maxSize int) ([]byte, err
 	if err != nil {
 		return nil, fmt.Errorf("expand base: %w", err)
 	}
+	if documentFraming, isDocument := parseDocumentRecord(record); isDocument {
+		return b.expandBaseDocument(documentFraming, data, maxSize)
+	}
 	reader, _, isImage := splitRecord(record, maxSize-len(data))
 	if isImage {
 		joinPNGChunks(data)
@@ -153,6 +156,9 @@ func (r *layoutReader) readBaseStream(data []byte, inflater deflate.Inflater, st
 func (b Buffers) Rebuild(ctx context.Context, expanded, record []byte, size, maxSize int) ([]byte, error) {
 	if size < 0 || size > len(expanded) || len(expanded) > maxSize {
 		return nil, fmt.Errorf("rebuild target: size %d, expanded size %d and limit %d are not ascending", size, len(expanded), maxSize)
+	}
+	if documentFraming, isDocument := parseDocumentRecord(record); isDocument {
+		return b.rebuildDocument(documentFraming, expanded, size)
 	}
 	_, reader, isImage := splitRecord(record, len(expanded)-size)
 	reader.buffers = b

@@ -3,8 +3,10 @@ package container
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/delta/bytecode"
 	"github.com/wisp-registry/wisp/internal/delta/sourcemap"
 )
 
@@ -29,6 +31,7 @@ type documentFormat struct {
 // documentFormats is indexed by framing, from framingSourceMap on.
 var documentFormats = [framingCount - framingSourceMap]documentFormat{
 	{sourcemap.IsWorthExpanding, sourcemap.Expand, sourcemap.Restore},
+	{bytecode.IsWorthExpanding, bytecode.Expand, bytecode.Restore},
 }
 
 func (f framing) isDocument() bool                  { return f >= framingSourceMap }
@@ -74,4 +77,48 @@ func (f framing) expandDocument(plain, document []byte) error {
 	expanded, err := f.getDocumentFormat().expand(plain, document, len(plain))
 	clear(plain[copy(plain, expanded):])
 	return err
+}
+
+// describeDocuments returns the short record for a target that is a document, and a base that is empty or of the same framing, or nil.
+// An update may have thousands of small documents.
+func describeDocuments(base, target *layout) []byte {
+	if len(target.streams) != 1 || !target.streams[0].framing.isDocument() {
+		return nil
+	}
+	documentFraming := target.streams[0].framing
+	if len(base.data) > 0 && (len(base.streams) != 1 || base.streams[0].framing != documentFraming) {
+		return nil
+	}
+	return []byte{documentFormatVersion, byte(documentFraming)}
+}
+
+// parseDocumentRecord returns the framing in a result of describeDocuments.
+func parseDocumentRecord(record []byte) (_ framing, isDocument bool) {
+	if len(record) != 2 || record[0] != documentFormatVersion {
+		return 0, false
+	}
+	return framing(record[1]), framing(record[1]).isDocument() && framing(record[1]) < framingCount
+}
+
+// expandBaseDocument overwrites document, whose capacity is at least maxSize.
+func (b Buffers) expandBaseDocument(documentFraming framing, document []byte, maxSize int) ([]byte, error) {
+	if len(document) == 0 {
+		return document, nil
+	}
+	plain, err := documentFraming.getDocumentFormat().expand(b.Scratch, document, maxSize)
+	if err != nil {
+		return nil, fmt.Errorf("expand base: %w", err)
+	}
+	clear(document)
+	return append(document[:0], plain...)[:max(len(plain), len(document))], nil
+}
+
+func (b Buffers) rebuildDocument(documentFraming framing, plain []byte, size int) ([]byte, error) {
+	document, err := documentFraming.getDocumentFormat().restore(ensureCapacity(b.Result, size), plain, size)
+	if err != nil {
+		return nil, fmt.Errorf("rebuild target: %w", err)
+	} else if len(document) != size {
+		return nil, fmt.Errorf("rebuild target: expected size %d, actual size %d", size, len(document))
+	}
+	return document, nil
 }

@@ -101,6 +101,9 @@ func Expand(ctx context.Context, base, target Input, options Options) (*Expansio
 	record.WriteString(string(baseRecord))
 	record.WriteCount(packFlag(targetSide.root.getHistorySize(), hasTrailingByte))
 	targetSide.root.writeLayout(&record, true)
+	if short := describeDocuments(&baseSide.root, &targetSide.root); short != nil && !hasTrailingByte {
+		record = short
+	}
 	result.Record, result.BaseSeparators, result.Separators = record, baseSide.root.listSeparators(), targetSide.root.listSeparators()
 	parallel.RunTasks(func() { result.Base = baseSide.root.expandInPlace() }, func() { result.Target = targetSide.root.expandInPlace() })
 	return result, nil
@@ -160,9 +163,9 @@ func (e *Expansion) selectStreams(ctx context.Context, base, target *side, analy
 			return true
 		})
 		target.retainStreams(func(data []byte, found *stream) bool {
-			// Without a base, compressing xz again takes longer than the download of what a stronger model saves, and a
-			// document gains nothing.
-			if found.framing >= framingXZ && changedBaseCount == 0 {
+			// Without a base, compressing xz again takes longer than the download of what a stronger model saves. A document needs
+			// the same form as its base.
+			if changedBaseCount == 0 && (found.framing == framingXZ || (found.framing.isDocument() && len(base.root.data) > 0)) {
 				return false
 			}
 			return !baseHashes[found.computeHash(data)] || found.isRequired || found.isAbbreviationTable(data)
@@ -295,6 +298,9 @@ func (s *side) descendLevel() {
 
 // enableMasks sets isMasked, in l and below, wherever masks apply, are reversible and leave the streams intact.
 func (l *layout) enableMasks() {
+	if len(l.streams) > 0 && l.streams[0].framing.isDocument() {
+		return
+	}
 	if _, _, _, isZip := findZipDirectory(l.data); !isZip && len(l.streams) == 0 {
 		return
 	}

@@ -19,11 +19,17 @@ func TestExtendedFramingsNeedTheOption(t *testing.T) {
 		"xz": func(isEdited bool) []byte {
 			return archivetest.BuildXZ(t, map[bool][]byte{false: oldText, true: newText}[isEdited])
 		},
+		"bytecode": func(isEdited bool) []byte {
+			file := archivetest.ReadGolden(t, "../../bytecode/testdata/python312.bytecode", nil)
+			return bytes.Replace(file, []byte("heading"), []byte(map[bool]string{false: "heading", true: "bearing"}[isEdited]), 1)
+		},
 		"source map": func(isEdited bool) []byte { return archivetest.GenerateSourceMap(1000, isEdited) },
 	} {
 		base, target := build(false), build(true)
 		require.True(t, expandFiles(t, base, target).IsExtended, name)
-		require.True(t, expandFiles(t, archivetest.BuildGzip(t, append(base, make([]byte, 5000)...)), archivetest.BuildGzip(t, append(target, make([]byte, 5000)...))).IsExtended, name)
+		if name != "xz" { // Deflate would store it.
+			require.True(t, expandFiles(t, archivetest.BuildGzip(t, base), archivetest.BuildGzip(t, target)).IsExtended, name)
+		}
 		expansion, err := Expand(t.Context(), newInput(base), newInput(target), Options{MaxSize: testMaxSize})
 		require.NoError(t, err)
 		require.Nil(t, expansion, name)

@@ -17,6 +17,8 @@ const (
 	FormatVersion = 2
 	// plainFormatVersion is that of a record whose sides are not joined PNG files. Release 1 has only this one.
 	plainFormatVersion = 1
+	// documentFormatVersion is that of a record whose target is a document. It needs Options.IsExtended.
+	documentFormatVersion = 3
 	// maxDepth is the number of nested streams that are expanded, such as a class in a jar in a .tar.gz.
 	maxDepth = 3
 	// maxStreamCount is the limit of expanded streams on one side of a record.
@@ -67,6 +69,7 @@ const (
 	// The framings from here on need Options.IsExtended.
 	framingXZ
 	framingSourceMap
+	framingBytecode
 	framingCount
 )
 

@@ -62,6 +62,7 @@ var (
 	defaultTuning = tuning{switchCost: 210, searchRadius: 8, minGlobalCost: 192}
 	// Reordered text is cheapest as many short and exact matches from anywhere in the base.
 	reorderedTextTuning = tuning{switchCost: 110, mismatchPenalty: 40, searchRadius: 32}
+	repetitiveTuning    = tuning{switchCost: 550, mismatchPenalty: 40, searchRadius: 32, minGlobalCost: 192}
 )
 
 type matcher struct {
@@ -81,12 +82,23 @@ type matcher struct {
 	nextSearchCost int
 	// literalCost applies to the target offsets before literalCostEnd.
 	literalCost, literalCostEnd int
+	// tuning is the current one. It is usualTuning except in reordered text.
 	tuning
+	usualTuning tuning
 }
 
 // Find returns matches in ascending target order. They do not overlap in the target.
 // base and target must be smaller than 2 GiB.
 func Find(ctx context.Context, base, target []byte) ([]Match, error) {
+	return findMatches(ctx, base, target, defaultTuning)
+}
+
+// FindInRepetitive is Find for content whose short matches the models predict for less than a match costs, such as bytecode.
+func FindInRepetitive(ctx context.Context, base, target []byte) ([]Match, error) {
+	return findMatches(ctx, base, target, repetitiveTuning)
+}
+
+func findMatches(ctx context.Context, base, target []byte, usualTuning tuning) ([]Match, error) {
 	if len(base) == 0 {
 		return nil, ctx.Err()
 	}
@@ -94,7 +106,7 @@ func Find(ctx context.Context, base, target []byte) ([]Match, error) {
 	parts, tasks := make([][]Match, partCount), make([]func(), partCount)
 	for part := range partCount {
 		tasks[part] = func() {
-			parts[part] = findInPart(ctx, baseIndex, base, target[:len(target)*(part+1)/partCount], len(target)*part/partCount)
+			parts[part] = findInPart(ctx, baseIndex, base, target[:len(target)*(part+1)/partCount], len(target)*part/partCount, usualTuning)
 		}
 	}
 	parallel.RunTasks(tasks...)
@@ -115,8 +127,8 @@ func joinParts(parts [][]Match) (matches []Match) {
 }
 
 // findInPart returns the matches of target[start:], or nil if ctx ends.
-func findInPart(ctx context.Context, baseIndex *index, base, target []byte, start int) []Match {
-	m := &matcher{base: base, target: target, index: baseIndex, beam: make([]candidate, 0, beamWidth), historyStart: start}
+func findInPart(ctx context.Context, baseIndex *index, base, target []byte, start int, usualTuning tuning) []Match {
+	m := &matcher{base: base, target: target, index: baseIndex, beam: make([]candidate, 0, beamWidth), historyStart: start, usualTuning: usualTuning}
 	m.best.Match = Match{int32(start), int32(min(start, len(base)-1)), 0}
 	if m.addCandidate(start, m.best.Diagonal()); start == 0 {
 		m.beam[0].cost = 0
@@ -156,7 +168,7 @@ func (m *matcher) selectTuning(offset int) tuning {
 		}
 	}
 	if jumpCount < minJumpCount || slices.ContainsFunc(m.target[offset:m.literalCostEnd], func(value byte) bool { return value < '\t' }) {
-		return defaultTuning
+		return m.usualTuning
 	}
 	return reorderedTextTuning
 }
