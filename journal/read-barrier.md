@@ -33,5 +33,6 @@ Only routes that are one operation get a barrier. A session's later messages may
 **A push still misses 2 s.** It now asks for missing objects level by level, so it has at least four requests in sequence, each with its own read of 0.33 s, and three commits.
 What remains to try: one request for the first two levels, and a pack's record that is written only once.
 
-Without the generation check, the `slow-commits` schedule lost no version in four runs on a saturated machine. I blamed the narrower window, but four runs without the barrier lost none either. The cause is open.
+The barrier narrows the window that the `slow-commits` schedule relies on. Without the generation check, that schedule lost versions in its first run before this change, and none in two runs after it.
+At a later commit, four runs lost none even with the barrier removed too. The schedule needs another way to delay a commit; until then, only the collection simulation detects that mutation.
 The collection simulation runs its schedules with zones under one barrier for a whole push, on historical reads.
