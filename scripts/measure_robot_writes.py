@@ -118,7 +118,7 @@ class Installation:
     """One binary with its own registry."""
 
     def __init__(self, wisp, cores, stack):
-        self.wisp, self.cores = wisp, cores
+        self.wisp, self.cores, self.stack, self.source = wisp, cores, stack, None
         directory = Path(f"registry{next(NUMBERS)}").absolute()
         stack.enter_context(start_process(wisp, "cluster", "up", "--nodes", 1, "--data-dir", directory))
         wait_until((directory / "cluster.json").exists)
@@ -274,18 +274,26 @@ def read_link_mb():
     return json.loads(run_command("ip", "-json", "-stats", "link", "show", "lo"))[0]["stats64"]["tx"]["bytes"] / 1e6
 
 
+def start_source(installation, options):
+    """Returns the token of a site, and the port and agent of its robot that holds the image."""
+    token, port = installation.create_site_token(), 7500 + next(NUMBERS)
+    directory = installation.stack.enter_context(Disk(options.disk_mib)).path / "wisp"
+    agent = installation.stack.enter_context(installation.start_agent(directory, token, port, cores=options.source_cores))
+    installation.run_wisp("pull", "app:build-0", "--data-dir", directory)
+    return token, port, agent
+
+
 def measure_fill(installation, options):
-    token = installation.create_site_token()
-    with Disk(options.disk_mib) as source_disk, installation.start_agent(source_disk.path / "wisp", token, 7420, cores=options.source_cores) as source:
-        installation.run_wisp("pull", "app:build-0", "--data-dir", source_disk.path / "wisp")
-        with Disk(options.disk_mib) as disk, installation.start_agent(disk.path / "wisp", token, 7421, "--peers", "127.0.0.1:7420") as agent:
-            time.sleep(2)
-            if options.emmc:
-                disk.throttle_device()
-            result = measure_operation(lambda: installation.run_wisp("pull", "app:build-0", "--data-dir", disk.path / "wisp"), disk, link_mb=read_link_mb,
-                                       cpu_seconds=lambda: read_cpu_seconds(agent), source_cpu_seconds=lambda: read_cpu_seconds(source))
-            stored_mb = int(run_command("du", "-sB1", disk.path / "wisp/store").split()[0]) / 1e6
-            return {**result, "stored_mb": round(stored_mb), "peak_mib": read_peak_mib(agent)}
+    installation.source = installation.source or start_source(installation, options)
+    token, port, source = installation.source
+    with Disk(options.disk_mib) as disk, installation.start_agent(disk.path / "wisp", token, 7420, "--peers", f"127.0.0.1:{port}") as agent:
+        time.sleep(2)
+        if options.emmc:
+            disk.throttle_device()
+        result = measure_operation(lambda: installation.run_wisp("pull", "app:build-0", "--data-dir", disk.path / "wisp"), disk, link_mb=read_link_mb,
+                                   cpu_seconds=lambda: read_cpu_seconds(agent), source_cpu_seconds=lambda: read_cpu_seconds(source))
+        stored_mb = int(run_command("du", "-sB1", disk.path / "wisp/store").split()[0]) / 1e6
+        return {**result, "stored_mb": round(stored_mb), "peak_mib": read_peak_mib(agent)}
 
 
 CASES = {"small-files": (prepare_small_files, measure_small_files), "update": (prepare_update, measure_update), "fill": (prepare_fill, measure_fill)}

@@ -39,12 +39,13 @@ func (m *Mesh) paceResponse(ctx context.Context, name string, socket *net.TCPCon
 // isFastAndIdle reports whether the socket of a request has sent all that was written to it, on a LAN without a queue that
 // is faster than an encoder of a slow robot.
 func isFastAndIdle(ctx context.Context) bool {
-	const minDeliveryRate, maxRoundTrip = 20e6, 5 * time.Millisecond
+	const minDeliveryRate, maxQueueDelay = 20e6, time.Millisecond
 	info, err := transport.ReadTCPInfo(ctx.Value(socketKey{}).(*net.TCPConn))
 	if err != nil || info.Notsent_bytes > 0 {
 		return false
 	}
-	return info.Delivery_rate >= minDeliveryRate && time.Duration(info.Rtt)*time.Microsecond <= maxRoundTrip
+	queueDelay := time.Duration(int64(info.Rtt)-int64(info.Min_rtt)) * time.Microsecond
+	return info.Delivery_rate >= minDeliveryRate && queueDelay < maxQueueDelay
 }
 
 // computePacingRate returns bytes per second.
