@@ -54,6 +54,8 @@ was seen to fail without that sync alone.
 That the layer's sync and the directories' cover each other, and the last row, follow from reading the code: ext4 commits all metadata in order.
 Those syncs stay because other filesystems do not promise that.
 
+The [new write path](write-path.md#syncs) has other syncs, and a guard for each.
+
 Two other mutations no longer failed their checkers. A push verifies its replicas with direct reads, which write them back, so `pack-fsync` lost nothing in
 25 power losses; it now also reads through the page cache, and fails in its first run. Without `segment-verification`, an update finishes by downloading
 everything again, so its checker is `single-transfer`, which failed in all three runs; `convergence` failed in one. `read-barrier` needed all four runs, at a load

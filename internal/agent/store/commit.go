@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/durable"
@@ -16,12 +15,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-const (
-	// maxFileSyncCount is the number of files that an unpaced batch syncs one by one. syncfs also waits for other programs' writes.
-	maxFileSyncCount = 512
-	// syncConcurrency is high, because the kernel merges the cache flushes of concurrent calls.
-	syncConcurrency = 128
-)
+// maxFileSyncCount is the number of files that an unpaced batch syncs one by one. syncfs also waits for other programs' writes.
+const maxFileSyncCount = 512
 
 // stagedObject is a file of the staging area with verified content.
 type stagedObject struct {
@@ -173,12 +168,7 @@ func (b *Batch) syncFilesystem() error {
 
 // syncFiles syncs the files or directories whose paths getPath returns for the indexes below count.
 func syncFiles(count int, getPath func(index int) string) error {
-	var group errgroup.Group
-	group.SetLimit(syncConcurrency)
-	for index := range count {
-		group.Go(func() error { return syncFile(getPath(index)) })
-	}
-	return group.Wait()
+	return runInParallel(context.Background(), count, func(index int) error { return syncFile(getPath(index)) })
 }
 
 // moveObjects requires the object lock.

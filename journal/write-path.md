@@ -1,0 +1,84 @@
+# The robot's write path
+
+## Problem
+
+Release 3 had three gaps, found with `perf`, `/sys/block/DEVICE/stat` and a thread that calls `fdatasync` at 10 Hz.
+
+- A first pull of 180,000 small files took 5.5 to 6.2 times the CPU time of `tar -x` and `sha256sum`, and wrote 3.3 times the bytes.
+- A batch left up to 256 MB dirty and then called `syncfs`. On a disk like eMMC, the application's `fdatasync` took up to 1.2 s.
+- A robot that filled another hashed every byte twice, and so did the receiver. Two encoders held a 1 Gbps link to a third of its rate.
+
+`scripts/measure_robot_writes.py` measures all three. [The benchmarks](../docs/benchmarks.md#a-robots-writes) have the final figures. The
+figures here are single runs on a machine with a load average of 100 to 300, so counts are more reliable than seconds.
+
+## Small files
+
+| Step, 180,000 files | CPU s (tar: 6.2 to 6.5) | Written MB (tar: 1,177) | Flushes |
+|---|--:|--:|--:|
+| Before | 34.9 | 3,857 | 567 |
+| Descriptors instead of package `os`, commits that grow, renames in digest order | 30.6 | 3,122 | 461 |
+| The same, with stubs in an image (under `perf`) | 16.6 | 1,493 | 295 |
+
+- **Commits that grow.** Each rename changes one block of a shard directory. A commit of 8,192 objects therefore rewrote 8,192 blocks, twice with the journal, once
+  the directories had that many. A batch now commits when it has staged as many files as it has committed, or a quarter of the bytes. The cost is that a crash
+  loses more decoding, up to half of the files; it loses no download, because segments are stored separately. With 800,000 files the ratios were 2.47 and 1.28.
+- **Rejected: final names before the sync.** A prototype that synced a list of digests and then created the files in place needed 8 system calls instead of 12, and no rename, which is
+  17% of the remaining CPU time. But a name would no longer prove its content, and every reader would depend on a recovery step. The target did not need it, so there is
+  still nothing to recover: an unfinished batch is a directory that the next collection deletes.
+- **Wrong guess:** renames in digest order would visit the inode table at random, and so rewrite it many times in a large batch. Sorting small files in memory before their creation would
+  prevent that. The run with 800,000 files did not show it, so that was not built.
+
+Of what remains, 70% is in the kernel. Scans of directory blocks are 11%, and lookups of dentries 10%.
+
+## Pacing
+
+| Option | Defect |
+|---|---|
+| `IOWeight`, `io.max` | JetPack 6 has neither BFQ, iocost nor the throttle |
+| A fixed 50 MB/s (a prototype: 97 ms) | Slows NVMe, and is too much for an SD card |
+| `syncfs` after every few MB | Each call flushes, and writes the dirty data of all programs and the decoder's temporary files |
+| A bounded queue at full speed | A disk with a write cache, like the kernel's throttle, accepts a burst and then stalls everyone for its period |
+| **`sync_file_range` in bursts, at a rate that follows their duration** | One request for each file: the kernel merges neighbors only within one call |
+
+These were compared by analysis, except the second and the last. Writers only fill the page cache, and queue their ranges, up to 128 MiB. One goroutine
+writes a burst and waits for it. A rate slightly above the disk's exhausts its budget late in a period, so the first stall is short, and the rate falls before a long one.
+
+- The first version raised the rate after every full burst. Single large files then took it to 341 MB/s on a disk of 100 MB/s, and `fdatasync` reached 78 ms. The rate now rises only under a lasting backlog.
+- With another program's queue of 500 ms, every burst counted as a stall, and by calculation the update fell to 0.3 MB/s. A stall of the smallest burst now earns a larger one.
+- The one request for each file would make 180,000 small files take a minute at 3,000 IOPS. An empty store has no application of its own, so its batch is not paced. A program that
+  runs beside that first pull is not protected.
+- Renames and the kernel's later checkpoint of the directories are not paced. For 5,400 files they caused no stall in the 40 s after an update.
+
+## Syncs
+
+After paced writeback, only metadata and the disk's cache remain. An `fsync` of each of 967 files, 128 at a time, caused about 500 flushes, because fast flushes do not merge. It also left
+128 threads in each agent, with which 284 agents exhausted a machine's process IDs, so the concurrency is 8 again. On ext4 with a
+journal, one `fsync` of an inode that has just changed commits everything before it. Other filesystems still get an `fsync` for each file.
+
+| Sync | Guard of `wisp-lab mutate` | Faults, violations in the first run (seed 74000000) |
+|---|---|---|
+| Paced writeback | `object-writeback` | 19, 45 |
+| `fsync` of each file | `object-fsync`, which makes every batch unpaced | 27, 80 |
+| `syncfs` of an unpaced batch of over 512 files | `object-syncfs`, which makes every batch such a one | 25, 62 |
+| `fsync` of the shard directories | `directory-fsync` | 27, 26 |
+| The one `fsync` after paced writeback | None: the lab's disks have no volatile cache, and ext4 commits the renames after the extents | |
+
+## The typical build
+
+A trace on 4 cores and the throttle, for 379 MB: 0.04 s for the recipe, 3.9 s of decoding, 0.9 s for the rest of the writeback, and 0.05 s until ready. The disk alone needs 3.9 s.
+The layers, 0.2 s, are now built during that rest. They cannot start earlier, because a recipe omits the digests of the files that it yields. A copy from a peer has the
+manifest first, and builds them at the start.
+
+Not done: the largest executables come last in the plan, and one decodes for 1.6 s while the other cores are idle. Ordering them first would gain up to a second on a fast disk.
+
+## Filling a robot
+
+A reader now offers its hash to the next verifier or sink, so each side hashes a byte once. The sender's time is then 70% zstd. For 1,420 MB at 1 Gbps, from a peer with 2 cores:
+
+| When a frame is sent uncompressed | Seconds | MB on the link |
+|---|--:|--:|
+| Never | 8.7 | 576 |
+| The encoders are busy, the socket has no unsent bytes, and the round trip is under 5 ms | 7.3, 7.6 | 812, 825 |
+| **The same, but the queueing delay is under 1 ms** | 6.4 | 685 |
+
+The second row filled the link with raw frames while the sender's cores were a third idle: bytes in the network's queue count as sent. A raw frame is valid zstd, so release 3 reads it.
