@@ -23,6 +23,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/backup"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 	"github.com/wisp-registry/wisp/internal/testenv"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -128,6 +129,20 @@ func TestDebugFilesHaveTheAccessAndRetentionOfTheirVersion(t *testing.T) {
 		servertest.CallRoute(t, f.admin, protocol.CollectGarbage, protocol.CollectionRequest{})
 		require.Equal(t, []int{http.StatusOK, http.StatusNotFound}[index], f.requestDebugFile(f.cluster.AdminToken, program))
 	}
+}
+
+func TestDebugFilesAreInBackups(t *testing.T) {
+	f, program, directory := startFixture(t), debuginfotest.Compile(t, 3), backup.Directory(t.TempDir())
+	f.pushProgram("stable", program, push.Options{SplitsDebug: true})
+	_, err := directory.CreateSnapshot(t.Context(), f.admin)
+	require.NoError(t, err)
+
+	f.cluster.StopNode(0)
+	f.cluster.DataDirectories[0] += "-restored"
+	f.cluster.StartEmpty()
+	_, err = directory.Restore(t.Context(), f.cluster.NewClientConfig(f.cluster.AdminToken), backup.RestoreOptions{})
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, f.requestDebugFile(f.cluster.AdminToken, program))
 }
 
 func TestSplitVersionDoesNotDependOnTheCache(t *testing.T) {
