@@ -10,7 +10,7 @@ set -euo pipefail
 : "${3:?usage: $0 generate|push|rollout|series ARGUMENT ARGUMENT}"
 directory=$(mktemp -d)
 cluster_pid=
-trap '[ -z "$cluster_pid" ] || { kill "$cluster_pid"; wait "$cluster_pid"; }; rm -rf "$directory"' EXIT
+trap '[ -z "$cluster_pid" ] || { kill "$cluster_pid"; wait "$cluster_pid" || true; }; rm -rf "$directory"' EXIT
 export XDG_CACHE_HOME=$directory/cache
 
 # generate_layout LAYOUT CORPUS adds to build-1 a line in 3% of the files: whole directories of sources, as a package upgrade changes.

@@ -1,0 +1,34 @@
+# Precomputation for many base versions
+
+## Problem
+
+Only 8 plans were precomputed for a tag. With 163 distinct bases on 600 sites, a release that was promoted 10 s after its push computed 314 parts on demand, and its p99 rose from 3 to 34 s.
+Each part was also a pack of its own, with a catalog record and about four Raft proposals.
+
+## Design
+
+The 8 common plans are computed as before, one at a time in the loop over tag updates. The histories of 99% of the repository's sites follow as *rare* jobs, outside that loop,
+so that hundreds of plans do not delay the first plan of the next build.
+
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| Which versions | The 4 most recently tagged | A build machine gives each build a new tag, so "the tag's latest" would never drop any. A promotion finds its version still there |
+| Priority | After all other precomputed jobs. A bundle with over 4 MiB of input is preemptible, as deferred bundles are | With all of them preemptible, they would get half of the workers, and none for 3 s after each tag move. With none, a small update could wait a minute for a worker |
+| Encoding | Deltas are encoded in full. Deferred bundles get the quick encoding, and the best one once a site asks | The first record of a key wins, so a cheaper delta would stay, and cost uplink bytes, which are the main number. Modelling new content for a base that may never ask is what costs most |
+| Packs | Rare results wait 250 ms, and share one pack | Results that a site waits for keep their own pack: they are rarely simultaneous, and a delay would add to the release |
+
+The first shared writer let each job sleep and then flush. In a steady stream every job's timer then flushed the one or two results that had arrived since the last, so it was
+replaced before it ran: the flush sleeps, and a node writes at most four such packs a second.
+
+`TestPrecomputationCoversNinetyNinePercentOfSites` checks that 20 bases need no encoder on request, and that the rarest 1% is left out.
+
+## Encoding during the push
+
+A plan reads samples of every changed file to choose its base, and the keys of its bundles depend on all of them. So no bundle can be encoded before the last file has arrived,
+without a second way to divide files. Encoding instead starts when the commit has validated the manifests and found every object stored. That hides the rest of the confirmation, which is
+most of a push on a slow disk. It must not start earlier: an encoder treats an unreadable file as absent, and its larger result would be recorded for every site.
+
+## Measurements
+
+`go test ./internal/registry/planner -run '^$' -bench Coverage -benchtime 1x -cpu 4`, one run on a loaded machine: 99 of 100 bases of a 2 MB image had their plans 5.3 s after the push,
+in 32 packs instead of 198. A promotion to real sites was not timed. At the real size, 100 bases that differ by 360 MB need about 80 CPU minutes by extrapolation, so such a release must be staged for several minutes.
