@@ -22,7 +22,6 @@ var mutations = map[string]struct{ path, original, replacement string }{
 	"condemned pack counts as missing":             {"packstore/inventory.go", "record.Value.State == catalog.Live", "record.Value.State.IsReadable()"},
 	"renewal reads a current catalog":              {"packstore/confirm.go", "s.catalog.Sync(ctx)", "ctx.Err()"},
 	"second mark":                                  {"gc/remove.go", "c.marker.markNewRoots(ctx)", "ctx.Err()"},
-	"second mark reads current versions":           {"gc/versions.go", "s.versionMirror.Sync(ctx)", "ctx.Err()"},
 	"duplicate must be in a live pack":             {"packstore/repack.go", "	if isConfirmed {", "if copies, _ := r.store.findLocations(digest); len(copies) > 1 {\nreturn nil, nil\n} else if isConfirmed {"},
 	"unreadable page aborts the collection":        {"gc/mark.go", "m.required.walker.Walk(ctx, batch...); err != nil", "m.required.walker.Walk(ctx, batch...); err != nil && false"},
 	"chunks are marked":                            {"gc/mark_tree.go", "t.marker.sink.addMark(chunk, t.flag)", "_ = chunk"},
@@ -31,6 +30,12 @@ var mutations = map[string]struct{ path, original, replacement string }{
 	"retention compares the version revision":      {"gc/roots.go", "transaction.If = append(transaction.If, table.IfUnchanged(record))", ""},
 	"write quorum":                                 {"packstore/layout.go", "writeQuorum       = 2", "writeQuorum = 1"},
 	"replicas span zones":                          {"packstore/layout.go", "= node.GetFailureDomain()", "= node.Name"},
+	// The mutant omits deleted versions, because keeping their garbage would fail a schedule before any violation.
+	"second mark reads current versions": {
+		"gc/versions.go", "	if err := s.versionMirror.Sync(ctx); err != nil {\n\t\treturn nil, err\n\t}\n\tfor _, record := range s.versionMirror.List() {",
+		"stale := s.versionMirror.List()\nif err := s.versionMirror.Sync(ctx); err != nil {\nreturn nil, err\n}\n" +
+			"for _, record := range stale {\nif !s.versionMirror.Get(record.Key).Exists() {\ncontinue\n}",
+	},
 }
 
 func TestRemovingAnyGuardViolatesAnInvariant(t *testing.T) {
