@@ -19,7 +19,9 @@ const (
 	// A defragmentation blocks its member. Each member checks at random times, so that two rarely coincide.
 	maxDefragmentationInterval = 2 * time.Hour
 	minReclaimableBytes        = 256 << 20
-	defaultQuotaBytes          = 4 << 30
+	// minSparseDatabaseBytes is the size from which isSparse applies.
+	minSparseDatabaseBytes = 64 << 20
+	defaultQuotaBytes      = 4 << 30
 	// History is discarded early once the database is maxDatabaseFactor times the quota of its records.
 	maxDatabaseFactor = 2
 	// quotaRetryInterval separates two early compactions.
@@ -30,6 +32,7 @@ const (
 // runMaintenance evicts the members of removed nodes and bounds the database file, until ctx ends.
 func (m *Member) runMaintenance(ctx context.Context) {
 	var quotaCheckTime time.Time
+	var defragmentedBytes int64
 	defragmentationTime := time.Now().Add(rand.N(maxDefragmentationInterval))
 	for notify.Sleep(ctx, maintenanceInterval) == nil {
 		instance := m.instance.Load()
@@ -43,7 +46,7 @@ func (m *Member) runMaintenance(ctx context.Context) {
 				err, quotaCheckTime = instance.discardHistory(ctx), time.Now().Add(quotaRetryInterval)
 			}
 			if err == nil && time.Now().After(defragmentationTime) {
-				err = instance.defragmentDatabase(max(minReclaimableBytes, instance.Backend().SizeInUse()))
+				defragmentedBytes, err = instance.shrinkDatabase(defragmentedBytes)
 				defragmentationTime = time.Now().Add(rand.N(maxDefragmentationInterval))
 			}
 			return struct{}{}, errors.Join(err, instance.clearAlarms(ctx), m.evictRemovedNodes(ctx, instance, nodes))
@@ -66,6 +69,28 @@ func (m *Member) evictRemovedNodes(ctx context.Context, instance *etcdInstance, 
 		return changeMembership(ctx, instance, instance.RemoveMember, uint64(member.ID))
 	}
 	return nil
+}
+
+// shrinkDatabase defragments the database if most of its file is free, or if it is sparse. It takes and returns the size
+// after the last defragmentation, or 0.
+func (i *etcdInstance) shrinkDatabase(defragmentedBytes int64) (int64, error) {
+	fileBytes, minFreedBytes := i.Backend().Size(), max(minReclaimableBytes, i.Backend().SizeInUse())
+	if isSparse(fileBytes, i.checksums.GetRecordBytes(), defragmentedBytes) {
+		minFreedBytes = -1
+	} else if fileBytes-i.Backend().SizeInUse() <= minFreedBytes {
+		return defragmentedBytes, nil
+	}
+	err := i.defragmentDatabase(minFreedBytes)
+	if err != nil {
+		return defragmentedBytes, err
+	}
+	return i.Backend().Size(), nil
+}
+
+// isSparse reports whether a database file is much larger than its records. Compaction leaves pages half empty, which still
+// count as in use. The file must also have grown, because history and small records are not reclaimable.
+func isSparse(fileBytes, recordBytes, defragmentedBytes int64) bool {
+	return fileBytes > max(minSparseDatabaseBytes, recordBytes*3/2, defragmentedBytes*5/4)
 }
 
 // defragmentDatabase rewrites the database file if that frees more than minFreedBytes. It must not call
