@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -61,18 +60,24 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 
 	commit := metadata.VersionCommit{RequestID: request.RequestID, Repository: request.Target.Repository, Tag: request.Target.Tag, Layers: request.Layers}
 	commit.Guards = s.PlatformGuard.SelectGuards(request.IsForced)
-	validate := sync.OnceValues(func() ([]byte, error) { return s.validateVersion(ctx, request) })
-	// The validation and the encoders run beside the confirmation.
+	// The validation and the encoders run beside the confirmation. A wait for a sync.Once would stop a simulation's clock.
+	var content []byte
+	var validationErr error
+	validated := make(chan struct{})
 	go func() {
-		if content, err := validate(); err == nil {
+		content, validationErr = s.validateVersion(ctx, request)
+		close(validated)
+		if validationErr == nil {
 			s.announceUpload(ctx, request.Target, content, version.digests)
 		}
 	}()
 	for {
 		confirmation, confirmationErr := confirm(replica.WithRequestID(ctx, request.RequestID), version)
-		if commit.Content, err = validate(); err != nil || confirmationErr != nil {
-			return record, cmp.Or(err, confirmationErr)
+		<-validated
+		if err := cmp.Or(validationErr, confirmationErr); err != nil {
+			return record, err
 		}
+		commit.Content = content
 		err = s.packs.CommitConfirmed(ctx, confirmation, func(generation metadata.Generation) (err error) {
 			commit.Generation = generation
 			record, err = s.metadata.Versions.CommitVersion(ctx, commit)
