@@ -6,7 +6,7 @@
 
 | Table | Before | Now |
 |---|--:|--:|
-| `versions` | 39 MB | @VERSIONS@ |
+| `versions` | 39 MB | 16 MB |
 | `packs` | 8.1 MB for 41,900 | The same; 6 TB in packs of 128 MiB are 47,000 |
 | `tag-history` and `tag-log` | 9.1 MB | The same |
 | `requests`, which are pruned after 30 days | 4.5 MB | The same |
@@ -38,3 +38,10 @@ Pushes still write packs of at most 16 MiB, which keeps their memory and latency
 - The newest 4,096 small packs stay, because their objects are expected to expire most often, and each merge is copied into backups again. Neither number was tuned.
 - A pack also ends at 16,384 objects, because a push waits for the index to catch up.
 - A builder that joins its chunks at the end needs 256 MiB for such a pack, for each concurrent upload. The repacker now writes into the final buffer, one pack at a time.
+
+## Half-empty pages
+
+With 38 MB of records, the file still had 106 MiB in use after etcd's compaction, and missed the target of 96. Compaction deletes superseded revisions between current ones, and bbolt merges a page
+only below a quarter full. Those pages count as in use, so the rule for defragmenting, 256 MiB unused, never applied. The current revisions of such a file, rewritten offline, took 54 MiB.
+
+A node now also defragments a file above 64 MiB that is 1.5 times its records, and has grown by a quarter since the last time.
