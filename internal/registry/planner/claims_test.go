@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -239,4 +241,51 @@ func TestLostInputIsSentAgain(t *testing.T) {
 
 	request.LostInputs = map[object.Digest]protocol.IndexSet{plan.ID: {0, 1}}
 	require.Equal(t, plan.Inputs.Objects[1:], s.requestPlan(request).Inputs.Objects)
+}
+
+func TestLimitedSiteClaimsOnlyThePlansOfItsRepositories(t *testing.T) {
+	f := startFixture(t, 1)
+	robot := f.cluster.NewClient(f.enrollLimitedRobot("robot", "acme/*").Token)
+	session, err := robot.OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	defer session.Close()
+	epoch, shared := session.Decision.Epoch, archivetest.GenerateNoise(1, 200_000)
+
+	pushAllowed := func(name string) protocol.PlanRequest {
+		request := f.pushContents(fileContents{"shared": shared, name: {1}})
+		servertest.CallRoute(t, f.registry, protocol.SetTag, protocol.SetTagRequest{
+			RequestID: protocol.GenerateRequestID(), Source: protocol.Reference{Repository: "app", Digest: request.Version}, Target: allowedTag,
+		})
+		request.Repository, request.Epoch = allowedTag.Repository, epoch
+		return request
+	}
+	createPlan := func(caller *client.Client, request protocol.PlanRequest, claimed ...object.Digest) protocol.Plan {
+		for _, planID := range claimed {
+			request.Claims = append(request.Claims, protocol.Claim{Plan: planID, Received: protocol.NewFullSegmentSet(), IsRecent: true})
+		}
+		plan, err := servertest.CallRoute(t, caller, protocol.CreatePlan, request).Plan.DecodeUnverified()
+		require.NoError(t, err)
+		return plan
+	}
+	hidden := createPlan(f.registry, f.pushContents(fileContents{"shared": shared, "secret": {2}}))
+	visible, request := createPlan(robot, pushAllowed("first")), pushAllowed("second")
+
+	require.Equal(t, createPlan(robot, request), createPlan(robot, request, hidden.ID))
+	plan := createPlan(robot, request, visible.ID)
+	require.NotEmpty(t, plan.Inputs.Objects)
+	require.NoError(t, callForError(f, robot, protocol.GetDescriptor, protocol.DescriptorRequest{Epoch: epoch, Plan: plan.ID}))
+}
+
+func TestMalformedClaimsFailNoRequest(t *testing.T) {
+	f := startFixture(t, 1)
+	s := newSiteModel(f, fileContents{"readme.txt": {1}})
+	request := f.pushContents(fileContents{"map": archivetest.GenerateNoise(1, 1_200_000)})
+	planID := s.requestPlan(request).ID
+	for _, segments := range []protocol.SegmentSet{{9 << 20, 1<<20 + 3, 5}, {1<<20 + 900, 1<<20 + 901}, {1<<20 + 2}, {math.MaxUint64}, {2 << 20, 2 << 20}} {
+		request.Claims, request.Current = []protocol.Claim{{Plan: planID, Received: segments, Scheduled: segments}, {Plan: request.Manifest}}, planID
+		require.NoError(t, callForError(f, f.registry, protocol.CreatePlan, request), segments)
+	}
+
+	request.Claims = make([]protocol.Claim, protocol.MaxClaims+1)
+	require.True(t, protocol.HasCode(callForError(f, f.registry, protocol.CreatePlan, request), protocol.CodeInvalid))
 }
