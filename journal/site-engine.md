@@ -1,5 +1,7 @@
 # One state machine for a site
 
+The comparison of plans that this entry describes was later replaced by [inputs](plan-inputs.md).
+
 Release 1 simulated only the election and the window. Plan choice, retries and waits were spread over goroutines of the updater, and the simulation
 counted repeated bytes but not idle time. Reproductions on real processes then found stalls that 500,000 passing schedules had not:
 

@@ -9,7 +9,7 @@ import (
 )
 
 // maxLostInputCount plans of one download may have inputs that the site cannot decode. Later requests name no claims.
-const maxLostInputCount = 4
+const maxLostInputCount = 8
 
 // inputHistory is what a download has learned about the claims of other plans.
 type inputHistory struct {

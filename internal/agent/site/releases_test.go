@@ -160,6 +160,7 @@ func TestSimulatedStoppedPlansRepeatNoPartOfAFile(t *testing.T) {
 		"two downloads keep each other's inputs scheduled":           {100570, 108310, 109429},
 		"only a deleted plan could name a follower's files as bases": {101969, 103514},
 		"an input needs unclaimed segments of a third plan":          {108795},
+		"a plan without segments is the source of a received delta":  {509592},
 	} {
 		for _, seed := range seeds {
 			assert.NoError(t, newWorkload(seed, 1+int(seed%4)).runRandomReleases(), "%s, seed %d", description, seed)

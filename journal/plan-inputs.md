@@ -1,0 +1,79 @@
+# Plans take their inputs from other plans
+
+## Problem
+
+Received bytes belonged to a plan, and plans divide files at different offsets. So the leader compared plans in pairs, finished the started files of one plan, decoded them,
+and planned again. A plan could be dormant, deferred, provisional, limited, extended, suspended or queued, and 45 bugs came from those states. What was left:
+
+| Case | Cost |
+|---|---|
+| A build is cancelled within a bundle, and the next drops the files after it | The start of that bundle again, up to 8 MiB |
+| Three or more builds overlap | 2.2 to 5.2 MB on real processes; 3 of 12,000 simulated workloads above the checker's limit |
+| An unsent file shares a bundle with a file of another download | It waited for an absent holder |
+
+## Options
+
+| Option | Result |
+|---|---|
+| One plan at a time, from all received files, at offsets that depend only on the file | An earlier prototype: 1.015 times the bytes, and 62 of 2,000 workloads above the limit. Not completed, for the reasons below |
+| Fixed offsets, with flushes at file boundaries and their offsets in the descriptor | Not built. A bundle is also named by its effort, its bases and the variant that a site got, so equal offsets do not give equal bundles. It does nothing for an edited copy, and each flush costs every update bytes |
+| The site decodes first, and names its prefixes in the request | Not built. Every switch would drain, copy and decode before it can plan, and the bytes of an absent holder or of a running plan cannot be decoded yet |
+| **The request names segments, and the registry works out what they yield** | Chosen. It was built in 6d5bd68c, whose parent has the former engine |
+
+The registry has the bundle and its bases, so it can decode the same truncated bytes as the site, and note the output at each segment. That gives every codec file boundaries
+without a format change, also for the bundles that release 3 has cached. A received prefix becomes an object, and the next plan copies it or aligns an edited copy with it.
+Offsets then no longer matter, so the division of files is unchanged, and so is every plan without claims.
+
+A claim also covers what is withheld or only scheduled. One rule then replaces prerequisites, limited plans and extensions: a plan gets credits if it was computed against all claims.
+Several plans still run at once, so a small update overtakes a large one, and the oldest keeps its quarter of the uplink, without a new plan at each switch.
+
+Two details avoid a negotiation. A plan's inputs are an ordinary base manifest, which the leader stages, so followers of release 3 decode it. And a node of release 3 gives no verdict
+in a review, so its site keeps its plan.
+
+## What it costs
+
+- The leader has 130 lines fewer, not the 1,000 that I expected: about 1,000 lines of comparison went, and claims, admission and records of replaced plans came.
+  The registry and the recipes gained 1,300 lines, and `plan/compare` stays for release 3.
+- A plan with inputs is computed for one site, and so are its first bundles. The windows after a prefix depend only on the file, so sites share those. The load of many such sites was not measured.
+- An input adds 40 bytes to the plan. Before, the whole manifest of a cancelled build crossed as a diff.
+- The tail of a bundle that decodes to nothing crosses again, up to 64 KiB. A longer one is finished.
+- A claim is useless once the registry has expired its plan.
+- A replaced plan cannot yield a delta whose base is lost, nor the later deltas of its bundle.
+
+Bundle bytes for a file after two builds were cancelled within it, from `TestCancelledBuildsCostNoMoreThanTheLastOneAlone`:
+
+| File | Without the cancelled builds | With them |
+|---|--:|--:|
+| Incompressible, equal | 1,500,012 | 1,500,025 |
+| Incompressible, edited in each build | 1,500,024 | 1,502,115 |
+| Text, the two cases | 363,901 and 363,927 | 381,527 and 391,563 |
+| A delta below 1 MiB, before other files | 900,006 | 917,504 |
+| A grown file, edited in each build | 800,034 | 865,635 |
+
+On real processes, four builds in two repositories with edited copies of two files of 3 MiB, two of them cancelled, cost 6.37 MB for 6.29 MB of content.
+
+## What the simulations found
+
+The checkers and their limits are unchanged. The simulated registries now model claims, so old seeds have other schedules. The first version failed 18 of 12,000 workloads of plain use,
+six times as many as the former engine, and 1 of 12,000 schedules with faults.
+
+| Cause | Rule now |
+|---|---|
+| Two downloads needed files of a stopped plan. Each review saw the other's demand as free, so both kept whole bundles for a few files | The inputs of a plan whose source has stopped are no claim until its review has ended. Nor are demands on the reviewed plan itself |
+| A cancelled download was discarded before it released its demands | Every end of an admission releases them |
+| A follower had files of an image that only its absent leader had finished, and had deleted the plan that named them | It keeps such a plan while it may have files outside its images |
+| A received delta made the site download its unreceived base, which another plan was sending | A delta counts only if its whole-file inputs are claimed |
+| Identical bundles share storage, so a plan seemed to have the end of a file, and its gap was filled | The claim with the most bytes wins, less its gaps |
+| The exception for such bundles also hid a second demand for them | It applies only to received segments |
+| A successor's started plan was admitted at the switch, without a review | It passes the same admission |
+| A slow leader yielded just as a cut-off robot first challenged, so the lease moved twice. The former engine fails that seed too | A departure postpones the yield |
+
+The last two were 1 in 30,000 each. RESULTS
+
+Real processes found what the models lack: a resumed plan downloaded a deleted source again although its files were stored, the space estimate counted files that the robot had, a review kept
+a plan although an adopted image had one of its files, and the rest of a large executable gave an empty bundle.
+
+## Unfinished downloads as a cache
+
+One function deletes plans for every cause, in the order of a counter. Their age is the agent's uptime. I kept the distinction between abandoned and paused downloads for the disk budget,
+although it has caused five bugs: without it, a budget either deletes a paused download, which Single transfer forbids, or never frees an abandoned one.
