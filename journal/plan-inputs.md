@@ -66,9 +66,13 @@ six times as many as the former engine, and 1 of 12,000 schedules with faults.
 | Identical bundles share storage, so a plan seemed to have the end of a file, and its gap was filled | The claim with the most bytes wins, less its gaps |
 | The exception for such bundles also hid a second demand for them | It applies only to received segments |
 | A successor's started plan was admitted at the switch, without a review | It passes the same admission |
+| A plan without segments was discarded, although a replaced plan had received a delta against one of its files. The site then found its chain of inputs lost one at a time, and dropped all claims | A plan stays while a stored plan depends on it |
 | A slow leader yielded just as a cut-off robot first challenged, so the lease moved twice. The former engine fails that seed too | A departure postpones the yield |
 
-The last two were 1 in 30,000 each. RESULTS
+The last three were about 1 in 30,000 each.
+
+**Open.** A robot that has copied a file for an unfinished update cannot name it as a base once the only robot with its image has left (`TestKnownIssueCopiedFileOfAnAbsentRobotsImageIsNoBase`).
+The former engine had that gap too. The request would have to name the bases of the robot's stored plans, with the files that the site lacks of them.
 
 Real processes found what the models lack: a resumed plan downloaded a deleted source again although its files were stored, the space estimate counted files that the robot had, a review kept
 a plan although an adopted image had one of its files, and the rest of a large executable gave an empty bundle.

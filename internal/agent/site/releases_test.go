@@ -168,6 +168,14 @@ func TestSimulatedStoppedPlansRepeatNoPartOfAFile(t *testing.T) {
 	}
 }
 
+// A follower has copied a file for an unfinished update. Only an image of the absent leader names that file, so it is no delta base.
+func TestKnownIssueCopiedFileOfAnAbsentRobotsImageIsNoBase(t *testing.T) {
+	t.Parallel()
+	const seed = 630434
+	err := newWorkload(seed, 1+seed%4).runRandomReleases()
+	testenv.ExpectFailure(t, err == nil, err)
+}
+
 func TestKnownIssueConcurrentUpdatesRepeatASmallSharedFile(t *testing.T) {
 	t.Parallel()
 	w := newWorkload(0, 1)
