@@ -36,6 +36,7 @@ Pushes still write packs of at most 16 MiB, which keeps their memory and latency
 
 - Condemning first, as for garbage, would make a push upload up to 1 GiB of live files again. So a merge copies first, and the usual sequence then finds the copies as duplicates. That reads each byte twice, and adds nothing to the safety argument.
 - The newest 4,096 small packs stay, because their objects are expected to expire most often, and each merge is copied into backups again. Neither number was tuned.
+- Merging 6,000 packs with 733 MB of small files took 60 s on a busy machine. A first limit of 128 GiB a run could thus have taken hours; it is now 64 GiB or 2 million objects. 6 TB of earlier packs take about 90 runs.
 - A pack also ends at 16,384 objects, because a push waits for the index to catch up.
 - A builder that joins its chunks at the end needs 256 MiB for such a pack, for each concurrent upload. The repacker now writes into the final buffer, one pack at a time.
 

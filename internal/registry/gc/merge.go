@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxMergedBytes limits what one collection merges, so that the packs of an earlier release are converted over many runs.
-	maxMergedBytes = 128 << 30
+	// These limit what one collection merges, so that the packs of an earlier release are converted over many runs.
+	maxMergedBytes, maxMergedEntryCount = 64 << 30, 2 << 20
 	// mergeBatchLength is the number of large packs whose sources are condemned together.
 	mergeBatchLength = 8
 )
@@ -27,12 +27,13 @@ func (c candidate) isSmall() bool {
 // most likely to expire. Packs of a similar age stay together for the same reason.
 func selectMerges(small []candidate, keptCount int) (groups [][]candidate) {
 	slices.SortStableFunc(small, func(left, right candidate) int { return cmp.Compare(left.record.Revision, right.record.Revision) })
-	var totalBytes int64
+	var total candidate
 	for _, group := range splitIntoGroups(small[:max(0, len(small)-keptCount)], packstore.LargePackSize, packstore.MaxRepackedEntryCount) {
 		for _, next := range group {
-			totalBytes += next.liveBytes
+			total.liveBytes += next.liveBytes
+			total.entryCount += next.entryCount
 		}
-		if len(group) > 1 && totalBytes <= maxMergedBytes {
+		if len(group) > 1 && total.liveBytes <= maxMergedBytes && total.entryCount <= maxMergedEntryCount {
 			groups = append(groups, group)
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
@@ -235,6 +236,7 @@ func (s *simulation) requireConvergence() {
 		time.Sleep(time.Second)
 	}
 	_, err := first.collector.CollectGarbage(ctx, protocol.CollectionRequest{})
+	require.False(t, packstore.IsDataLoss(err), "%s with seed %d: %v", violationPrefix, s.seed, err)
 	require.NoError(t, err, "seed %d", s.seed)
 	remaining, err := first.collector.CollectGarbage(ctx, protocol.CollectionRequest{IsDryRun: true})
 	require.NoError(t, err, "seed %d", s.seed)
