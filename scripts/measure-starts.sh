@@ -166,7 +166,7 @@ run_later_stage() {
     measure_command "$release: later start, containerd" start_in_containerd
     stop_process $containerd_pid
     stop_process $agent_pid
-    umount disk/data/containerd/snapshots/*/fs
+    umount --quiet disk/data/containerd/snapshots/*/fs || true # Only the image's snapshot is mounted.
   done
 }
 
