@@ -11,7 +11,7 @@ stub: 178,000 requests, or a minute at 3,000 requests a second, however the file
 | `mkfs.ext4 -d` | Needs the tree that it should replace, and e2fsprogs on each robot |
 | A FUSE filesystem of stubs | Every start would depend on a process |
 | Own ext4 writer, inodes of 512 bytes | The prototype: 130 MB, 1.3 s |
-| **The same with inodes of 256 bytes** | Chosen: 85 MB for 177,000 files in 25,000 directories |
+| **The same with inodes of 256 bytes** | Chosen: about 80 MB. The start that wrote it for the 12 GB image took 1.2 s in all |
 
 **Fitting the redirect.** The kernel lets each inode state its own `i_extra_isize`. With 12 it still has the nanoseconds of the mtime, and leaves 116 bytes:
 a magic number, one entry of 32 bytes, a terminator, and the 76 bytes of `/objects/ab/HEX`, exactly. The `metacopy` xattr and the image's own xattrs go to a block,
@@ -21,7 +21,7 @@ which all inodes with equal ones share. Only the atime loses its nanoseconds.
 Directories above four blocks get a hash index, since a lookup would otherwise scan them. The writer has to do what `setxattr` and `chmod` do: refuse malformed capabilities and ACLs,
 convert an ACL to ext4's format, and apply the mode to it. The test compares a mount with an export to a real ext4.
 
-**No sync.** Each start checks an XXH64 of the whole file, which takes about 10 ms from the page cache and runs beside the check of the objects. So a layer needs no sync, no marker for
+**No sync.** Each start checks an XXH64 of the whole file, which takes 2% of a later start's CPU time and runs beside the check of the objects. So a layer needs no sync, no marker for
 each mount and no comparison of inodes. The writer waits for each MiB, so it never has more dirty. The checksum includes the layer's name, so exchanged files fail it too.
 
 **Kept.** The thin layers, patches and bases, with their names. Release 3 and this release therefore ignore each other's trees, whose record files differ. Deleting release 3's
