@@ -32,6 +32,10 @@ type channelTestbed struct {
 	// streamBytes and datagramBytes are the payload toward the client.
 	streamBytes   tcprelay.Counter
 	datagramBytes atomic.Int64
+	// dropCount ends the delivery on the connections that are open when it changes.
+	dropCount atomic.Int64
+	// heartbeatInterval is that of the policy of later sessions.
+	heartbeatInterval time.Duration
 	// isRevoked refuses the client's token.
 	isUDPBlocked, isRevoked atomic.Bool
 }
@@ -44,9 +48,12 @@ func (b *channelTestbed) copyWithDelay(output io.Writer, input io.Reader) {
 			write()
 		}
 	}()
-	for {
+	for dropCount := b.dropCount.Load(); ; {
 		buffer := make([]byte, 64<<10)
 		count, err := input.Read(buffer)
+		if err == nil && dropCount != b.dropCount.Load() {
+			continue
+		}
 		dueTime := time.Now().Add(transport.MinUplinkRoundTrip)
 		b.streamBytes.Add(int64(count))
 		writes <- func() { time.Sleep(time.Until(dueTime)); _, _ = output.Write(buffer[:count]) }
@@ -128,6 +135,7 @@ func newChannelTestbed(t *testing.T, segmentCount int, hasDatagrams bool) *chann
 // serveSession pushes a plan for each message that follows the lease request.
 func (b *channelTestbed) serveSession(ctx context.Context, input io.Reader, output *protocol.ResponseStream) error {
 	message := protocol.RegistryMessage{Decision: &protocol.LeaseDecision{IsGranted: true}, Version: protocol.SessionVersion}
+	message.Uplink = &protocol.UplinkPolicy{HeartbeatInterval: b.heartbeatInterval}
 	for {
 		if _, err := input.Read(make([]byte, 1024)); err != nil {
 			return err
@@ -230,6 +238,21 @@ func TestSessionReceivesPushedPartsOrGoesOnWithoutThem(t *testing.T) {
 		require.True(t, slices.EqualFunc(expected, message.Plan.Response.Parts, bytes.Equal))
 	}
 	require.Less(t, bed.streamBytes.Load(), int64(protocol.SegmentSize))
+}
+
+func TestIdleSessionEndsWhenItsConnectionIsDropped(t *testing.T) {
+	t.Parallel()
+	bed := newChannelTestbed(t, 1, true)
+	bed.heartbeatInterval = time.Millisecond
+	session, err := bed.client.OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	defer session.Close()
+	bed.requireDownload(t, func(int) {})
+
+	bed.dropCount.Add(1)
+	_, err = session.Receive()
+	require.Error(t, err)
+	require.ErrorIs(t, context.Cause(session.connection.lifetime), errNoResponse)
 }
 
 func TestTrialKeepsTCPOnlyIfUDPIsThrottled(t *testing.T) {

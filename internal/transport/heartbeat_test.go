@@ -101,6 +101,22 @@ func TestIdleSessionStaysOpenWithinTrafficBudget(t *testing.T) {
 	})
 }
 
+func TestSiteIntervalAppliesOnlyToALeaderThatKnowsIt(t *testing.T) {
+	t.Parallel()
+	for mode, expected := range map[protocol.HeartbeatMode]int{0: 48, protocol.HeartbeatsOverTCP: 4, protocol.HeartbeatsOverUDP: 4} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour+time.Second)
+			defer cancel()
+			var heartbeats Heartbeats
+			heartbeats.SetMode(mode)
+			heartbeats.SetSiteInterval(15 * time.Minute)
+			actual := 0
+			require.ErrorIs(t, heartbeats.SendUntilError(ctx, func() error { actual++; return nil }), context.DeadlineExceeded)
+			require.Equal(t, expected, actual, "mode %d", mode)
+		})
+	}
+}
+
 func TestIdleSessionDetectsDroppedConnection(t *testing.T) {
 	t.Parallel()
 	for idleTime := time.Millisecond; idleTime < 2*ServerPingInterval; idleTime += 5 * time.Second {

@@ -142,3 +142,35 @@ func TestClientTakesOnlyFreshAuthenticPackets(t *testing.T) {
 	require.Equal(t, "second", string(<-client.GetMessages()))
 	require.NoError(t, client.GetLifetime().Err())
 }
+
+func TestMessagesWaitForAReportOnceTheMappingMayHaveExpired(t *testing.T) {
+	t.Parallel()
+	channel, _ := openTestChannel(t, "127.0.0.1:0", loopback)
+	reportCount := 0
+	sendReport := func() {
+		socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: loopback.AsSlice()})
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = socket.Close() })
+		reportCount++
+		channel.handleDatagram(sealReport(testKeys.reports, reportCount, appendReport(nil, report{})), socket.LocalAddr().(*net.UDPAddr).AddrPort())
+	}
+	ageReport := func() {
+		channel.mutex.Lock()
+		defer channel.mutex.Unlock()
+		channel.reportTime -= time.Hour
+	}
+	require.False(t, channel.SetHeartbeats(true))
+	sendReport()
+	ageReport()
+	require.Equal(t, ReachableAfterReport, channel.GetReachability())
+	require.True(t, channel.SetHeartbeats(true))
+	require.Equal(t, Reachable, channel.GetReachability())
+
+	sendReport() // Its new port shows that the heartbeats did not keep the mapping.
+	ageReport()
+	require.False(t, channel.SetHeartbeats(true))
+	require.NoError(t, channel.SendMessage(nil, []byte{1}, 0))
+	require.Equal(t, Unreachable, channel.GetReachability())
+	sendReport()
+	require.Equal(t, Reachable, channel.GetReachability())
+}
