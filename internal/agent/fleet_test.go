@@ -113,6 +113,8 @@ func TestUplinkLimitsHoldAndSlowDownloads(t *testing.T) {
 		s.waitUntil("the fleet status shows "+expected, func() bool { return strings.Contains(s.getFleetStatus().Sites[0].StallReason, expected) })
 	}
 	s.requireAdminError(`invalid window "night"`, "uplink", "set", "depot", "--window", "night")
+	s.requireAdminError("invalid heartbeat interval of 7200 s", "uplink", "set", "depot", "--heartbeat-interval", "2h")
+	require.Contains(t, s.runAdmin("uplink", "set", "depot", "--heartbeat-interval", "15m"), "15m0s")
 	s.runAdmin("uplink", "pause", "depot")
 	digest := s.pushImage(followedTag, files)
 	waitForStall("paused")
