@@ -14,9 +14,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/transport/datagram"
 )
 
-// maxStreamPushBytes of parts reach a client sooner over TCP than over a channel that must first wait for a report.
-const maxStreamPushBytes = 64 << 10
-
 var errChannelReplaced = errors.New("the client has replaced its datagram channel")
 
 // pushCount numbers the protocol.ChannelParts of this process.
@@ -71,6 +68,16 @@ func SendFrame(channel *datagram.Channel, frame protocol.SegmentFrame, data []by
 	return channel.SendMessage(header.Bytes(), data, followingBytes)
 }
 
+// GetPushLimit returns how many bytes of parts may accompany a notification. Over TCP, they bypass the pacer. s may be nil.
+func (s *Socket) GetPushLimit() int64 {
+	if s != nil {
+		if channel := s.channel.Load(); channel != nil && channel.GetReachability() != datagram.Unreachable {
+			return protocol.MaxPushedBytes
+		}
+	}
+	return protocol.MaxInlineBytes
+}
+
 // PushParts sends parts on the datagram channel of s, and returns what the client needs to find them. It returns nil if the
 // caller should send them over TCP. s may be nil.
 func (s *Socket) PushParts(parts [][]byte) *protocol.ChannelParts {
@@ -81,7 +88,7 @@ func (s *Socket) PushParts(parts [][]byte) *protocol.ChannelParts {
 	if channel == nil {
 		return nil
 	}
-	isSmall := len(content) <= maxStreamPushBytes
+	isSmall := len(content) <= protocol.MaxInlineBytes // TCP then delivers it sooner than a channel that waits for a report.
 	if reachability := channel.GetReachability(); reachability == datagram.Unreachable || (reachability == datagram.ReachableAfterReport && isSmall) {
 		return nil
 	}

@@ -100,7 +100,7 @@ func (s *session) sendRelease(ctx context.Context, record protocol.TagRecord, re
 }
 
 func (s *session) pushPlan(ctx context.Context, request protocol.PlanRequest) {
-	request.Epoch = s.granted.Epoch
+	request.Epoch, request.InlineBytes = s.granted.Epoch, min(request.InlineBytes, transport.GetSocket(ctx).GetPushLimit())
 	pushed := protocol.PushedPlan{Manifest: request.Manifest, BasesHash: protocol.HashBases(request.Bases)}
 	sendParts := func(parts [][]byte) {
 		if s.offer.takeBytes(protocol.PlanResponse{Parts: parts}.CountInlineBytes()) {

@@ -69,6 +69,9 @@ var simulatedLinks = map[string]link.Conditions{
 	"long-stalls":   newConditions(2, 600, 0, 8000, withPhases(link.Phase{Duration: 12 * time.Second}, link.Phase{Duration: 8 * time.Second, IsStalled: true})),
 	"outages":       newConditions(2, 600, 1, 600, withPhases(link.Phase{Duration: 40 * time.Second}, link.Phase{Duration: 20 * time.Second, IsDown: true})),
 	"route":         newConditions(5, 300, 0.5, 600, withPhases(link.Phase{Duration: 8 * time.Second}, link.Phase{Duration: 600 * time.Second, ExtraDelay: 200 * time.Millisecond})),
+	"unsteady-route": newConditions(5, 300, 0.5, 600, withPhases(
+		link.Phase{Duration: 3 * time.Second}, link.Phase{Duration: time.Second, ExtraDelay: 200 * time.Millisecond},
+		link.Phase{Duration: 2 * time.Second, ExtraDelay: 260 * time.Millisecond}, link.Phase{Duration: time.Hour, ExtraDelay: 200 * time.Millisecond})),
 	"handovers": newConditions(5, 300, 0.5, 400, withPhases(
 		link.Phase{Duration: 14500 * time.Millisecond}, link.Phase{Duration: 500 * time.Millisecond, IsDown: true},
 		link.Phase{Duration: 13 * time.Second, BitsPerSecond: 2.5e6, ExtraDelay: 40 * time.Millisecond}, link.Phase{Duration: 2 * time.Second, IsDown: true})),

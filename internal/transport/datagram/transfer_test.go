@@ -40,6 +40,13 @@ func TestTransferStaysNearTheLimitsOfItsLink(t *testing.T) {
 	}
 }
 
+func TestLongerRouteIsNotTakenForOtherTraffic(t *testing.T) {
+	t.Parallel()
+	const size = 15e6
+	conditions := simulatedLinks["unsteady-route"]
+	require.Less(t, requireTransfer(t, newSimulation(conditions, 1), size, conditions).duration, 3*conditions.TransmissionTime(size)/2)
+}
+
 func TestSmallUpdateRepeatsLittleAfterTheRateHasFallen(t *testing.T) {
 	t.Parallel()
 	for _, queueMilliseconds := range []int{20, 2000} {

@@ -9,6 +9,8 @@ const (
 	// Against the queue of other traffic, the rate is a share of the capacity. It falls at excess loss, and grows by
 	// shareGrowth each second.
 	maxCompetingShare, shareGrowth = 0.45, 0.012
+	// The queue of another download changes within competingPeriod.
+	competingPeriod = 4.0
 	// The window covers at most maxForeignDelay of such a queue.
 	maxForeignDelay = 3.0
 	// minStallDuration is the step in delay that shows a stalled link, not a slower one.
@@ -152,17 +154,29 @@ func (c *Controller) detectForeignQueue(now float64) {
 	if queue.highTime == 0 {
 		queue.highTime = now
 	}
-	if queue.isCompeting || sendTime < queue.highTime {
+	if sendTime < queue.highTime {
 		return
 	}
-	if queue.highDelays = append(queue.highDelays, queue.delay); sendTime < queue.highTime+1.5 || len(queue.highDelays) < 6 {
+	period := 1.5
+	if queue.isCompeting {
+		period = competingPeriod
+	}
+	if queue.highDelays = append(queue.highDelays, queue.delay); sendTime < queue.highTime+period || len(queue.highDelays) < 6 {
 		return
 	}
 
-	if least := slices.Min(queue.highDelays); slices.Max(queue.highDelays)-least < 0.03 {
+	sorted := slices.Sorted(slices.Values(queue.highDelays))
+	least, upper := sorted[0], sorted[len(sorted)-1]
+	if queue.isCompeting { // A few late packets must not keep a longer route at a share of its rate for good.
+		upper = sorted[len(sorted)*2/3]
+	}
+	if upper-least < 0.03 {
+		if queue.isCompeting {
+			c.path.capacity, queue.isCompeting = queue.uncongestedCapacity, false
+		}
 		queue.baseDelay, queue.periodDelay, queue.delay = queue.baseDelay+least, queue.baseDelay+least, queue.delay-least
 		c.probe.isDue, c.probe.isSearching = true, true
-	} else if queue.delay > queue.highDelays[0]-0.03 {
+	} else if !queue.isCompeting && queue.delay > queue.highDelays[0]-0.03 {
 		queue.isCompeting, c.probe.trainTime = true, 0
 	}
 	queue.highTime, queue.highDelays = sendTime, nil
