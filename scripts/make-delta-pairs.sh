@@ -12,6 +12,8 @@ shift 2
 mkdir -p "$pairs_directory"
 work_directory=$(mktemp -d "$pairs_directory.work.XXXXXX")
 trap 'rm -rf "$work_directory"' EXIT
+# shellcheck source=scripts/pair-functions.sh
+source "$script_directory/pair-functions.sh"
 
 case $pair_set in
 tuning)
@@ -57,40 +59,6 @@ heldout)
   exit 2
   ;;
 esac
-
-# reset_side PAIR SIDE creates one empty side of a pair and prints its path.
-reset_side() {
-  rm -rf "${pairs_directory:?}/$1/$2"
-  mkdir -p "$pairs_directory/$1/$2"
-  echo "$pairs_directory/$1/$2"
-}
-
-# extract_debs DESTINATION ARCHITECTURE 'NAME=VERSION ...'
-extract_debs() {
-  local download_directory package_file packages
-  local options=(-qq -o APT::Sandbox::User="$(id -un)" -o "APT::Architectures=amd64,arm64" -o "Dir::State::Lists=$work_directory/lists" -o "Dir::Cache=$work_directory/apt")
-  if [ ! -d "$work_directory/lists" ]; then
-    mkdir -p "$work_directory"/{lists,apt/archives}/partial
-    apt-get "${options[@]}" update
-  fi
-  read -ra packages <<<"${3//=/:$2=}"
-  download_directory=$(mktemp -d -p "$work_directory")
-  (cd "$download_directory" && apt-get "${options[@]}" download "${packages[@]}")
-  for package_file in "$download_directory"/*.deb; do dpkg -x "$package_file" "$1"; done
-}
-
-# extract_conda_packages DESTINATION 'SPECIFICATION ...'
-# Copies from the package cache, so that the installation prefix does not appear in the files.
-extract_conda_packages() {
-  local root packages index_file
-  root=$(mktemp -d -p "$work_directory")
-  read -ra packages <<<"$2"
-  CONDA_OVERRIDE_CUDA=13.0 CONDA_PKGS_DIRS=$root/pkgs micromamba create -q -y --no-deps -r "$root" -p "$root/prefix" -c conda-forge "${packages[@]}"
-  find "$root/pkgs" -path '*/info/index.json' | while read -r index_file; do
-    rsync -a --exclude=/info "${index_file%info/index.json}" "$1/"
-  done
-  rm -rf "$root"
-}
 
 # The new side has statements inserted into three functions, as a small commit would.
 build_cxx_side() {

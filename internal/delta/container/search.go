@@ -30,11 +30,12 @@ func findHeader(data []byte, position, limit int) (headerStart, streamStart int,
 		if !isHeaderStart[uint16(data[position])|uint16(data[position+1])<<8] {
 			continue
 		}
-		if hasSignature(data, position, lz.ZstdSignature) {
+		switch {
+		case hasSignature(data, position, lz.ZstdSignature):
 			return position, position, framingZstd
-		} else if hasSignature(data, position, lz.LZ4Signature) {
+		case hasSignature(data, position, lz.LZ4Signature):
 			return position, position, framingLZ4
-		} else if hasSignature(data, position, xz.Signature) {
+		case hasSignature(data, position, xz.Signature):
 			return position, position + xz.StreamHeaderSize, framingXZ
 		}
 		if size, streamFraming := measureHeader(data[position:]); size > 0 && position+size < len(data) {

@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// Signature starts a stream. Its first block follows after StreamHeaderSize bytes.
-	Signature        = "\xfd7zXZ\x00"
+	// Signature starts a stream.
+	Signature = "\xfd7zXZ\x00"
+	// StreamHeaderSize is the offset of the first block.
 	StreamHeaderSize = 12
 	// MaxPlainSize limits a block.
 	MaxPlainSize = 1 << 30
