@@ -108,3 +108,11 @@ zstd), which bypassed the delta codec. Executables are now excluded from that co
 Bundles of new files start at 512 KiB, so repeats were lost in small files too. A run of chunks that occurred earlier in
 the same file is now a copied item, which the robot reads from a sparse temporary file. 2 MiB of random bytes repeated 20
 times cost at most 2,109,009 bytes instead of 6,295,548.
+
+## Bytes instead of decoding time
+
+A distribution upgrade of 98 MB cost 9,298,933 bytes within the budget, and 8,201,611 without it, for 71 instead of 31 CPU s of decoding (one run each, on a loaded machine). Python packages
+gained 2 to 3%. That is 27 KB for each further second, where a 1 Mbit/s link carries 125 KB. So it saves money and not time, and it is off by default.
+
+Options were a setting of the registry, one of the site, and one of the agent. The agent's `--prefer-bytes` was chosen, because it needs no new state: it adds an ID to the robot's list of codecs.
+That list already selects the plan and the cached bundles, is intersected over a site's robots, and makes older nodes pass the job on. The cost is that precomputation and `wisp diff` use the default list.

@@ -9,7 +9,11 @@ Each of the 28 pairs without CUDA had exactly the size that release 2 gives.
 **Cause.** Partly located. `shouldTranspose` selects the orientation of a matrix on a corner. With every choice inverted, the second bundle needs 570 KB instead of 1,259 KB,
 but the float16 pair grows by 15%. Why one orientation costs so much more is unknown. Never abandoning the basis changes nothing.
 
-**Open.** Encoding whole matrices in both orientations would select correctly, at about three times the encoding time. That was not tried.
+**Fix.** The sample now has every fourth row and eight bands of columns, instead of a corner. A sample can still miss the changes, so the encoder also compares each matrix's real size
+with what the sample suggested for the worse orientation. If it is over 1/16 larger, the other orientation is tried in full, and all matrices are encoded again if that wins.
+Encoding every matrix both ways would have tripled the time. On 11 trained pairs, sizes moved by -0.11% to +0.03%, and the encoding time stayed within the noise.
 
-**Test.** `TestKnownIssueCornerMisjudgesTheOrientationOfAMatrix`: a generated matrix whose sampled corner is unchanged costs 27,372 bytes instead of 3,464. It shows that a corner
-can mislead, and not that the trained pair fails in this way. Another sample would change the choice for every model, so the encoder is unchanged.
+**Not shown.** The expensive training run could not be reproduced: a new one cost 1,012,920 bytes before the fix. So it is an inference that the correction catches that pair, from its 2.2 times
+larger bundle, and why one orientation cost so much remains unknown.
+
+**Test.** `TestMatrixGetsItsShorterOrientation`, with a matrix whose corner is unchanged (27,372 bytes instead of 3,464 before), and one whose sampled bands are.

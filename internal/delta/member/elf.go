@@ -76,6 +76,12 @@ func locateELF(archive io.ReaderAt, size, offset int) (parts []part) {
 		return nil
 	}
 
+	var first elf.Prog64
+	// The model of instructions costs more than that of data for an x86-64 kernel. See journal/archive-members.md.
+	if elf.Machine(r.header.Machine) == elf.EM_X86_64 && r.header.Phnum > 0 && r.readValue(r.header.Phoff, &first) && int64(first.Vaddr) < 0 {
+		return nil
+	}
+
 	sections, holeSize := r.readSections()
 	fileSize := r.measureSegments()
 	for _, section := range sections {

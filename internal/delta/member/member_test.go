@@ -101,6 +101,14 @@ func TestUnchangedAndUnrelatedMembersStayInTheRemainder(t *testing.T) {
 	require.Empty(t, pairMembers(Archive{Content: archivetest.BuildTar(t, unchanged)}, Archive{Content: archivetest.BuildTar(t, unrelated, unchanged)}))
 }
 
+func TestKernelOfAMD64IsNoMember(t *testing.T) {
+	t.Parallel()
+	const firstAddressOffset = 64 + 16
+	file := archivetest.ReadExecutable(t, "amd64.base")
+	binary.LittleEndian.PutUint64(file[firstAddressOffset:], 0xffffffff81000000)
+	require.Empty(t, Archive{Content: archivetest.BuildTar(t, file)}.findMembers())
+}
+
 // buildKernel returns an image with the code of a test program.
 func buildKernel(t testing.TB, version string) []byte {
 	file, err := elf.NewFile(bytes.NewReader(archivetest.ReadExecutable(t, "arm64."+version)))
