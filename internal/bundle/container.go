@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 
 	"github.com/wisp-registry/wisp/internal/delta"
+	"github.com/wisp-registry/wisp/internal/delta/bytecode"
 	"github.com/wisp-registry/wisp/internal/delta/container"
 	"github.com/wisp-registry/wisp/internal/delta/member"
 	"github.com/wisp-registry/wisp/internal/delta/parallel"
@@ -41,6 +42,9 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) {
 		}
 		if current.base == nil && len(current.target) >= smallItemSize && !e.isOffered(OptionPreferBytes) {
 			continue // Modelling all of its expansion would exceed the decode budget.
+		}
+		if bytecode.HaveSameCode(current.base, current.target) {
+			continue
 		}
 		maxSize, joinedSize := e.expansionBudget, int(measureJoinedBase(current.Base))
 		if e.hasManyItems || joinedSize > 0 {

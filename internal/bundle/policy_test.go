@@ -249,3 +249,16 @@ func TestRelease3IsNotSentTheArchiveCodec(t *testing.T) {
 		require.Less(t, len(encoded), len(older), name)
 	}
 }
+
+func TestBytecodeIsExpandedOnlyIfItsCodeChanged(t *testing.T) {
+	t.Parallel()
+	base := archivetest.ReadGolden(t, "../../delta/bytecode/testdata/python312.bytecode", nil)
+	for expected, target := range map[bundle.Codec][]byte{
+		bundle.CodecDelta:   slices.Concat(base[:8], []byte("time"), base[12:]),
+		bundle.CodecArchive: bytes.Replace(base, []byte("heading"), []byte("bearing"), 1),
+	} {
+		spec, store := newDeltaSpec(filePair{base, target})
+		_, report := checkRoundTrip(t, spec, store, bundle.SupportedCodecs(), target)
+		require.Equal(t, expected, report.Costs[0].Codec)
+	}
+}

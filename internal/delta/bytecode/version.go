@@ -7,6 +7,7 @@
 package bytecode
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 )
@@ -110,6 +111,11 @@ func parseVersion(data []byte) (_ version, isValid bool) {
 		return version{countsSize: 24, fieldCount: 9}, magic >= magicOf38
 	}
 	return version{20, 10, instructionSets[magic]}, magic <= maxMagic
+}
+
+// HaveSameCode reports whether two .pyc files differ at most in their headers, as after a rebuild with another time.
+func HaveSameCode(left, right []byte) bool {
+	return IsWorthExpanding(left) && IsWorthExpanding(right) && bytes.Equal(left[headerSize:], right[headerSize:])
 }
 
 // IsWorthExpanding reports whether data seems to be a .pyc file of a suitable size.

@@ -209,6 +209,10 @@ func (p *predictor) offerTokenWithTail(from *edgeOrigin, first token, distance i
 	if tailLength == 0 {
 		return
 	}
+	end := from.index + int(first.length) + 1 + tailLength
+	if p.extendNodes(end); price >= p.nodes[end].price { // The remaining terms are expensive to compute, and only add to price.
+		return
+	}
 	coder, position, current := p.coder, from.position+int(first.length), from.state.addToken(first)
 	price += coder.isMatch[current][position&coder.phaseMask].getPrice(0) +
 		coder.selectLiteralModel(position, coder.plain[position-1]).computeMatchedPrice(coder.plain[position], coder.plain[position-distance])
