@@ -27,6 +27,10 @@ squashfs with zstd still costs 453 KB, because its level 15 has no matcher.
 
 An arm64 kernel has no ELF header. With a generated one that marks its code, it costs 442,365 bytes instead of 817,247.
 
+On amd64 packages that nothing was tuned on (127,005 bytes as files), tar fell from 275,409 to 154,327, ext4 from 293,117 to 178,495, the initramfs from 493,177 to 127,275 and squashfs from 283,737 to 127,005.
+
+**A regression that only those inputs showed.** The ELF file within an x86-64 `vmlinuz` cost 3.96 MB as a member, and 1.93 MB as data. The cause was not traced. Such a kernel, recognized by its address, is no member.
+
 ## Rows
 
 In a sparse map the matcher finds some match at once after each new margin, anywhere in the background. The grid had 10,909 matches for 3,000 rows. Making regular matches cheap in the search would not help, because

@@ -14,7 +14,7 @@ Each form below was first written to files by a script and measured with the unc
 | **One byte for each generated column (24,692), original positions (4,626), hashes of names (1,195)** | 30,513 |
 
 I took the 129 KB of segments that come and go for noise, and nearly stopped at 160 KB. They were expensive only because each changes its neighbor's column. With one byte for each column, the map aligns like the unchanged script.
-The pair now costs 31,389 bytes. The maps of other packages: pdf.js 97,597 to 42,791, Chart.js 8,997 to 1,847, Bootstrap 8,235 to 6,804, axios 8,880 to 7,871.
+The pair now costs 31,635 bytes. The maps of other packages: pdf.js 97,597 to 42,791, Chart.js 8,997 to 1,847, Bootstrap 8,235 to 6,804, axios 8,880 to 7,871.
 One release with almost no change grew from 1,443 to 1,981 bytes, over 27 MB of maps.
 
 ## Bytecode
@@ -37,4 +37,6 @@ Compiling the new source gives the floor of 212 KB, but would run the image's in
 These lost: local variables as text (8 KB), columns relative to the previous line's indentation (4 to 9 KB), and cheaper matches (7 KB). The cost of a match was tuned on this pair.
 Of 159,405 code objects of Python 3.11 to 3.14, 10 were not reassembled exactly; those keep their fields as they are. A later version of Python gets only the first two steps until its opcodes are listed, which needs a new codec ID.
 
-@PY
+Django 5.0.6 to 5.2, which nothing was tuned on, fell from 267,466 to 177,689 bytes with Python 3.13, and from 204,428 to 177,297 with 3.10.
+
+**A cost that I first missed.** Encoding a patch release of pandas took 25 instead of 12 CPU s, because most of its `.pyc` files change only the time in their header. Those are no longer expanded, and it takes 12 s again.

@@ -31,15 +31,17 @@ Bytes of recipe and bundles, and CPU seconds of decoding on a loaded machine. Th
 | Pair | Before | After | Files alone | Decoding |
 |---|--:|--:|--:|--:|
 | arm64 kernel modules | 24,144,570 | 696,700 | 659,829 | 92 |
+| amd64 network modules | 3,717,503 | 178,632 | | 15 |
 | arm64 `.deb` | 8,855,362 | 637,572 | 134,335 | 32 |
 | arm64 squashfs | 5,454,011 | 340,098 | 134,335 | 14 |
-| amd64 `.deb` | @deb | 137,583 | 127,005 | 23 |
-| amd64 squashfs | @squashfs-xz | 129,451 | 127,005 | 15 |
-| amd64 squashfs with BCJ and blocks of 1 MiB | @squashfs-bcj | 201,178 | 127,005 | 22 |
+| amd64 `.deb` | 9,082,821 | 137,583 | 127,005 | 23 |
+| amd64 squashfs | 8,301,551 | 129,451 | 127,005 | 15 |
+| amd64 squashfs with BCJ and blocks of 1 MiB | 8,311,596 | 201,178 | 127,005 | 22 |
 
 **The budget had to change.** Rebuilding runs at about 2 MB of plain bytes a second, which for the modules is slower than downloading them at 5 Mbit/s (39 s), and faster than at 1 Mbit/s (193 s).
 Within the common budget, xz would never have been expanded, or would have forced the weakest level on its content. It has its own budget at 1 Mbit/s. A lone robot with slow cores on a fast uplink is later than before.
 
 **Tables are mapped files,** as for zstd frames. Reserving 80 MiB of the decoders' 256 MiB for each block would have made them run one at a time.
 
-A third of the time is in the binary tree's cache misses, and most of the rest in the parser. Nothing was tuned for speed beyond avoiding bounds checks.
+A third of the time is in the binary tree's cache misses, and most of the rest in the parser. The modules took 92 and 108 CPU s at load averages of up to 260 on 32 cores, and 96 s after the parser learned to skip
+the literal of an edge that already costs too much. No run was on an idle machine.
