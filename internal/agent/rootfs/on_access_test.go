@@ -25,7 +25,17 @@ import (
 
 const onAccessFlag = "--verify-on-access"
 
-var onAccessOptions = rootfs.MountOptions{VerifiesOnAccess: true}
+// mountOnAccess kills the verifiers before the data directory is removed, because each writes its start-up set when it exits.
+func (f *fixture) mountOnAccess(t *testing.T) string {
+	mountPoint := f.mountImage(t, rootfs.MountOptions{VerifiesOnAccess: true})
+	t.Cleanup(func() {
+		for _, processID := range f.listVerifiers() {
+			_ = unix.Kill(processID, unix.SIGKILL) // It fails if the process has exited.
+		}
+		testenv.WaitUntil(t, func() bool { return len(f.listVerifiers()) == 0 })
+	})
+	return mountPoint
+}
 
 // listVerifiers returns the process IDs of the verifiers of the fixture's store.
 func (f *fixture) listVerifiers() (processIDs []int) {
@@ -89,7 +99,7 @@ func TestMountWithVerificationOnAccessIsExactAndEndsItsVerifier(t *testing.T) {
 	f := newFixtureAt(t, testenv.CreateLoopFilesystem(t, "32M", "-b", "4096").MountPoint, image) // An overlay's index needs a UUID.
 	expectedDirectory := f.exportImage(t)
 	f.forgetFingerprints(t)
-	mountPoint := f.mountImage(t, onAccessOptions)
+	mountPoint := f.mountOnAccess(t)
 	requireEqualTrees(t, expectedDirectory, mountPoint)
 	require.Len(t, f.listVerifiers(), 1)
 
@@ -115,7 +125,7 @@ func TestEveryAccessToADamagedFileFailsUntilItsRepair(t *testing.T) {
 	f := newFixture(t, image)
 	f.corruptFile(t, "corrupt")
 	require.NoError(t, os.Remove(f.store.GetObjectPath(object.ComputeDigest([]byte("deleted")))))
-	mountPoint := f.mountImage(t, onAccessOptions)
+	mountPoint := f.mountOnAccess(t)
 
 	for _, name := range []string{"corrupt", "deleted"} {
 		path := filepath.Join(mountPoint, name)
@@ -139,7 +149,7 @@ func TestAccessWaitsForTheRepairOfARunningAgent(t *testing.T) {
 	f := newFixture(t, image)
 	defer f.store.AnnounceRepairs().Close()
 	f.corruptFile(t, "file")
-	result := startRead(t, filepath.Join(f.mountImage(t, onAccessOptions), "file"))
+	result := startRead(t, filepath.Join(f.mountOnAccess(t), "file"))
 	testenv.WaitUntil(t, func() bool {
 		isDamaged, err := f.store.RepairLocally(t.Context())
 		return isDamaged && err == nil
@@ -155,7 +165,7 @@ func TestHungOrKilledVerifierExposesNoUnverifiedFile(t *testing.T) {
 	f := newFixture(t, storetest.NewImage("pending", "later", "opened"))
 	f.corruptFile(t, "pending")
 	f.corruptFile(t, "later")
-	mountPoint := f.mountImage(t, onAccessOptions)
+	mountPoint := f.mountOnAccess(t)
 	opened, err := os.Open(filepath.Join(mountPoint, "opened"))
 	require.NoError(t, err)
 	defer opened.Close()
@@ -249,7 +259,7 @@ func TestStartupSetIsVerifiedAheadOfTheNextStart(t *testing.T) {
 		image.AddFile(manifest.Entry{Path: fmt.Sprint(index), Mode: 0o644}, fmt.Sprint(index))
 	}
 	f := newFixture(t, image)
-	mountPoint := f.mountImage(t, onAccessOptions)
+	mountPoint := f.mountOnAccess(t)
 	for index := range accessedCount {
 		readText(t, mountPoint, fmt.Sprint(index))
 	}
@@ -261,7 +271,7 @@ func TestStartupSetIsVerifiedAheadOfTheNextStart(t *testing.T) {
 	require.Len(t, readText(t, paths[0]), accessedCount*len(object.Digest{}))
 
 	f.forgetFingerprints(t)
-	f.mountImage(t, onAccessOptions)
+	f.mountOnAccess(t)
 	testenv.WaitUntil(t, func() bool { return f.countFingerprints(t) >= accessedCount })
 	require.Equal(t, accessedCount, f.countFingerprints(t))
 }

@@ -19,8 +19,9 @@ func (f *fixture) killVerifiers() (killedCount int) {
 	for _, path := range paths {
 		if arguments, _ := os.ReadFile(path); strings.HasPrefix(string(arguments), "wisp-verifier\x00") && strings.Contains(string(arguments), f.directory+"/") {
 			processID, _ := strconv.Atoi(filepath.Base(filepath.Dir(path)))
-			require.NoError(f.t, unix.Kill(processID, unix.SIGKILL))
-			killedCount++
+			if unix.Kill(processID, unix.SIGKILL) == nil { // Otherwise the process has exited.
+				killedCount++
+			}
 		}
 	}
 	return killedCount
@@ -44,6 +45,7 @@ func (f *fixture) startFileReader(name string) *container {
 func TestContainerdVerifiesOnAccessWithoutTheAgent(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
+	t.Cleanup(func() { f.killVerifiers() }) // At its exit, a verifier would write to the directory that is being removed.
 	newBusyboxImage(t, storetest.NewImage("intact", "corrupt", "later"), "first").MakeReady(t, f.store, reference, 1)
 	f.startDaemon("containerd")
 	agent := f.startAgent("--verify-on-access")
