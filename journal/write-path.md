@@ -26,7 +26,7 @@ figures here are single runs on a machine with a load average of 100 to 300, so 
   17% of the remaining CPU time. But a name would no longer prove its content, and every reader would depend on a recovery step. The target did not need it, so there is
   still nothing to recover: an unfinished batch is a directory that the next collection deletes.
 - **Wrong guess:** renames in digest order would visit the inode table at random, and so rewrite it many times in a large batch. Sorting small files in memory before their creation would
-  prevent that. The run with 800,000 files did not show it, so that was not built.
+  prevent that. The run with 800,000 files did not show it, so that was not built. It may explain the ratio of 1.38 at 1.8 million files.
 
 Of what remains, 70% is in the kernel. Scans of directory blocks are 11%, and lookups of dentries 10%.
 
@@ -52,7 +52,7 @@ writes a burst and waits for it. A rate slightly above the disk's exhausts its b
 ## Syncs
 
 After paced writeback, only metadata and the disk's cache remain. An `fsync` of each of 967 files, 128 at a time, caused about 500 flushes, because fast flushes do not merge. It also left
-128 threads in each agent, with which 284 agents exhausted a machine's process IDs, so the concurrency is 8 again. On ext4 with a
+128 threads in each agent, so the concurrency is 8 again. On ext4 with a
 journal, one `fsync` of an inode that has just changed commits everything before it. Other filesystems still get an `fsync` for each file.
 
 | Sync | Guard of `wisp-lab mutate` | Faults, violations in the first run (seed 74000000) |
@@ -82,3 +82,5 @@ A reader now offers its hash to the next verifier or sink, so each side hashes a
 | **The same, but the queueing delay is under 1 ms** | 6.4 | 685 |
 
 The second row filled the link with raw frames while the sender's cores were a third idle: bytes in the network's queue count as sent. A raw frame is valid zstd, so release 3 reads it.
+
+With 4 cores for the sender, on a busier machine, two later runs took 10.1 and 10.6 s and sent 812 and 835 MB, so the link was idle for a third of the time. The cause was not found.

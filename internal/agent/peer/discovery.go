@@ -153,6 +153,8 @@ type localAddress struct {
 
 // listLocalAddresses returns the non-loopback addresses that the listen address covers.
 func (m *Mesh) listLocalAddresses() (locals []localAddress) {
+	m.interfaceMutex.Lock()
+	defer m.interfaceMutex.Unlock()
 	interfaces, err := net.Interfaces()
 	if err != nil {
 		m.logger.Warn("list network interfaces", "error", err)

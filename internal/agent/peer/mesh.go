@@ -70,6 +70,8 @@ type Mesh struct {
 	handlers      sync.RWMutex // read-locked by each running handler
 	newCandidates chan *candidate
 	credentials   atomic.Pointer[credentials]
+	// interfaceMutex keeps the dialers of a large site from each blocking a thread on the kernel's lock for netlink requests.
+	interfaceMutex sync.Mutex
 
 	mutex         sync.Mutex
 	candidates    map[string]*candidate  // by address
