@@ -104,3 +104,23 @@ from 11.3 to 7.1 MB/s; with it, the fill reaches 10.9.
 A 50 ms queue overflows before the delay shows congestion. Counting lost heartbeats as delay lowered its uplink ratio from 1.58 to between 1.20 and 1.37. Pacing does not react to it.
 
 For 40 KB, sending the parts with the plan gained nothing measurable (7.5-10.0 s against 6.4-9.8). Linear retransmission timeouts on all sockets, added together with pacing, gave 4.5-7.8 s.
+
+## Sites of hundreds of robots
+
+Heartbeats between followers were already constant for each robot. Three things grew with the site: the leader's heartbeats, 3.3 a second to each follower; the mDNS
+queries that each robot receives; and the threads of a starting agent, whose dialers each listed the network interfaces at once. The last is inferred: two runs
+of 284 agents ended because no thread could be created, and a third, with those calls serialized and 8 cores instead of 22 or 28, had about 4,200 threads.
+
+Slower heartbeats for all would delay every takeover, and removing the leader on another robot's report would let one bad link remove it everywhere. So 12 watchers keep the fast
+heartbeat, and their report only makes the others probe the leader themselves.
+
+One run of `scenarios/large-site.toml` with 80 robots instead of 250, at a load average of 130 to 380:
+
+| Robots | 4 | 30 | 80 |
+|---|--:|--:|--:|
+| 10 MB update: uplink IP bytes | 10,812,356 | 10,828,747 | 10,842,461 |
+| Payload bytes of a second update, in which the largest site loses its leader | 10,060,948 | 10,062,245 | 10,566,974 |
+| 125 idle seconds: KB of the median robot; of the leader | 81; 197 | 137; 1,898 | 84; 1,299 |
+| The same: CPU seconds | 0.39; 0.54 | 0.42; 1.59 | 0.35; 1.13 |
+
+**A site of 250 has not been measured.** On 8 busy cores its 62,000 connections had not all been established after three minutes.

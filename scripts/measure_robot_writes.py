@@ -26,6 +26,7 @@ import tarfile
 import tempfile
 import time
 from pathlib import Path
+from typing import Any, Callable, Iterator
 
 EMMC_LIMITS = {"read_bps": 250_000_000, "write_bps": 100_000_000, "read_iops": 3000, "write_iops": 3000}
 TAG_ANNOTATION = "org.opencontainers.image.ref.name"
@@ -33,11 +34,11 @@ SOURCE_FILE_COUNT = 5360
 NUMBERS = itertools.count()
 
 
-def run_command(*arguments, **options):
+def run_command(*arguments: Any, **options: Any) -> str:
     return subprocess.run(list(map(str, arguments)), check=True, stdout=subprocess.PIPE, text=True, **options).stdout.strip()
 
 
-def wait_until(predicate):
+def wait_until(predicate: Callable[[], bool]) -> None:
     deadline = time.monotonic() + 120
     while not predicate():
         if time.monotonic() > deadline:
@@ -46,7 +47,7 @@ def wait_until(predicate):
 
 
 @contextlib.contextmanager
-def start_process(*arguments, **options):
+def start_process(*arguments: Any, **options: Any) -> Iterator[subprocess.Popen]:
     with open("processes.log", "ab") as log:
         process = subprocess.Popen(list(map(str, arguments)), stdout=log, stderr=log, **options)
     try:
@@ -59,10 +60,10 @@ def start_process(*arguments, **options):
 class Disk:
     """A new ext4 filesystem on a loop device, on another loop device that can be throttled."""
 
-    def __init__(self, size_mib):
+    def __init__(self, size_mib: int) -> None:
         self.size_mib, self.cleanup = size_mib, contextlib.ExitStack()
 
-    def __enter__(self):
+    def __enter__(self) -> "Disk":
         self.path = Path(f"disk{next(NUMBERS)}").absolute()
         self.path.mkdir()
         image_path = self.path.with_suffix(".image")
@@ -75,38 +76,38 @@ class Disk:
         self.cleanup.callback(run_command, "umount", "--lazy", self.path)
         return self
 
-    def __exit__(self, *_):
+    def __exit__(self, *_: Any) -> None:
         self.cleanup.close()
 
-    def attach_device(self, path, *flags):
+    def attach_device(self, path: Path | str, *flags: Any) -> str:
         device = run_command("losetup", "--find", "--show", *flags, path)
         self.cleanup.callback(run_command, "losetup", "--detach", device)
         return device
 
-    def throttle_device(self):
+    def throttle_device(self) -> None:
         number = Path("/sys/block", Path(self.lower_device).name, "dev").read_text().strip()
         for name, limit in EMMC_LIMITS.items():
             rules = Path(f"/sys/fs/cgroup/blkio/blkio.throttle.{name}_device")
             self.cleanup.callback(rules.write_text, f"{number} 0")
             rules.write_text(f"{number} {limit}")
 
-    def read_counters(self):
+    def read_counters(self) -> dict:
         fields = list(map(int, Path("/sys/block", Path(self.device).name, "stat").read_text().split()))
         return {"write_count": fields[4], "written_mb": fields[6] * 512 / 1e6, "flush_count": fields[15]}
 
 
-def read_cpu_seconds(process):
+def read_cpu_seconds(process: subprocess.Popen) -> float:
     fields = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def read_peak_mib(process):
+def read_peak_mib(process: subprocess.Popen) -> int:
     return int(Path(f"/proc/{process.pid}/status").read_text().split("VmHWM:")[1].split()[0]) // 1024
 
 
-def measure_operation(operation, disk, **readers):
+def measure_operation(operation: Callable[[], Any], disk: Disk, **readers: Any) -> dict:
     """Returns the change of the time, of the counters of disk, and of the result of each of readers."""
-    def read_all():
+    def read_all() -> dict:
         return {"seconds": time.monotonic(), **disk.read_counters(), **{name: read() for name, read in readers.items()}}
 
     before = read_all()
@@ -117,8 +118,9 @@ def measure_operation(operation, disk, **readers):
 class Installation:
     """One binary with its own registry."""
 
-    def __init__(self, wisp, cores, stack):
-        self.wisp, self.cores, self.stack, self.source = wisp, cores, stack, None
+    def __init__(self, wisp: Path, cores: str, stack: contextlib.ExitStack) -> None:
+        self.wisp, self.cores, self.stack = wisp, cores, stack
+        self.source: tuple = ()
         directory = Path(f"registry{next(NUMBERS)}").absolute()
         stack.enter_context(start_process(wisp, "cluster", "up", "--nodes", 1, "--data-dir", directory))
         wait_until((directory / "cluster.json").exists)
@@ -126,28 +128,28 @@ class Installation:
         self.environment = {"PATH": os.environ["PATH"], "XDG_CACHE_HOME": str(directory / "cache"), "WISP_CA_FILE": cluster["ca_file"],
                             "WISP_REGISTRY": cluster["nodes"][0]["endpoint"], "WISP_TOKEN": cluster["admin_token"]}
 
-    def run_wisp(self, *arguments):
+    def run_wisp(self, *arguments: Any) -> str:
         return run_command(self.wisp, *arguments, env=self.environment, stderr=subprocess.DEVNULL)
 
-    def create_site_token(self):
+    def create_site_token(self) -> str:
         return self.run_wisp("token", "create", "--site", f"site{next(NUMBERS)}")
 
     @contextlib.contextmanager
-    def start_agent(self, directory, token, port, *flags, cores=None):
+    def start_agent(self, directory: Path, token: str, port: int, *flags: Any, cores: str = "") -> Iterator[subprocess.Popen]:
         arguments = ["agent", "--data-dir", directory, "--name", f"robot{next(NUMBERS)}", "--listen", f"127.0.0.1:{port}", "--min-free", "1MiB", *flags]
         with start_process("taskset", "-c", cores or self.cores, self.wisp, *arguments, env={**self.environment, "WISP_TOKEN": token}) as agent:
             wait_until(lambda: any(directory.glob("*/control.sock")))
             yield agent
 
 
-def prepare_small_files(options):
+def prepare_small_files(options: argparse.Namespace) -> list[str]:
     with tarfile.open("small.tar", "w") as archive:
         for index in range(options.file_count):
             content = (b"small %d %s\n" % (index, os.urandom(16).hex().encode()) * 3)[:100]
             header = tarfile.TarInfo(f"small/{index // 1000}/{index // 10}/{index}")
             header.size = len(content)
             archive.addfile(header, io.BytesIO(content))
-            archive.members.clear()
+            archive.members.clear()  # type: ignore[attr-defined]
     Path("layout/blobs/sha256").mkdir(parents=True)
     config = {"architecture": "amd64", "os": "linux", "rootfs": {"type": "layers", "diff_ids": []}}
     manifest = {"schemaVersion": 2, "mediaType": "application/vnd.oci.image.manifest.v1+json", "layers": []}
@@ -155,8 +157,8 @@ def prepare_small_files(options):
     return ["small"]
 
 
-def measure_small_files(installation, options):
-    def measure_script(script):
+def measure_small_files(installation: Installation, options: argparse.Namespace) -> dict:
+    def measure_script(script: str) -> dict:
         with Disk(512 + options.file_count // 20) as disk:
             arguments = ["taskset", "-c", options.cores, "sh", "-c", script + " && sync -f .", installation.wisp, Path("small.tar").absolute()]
             return measure_operation(lambda: run_command(*arguments, cwd=disk.path, env=installation.environment, stderr=subprocess.DEVNULL),
@@ -167,17 +169,17 @@ def measure_small_files(installation, options):
     return {**result, "tar": baseline, **{name + "_ratio": round(result[name] / baseline[name], 2) for name in ("cpu_seconds", "written_mb")}}
 
 
-def write_blob(media_type, content):
+def write_blob(media_type: str, content: bytes) -> dict:
     digest = hashlib.sha256(content).hexdigest()
     Path("layout/blobs/sha256", digest).write_bytes(content)
     return {"mediaType": media_type, "digest": "sha256:" + digest, "size": len(content)}
 
 
-def get_blob_path(descriptor):
+def get_blob_path(descriptor: dict) -> Path:
     return Path("layout/blobs/sha256", descriptor["digest"].removeprefix("sha256:"))
 
 
-def add_layer(manifest, config, archive, tag):
+def add_layer(manifest: dict, config: dict, archive: bytes, tag: str) -> dict:
     """Returns the descriptor of the image that consists of manifest, config and the layer archive."""
     config["rootfs"]["diff_ids"].append("sha256:" + hashlib.sha256(archive).hexdigest())
     manifest["layers"].append(write_blob("application/vnd.oci.image.layer.v1.tar+gzip", gzip.compress(archive, 1)))
@@ -185,28 +187,28 @@ def add_layer(manifest, config, archive, tag):
     return {**write_blob(manifest["mediaType"], json.dumps(manifest).encode()), "annotations": {TAG_ANNOTATION: tag}}
 
 
-def write_index(descriptors):
+def write_index(descriptors: list[dict]) -> None:
     Path("layout/oci-layout").write_text('{"imageLayoutVersion": "1.0.0"}')
     Path("layout/index.json").write_text(json.dumps({"schemaVersion": 2, "manifests": descriptors}))
 
 
-def link_corpus(options):
+def link_corpus(options: argparse.Namespace) -> list[dict]:
     """Returns the descriptors of the corpus, whose blobs become those of the layout."""
     Path("layout/blobs/sha256").mkdir(parents=True)
-    run_command("mount", "-t", "overlay", "-o", f"lowerdir={options.corpus}/blobs/sha256,upperdir={tempfile.mkdtemp(dir='.')},workdir={tempfile.mkdtemp(dir='.')}",
-                "overlay", "layout/blobs/sha256")
+    directories = f"lowerdir={options.corpus}/blobs/sha256,upperdir={tempfile.mkdtemp(dir='.')},workdir={tempfile.mkdtemp(dir='.')}"
+    run_command("mount", "-t", "overlay", "-o", directories, "overlay", "layout/blobs/sha256")
     return json.loads((options.corpus / "index.json").read_text())["manifests"]
 
 
-def list_source_files(manifest):
+def list_source_files(manifest: dict) -> Iterator[tuple[tarfile.TarInfo, bytes]]:
     for layer in manifest["layers"]:
         with tarfile.open(get_blob_path(layer), "r|*") as archive:
             for header in archive:
-                if header.isreg() and header.name.endswith((".py", ".h", ".hpp")):
-                    yield header, archive.extractfile(header).read()
+                if header.isreg() and header.name.endswith((".py", ".h", ".hpp")) and (content := archive.extractfile(header)):
+                    yield header, content.read()
 
 
-def prepare_update(options):
+def prepare_update(options: argparse.Namespace) -> list[str]:
     descriptors = link_corpus(options)
     manifest = json.loads(get_blob_path(next(entry for entry in descriptors if entry["annotations"][TAG_ANNOTATION] == "build-1")).read_bytes())
     generator, output = random.Random(1), io.BytesIO()
@@ -220,7 +222,7 @@ def prepare_update(options):
     return ["build-0", "typical"]
 
 
-def run_application(path, is_stopped, results):
+def run_application(path: Path | str, is_stopped: Any, results: Any) -> None:
     """Appends 4 KiB and calls fdatasync at 10 Hz. Puts the durations into results, in milliseconds."""
     os.nice(-20)
     descriptor, durations = os.open(path, os.O_WRONLY | os.O_CREAT), []
@@ -233,8 +235,9 @@ def run_application(path, is_stopped, results):
 
 
 @contextlib.contextmanager
-def record_sync_durations(disk, durations):
-    is_stopped, results = multiprocessing.Event(), multiprocessing.Queue()
+def record_sync_durations(disk: Disk, durations: list[int]) -> Iterator[None]:
+    is_stopped = multiprocessing.Event()
+    results: Any = multiprocessing.Queue()
     application = multiprocessing.Process(target=run_application, args=(disk.path / "application.log", is_stopped, results))
     application.start()
     try:
@@ -245,9 +248,9 @@ def record_sync_durations(disk, durations):
         application.join()
 
 
-def measure_update(installation, options):
+def measure_update(installation: Installation, options: argparse.Namespace) -> dict:
     with Disk(options.disk_mib) as disk, installation.start_agent(disk.path / "wisp", installation.create_site_token(), 7420) as agent:
-        def pull_tag(tag):
+        def pull_tag(tag: str) -> dict:
             installation.run_wisp("tag", "set", "app:" + tag, "app:stable")
             return measure_operation(lambda: installation.run_wisp("pull", "app:stable", "--data-dir", disk.path / "wisp"),
                                      disk, cpu_seconds=lambda: read_cpu_seconds(agent))
@@ -257,24 +260,24 @@ def measure_update(installation, options):
         run_command("sync", "-f", disk.path)
         if options.emmc:
             disk.throttle_device()
-        durations = []
+        durations: list[int] = []
         with record_sync_durations(disk, durations):
             result = pull_tag("typical")
             time.sleep(options.trailing_seconds)
         return {**result, "peak_mib": read_peak_mib(agent), "longest_fdatasync_ms": sorted(durations)[::-1][:5]}
 
 
-def prepare_fill(options):
+def prepare_fill(options: argparse.Namespace) -> list[str]:
     write_index(link_corpus(options))
     run_command("tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", f"{options.lan_mbps}mbit", "burst", "1mb", "latency", "20ms")
     return ["build-0"]
 
 
-def read_link_mb():
+def read_link_mb() -> float:
     return json.loads(run_command("ip", "-json", "-stats", "link", "show", "lo"))[0]["stats64"]["tx"]["bytes"] / 1e6
 
 
-def start_source(installation, options):
+def start_source(installation: Installation, options: argparse.Namespace) -> tuple:
     """Returns the token of a site, and the port and agent of its robot that holds the image."""
     token, port = installation.create_site_token(), 7500 + next(NUMBERS)
     directory = installation.stack.enter_context(Disk(options.disk_mib)).path / "wisp"
@@ -283,7 +286,7 @@ def start_source(installation, options):
     return token, port, agent
 
 
-def measure_fill(installation, options):
+def measure_fill(installation: Installation, options: argparse.Namespace) -> dict:
     installation.source = installation.source or start_source(installation, options)
     token, port, source = installation.source
     with Disk(options.disk_mib) as disk, installation.start_agent(disk.path / "wisp", token, 7420, "--peers", f"127.0.0.1:{port}") as agent:
@@ -299,8 +302,8 @@ def measure_fill(installation, options):
 CASES = {"small-files": (prepare_small_files, measure_small_files), "update": (prepare_update, measure_update), "fill": (prepare_fill, measure_fill)}
 
 
-def parse_options():
-    def resolve_path(path):
+def parse_options() -> argparse.Namespace:
+    def resolve_path(path: Path | str) -> Path:
         return Path(path).resolve()
 
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -321,7 +324,7 @@ def parse_options():
     return options
 
 
-def run_case(options):
+def run_case(options: argparse.Namespace) -> None:
     prepare_case, measure_case = CASES[options.case]
     run_command("ip", "link", "set", "lo", "up")
     tags = prepare_case(options)
@@ -334,11 +337,12 @@ def run_case(options):
             print(json.dumps({"wisp": installation.wisp.name, "run": run, **measure_case(installation, options)}), flush=True)
 
 
-def main():
+def main() -> int:
     options = parse_options()
     if "MEASUREMENT_DIRECTORY" in os.environ:
         os.chdir(os.environ["MEASUREMENT_DIRECTORY"])
-        return run_case(options)
+        run_case(options)
+        return 0
     directory = tempfile.mkdtemp()
     try:
         return subprocess.call(["unshare", "--net", "--mount", sys.executable, "-B", *sys.argv], env={**os.environ, "MEASUREMENT_DIRECTORY": directory})
