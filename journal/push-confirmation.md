@@ -47,3 +47,6 @@ That is not the default, because each piece is a pack, and joining reads and has
 Reading earlier, the shorter list of digests and the concurrent checks were measured only together.
 
 Three nodes that share one disk need 5 s to read their replicas, which is now nearly all of a small push. Release 3 added about 2 s to that, not the 4 s that a loaded machine had suggested.
+
+The typical build takes 0.65 of release 3's time by the medians, and the target was half. On that loaded machine the replicas took 3 s to read and no longer add to it. What remains is in sequence: scanning the new
+layers, flattening, inflating those layers again for the upload, and the commit's walk and lookup of 190,000 objects. Not tried: keeping new files from the scan, and looking up only the objects that the early check lacked.
