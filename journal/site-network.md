@@ -123,4 +123,4 @@ One run of `scenarios/large-site.toml` with 80 robots instead of 250, at a load 
 | 125 idle seconds: KB of the median robot; of the leader | 81; 197 | 137; 1,898 | 84; 1,299 |
 | The same: CPU seconds | 0.39; 0.54 | 0.42; 1.59 | 0.35; 1.13 |
 
-**A site of 250 has not been measured.** On 8 busy cores its 62,000 connections had not all been established after three minutes.
+**A site of 250 has not been measured.** It needs 62,000 connections, and on 8 busy cores it had not formed after three minutes.
