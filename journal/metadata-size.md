@@ -45,4 +45,4 @@ Pushes still write packs of at most 16 MiB, which keeps their memory and latency
 With 38 MB of records, the file still had 106 MiB in use after etcd's compaction, and missed the target of 96. Compaction deletes superseded revisions between current ones, and bbolt merges a page
 only below a quarter full. Those pages count as in use, so the rule for defragmenting, 256 MiB unused, never applied. The current revisions of such a file, rewritten offline, took 54 MiB.
 
-A node now also defragments a file above 64 MiB that is 1.5 times its records, and has grown by a quarter since the last time.
+A node now also defragments a file above 64 MiB that is 1.5 times its records, and has grown by a quarter since the last time. That left 63 MiB, and a restart fell from 7.1 to 4.1 s (one run each).
