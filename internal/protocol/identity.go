@@ -12,7 +12,7 @@ import (
 type Scope string
 
 // Admin includes push, and push includes pull. Site includes pull, but gets plans and parts only while it
-// holds the site lease. No other scope includes site or node.
+// holds the site lease. No other scope includes site, node or edge.
 const (
 	ScopePublic Scope = "public"
 	ScopePull   Scope = "pull"
@@ -25,6 +25,8 @@ const (
 	ScopeFleet Scope = "pull, push or admin for all repositories"
 	// ScopeNode is proven by a registry node's TLS client certificate, never by a token.
 	ScopeNode Scope = "node"
+	// ScopeEdge is proven by the certificate of an edge, on a request that it does not forward for a client.
+	ScopeEdge Scope = "edge"
 )
 
 // Includes reports whether s may call a route that requires the given scope.

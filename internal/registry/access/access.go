@@ -71,6 +71,7 @@ func (r *Router) Handle(pattern string, scope protocol.Scope, handler http.Handl
 			protocol.WriteError(writer, err)
 			return
 		}
+		principal.writeCallerHeader(writer.Header())
 		request = request.WithContext(WithPrincipal(request.Context(), principal))
 		if r.observer != nil {
 			writer = r.observer(writer, request)

@@ -25,7 +25,7 @@ type admission struct {
 // serveRequest passes request to handler or answers it with Retry-After. Requests of other nodes, and those
 // that need no token, such as pings and health checks, always pass.
 func (a *admission) serveRequest(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
-	if scope := GetPrincipal(request.Context()).Scope; scope == "" || scope == protocol.ScopeNode {
+	if scope := GetPrincipal(request.Context()).Scope; scope == "" || scope == protocol.ScopeNode || scope == protocol.ScopeEdge {
 		handler.ServeHTTP(writer, request)
 		return
 	}

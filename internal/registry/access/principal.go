@@ -20,6 +20,7 @@ type Principal struct {
 	Repositories protocol.RepositoryPatterns
 	// IsSuspended is as in protocol.TokenInfo.
 	IsSuspended bool
+	Edge        Edge
 }
 
 type principalKey struct{}

@@ -38,7 +38,7 @@ func (s *Service) requestLease(ctx context.Context, caller access.Principal, req
 	var isContinued bool
 	previous, err := s.updater.Update(ctx, result.key, func(current Record) Record {
 		if isContinued = current.IsHeldBy(caller.Robot, request.Epoch); isContinued {
-			return current.Continue(request, s.processID)
+			return current.Continue(request, s.getSendingProcess(caller)).AddEdge(caller.Edge.Name)
 		}
 		return current
 	})
@@ -55,12 +55,12 @@ func (s *Service) requestLease(ctx context.Context, caller access.Principal, req
 		}
 	}
 
-	result.record, result.decision, err = s.takeOver(ctx, result.key, previous, caller.Robot, request)
+	result.record, result.decision, err = s.takeOver(ctx, result.key, previous, caller, request)
 	return result, err
 }
 
 // takeOver grants a new epoch to challenger, unless a robot has opened a session since previous was read.
-func (s *Service) takeOver(ctx context.Context, key string, previous Record, challenger string, request protocol.LeaseRequest) (Record, protocol.LeaseDecision, error) {
+func (s *Service) takeOver(ctx context.Context, key string, previous Record, challenger access.Principal, request protocol.LeaseRequest) (Record, protocol.LeaseDecision, error) {
 	latest, err := s.table.Get(ctx, key)
 	if err != nil || latest.Value.SessionCount != previous.SessionCount {
 		return latest.Value, latest.Value.DescribeRefusal(), err
@@ -73,7 +73,7 @@ func (s *Service) takeOver(ctx context.Context, key string, previous Record, cha
 	var isGranted bool
 	record, err := s.updater.Update(ctx, key, func(current Record) Record {
 		if isGranted = current.Epoch == previous.Epoch; isGranted {
-			return current.TakeOver(challenger, request, s.processID, closed)
+			return current.TakeOver(challenger.Robot, request, s.getSendingProcess(challenger), closed).AddEdge(challenger.Edge.Name)
 		}
 		return current
 	})

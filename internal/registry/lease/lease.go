@@ -5,8 +5,8 @@ import (
 	"context"
 	"iter"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,16 +47,11 @@ type Service struct {
 	updater *kv.BatchUpdater[Record]
 	// sessions maps a robotID to its newest *session on this node.
 	sessions sync.Map
-	// downloads maps a robotID to the *downloadActivity of its recent requests to this node.
-	downloads sync.Map
+	sender   *Sender
 
 	createPlan PlanFunc
 	// trustClaims maps a robotID to its latest trustClaim.
 	trustClaims sync.Map
-
-	processID ProcessID
-	sentMutex sync.Mutex
-	sentLogs  map[leaseEpoch]*SentLog
 }
 
 // NewService returns a Service. ctx bounds only the call.
@@ -66,10 +61,9 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Service{
-		config: config, table: table, mirror: mirror, updater: kv.NewBatchUpdater(mirror),
-		processID: ProcessID(rand.Uint64()), sentLogs: map[leaseEpoch]*SentLog{},
-	}, nil
+	service := &Service{config: config, table: table, mirror: mirror, updater: kv.NewBatchUpdater(mirror)}
+	service.sender = NewSender(func(key string) (Summary, error) { return service.GetSummary(key), nil })
+	return service, nil
 }
 
 // RegisterRoutes serves site sessions and probes.
@@ -80,7 +74,7 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 	}
 	router.Handle(protocol.OpenSession.Pattern(), protocol.OpenSession.Scope, session)
 	access.Register(router, probeRoute, s.probeLocalSession)
-	access.Register(router, closeRoute, s.closeLocalEpoch)
+	s.sender.RegisterRoutes(router)
 	access.Register(router, protocol.CheckLeaseService, s.checkService)
 }
 
@@ -108,6 +102,15 @@ func (s *Service) CheckEpoch(ctx context.Context, epoch uint64) error {
 	if caller.Scope != protocol.ScopeSite {
 		return nil
 	}
+	if err := s.checkHolder(ctx, caller, epoch); err != nil {
+		return err
+	}
+	s.sender.RecordRequest(ctx)
+	return s.config.Fleet.CheckDownload(caller)
+}
+
+// checkHolder refuses a robot that does not hold a lease at epoch, by a linearizable read.
+func (s *Service) checkHolder(ctx context.Context, caller access.Principal, epoch uint64) error {
 	if err := s.mirror.Sync(ctx); err != nil {
 		return err
 	}
@@ -115,8 +118,7 @@ func (s *Service) CheckEpoch(ctx context.Context, epoch uint64) error {
 	if !record.IsHeldBy(caller.Robot, epoch) && !s.mirror.Get(getLeaseKey(caller, true)).Value.IsHeldBy(caller.Robot, epoch) {
 		return newStaleEpochError(caller, epoch, record)
 	}
-	s.getDownloadActivity(robotID{caller.Site, caller.Robot}).recordRequest(ctx)
-	return s.config.Fleet.CheckDownload(caller)
+	return nil
 }
 
 func newStaleEpochError(caller access.Principal, epoch uint64, current Record) error {
@@ -132,10 +134,12 @@ func getLeaseKey(caller access.Principal, isIsolated bool) string {
 	return caller.Site
 }
 
-// callAllNodes yields the results of the nodes that answer within timeout, in order of arrival.
-func callAllNodes[Request, Response any](ctx context.Context, s *Service, route protocol.Route[Request, Response], request Request, timeout time.Duration) (iter.Seq[Response], error) {
+// callNodes calls all core nodes and the edges with edgeNames. It yields the results that arrive within timeout, in that order.
+func callNodes[Request, Response any](ctx context.Context, s *Service, edgeNames []string, route protocol.Route[Request, Response], request Request, timeout time.Duration,
+) (iter.Seq[Response], error) {
 	nodes, err := s.config.Metadata.Nodes.ListNodes(ctx)
-	nodes = nodes.ListCoreNodes()
+	edges := slices.DeleteFunc(nodes.ListEdgeNodes(), func(edge metadata.Node) bool { return !slices.Contains(edgeNames, edge.Name) })
+	nodes = append(nodes.ListCoreNodes(), edges...)
 	return func(yield func(Response) bool) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()

@@ -2,10 +2,10 @@ package lease
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
@@ -53,7 +53,7 @@ type probeResult struct {
 // node delays the result by one short timeout only. The challenger shares the leader's uplink, so the round trip of
 // its connection includes the queues in which the reply may wait.
 func (s *Service) probeLeader(ctx context.Context, leader robotID, challenger string, challenge protocol.LeaseRequest) (*protocol.ProbeReply, error) {
-	pathTimeout := min(measureRoundTrip(transport.GetSocket(ctx))*3/2, maxProbeTimeout)
+	pathTimeout := min(max(MeasureRoundTrip(transport.GetSocket(ctx)), access.GetPrincipal(ctx).Edge.RoundTrip)*3/2, maxProbeTimeout)
 	request := probeRequest{
 		Leader: leader, Challengers: append([]string{challenger}, challenge.Peers...), ChallengerAddresses: challenge.Addresses,
 		Timeout: max(minProbeTimeout, pathTimeout),
@@ -63,7 +63,7 @@ func (s *Service) probeLeader(ctx context.Context, leader robotID, challenger st
 	}
 
 	for startTime, limit := time.Now(), max(maxProbeTimeout, request.Timeout); request.Timeout > 0 && time.Since(startTime) < limit; {
-		results, err := callAllNodes(ctx, s, probeRoute, request, request.Timeout+nodeTimeout)
+		results, err := callNodes(ctx, s, nil, probeRoute, request, request.Timeout+nodeTimeout)
 		if err != nil {
 			return nil, err
 		}
@@ -80,8 +80,8 @@ func (s *Service) probeLeader(ctx context.Context, leader robotID, challenger st
 	return nil, ctx.Err()
 }
 
-// measureRoundTrip returns the current round-trip time of socket, or zero if that is unknown.
-func measureRoundTrip(socket *transport.Socket) time.Duration {
+// MeasureRoundTrip returns the current round-trip time of socket, or zero if that is unknown.
+func MeasureRoundTrip(socket *transport.Socket) time.Duration {
 	if socket == nil {
 		return 0
 	}
@@ -104,79 +104,17 @@ func (s *Service) probeLocalSession(ctx context.Context, request probeRequest) (
 	if reply, err := current.(*session).sendProbe(probeContext, request); err == nil || ctx.Err() != nil {
 		return probeResult{Reply: &reply}, err
 	}
-	return probeResult{Extension: s.getDownloadActivity(request.Leader).abortIfSilent(request.Elapsed + request.Timeout)}, nil
+	silence := silenceRequest{Leader: request.Leader, ProbeDuration: request.Elapsed + request.Timeout}
+	return probeResult{Extension: s.extendProbe(ctx, current.(*session).caller, silence)}, nil
 }
 
-// downloadActivity describes one robot's download requests. It is safe for concurrent use.
-type downloadActivity struct {
-	mutex sync.Mutex
-	// requestTimes has the arrival times of the latest requests, newest first.
-	requestTimes [1 + maxLateRequestCount]time.Time
-	// sockets is the set of the open *transport.Socket values that carried a request.
-	sockets sync.Map
-}
-
-// getDownloadActivity returns an entry that is deleted once it is too old to affect a probe.
-func (s *Service) getDownloadActivity(robot robotID) *downloadActivity {
-	activity, isLoaded := s.downloads.LoadOrStore(robot, &downloadActivity{})
-	if !isLoaded {
-		s.pruneWhenIdle(robot, activity.(*downloadActivity))
-	}
-	return activity.(*downloadActivity)
-}
-
-func (s *Service) pruneWhenIdle(robot robotID, activity *downloadActivity) {
-	time.AfterFunc(activityIdleTimeout, func() {
-		activity.mutex.Lock()
-		defer activity.mutex.Unlock()
-		if time.Since(activity.requestTimes[0]) < activityIdleTimeout {
-			s.pruneWhenIdle(robot, activity)
-		} else {
-			s.downloads.CompareAndDelete(robot, activity)
-		}
-	})
-}
-
-func (a *downloadActivity) recordRequest(ctx context.Context) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	copy(a.requestTimes[1:], a.requestTimes[:])
-	a.requestTimes[0] = time.Now()
-	socket := transport.GetSocket(ctx)
-	if lifetime, found := transport.GetConnectionLifetime(ctx); found && socket != nil {
-		if _, isKnown := a.sockets.LoadOrStore(socket, true); !isKnown {
-			context.AfterFunc(lifetime, func() { a.sockets.Delete(socket) })
+// extendProbe asks the process that holds the connections of leader for the result of downloadActivity.abortIfSilent.
+func (s *Service) extendProbe(ctx context.Context, leader access.Principal, request silenceRequest) time.Duration {
+	activity := s.sender.getDownloadActivity(request.Leader)
+	if leader.HasEdge() && activity.getRemainingTimeout() <= 0 {
+		if extension, err := s.callEdgeIfSilent(ctx, leader.Edge.Name, request); err == nil {
+			return extension
 		}
 	}
-}
-
-// measureSilenceLocked returns the time since the latest request that shows a running process.
-func (a *downloadActivity) measureSilenceLocked() time.Duration {
-	socketCount := 0
-	for range a.sockets.Range {
-		socketCount++
-	}
-	if socketCount > 1 {
-		return time.Since(a.requestTimes[maxLateRequestCount])
-	}
-	return time.Since(a.requestTimes[0])
-}
-
-// abortIfSilent returns how much longer a probe that has lasted probeDuration must wait. If that is nothing, it resets
-// the robot's connections: the kernel of a paused robot would receive their buffered data, and fill the uplink that
-// its successor needs.
-func (a *downloadActivity) abortIfSilent(probeDuration time.Duration) time.Duration {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	switch silence := a.measureSilenceLocked(); {
-	case silence < requestTimeout:
-		return requestTimeout - silence
-	case silence > maxProbeTimeout && probeDuration < idleProbeTimeout:
-		return idleProbeTimeout - probeDuration
-	}
-	for key := range a.sockets.Range {
-		socket := key.(*transport.Socket)
-		_, _ = socket.SetLinger(0), socket.Close() // They fail only if the socket is closed.
-	}
-	return 0
+	return activity.abortIfSilent(request.ProbeDuration)
 }

@@ -55,7 +55,7 @@ func TestLateRequestsOnParallelConnectionsDoNotExtendProbe(t *testing.T) {
 func TestIdleDownloadActivityIsDeleted(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		var service Service
+		var service Sender
 		robot := robotID{"site", "robot"}
 		for range 3 {
 			service.getDownloadActivity(robot).recordRequest(t.Context())

@@ -22,6 +22,8 @@ type Record struct {
 	// Senders are the node processes that may have sent segments which Transfer.Sent lacks. A process adds itself
 	// before it sends one.
 	Senders []ProcessID `cbor:"8,keyasint,omitempty"`
+	// Edges names the edge nodes among Senders, which a takeover calls in addition to all core nodes.
+	Edges []string `cbor:"9,keyasint,omitempty"`
 	// AddedPlans repeats the plans of Transfers. Only release 3 reads it, and skips the access check of a plan that it lacks.
 	AddedPlans []object.Digest `cbor:"21,keyasint,omitempty"`
 }
@@ -71,7 +73,7 @@ func (r Record) IsOutranked(reply protocol.ProbeReply, challenger string, reques
 func (r Record) Continue(request protocol.LeaseRequest, process ProcessID) Record {
 	if request.Transfers.ID > r.UpdateID { // Otherwise the request was delayed, and more may have been sent since.
 		r = r.replaceTransfers(request.Transfers)
-		r.Senders = nil
+		r.Senders, r.Edges = nil, nil
 	}
 	r.LeaderAddresses = request.Addresses
 	r.SessionCount++
@@ -93,6 +95,14 @@ func (r Record) replaceTransfers(update protocol.TransferUpdate) Record {
 func (r Record) AddSender(process ProcessID) Record {
 	if !slices.Contains(r.Senders, process) {
 		r.Senders = append(slices.Clone(r.Senders), process)
+	}
+	return r
+}
+
+// AddEdge returns r with name among its Edges, unless name is empty.
+func (r Record) AddEdge(name string) Record {
+	if name != "" && !slices.Contains(r.Edges, name) {
+		r.Edges = append(slices.Clone(r.Edges), name)
 	}
 	return r
 }

@@ -2,7 +2,6 @@ package lease
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -41,7 +40,7 @@ type SentLog struct {
 	mutex    sync.Mutex
 	sent     SentSegments
 	isClosed bool
-	// olderPlans were in sent at the previous pruning. Service.sentMutex guards it and useTime.
+	// olderPlans were in sent at the previous pruning. Sender.sentMutex guards it and useTime.
 	olderPlans map[object.Digest]bool
 	useTime    time.Time
 }
@@ -52,23 +51,33 @@ func (s *Service) BeginRead(ctx context.Context, epoch uint64) (*SentLog, error)
 	if err := s.CheckEpoch(ctx, epoch); err != nil || caller.Scope != protocol.ScopeSite {
 		return nil, err
 	}
+	key := s.findLeaseKey(caller, epoch)
+	return s.sender.GetSentLog(key, epoch), s.recordSender(ctx, key, epoch)
+}
 
-	key := getLeaseKey(caller, !s.mirror.Get(getLeaseKey(caller, false)).Value.IsHeldBy(caller.Robot, epoch))
-	log := s.getSentLog(leaseEpoch{key, epoch})
-	if record := s.mirror.Get(key).Value; record.IsHeldBy(caller.Robot, epoch) && slices.Contains(record.Senders, s.processID) {
-		return log, nil
+// findLeaseKey returns the key of the lease that caller holds at epoch, if it holds one.
+func (s *Service) findLeaseKey(caller access.Principal, epoch uint64) string {
+	return getLeaseKey(caller, !s.mirror.Get(getLeaseKey(caller, false)).Value.IsHeldBy(caller.Robot, epoch))
+}
+
+// recordSender adds the process that holds the connection of the caller of ctx to the senders of its lease at epoch.
+func (s *Service) recordSender(ctx context.Context, key string, epoch uint64) error {
+	caller := access.GetPrincipal(ctx)
+	process := s.getSendingProcess(caller)
+	if record := s.mirror.Get(key).Value; record.IsHeldBy(caller.Robot, epoch) && slices.Contains(record.Senders, process) {
+		return nil
 	}
 
 	record, err := s.updater.Update(ctx, key, func(current Record) Record {
 		if current.IsHeldBy(caller.Robot, epoch) {
-			return current.AddSender(s.processID)
+			return current.AddSender(process).AddEdge(caller.Edge.Name)
 		}
 		return current
 	})
 	if err == nil && !record.IsHeldBy(caller.Robot, epoch) {
 		err = newStaleEpochError(caller, epoch, record)
 	}
-	return log, err
+	return err
 }
 
 // RecordSent adds segments of a plan. It fails with protocol.CodeStaleEpoch once a takeover has begun.
@@ -94,55 +103,6 @@ func (l *SentLog) RecordSent(planID object.Digest, segments protocol.SegmentSet)
 	return nil
 }
 
-func (s *Service) getSentLog(id leaseEpoch) *SentLog {
-	s.sentMutex.Lock()
-	defer s.sentMutex.Unlock()
-
-	log := s.sentLogs[id]
-	if log == nil {
-		log = &SentLog{sent: SentSegments{}}
-		s.sentLogs[id] = log
-		time.AfterFunc(sentLogIdleTimeout, func() { s.pruneSentLog(id, log) })
-	}
-	log.useTime = time.Now()
-	return log
-}
-
-// pruneSentLog deletes the plans that the lease does not record, and then the log once it is empty and idle. A leader
-// requests at most one window of a plan without a record.
-func (s *Service) pruneSentLog(id leaseEpoch, log *SentLog) {
-	record := s.mirror.Get(id.Key).Value
-	s.sentMutex.Lock()
-	defer s.sentMutex.Unlock()
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-
-	maps.DeleteFunc(log.sent, func(planID object.Digest, _ protocol.SegmentSet) bool {
-		isRecorded := slices.ContainsFunc(record.Transfers, func(transfer protocol.Transfer) bool { return transfer.Plan == planID })
-		return record.Epoch > id.Epoch || !isRecorded && log.olderPlans[planID]
-	})
-	log.olderPlans = map[object.Digest]bool{}
-	for planID := range log.sent {
-		log.olderPlans[planID] = true
-	}
-
-	if len(log.sent) == 0 && time.Since(log.useTime) >= sentLogIdleTimeout {
-		log.isClosed = true
-		delete(s.sentLogs, id)
-		return
-	}
-	time.AfterFunc(sentLogIdleTimeout, func() { s.pruneSentLog(id, log) })
-}
-
-func (s *Service) closeLocalEpoch(_ context.Context, id leaseEpoch) (closeResult, error) {
-	log := s.getSentLog(id)
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-
-	log.isClosed = true
-	return closeResult{Process: s.processID, Sent: maps.Clone(log.sent)}, nil
-}
-
 // closeEpoch stops the senders of a lease, and returns the answers that arrive in time.
 func (s *Service) closeEpoch(ctx context.Context, key string, record Record) (map[ProcessID]SentSegments, error) {
 	closed := map[ProcessID]SentSegments{}
@@ -150,7 +110,7 @@ func (s *Service) closeEpoch(ctx context.Context, key string, record Record) (ma
 		return closed, nil
 	}
 
-	results, err := callAllNodes(ctx, s, closeRoute, leaseEpoch{key, record.Epoch}, closeTimeout)
+	results, err := callNodes(ctx, s, record.Edges, closeRoute, leaseEpoch{key, record.Epoch}, closeTimeout)
 	for result := range results {
 		closed[result.Process] = result.Sent
 		if !slices.ContainsFunc(record.Senders, func(sender ProcessID) bool { _, found := closed[sender]; return !found }) {

@@ -116,9 +116,11 @@ func (s *session) runSession(ctx context.Context, first protocol.LeaderMessage, 
 	group.Go(func() error { return s.followHold(ctx) })
 	group.Go(func() error { return s.reporter.FollowUnlistedKeys(ctx, s.sendMessage) })
 	group.Go(func() error { return s.endOnTrustChange(ctx, s.trustVersion) })
-	group.Go(func() error {
-		return s.heartbeats.SendUntilError(ctx, func() error { return s.sendMessage(ctx, protocol.RegistryMessage{}) })
-	})
+	if !s.caller.HasEdge() { // An edge sends the heartbeats of its connections.
+		group.Go(func() error {
+			return s.heartbeats.SendUntilError(ctx, func() error { return s.sendMessage(ctx, protocol.RegistryMessage{}) })
+		})
+	}
 	// This goroutine may be blocked in a read that only the handler's return ends, so run does not wait for the group.
 	group.Go(func() error {
 		for message := first; ; {
