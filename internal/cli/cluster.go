@@ -31,14 +31,15 @@ func newClusterUpCommand() *cobra.Command {
 		Short: "Run a registry cluster on loopback, one process per node, until interrupted",
 		Args:  cobra.NoArgs,
 	}
-	nodeCount := command.Flags().Int("nodes", localcluster.DefaultNodeCount, "number of nodes of a new cluster")
+	nodeCount := command.Flags().Int("nodes", localcluster.DefaultNodeCount, "number of core nodes of a new cluster")
+	edgeCount := command.Flags().Int("edges", 0, "number of edges of a new cluster, in addition to its core nodes")
 	zoneCount := command.Flags().Int("zones", 0, "number of zones to which the nodes of a new cluster are assigned in turn, at least 3 (default none)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		options := localcluster.Options{ZoneCount: *zoneCount}
+		options := localcluster.Options{ZoneCount: *zoneCount, EdgeCount: *edgeCount}
 		if command.Flags().Changed("nodes") {
 			options.NodeCount = *nodeCount
 		}
-		if err := server.ValidateNodeCount(*nodeCount); err != nil {
+		if err := cmp.Or(server.ValidateNodeCount(*nodeCount), server.ValidateEdgeCount(*edgeCount)); err != nil {
 			return err
 		}
 		return runLocalCluster(command, options)
@@ -70,7 +71,7 @@ func quoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "
 func newClusterStatusCommand() *cobra.Command {
 	return addJSONFlag(&cobra.Command{
 		Use:   "status",
-		Short: "Show nodes, quorum and replication; fail unless all nodes vote and all packs are fully replicated",
+		Short: "Show nodes, quorum and replication; fail unless all core nodes vote, all edges serve and all packs are fully replicated",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			status, err := getClusterStatus(command)
@@ -117,6 +118,9 @@ func formatClusterStatus(status protocol.ClusterStatus) [][]any {
 
 func describeNode(node protocol.NodeStatus) string {
 	var details []string
+	if node.Role == protocol.RoleEdge {
+		details = append(details, "edge")
+	}
 	if node.IsLeader {
 		details = append(details, "leader")
 	}
@@ -149,7 +153,7 @@ func checkClusterHealth(status protocol.ClusterStatus) error {
 	var copies []protocol.MetadataStatus
 	for _, node := range status.Nodes {
 		copies = append(copies, node.Metadata)
-		if node.State != protocol.NodeVoter {
+		if node.State != node.Role.GetHealthyState() {
 			problems = append(problems, fmt.Sprintf("%s has state %s", node.Name, node.State))
 		}
 		if node.IsUnsupported() {

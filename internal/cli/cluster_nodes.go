@@ -42,8 +42,13 @@ func newAddNodeCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	zone := command.Flags().String("zone", "", "zone of the node; required exactly if the other nodes have zones")
+	roleText := command.Flags().String("role", protocol.RoleCore.String(), "core, or edge for a node that only holds sites' connections and caches their downloads")
 	return addClusterDirectoryFlag(command, func(directory server.ClusterDirectory, status protocol.ClusterStatus) error {
-		if len(status.Nodes) == 1 {
+		var role protocol.NodeRole
+		if err := role.UnmarshalText([]byte(*roleText)); err != nil {
+			return err
+		}
+		if len(status.ListCoreNodes()) == 1 && role == protocol.RoleCore {
 			return errors.New("a cluster of 1 node cannot grow: back it up and restore it into a larger cluster")
 		}
 		node, err := server.ParseNodeAddress(command.Flags().Arg(0))
@@ -51,6 +56,7 @@ func newAddNodeCommand() *cobra.Command {
 			return err
 		}
 		node.Zone = *zone
+		node.SetRole(role)
 		request, err := directory.WriteAddedNode(status, node)
 		if err != nil {
 			return err
@@ -104,7 +110,7 @@ func getNodeStatus(command *cobra.Command, name string) (protocol.NodeStatus, er
 }
 
 func newRemoveNodeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "remove NAME", Short: "Remove a drained node from the cluster", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "remove NAME", Short: "Remove a drained node or an edge from the cluster", Args: cobra.ExactArgs(1)}
 	isLossAccepted := command.Flags().Bool("accept-data-loss", false, "remove the node although some of its packs could not be copied")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		node, err := getNodeStatus(command, arguments[0])
@@ -112,7 +118,9 @@ func newRemoveNodeCommand() *cobra.Command {
 			return err
 		}
 		revocation, err := callRegistry(command, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: node.Name, IsDataLossAccepted: *isLossAccepted})
-		if err == nil {
+		if err == nil && node.Role == protocol.RoleEdge {
+			fmt.Fprintf(command.ErrOrStderr(), "removed edge %s. Core nodes refuse it; remove its address from the endpoints of your sites\n", node.Name)
+		} else if err == nil {
 			fmt.Fprintf(command.ErrOrStderr(), "removed node %s. %s\n", node.Name, describeRevocation(revocation))
 		}
 		return err

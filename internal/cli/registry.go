@@ -4,13 +4,16 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 )
 
@@ -28,6 +31,7 @@ func newRegistryInitCommand() *cobra.Command {
 	outputDirectory := command.Flags().String("output-dir", "", "empty or new directory for the generated files")
 	nodeTexts := command.Flags().StringArray("node", nil, "NAME=HOST:PORT[,RAFT_HOST:RAFT_PORT] of one node; the default Raft port is PORT+1 (repeatable)")
 	zoneTexts := command.Flags().StringArray("zone", nil, "NAME=ZONE of one node; give every node one of at least 3 zones, or none (repeatable)")
+	roleTexts := command.Flags().StringArray("role", nil, "NAME=ROLE of one node: core (the default), or edge for a node that only holds sites' connections (repeatable)")
 	extraHosts := command.Flags().StringSlice("host", nil, "further DNS name or IP address that clients dial, such as a load balancer (repeatable)")
 	keySource := command.Flags().String("keys-from", "", "directory of a cluster whose ID and keys to keep, in order to restore its backup")
 	// Announcing keys allows a restore without spare ones. It is off because an outdated directory forks the trust chain; use it with the
@@ -49,7 +53,7 @@ func newRegistryInitCommand() *cobra.Command {
 		if err == nil {
 			err = server.AssignZones(nodes, zonesByNode)
 		}
-		if err != nil {
+		if err := errors.Join(err, assignRoles(nodes, *roleTexts)); err != nil {
 			return err
 		}
 		switch source := server.ClusterDirectory(*keySource); {
@@ -66,6 +70,25 @@ func newRegistryInitCommand() *cobra.Command {
 		return printResult(command, nil, rows...)
 	}
 	return command
+}
+
+// assignRoles applies texts of the form NAME=ROLE.
+func assignRoles(nodes []server.NodeAddress, texts []string) error {
+	isAssigned := map[string]bool{}
+	for _, text := range texts {
+		name, roleText, _ := strings.Cut(text, "=")
+		index := slices.IndexFunc(nodes, func(node server.NodeAddress) bool { return node.Name == name })
+		if index < 0 || isAssigned[name] {
+			return fmt.Errorf("invalid role assignment %q: expected NAME=ROLE, at most once for each NAME of --node", text)
+		}
+		var role protocol.NodeRole
+		if err := role.UnmarshalText([]byte(roleText)); err != nil {
+			return err
+		}
+		isAssigned[name] = true
+		nodes[index].SetRole(role)
+	}
+	return nil
 }
 
 func newRegistryServeCommand() *cobra.Command {

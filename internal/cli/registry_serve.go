@@ -13,6 +13,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 )
 
@@ -39,7 +40,7 @@ func runNode(ctx context.Context, config server.Config, dataDirectory string, lo
 		restartProcess(ctx, logger)
 	}
 	for {
-		node, err := server.Start(ctx, config, dataDirectory, logger)
+		node, err := startNode(ctx, config, dataDirectory, logger)
 		if err == nil {
 			return errors.Join(node.Wait(ctx), node.Close())
 		}
@@ -55,6 +56,19 @@ func runNode(ctx context.Context, config server.Config, dataDirectory string, lo
 			return err
 		}
 	}
+}
+
+// runningNode is a node of either role.
+type runningNode interface {
+	Wait(ctx context.Context) error
+	Close() error
+}
+
+func startNode(ctx context.Context, config server.Config, dataDirectory string, logger *slog.Logger) (runningNode, error) {
+	if config.GetRole() == protocol.RoleEdge {
+		return server.StartEdge(ctx, config, dataDirectory, logger)
+	}
+	return server.Start(ctx, config, dataDirectory, logger)
 }
 
 // restartProcess executes this program again with the same process ID, unless ctx has ended. It does not return.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
@@ -42,6 +43,8 @@ type Options struct {
 	NodeCount int
 	// ZoneCount, unless 0, is the number of zones to which the nodes are assigned in turn. It must match an existing cluster.
 	ZoneCount int
+	// EdgeCount is the number of edges in addition to NodeCount. Unless it is 0, it must match an existing cluster.
+	EdgeCount int
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -142,9 +145,17 @@ func (c *Cluster) runInitCommand(ctx context.Context, directory string) error {
 			return err
 		}
 	}
+	edges, err := server.FindLoopbackEdges(c.options.EdgeCount, nodes)
+	if err != nil {
+		return err
+	}
 	arguments := []string{"registry", "init", "--output-dir", directory, "--host", server.LoopbackHostName}
-	for _, node := range nodes {
-		arguments = append(arguments, "--node", node.Name+"="+node.Address+","+node.RaftAddress)
+	for _, node := range append(nodes, edges...) {
+		if node.Role == protocol.RoleEdge {
+			arguments = append(arguments, "--node", node.Name+"="+node.Address, "--role", node.Name+"="+node.Role.String())
+		} else {
+			arguments = append(arguments, "--node", node.Name+"="+node.Address+","+node.RaftAddress)
+		}
 		if node.Zone != "" {
 			arguments = append(arguments, "--zone", node.Name+"="+node.Zone)
 		}
@@ -172,8 +183,16 @@ func (c *Cluster) loadNodes(directory server.ClusterDirectory) error {
 	if err != nil {
 		return err
 	}
-	if c.options.NodeCount != 0 && c.options.NodeCount != len(addresses) {
-		return fmt.Errorf("the cluster in %s has node count %d, but %d was requested", c.options.Directory, len(addresses), c.options.NodeCount)
+	countsByRole := map[protocol.NodeRole]int{}
+	for _, address := range addresses {
+		countsByRole[address.Role]++
+	}
+	if nodeCount := countsByRole[protocol.RoleCore]; c.options.NodeCount != 0 && c.options.NodeCount != nodeCount {
+		return fmt.Errorf("the cluster in %s has node count %d, but %d was requested", c.options.Directory, nodeCount, c.options.NodeCount)
+	}
+	if edgeCount := countsByRole[protocol.RoleEdge]; c.options.EdgeCount != 0 && c.options.EdgeCount != edgeCount {
+		return fmt.Errorf(`the cluster in %s has edge count %d, but %d was requested: "wisp cluster add --role edge" adds an edge to a running cluster`,
+			c.options.Directory, edgeCount, c.options.EdgeCount)
 	}
 	if zoneCount := countZones(addresses); c.options.ZoneCount != 0 && c.options.ZoneCount != zoneCount {
 		return fmt.Errorf(`the cluster in %s was created with zone count %d, but %d was requested: "wisp cluster set-zones" changes the zones of a running cluster`,

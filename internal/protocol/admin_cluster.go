@@ -58,7 +58,7 @@ type DrainNodeRequest struct {
 	IsDraining bool   `cbor:"2,keyasint"`
 }
 
-// RemoveNodeRequest names a draining node.
+// RemoveNodeRequest names a draining node, or an edge.
 type RemoveNodeRequest struct {
 	Name string `cbor:"1,keyasint"`
 	// IsDataLossAccepted allows the removal although NodeStatus.NeededPackCount is not 0.
@@ -74,6 +74,8 @@ const (
 	NodeJoining     NodeState = "joining"
 	NodeNoQuorum    NodeState = "no_quorum"
 	NodeUnreachable NodeState = "unreachable"
+	// NodeServingEdge is an edge that reaches a core node with a quorum. Any other edge that answers has NodeNoQuorum.
+	NodeServingEdge NodeState = "serving"
 )
 
 // NodeStatus is the state of one registry node.

@@ -15,3 +15,16 @@ func ParseNodeRole(certificate *x509.Certificate) NodeRole {
 	}
 	return RoleCore
 }
+
+// GetHealthyState returns the state of a working node with role r.
+func (r NodeRole) GetHealthyState() NodeState {
+	if r == RoleEdge {
+		return NodeServingEdge
+	}
+	return NodeVoter
+}
+
+// ListCoreNodes returns the nodes of s that are expected to vote.
+func (s ClusterStatus) ListCoreNodes() []NodeStatus {
+	return slices.DeleteFunc(slices.Clone(s.Nodes), func(node NodeStatus) bool { return node.Role != RoleCore })
+}

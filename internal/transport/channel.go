@@ -78,6 +78,18 @@ func (s *Socket) GetPushLimit() int64 {
 	return protocol.MaxInlineBytes
 }
 
+// PushPlanParts moves the parts of plan to the datagram channel of s if PushParts takes them, and reports that. s may be nil.
+func (s *Socket) PushPlanParts(plan *protocol.PushedPlan) bool {
+	parts := &plan.EarlyParts
+	if plan.Response != nil {
+		parts = &plan.Response.Parts
+	}
+	if plan.ChannelParts = s.PushParts(*parts); plan.ChannelParts != nil {
+		*parts = nil
+	}
+	return plan.ChannelParts != nil
+}
+
 // PushParts sends parts on the datagram channel of s, and returns what the client needs to find them. It returns nil if the
 // caller should send them over TCP. s may be nil.
 func (s *Socket) PushParts(parts [][]byte) *protocol.ChannelParts {

@@ -50,6 +50,11 @@ func GetSocket(ctx context.Context) *Socket {
 	return socket
 }
 
+// WithoutSocket hides the connection of ctx, which carries the requests of many clients.
+func WithoutSocket(ctx context.Context) context.Context {
+	return context.WithValue(ctx, socketKey{}, nil)
+}
+
 func withSocket(ctx context.Context, connection net.Conn) context.Context {
 	if tlsConnection, isTLS := connection.(*tls.Conn); isTLS {
 		connection = tlsConnection.NetConn()

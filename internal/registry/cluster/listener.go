@@ -56,6 +56,10 @@ func (i *etcdInstance) hasMember(name string) bool {
 func (i *etcdInstance) authorizeMembers(next http.Handler, authorizeNode nodeAuthorizer) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		certificate := request.TLS.PeerCertificates[0]
+		if protocol.ParseNodeRole(certificate) != protocol.RoleCore {
+			http.Error(writer, "the certificate of an edge gives no access to Raft", http.StatusUnauthorized)
+			return
+		}
 		if err := authorizeNode(i, certificate.Subject.CommonName, protocol.ParseKeyNumber(certificate)); err != nil {
 			// A Raft member stops for good at status 403, also if this node's list is merely outdated.
 			http.Error(writer, err.Error(), http.StatusUnauthorized)

@@ -16,7 +16,9 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -165,26 +167,46 @@ func (c *Cluster) WriteAuthority(directory string) error {
 // WriteNode durably writes what LoadNode reads to an existing directory, with a new certificate for hosts,
 // which are DNS names or IP addresses. The node must have an entry in KeyNumbers.
 func (c *Cluster) WriteNode(directory, name string, hosts []string) error {
-	issuer, err := c.RegistryCA.decodeKeyPair()
-	if err != nil {
-		return err
-	}
 	number := c.KeyNumbers[name]
 	if !c.hasSigningKey(number) {
 		return fmt.Errorf("node %s: the keys of trust number %d do not include key number %d: rotate the keys first", name, c.Trust.Number, number)
 	}
-	node, nodeErr := generateKeyPair(newLeafTemplate(pkix.Name{CommonName: name, SerialNumber: protocol.FormatKeyNumber(number)}, hosts), &issuer)
-	signingKey, signingErr := encodeKey(c.getSigningKey(number))
-	if err := errors.Join(nodeErr, signingErr); err != nil {
+	signingKey, err := encodeKey(c.getSigningKey(number))
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		c.writeCertificate(directory, pkix.Name{CommonName: name}, hosts),
+		durable.WriteFile(filepath.Join(directory, robotCAFileName), c.RobotCA.Certificate, 0o644),
+		durable.WriteFile(filepath.Join(directory, robotCAKeyFileName), c.RobotCA.Key, 0o600),
+		durable.WriteFile(filepath.Join(directory, signingKeyFileName), signingKey, 0o600))
+}
+
+// WriteEdge is WriteNode for LoadEdge. It writes no signing key and no robot CA, and deletes those of a former core node.
+func (c *Cluster) WriteEdge(directory, name string, hosts []string) error {
+	for _, fileName := range []string{signingKeyFileName, robotCAKeyFileName, robotCAFileName} {
+		if err := os.Remove(filepath.Join(directory, fileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return c.writeCertificate(directory, pkix.Name{CommonName: name, OrganizationalUnit: []string{protocol.EdgeOrganizationalUnit}}, hosts)
+}
+
+// writeCertificate writes the files that nodes of both roles have. It adds the node's key number to subject.
+func (c *Cluster) writeCertificate(directory string, subject pkix.Name, hosts []string) error {
+	issuer, err := c.RegistryCA.decodeKeyPair()
+	if err != nil {
+		return err
+	}
+	subject.SerialNumber = protocol.FormatKeyNumber(c.KeyNumbers[subject.CommonName])
+	node, err := generateKeyPair(newLeafTemplate(subject, hosts), &issuer)
+	if err != nil {
 		return err
 	}
 	return errors.Join(
 		c.WriteAuthority(directory),
 		durable.WriteFile(filepath.Join(directory, NodeCertificateFileName), append(node.Certificate, c.CrossCertificates...), 0o644),
 		durable.WriteFile(filepath.Join(directory, NodeKeyFileName), node.Key, 0o600),
-		durable.WriteFile(filepath.Join(directory, robotCAFileName), c.RobotCA.Certificate, 0o644),
-		durable.WriteFile(filepath.Join(directory, robotCAKeyFileName), c.RobotCA.Key, 0o600),
-		durable.WriteFile(filepath.Join(directory, signingKeyFileName), signingKey, 0o600),
 		durable.WriteFile(filepath.Join(directory, trustFileName), protocol.Marshal(nodeTrust{c.TrustHistory, c.KeyNumbers}), 0o644))
 }
 

@@ -43,7 +43,33 @@ func LoadNode(directory, clusterID string) (*Node, error) {
 	return node, nil
 }
 
-func (n *Node) loadFiles(directory string) error {
+// LoadEdge reads a directory that Cluster.WriteEdge wrote. The result has no Signer, and issues no certificate.
+func LoadEdge(directory string) (*Node, error) {
+	node := &Node{}
+	err := node.loadCertificate(directory)
+	if err == nil && (protocol.ParseNodeRole(node.certificate.Leaf) != protocol.RoleEdge || !node.hasCurrentCertificate()) {
+		err = fmt.Errorf("%s is not an edge's certificate that matches %s: copy all files of the node's directory", NodeCertificateFileName, trustFileName)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load edge credentials from %s: %w", directory, err)
+	}
+	return node, nil
+}
+
+func (n *Node) loadFiles(directory string) (err error) {
+	if err := n.loadCertificate(directory); err != nil {
+		return err
+	}
+	if n.robotCA, err = loadKeyPair(directory, robotCAFileName, robotCAKeyFileName); err != nil {
+		return err
+	}
+	if n.Signer.Key, err = loadSigningKey(filepath.Join(directory, signingKeyFileName)); err != nil {
+		return err
+	}
+	return n.checkConsistency()
+}
+
+func (n *Node) loadCertificate(directory string) error {
 	registryCA, err := os.ReadFile(filepath.Join(directory, CAFileName))
 	if err != nil {
 		return err
@@ -52,12 +78,6 @@ func (n *Node) loadFiles(directory string) error {
 		return fmt.Errorf("%s: %w", CAFileName, err)
 	}
 	if n.certificate, err = loadKeyPair(directory, NodeCertificateFileName, NodeKeyFileName); err != nil {
-		return err
-	}
-	if n.robotCA, err = loadKeyPair(directory, robotCAFileName, robotCAKeyFileName); err != nil {
-		return err
-	}
-	if n.Signer.Key, err = loadSigningKey(filepath.Join(directory, signingKeyFileName)); err != nil {
 		return err
 	}
 	history, err := os.ReadFile(filepath.Join(directory, trustFileName))
@@ -69,15 +89,18 @@ func (n *Node) loadFiles(directory string) error {
 		return fmt.Errorf("%s: %w", trustFileName, err)
 	}
 	n.TrustHistory, n.InitialKeyNumbers, n.KeyNumber = stored.TrustHistory, stored.KeyNumbers, protocol.ParseKeyNumber(n.certificate.Leaf)
-	return n.checkConsistency()
+	return nil
+}
+
+func (n *Node) hasCurrentCertificate() bool {
+	expectedRoots, _ := transport.ParseAuthorities(n.Trust.RegistryAuthorities) // On failure, the pools differ.
+	return n.Roots.Equal(expectedRoots) && transport.VerifyChain([]*x509.Certificate{n.certificate.Leaf}, n.Roots) == nil
 }
 
 // checkConsistency detects a directory that was copied only in part after a rotation.
 func (n *Node) checkConsistency() error {
-	expectedRoots, _ := transport.ParseAuthorities(n.Trust.RegistryAuthorities) // On failure, the pools differ.
 	hasNewestRobotCA := bytes.HasSuffix(n.Trust.Authorities, encodeCertificate(n.robotCA.Leaf.Raw))
-	hasValidCertificate := transport.VerifyChain([]*x509.Certificate{n.certificate.Leaf}, n.Roots) == nil
-	if !n.hasNewestSigningKey() || !n.Roots.Equal(expectedRoots) || !hasNewestRobotCA || !hasValidCertificate {
+	if !n.hasNewestSigningKey() || !hasNewestRobotCA || !n.hasCurrentCertificate() {
 		return fmt.Errorf("the keys do not match %s: copy all files of the node's directory", trustFileName)
 	}
 	return nil

@@ -44,10 +44,12 @@ type Service struct {
 	settings    mirroredTable[protocol.UplinkSettings]
 	checkpoints mirroredTable[map[string]siteActivity]
 	activity    *activityTable
-	meter       meter
+	meter       Meter
 	reports     reportQueue
 	releases    releaseMeter
 	summaries   summaryTable
+	// edgeReporters maps a callerID to the *Reporter of its open session through an edge.
+	edgeReporters sync.Map
 	// failingTags is the set of the protocol.Reference values that pauseFailingRollouts must check.
 	failingTags sync.Map
 	// pauseFailures maps a protocol.Reference to its pauseFailure.
@@ -91,7 +93,7 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.ListRelatedRobots, s.listRelatedRobots)
 	access.Register(router, activityRoute, s.activity.listChanges)
 	router.Handle(telemetry.MetricsPattern, protocol.ScopeFleet, telemetry.NewMetricsHandler(s.readGauges))
-	router.ObserveRequests(s.meter.observeRequest)
+	router.ObserveRequests(s.meter.ObserveRequest)
 }
 
 // Start runs the background work until the returned function, which waits for the last writes, is called.

@@ -18,9 +18,9 @@ import (
 // requestOverheadBytes estimates the headers and packets of one request on a shared connection.
 const requestOverheadBytes = 200
 
-// meter attributes the traffic of this node's connections to sites. A connection with one caller is charged with the
+// Meter attributes the traffic of this node's connections to sites. A connection with one caller is charged with the
 // kernel's count of IP bytes. On one that an HTTP load balancer shares, each caller is charged with its own payload.
-type meter struct {
+type Meter struct {
 	mutex   sync.Mutex
 	sockets map[*transport.Socket]*meteredSocket
 }
@@ -43,7 +43,7 @@ type callerTraffic struct {
 }
 
 // getTraffic returns the counters of caller on the connection of the request that ctx belongs to.
-func (m *meter) getTraffic(ctx context.Context, caller access.Principal) *callerTraffic {
+func (m *Meter) getTraffic(ctx context.Context, caller access.Principal) *callerTraffic {
 	socket, id := transport.GetSocket(ctx), callerID{caller.Site, caller.Robot}
 	if socket == nil {
 		return &callerTraffic{}
@@ -64,7 +64,8 @@ func (m *meter) getTraffic(ctx context.Context, caller access.Principal) *caller
 	return callers[id]
 }
 
-func (m *meter) observeRequest(writer http.ResponseWriter, request *http.Request) http.ResponseWriter {
+// ObserveRequest is the observer of access.Router.ObserveRequests.
+func (m *Meter) ObserveRequest(writer http.ResponseWriter, request *http.Request) http.ResponseWriter {
 	caller := access.GetPrincipal(request.Context())
 	if caller.Scope == protocol.ScopeNode || caller.Scope == "" {
 		return writer
@@ -113,15 +114,15 @@ func (w countingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // trafficSample is the traffic of one caller since the previous poll.
 type trafficSample struct {
-	site      string
-	byteCount int64
+	site, robot string
+	byteCount   int64
 	// receiveTime is that of the caller's latest data, or zero if it is unknown.
 	receiveTime time.Time
 	reporter    *Reporter
 }
 
 // takeSamples must not run concurrently with itself. It makes no system call under the mutex, which each request needs.
-func (m *meter) takeSamples() (samples []trafficSample) {
+func (m *Meter) takeSamples() (samples []trafficSample) {
 	m.mutex.Lock()
 	sockets := slices.Collect(maps.Keys(m.sockets))
 	m.mutex.Unlock()
@@ -132,14 +133,14 @@ func (m *meter) takeSamples() (samples []trafficSample) {
 	return samples
 }
 
-func (m *meter) appendSamples(samples []trafficSample, socket *transport.Socket) []trafficSample {
+func (m *Meter) appendSamples(samples []trafficSample, socket *transport.Socket) []trafficSample {
 	byteCount, isOpen := socket.CountIPBytes()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 
 	metered := m.sockets[socket]
 	for caller, traffic := range metered.callers {
-		sample := trafficSample{site: caller.site, byteCount: traffic.payloadBytes.Swap(0), reporter: traffic.reporter.Load()}
+		sample := trafficSample{site: caller.site, robot: caller.robot, byteCount: traffic.payloadBytes.Swap(0), reporter: traffic.reporter.Load()}
 		if traffic.hasReceived.Swap(false) {
 			sample.receiveTime = time.Now()
 		}
@@ -157,9 +158,11 @@ func (m *meter) appendSamples(samples []trafficSample, socket *transport.Socket)
 }
 
 // pollSockets adds the traffic since the previous call to the activity of sites.
-func (s *Service) pollSockets(context.Context) {
+func (s *Service) pollSockets(context.Context) { s.recordSamples(s.meter.takeSamples()) }
+
+func (s *Service) recordSamples(samples []trafficSample) {
 	now := s.Now()
-	for _, sample := range s.meter.takeSamples() {
+	for _, sample := range samples {
 		var contactTime int64
 		if !sample.receiveTime.IsZero() {
 			contactTime = now.Add(-time.Since(sample.receiveTime)).Unix()

@@ -62,6 +62,9 @@ func (s *Service) OpenReporter(ctx context.Context, caller access.Principal, gra
 	r := &Reporter{service: s, site: caller.Site, leaseKey: grant.Key, leader: caller, chainLength: request.TrustVersion.ChainLength, agents: agentCache{}}
 	r.session.Order = grantOrder{Epoch: grant.Epoch, SessionCount: grant.SessionCount}
 	s.meter.getTraffic(ctx, caller).reporter.Store(r)
+	if caller.HasEdge() {
+		s.edgeReporters.Store(callerID{caller.Site, caller.Robot}, r)
+	}
 	if request.IsDuplicate {
 		request.Instance = knownCopyInstance
 	}
@@ -206,6 +209,7 @@ func (r *Reporter) recordContact(unixTime int64) {
 
 // Close records the end of the session.
 func (r *Reporter) Close() {
+	r.service.edgeReporters.CompareAndDelete(callerID{r.leader.Site, r.leader.Robot}, r)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isClosed, r.session.IsOpen, r.session.Download, r.session.CloseTime = true, false, nil, r.service.Now().Unix()

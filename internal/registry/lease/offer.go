@@ -105,9 +105,7 @@ func (s *session) pushPlan(ctx context.Context, request protocol.PlanRequest) {
 	sendParts := func(parts [][]byte) {
 		if s.offer.takeBytes(protocol.PlanResponse{Parts: parts}.CountInlineBytes()) {
 			early := protocol.PushedPlan{Manifest: request.Manifest, EarlyParts: parts}
-			if early.ChannelParts = transport.GetSocket(ctx).PushParts(parts); early.ChannelParts != nil {
-				early.EarlyParts = nil
-			}
+			transport.GetSocket(ctx).PushPlanParts(&early)
 			_ = s.sendMessage(ctx, protocol.RegistryMessage{Plan: &early}) // It fails only if the session has ended.
 		}
 	}
@@ -116,10 +114,8 @@ func (s *session) pushPlan(ctx context.Context, request protocol.PlanRequest) {
 		if !s.offer.takeBytes(response.CountInlineBytes()) {
 			response.Parts = nil
 		}
-		if pushed.ChannelParts = transport.GetSocket(ctx).PushParts(response.Parts); pushed.ChannelParts != nil {
-			response.Parts = nil
-		}
 		pushed.Response = &response
+		transport.GetSocket(ctx).PushPlanParts(&pushed)
 	}
 	_ = s.sendMessage(ctx, protocol.RegistryMessage{Plan: &pushed}) // It fails only if the session has ended.
 }

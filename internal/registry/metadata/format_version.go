@@ -90,7 +90,7 @@ func (s *FormatStore) CheckFormatVersion(ctx context.Context) error {
 // a write that such a node would misread, such as a restriction that it would ignore.
 func (s *FormatStore) RequireUpgradedNodes(ctx context.Context, formatVersion int) error {
 	nodes, err := s.store.Nodes.ListNodes(ctx)
-	if nodes = slices.DeleteFunc(nodes, func(node Node) bool { return node.FormatVersion >= formatVersion }); len(nodes) > 0 {
+	if nodes = slices.DeleteFunc(nodes.ListCoreNodes(), func(node Node) bool { return node.FormatVersion >= formatVersion }); len(nodes) > 0 {
 		return protocol.Errorf(protocol.CodeConflict, "this needs the current release on all nodes: upgrade or remove %s first", strings.Join(ListNodeNames(nodes), ", "))
 	}
 	return err
@@ -103,7 +103,7 @@ func (s *FormatStore) GetCommonFormatVersion(ctx context.Context) (int, error) {
 		return 0, err
 	}
 	version := FormatVersion
-	for _, node := range nodes {
+	for _, node := range nodes.ListCoreNodes() {
 		version = min(version, max(node.FormatVersion, 1))
 	}
 	return version, nil

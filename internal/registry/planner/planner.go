@@ -148,6 +148,14 @@ func (s *Service) LoadPart(ctx context.Context, request protocol.PartRequest) ([
 	return addRepair(s, s.loadPart)(ctx, request)
 }
 
+// AuthorizePart fails if LoadPart would refuse the caller of ctx. It reads no part.
+func (s *Service) AuthorizePart(ctx context.Context, request protocol.PartRequest) error {
+	_, err := addRepair(s, func(ctx context.Context, request protocol.PartRequest) (protocol.Empty, error) {
+		return protocol.Empty{}, s.authorizePart(ctx, request)
+	})(ctx, request)
+	return err
+}
+
 func (s *Service) loadPart(ctx context.Context, request protocol.PartRequest) ([]byte, error) {
 	if err := s.authorizePart(ctx, request); err != nil {
 		return nil, err

@@ -22,13 +22,21 @@ var refusalLogLimiter = rate.NewLimiter(1, 60)
 
 // authenticateRequest identifies a node by its TLS client certificate, and any other caller by its token.
 func (n *Node) authenticateRequest(request *http.Request) (access.Principal, error) {
-	if len(request.TLS.VerifiedChains) > 0 {
-		if cluster.IsOpenToRemovedNodes(request.URL.Path) {
-			return access.Principal{Scope: protocol.ScopeNode}, nil
-		}
-		certificate := request.TLS.PeerCertificates[0]
+	if len(request.TLS.VerifiedChains) == 0 {
+		return n.authenticateToken(request)
+	}
+	certificate := request.TLS.PeerCertificates[0]
+	switch {
+	case protocol.ParseNodeRole(certificate) == protocol.RoleEdge:
+		return n.authenticateEdgeRequest(request)
+	case cluster.IsOpenToRemovedNodes(request.URL.Path):
+		return access.Principal{Scope: protocol.ScopeNode}, nil
+	default:
 		return access.Principal{Scope: protocol.ScopeNode}, n.member.AuthorizeNode(certificate.Subject.CommonName, protocol.ParseKeyNumber(certificate))
 	}
+}
+
+func (n *Node) authenticateToken(request *http.Request) (access.Principal, error) {
 	token := getToken(request)
 	if token == "" {
 		return access.Principal{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: the request has no token")

@@ -35,11 +35,13 @@ type Config struct {
 	ClusterID      string        `toml:"cluster_id"`
 	Name           string        `toml:"name" comment:"This node's entry in nodes."`
 	Listen         string        `toml:"listen" comment:"IP:port for clients and for other nodes."`
-	RaftListen     string        `toml:"raft_listen" comment:"IP:port for metadata replication between nodes."`
+	RaftListen     string        `toml:"raft_listen,omitempty" comment:"IP:port for metadata replication between nodes."`
 	AdminTokenHash object.Digest `toml:"admin_token_hash" comment:"SHA-256 of the first admin token."`
 	// KeepsOriginalLayers is as in distribution.Config.
-	KeepsOriginalLayers bool          `toml:"keep_original_layers,omitempty"`
-	Nodes               []NodeAddress `toml:"nodes"`
+	KeepsOriginalLayers bool `toml:"keep_original_layers,omitempty"`
+	// CacheBytes limits the parts on the disk of an edge. Zero selects defaultEdgeCacheBytes.
+	CacheBytes int64         `toml:"cache_bytes,omitempty"`
+	Nodes      []NodeAddress `toml:"nodes"`
 
 	// InstanceID and ExternalEtcd occur in files that release 3 wrote. The first is ignored, and the second is refused.
 	InstanceID   string         `toml:"instance_id,omitempty"`
@@ -58,7 +60,7 @@ type Config struct {
 type NodeAddress struct {
 	Name        string `toml:"name"`
 	Address     string `toml:"address"`
-	RaftAddress string `toml:"raft_address"`
+	RaftAddress string `toml:"raft_address,omitempty"`
 	// Zone and Role apply when the nodes form a new cluster. Afterwards, those in the metadata count.
 	Zone string            `toml:"zone,omitempty"`
 	Role protocol.NodeRole `toml:"role,omitempty"`
@@ -66,6 +68,14 @@ type NodeAddress struct {
 
 // Endpoint returns the node's https://host:port.
 func (a NodeAddress) Endpoint() string { return "https://" + a.Address }
+
+// listAddresses returns the addresses on which the node listens.
+func (a NodeAddress) listAddresses() []string {
+	if a.Role == protocol.RoleEdge {
+		return []string{a.Address}
+	}
+	return []string{a.Address, a.RaftAddress}
+}
 
 func (a NodeAddress) toNode() metadata.Node {
 	return metadata.Node{Name: a.Name, Endpoint: a.Endpoint(), RaftAddress: a.RaftAddress, Zone: a.Zone, Role: a.Role, FormatVersion: metadata.FormatVersion}
@@ -112,8 +122,14 @@ func (c Config) validateValues() error {
 		return errors.New(`external_etcd is no longer supported: run "wisp backup create" with release 3, and restore that backup into nodes with empty data directories`)
 	case c.AdminTokenHash.IsZero():
 		return errors.New("admin_token_hash is missing")
+	case c.CacheBytes < 0:
+		return fmt.Errorf("invalid cache_bytes %d: expected a positive size", c.CacheBytes)
 	}
-	for key, address := range map[string]string{"listen": c.Listen, "raft_listen": c.RaftListen} {
+	listenAddresses := map[string]string{"listen": c.Listen}
+	if c.GetRole() == protocol.RoleCore {
+		listenAddresses["raft_listen"] = c.RaftListen
+	}
+	for key, address := range listenAddresses {
 		if _, err := netip.ParseAddrPort(address); err != nil {
 			return fmt.Errorf("invalid %s %q: expected IP:port", key, address)
 		}
@@ -129,6 +145,14 @@ func ValidateNodeCount(nodeCount int) error {
 	return nil
 }
 
+// ValidateEdgeCount checks the number of a cluster's edges.
+func ValidateEdgeCount(edgeCount int) error {
+	if edgeCount < 0 || edgeCount > metadata.MaxEdgeCount {
+		return fmt.Errorf("invalid edge count %d: expected 0 to %d", edgeCount, metadata.MaxEdgeCount)
+	}
+	return nil
+}
+
 func validateNodes(nodes []NodeAddress) error {
 	isUsed := map[string]bool{}
 	for _, node := range nodes {
@@ -138,15 +162,16 @@ func validateNodes(nodes []NodeAddress) error {
 		if node.Name == adminTokenFileName || node.Name == secretsFileName || filepath.Ext(node.Name) == ".pem" {
 			return fmt.Errorf("node name %q is reserved for a credentials file", node.Name)
 		}
-		if node.Role != protocol.RoleCore {
-			return fmt.Errorf("node %s has role %s: this release supports only role %s", node.Name, node.Role, protocol.RoleCore)
+		if node.Role != protocol.RoleCore && (node.Role != protocol.RoleEdge || node.RaftAddress != "") {
+			return fmt.Errorf("node %s has role %s and Raft address %q: expected role %s, or role %s without a Raft address",
+				node.Name, node.Role, node.RaftAddress, protocol.RoleCore, protocol.RoleEdge)
 		}
-		for _, address := range []string{node.Address, node.RaftAddress} {
+		for _, address := range node.listAddresses() {
 			if _, _, err := splitAddress(address); err != nil {
 				return fmt.Errorf("node %s: %w", node.Name, err)
 			}
 		}
-		for _, value := range []string{node.Name, node.Address, node.RaftAddress} {
+		for _, value := range append(node.listAddresses(), node.Name) {
 			if isUsed[value] {
 				return fmt.Errorf("node %s: %q is used twice: every name, address and Raft address must be unique", node.Name, value)
 			}
@@ -154,7 +179,7 @@ func validateNodes(nodes []NodeAddress) error {
 		}
 	}
 	topology := toTopology(nodes)
-	return cmp.Or(ValidateNodeCount(len(topology.ListVoters())), topology.ValidateZones())
+	return cmp.Or(ValidateNodeCount(len(topology.ListVoters())), ValidateEdgeCount(len(topology.ListEdgeNodes())), topology.ValidateZones())
 }
 
 func splitAddress(address string) (host string, port int, err error) {

@@ -49,7 +49,7 @@ func (d ClusterDirectory) writePermits(nodes []NodeAddress, isForRestore bool) e
 	if isForRestore {
 		kind = restoreOnlyPermit
 	}
-	for _, node := range nodes {
+	for _, node := range toTopology(nodes).ListVoters() {
 		content := fmt.Sprintf("Node %s may form a new cluster once. %s %s.\n", node.Name, kind, rand.Text())
 		if err := durable.WriteFile(filepath.Join(filepath.Dir(d.ConfigPath(node.Name)), permitFileName), []byte(content), 0o644); err != nil {
 			return err

@@ -196,7 +196,9 @@ func (d ClusterDirectory) writeNode(secrets clusterSecrets, nodes []NodeAddress,
 			KeepsOriginalLayers: secrets.keepsOriginalLayers,
 		}
 	}
-	config.Nodes = nodes
+	if config.Nodes = nodes; node.Role == protocol.RoleEdge {
+		config.RaftListen = ""
+	}
 	content, err := toml.Marshal(config)
 	if err != nil {
 		return err
@@ -205,9 +207,13 @@ func (d ClusterDirectory) writeNode(secrets clusterSecrets, nodes []NodeAddress,
 	if err := durable.MakeDirectory(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	hosts := append([]string{host, raftHost}, secrets.ExtraHosts...)
+	hosts, writeCredentials := []string{host, raftHost}, secrets.Keys.WriteNode
+	if node.Role == protocol.RoleEdge {
+		hosts, writeCredentials = []string{host}, secrets.Keys.WriteEdge
+	}
+	hosts = append(hosts, secrets.ExtraHosts...)
 	slices.Sort(hosts)
-	return errors.Join(secrets.Keys.WriteNode(filepath.Dir(path), node.Name, slices.Compact(hosts)), durable.WriteFile(path, content, 0o644))
+	return errors.Join(writeCredentials(filepath.Dir(path), node.Name, slices.Compact(hosts)), durable.WriteFile(path, content, 0o644))
 }
 
 // chooseListenAddress keeps a loopback node on loopback. Others listen on all interfaces, because their

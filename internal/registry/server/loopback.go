@@ -3,12 +3,15 @@ package server
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
 
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -55,6 +58,22 @@ func FindLoopbackNodes(nodeCount int) ([]NodeAddress, error) {
 		nodes[index] = NodeAddress{Name: "node" + strconv.Itoa(index+1), Address: addresses[2*index], RaftAddress: addresses[2*index+1]}
 	}
 	return nodes, nil
+}
+
+// FindLoopbackEdges returns edges named edge1, edge2 and so on, with free ports of 127.0.0.1. They take the zones of nodes in turn.
+func FindLoopbackEdges(edgeCount int, nodes []NodeAddress) (edges []NodeAddress, err error) {
+	if err := ValidateEdgeCount(edgeCount); err != nil || edgeCount == 0 {
+		return nil, err
+	}
+	addresses, err := FindFreeAddresses(edgeCount)
+	zones := slices.Sorted(maps.Keys(toTopology(nodes).GroupByFailureDomain()))
+	for index, address := range addresses {
+		edges = append(edges, NodeAddress{Name: "edge" + strconv.Itoa(index+1), Address: address, Role: protocol.RoleEdge})
+		if toTopology(nodes).HasZones() {
+			edges[index].Zone = zones[index%len(zones)]
+		}
+	}
+	return edges, err
 }
 
 // ListLoopbackNodes returns the nodes of a directory that was initialized with FindLoopbackNodes.

@@ -46,6 +46,7 @@ func (n *Node) registerNode(ctx context.Context) error {
 
 	return n.Metadata.Nodes.FollowMembership(ctx, func(nodes metadata.Topology, revokedNumbers []int) {
 		n.nodes.Store(&nodes)
+		n.edges.SetNodes(nodes)
 		n.member.SetNodes(nodes.ListVoters(), revokedNumbers...)
 	})
 }
@@ -110,13 +111,19 @@ func (n *Node) getOwnRecord() metadata.Node {
 	return self
 }
 
+// listInitialNodes returns the nodes as this one's directory describes them.
+func (n *Node) listInitialNodes() metadata.Topology {
+	nodes := n.config.listNodes()
+	for index, node := range nodes {
+		nodes[index].KeyNumber = n.credentials.InitialKeyNumbers[node.Name]
+	}
+	return nodes
+}
+
 // recordOwnAddress makes this node's directory the source of its address and key number. The first start records all configured nodes.
 func (n *Node) recordOwnAddress(nodes []metadata.Node) ([]metadata.Node, error) {
 	if len(nodes) == 0 {
-		nodes = n.config.listNodes()
-		for index, node := range nodes {
-			nodes[index].KeyNumber = n.credentials.InitialKeyNumbers[node.Name]
-		}
+		nodes = n.listInitialNodes()
 	}
 
 	self := n.getOwnRecord()
@@ -153,18 +160,27 @@ func (n *Node) addNode(ctx context.Context, request protocol.AddNodeRequest) err
 		if err := n.checkNewKeyNumber(ctx, nodes, request.KeyNumber); err != nil {
 			return nil, err
 		}
+		if added.Role == protocol.RoleEdge { // Release 3 would take its certificate for a voter's.
+			if err := n.Metadata.Format.RequireUpgradedNodes(ctx, metadata.Release4FormatVersion); err != nil {
+				return nil, err
+			}
+		}
 		// The node may run any release that accepts the metadata, until it records its own.
 		version, err := n.Metadata.Format.GetMinFormatVersion(ctx)
 		node := added.toNode()
-		node.FormatVersion, node.KeyNumber, node.IsUnstarted = version, request.KeyNumber, true
+		node.FormatVersion, node.KeyNumber, node.IsUnstarted = version, request.KeyNumber, added.Role == protocol.RoleCore
 		return append(nodes, node), err
 	})
 }
 
 func (n *Node) drainNode(ctx context.Context, request protocol.DrainNodeRequest) error {
 	return n.updateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
-		if _, isFound := metadata.FindNode(nodes, request.Name); !isFound {
+		node, isFound := metadata.FindNode(nodes, request.Name)
+		if !isFound {
 			return nil, protocol.Errorf(protocol.CodeNotFound, "node %q not found", request.Name)
+		}
+		if node.Role == protocol.RoleEdge {
+			return nil, protocol.Errorf(protocol.CodeInvalid, `node %s is an edge, which stores no packs: run "wisp cluster remove %[1]s" without draining it`, node.Name)
 		}
 		for index := range nodes {
 			if nodes[index].Name == request.Name {

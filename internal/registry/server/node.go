@@ -17,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
+	"github.com/wisp-registry/wisp/internal/registry/edge"
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
@@ -60,6 +61,7 @@ type Node struct {
 	fleet               *fleet.Service
 	leases              *lease.Service
 	member              *cluster.Member
+	edges               edge.Gate
 	datagrams           *datagram.Listener
 	server              *http.Server
 	serveErrors         chan error
@@ -112,14 +114,20 @@ func newNodePool(nodeCredentials *credentials.Node) *transport.PeerPool {
 	}}
 }
 
-func (n *Node) startComponents(ctx context.Context) (err error) {
+// prepareProcess does what nodes of both roles need first.
+func (n *Node) prepareProcess() (err error) {
 	if err := n.lockDataDirectory(); err != nil {
 		return err
 	}
 	if n.handshakes, err = n.openStepQueue(); err != nil {
 		return err
 	}
-	if n.downloads, err = n.openStepQueue(); err != nil {
+	n.downloads, err = n.openStepQueue()
+	return err
+}
+
+func (n *Node) startComponents(ctx context.Context) error {
+	if err := n.prepareProcess(); err != nil {
 		return err
 	}
 
@@ -138,6 +146,7 @@ func (n *Node) startComponents(ctx context.Context) (err error) {
 	n.registerHealthRoutes(startupRouter)
 	startupRouter.Handle("/", protocol.ScopePublic, refuseUnsupportedClients(http.HandlerFunc(n.dispatchToServices)))
 	n.server = transport.NewServer(startupRouter, n.handshakes.throttleHandshakes(n.credentials.NewServerTLSConfig()))
+	n.edges.ServeConnections(n.server)
 	go func() { n.serveErrors <- n.server.ServeTLS(listener, "", "") }()
 	n.deferStop(func() { _ = listener.Close() }) // The server closes it first, unless ServeTLS has not begun.
 	n.deferStop(n.transport.CloseIdleConnections)

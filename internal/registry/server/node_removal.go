@@ -27,14 +27,16 @@ func (n *Node) removeNode(ctx context.Context, request protocol.RemoveNodeReques
 
 func (n *Node) deleteNodeRecord(ctx context.Context, request protocol.RemoveNodeRequest) error {
 	return n.updateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
-		if _, isFound := metadata.FindNode(nodes, request.Name); !isFound {
+		_, isCoreNode := metadata.FindNode(metadata.Topology(nodes).ListCoreNodes(), request.Name)
+		nodes = slices.DeleteFunc(nodes, func(node metadata.Node) bool { return node.Name == request.Name })
+		if !isCoreNode {
 			return nodes, nil
 		}
 		status, err := n.getClusterStatus(ctx, protocol.Empty{})
 		if err == nil {
 			err = checkRemoval(status, request)
 		}
-		return slices.DeleteFunc(nodes, func(node metadata.Node) bool { return node.Name == request.Name }), err
+		return nodes, err
 	})
 }
 
@@ -48,7 +50,7 @@ func checkRemoval(status protocol.ClusterStatus, request protocol.RemoveNodeRequ
 			return protocol.Errorf(protocol.CodeConflict, "%d packs of node %s are not yet fully replicated on other nodes", node.NeededPackCount, node.Name)
 		}
 	}
-	if voterCount, remainingCount := countOtherVoters(status, request.Name), len(status.Nodes)-1; voterCount <= remainingCount/2 {
+	if voterCount, remainingCount := countOtherVoters(status, request.Name), len(status.ListCoreNodes())-1; voterCount <= remainingCount/2 {
 		return protocol.Errorf(protocol.CodeConflict, "only %d of the %d remaining nodes vote, which is no quorum", voterCount, remainingCount)
 	}
 	return nil
@@ -91,8 +93,12 @@ func (n *Node) replaceNode(ctx context.Context, request protocol.ReplaceNodeRequ
 
 // checkReplacement lets the only node of a cluster replace its own key.
 func (n *Node) checkReplacement(ctx context.Context, nodes []metadata.Node, request protocol.ReplaceNodeRequest) error {
-	if err := n.checkNewKeyNumber(ctx, nodes, request.KeyNumber); err != nil || len(nodes) == 1 {
+	if err := n.checkNewKeyNumber(ctx, nodes, request.KeyNumber); err != nil {
 		return err
+	}
+	nodes = metadata.Topology(nodes).ListVoters()
+	if _, isVoter := metadata.FindNode(nodes, request.Name); !isVoter || len(nodes) == 1 {
+		return nil
 	}
 	if request.Name == n.config.Name {
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s cannot replace itself: stop it, or use the endpoint of another node", request.Name)

@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/debuginfod"
 	"github.com/wisp-registry/wisp/internal/registry/delivery"
 	"github.com/wisp-registry/wisp/internal/registry/distribution"
+	"github.com/wisp-registry/wisp/internal/registry/edge"
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
@@ -120,6 +121,12 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 		},
 		LoadPart: plannerService.LoadPart, GetUplinkPolicy: fleetService.GetUplinkPolicy, WaitForCPU: n.downloads.waitForCPU, Datagrams: n.datagrams,
 	}).RegisterRoutes(router)
+	edge.CoreService{
+		Nodes: n.Metadata.Nodes, Leases: leaseService, Fleet: fleetService, Planner: plannerService,
+		Authorize: func(ctx context.Context, authorization string, scope protocol.Scope) (access.Principal, error) {
+			return authorizeEdgeClient(ctx, router, authorization, scope)
+		},
+	}.RegisterRoutes(router)
 	plannerService.StartPrecomputation(fleetService.ListSiteVersions)
 	n.ingest.ObserveUpload = plannerService.PrecomputeUpload
 	n.Collector.AddRootProvider(planner.ArtifactRoots{Planner: plannerService, ListPinnedPlans: leaseService.ListPinnedPlans})

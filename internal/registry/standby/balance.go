@@ -42,15 +42,16 @@ func newBalancer() balancer {
 	return balancer{moves: make(chan string), servingTimes: map[string]time.Time{}}
 }
 
-// runBalanceLoop does nothing in a cluster without zones, where a failure displaces only one node's sessions.
+// runBalanceLoop does nothing in a cluster without zones, where a failure displaces only one node's sessions,
+// or on an edge.
 func (s *Service) runBalanceLoop(ctx context.Context) {
 	for notify.Sleep(ctx, balanceInterval) == nil {
 		nodes := *s.nodes.Load()
 		self, _ := metadata.FindNode(nodes, s.config.NodeName)
-		if self.Zone == "" {
+		if self.Zone == "" || self.Role != protocol.RoleCore {
 			continue
 		}
-		counts := s.querySessionCounts(ctx, nodes.ListActiveNodes())
+		counts := s.querySessionCounts(ctx, nodes.ListCoreNodes().ListActiveNodes())
 		destinations := s.balancer.listDestinations(counts, s.failures.getFailureTime, time.Now())
 		for _, endpoint := range planMoves(s.balancer.sessionCount.Load(), counts, destinations) {
 			select {

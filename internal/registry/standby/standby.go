@@ -78,8 +78,10 @@ func (s *Service) NewHandler() http.Handler {
 func (s *Service) WrapSession(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		s.describeNode(writer.Header(), request)
-		s.balancer.sessionCount.Add(1)
-		defer s.balancer.sessionCount.Add(-1)
+		if !access.GetPrincipal(request.Context()).HasEdge() { // The edge chooses the core node of its sessions.
+			s.balancer.sessionCount.Add(1)
+			defer s.balancer.sessionCount.Add(-1)
+		}
 		next.ServeHTTP(writer, request)
 	})
 }

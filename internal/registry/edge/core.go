@@ -1,0 +1,111 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/fleet"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
+	"github.com/wisp-registry/wisp/internal/registry/lease"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/planner"
+)
+
+// quorumTimeout is below pollTimeout, so that an edge can tell a lost quorum from a silent node.
+const quorumTimeout = 1500 * time.Millisecond
+
+// CoreService answers edges on a core node.
+type CoreService struct {
+	Nodes   *metadata.NodeStore
+	Leases  *lease.Service
+	Fleet   *fleet.Service
+	Planner *planner.Service
+	// Authorize treats an Authorization header as that of a new request for a route with the given scope.
+	Authorize func(ctx context.Context, authorization string, scope protocol.Scope) (access.Principal, error)
+}
+
+// RegisterRoutes serves the routes with protocol.ScopeEdge.
+func (s CoreService) RegisterRoutes(router *access.Router) {
+	access.Register(router, listNodes, func(ctx context.Context, _ protocol.Empty) (metadata.Topology, error) {
+		ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+		defer cancel()
+		return s.Nodes.ListNodes(ctx)
+	})
+	access.Register(router, checkCallers, s.checkCallers)
+	router.Handle(readPart.Pattern(), readPart.Scope, readPart.NewStreamHandler(s.writePart))
+	access.Register(router, authorizePart, func(ctx context.Context, request partRequest) (protocol.Empty, error) {
+		ctx, err := s.withClient(ctx, request.Authorization, protocol.StreamSegments.Scope)
+		if err != nil {
+			return protocol.Empty{}, err
+		}
+		return protocol.Empty{}, s.Planner.AuthorizePart(ctx, request.Part)
+	})
+	access.Register(router, getLeaseSummary, func(_ context.Context, key string) (lease.Summary, error) { return s.Leases.GetSummary(key), nil })
+	access.Register(router, reportTraffic, func(_ context.Context, traffic []fleet.EdgeTraffic) (protocol.Empty, error) {
+		s.Fleet.RecordEdgeTraffic(traffic)
+		return protocol.Empty{}, nil
+	})
+}
+
+// withClient replaces the edge that is the caller of ctx with its client.
+func (s CoreService) withClient(ctx context.Context, authorization string, scope protocol.Scope) (context.Context, error) {
+	if scope == protocol.ScopePublic {
+		return ctx, protocol.Errorf(protocol.CodeInvalid, "a check of scope %s would identify no client", scope)
+	}
+	client, err := s.Authorize(ctx, authorization, scope)
+	client.Edge = access.GetPrincipal(ctx).Edge
+	return access.WithPrincipal(ctx, client), err
+}
+
+// checkCallers runs the checks concurrently, so that they share reads and writes. Without a quorum it fails as a whole,
+// and the edge asks another core node.
+func (s CoreService) checkCallers(ctx context.Context, checks []check) ([]checkResult, error) {
+	if len(checks) > maxChecksPerRound {
+		return nil, protocol.Errorf(protocol.CodeInvalid, "%d checks exceed the limit of %d", len(checks), maxChecksPerRound)
+	}
+	results, failures := make([]checkResult, len(checks)), make([]error, len(checks))
+	var running sync.WaitGroup
+	for index, current := range checks {
+		running.Go(func() { results[index], failures[index] = s.checkCaller(ctx, current) })
+	}
+	running.Wait()
+
+	for index, err := range failures {
+		if errors.Is(err, kv.ErrUnavailable) {
+			return nil, err
+		}
+		if err != nil {
+			results[index] = checkResult{Refusal: protocol.ConvertError(err)}
+		}
+	}
+	return results, nil
+}
+
+func (s CoreService) checkCaller(ctx context.Context, current check) (checkResult, error) {
+	ctx, err := s.withClient(ctx, current.Authorization, current.Scope)
+	client := access.GetPrincipal(ctx)
+	result := checkResult{Scope: client.Scope, Site: client.Site, Robot: client.Robot, Repositories: client.Repositories}
+	if err != nil || !current.IsCredit {
+		return result, err
+	}
+
+	result.LeaseKey, err = s.Leases.BeginEdgeRead(ctx, current.Epoch)
+	result.BitsPerSecond = s.Fleet.GetUplinkPolicy(client.Site).BitsPerSecond
+	return result, err
+}
+
+func (s CoreService) writePart(ctx context.Context, request partRequest, output *protocol.ResponseStream) error {
+	ctx, err := s.withClient(ctx, request.Authorization, protocol.StreamSegments.Scope)
+	if err != nil {
+		return err
+	}
+	content, err := s.Planner.LoadPart(ctx, request.Part)
+	if err == nil {
+		_, err = output.Write(content)
+	}
+	return err
+}

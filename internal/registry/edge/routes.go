@@ -1,0 +1,69 @@
+package edge
+
+import (
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/fleet"
+	"github.com/wisp-registry/wisp/internal/registry/lease"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// applicationProtocol is HTTP/2 with the settings of ServeConnections.
+const applicationProtocol = "wisp-edge-1"
+
+// Headers of an edge's requests. It replaces those that a client has sent.
+const (
+	// processHeader is the edge's lease.ProcessID.
+	processHeader = "Wisp-Edge-Process"
+	// clientHeader is the client's address. It marks a forwarded request, which has only the authority of its token.
+	clientHeader = "Wisp-Edge-Client"
+	// roundTripHeader is that of the client's connection, in microseconds.
+	roundTripHeader = "Wisp-Edge-Round-Trip"
+)
+
+const maxChecksPerRound, maxSamplesPerReport = 512, 4096
+
+// The routes that a core node serves to edges.
+var (
+	// listNodes makes a linearizable read, so it also shows that the core node has a quorum.
+	listNodes = protocol.NewRoute[protocol.Empty, metadata.Topology]("edge/nodes", protocol.ScopeEdge)
+	// checkCallers has one result for each check. All of them include every write that preceded the request.
+	checkCallers = protocol.NewRoute[[]check, []checkResult]("edge/check", protocol.ScopeEdge).WithRequestLimit(1 << 20)
+	// readPart returns the content of a part. authorizePart only fails as readPart would for its caller.
+	readPart      = protocol.NewRoute[partRequest, protocol.Stream]("edge/part", protocol.ScopeEdge)
+	authorizePart = protocol.NewRoute[partRequest, protocol.Empty]("edge/part-access", protocol.ScopeEdge)
+	// getLeaseSummary takes the key of a lease.
+	getLeaseSummary = protocol.NewRoute[string, lease.Summary]("edge/lease", protocol.ScopeEdge)
+	reportTraffic   = protocol.NewRoute[[]fleet.EdgeTraffic, protocol.Empty]("edge/traffic", protocol.ScopeEdge).WithRequestLimit(4 << 20)
+)
+
+// CheckPath is that of the route whose reads may share one round trip to the Raft leader.
+var CheckPath = checkCallers.Path
+
+// check asks whether a client's request may proceed.
+type check struct {
+	// Authorization is the client's header.
+	Authorization string `cbor:"1,keyasint"`
+	// Scope is that of the requested route.
+	Scope protocol.Scope `cbor:"2,keyasint"`
+	// IsCredit also checks the lease at Epoch and the site's policy, and records the edge as a sender.
+	IsCredit bool   `cbor:"3,keyasint,omitempty"`
+	Epoch    uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// checkResult has either a Refusal, or the fields of the caller's access.Principal.
+type checkResult struct {
+	Refusal      *protocol.Error             `cbor:"1,keyasint,omitempty"`
+	Scope        protocol.Scope              `cbor:"2,keyasint,omitempty"`
+	Site         string                      `cbor:"3,keyasint,omitempty"`
+	Robot        string                      `cbor:"4,keyasint,omitempty"`
+	Repositories protocol.RepositoryPatterns `cbor:"5,keyasint,omitempty"`
+	// LeaseKey is set for the credit of a robot. BitsPerSecond is then that of the site's protocol.UplinkPolicy.
+	LeaseKey      string `cbor:"6,keyasint,omitempty"`
+	BitsPerSecond int64  `cbor:"7,keyasint,omitempty"`
+}
+
+// partRequest has a client's header, so that an edge can read only what one of its clients may.
+type partRequest struct {
+	Authorization string               `cbor:"1,keyasint"`
+	Part          protocol.PartRequest `cbor:"2,keyasint"`
+}

@@ -1,0 +1,123 @@
+package edge
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/recipe"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/delivery"
+	"github.com/wisp-registry/wisp/internal/registry/lease"
+)
+
+const (
+	// maxCheckAge bounds how long a large credit outlasts its token or its site's access. Fencing does not depend on it.
+	maxCheckAge  = time.Second
+	fetchTimeout = 2 * time.Minute
+)
+
+// segmentSource implements delivery.Config by calls to core nodes. It is safe for concurrent use.
+type segmentSource struct {
+	lifetime context.Context
+	cores    *coreSet
+	checks   *checkQueue
+	sender   *lease.Sender
+	parts    *partCache
+	// rateLimits maps each site that had a limit at its latest credit to that limit, an int64 in bits per second.
+	rateLimits sync.Map
+}
+
+// checkedLog is a delivery.SentLog that first calls checkAccess.
+type checkedLog struct {
+	sentLog     *lease.SentLog
+	checkAccess func() error
+}
+
+func (l checkedLog) RecordSent(planID object.Digest, segments protocol.SegmentSet) error {
+	if err := l.checkAccess(); err != nil {
+		return err
+	}
+	return l.sentLog.RecordSent(planID, segments)
+}
+
+func (s *segmentSource) beginRead(ctx context.Context, epoch uint64) (delivery.SentLog, error) {
+	outcome, err := s.checkStream(ctx, check{Scope: protocol.StreamSegments.Scope, IsCredit: true, Epoch: epoch})
+	if err != nil {
+		return nil, err
+	}
+	if outcome.LeaseKey != "" {
+		s.sender.RecordRequest(ctx)
+	}
+	if outcome.BitsPerSecond > 0 {
+		s.rateLimits.Store(outcome.Site, outcome.BitsPerSecond)
+	} else {
+		s.rateLimits.Delete(outcome.Site)
+	}
+
+	return checkedLog{sentLog: outcome.sentLog, checkAccess: func() (err error) {
+		if checkTime := getCredential(ctx).checkTime.Load(); checkTime == nil || time.Since(*checkTime) > maxCheckAge {
+			_, err = s.checkStream(ctx, check{Scope: protocol.StreamSegments.Scope})
+		}
+		return err
+	}}, nil
+}
+
+// checkStream also fails if the caller's repositories have changed, because the stream's parts were authorized for the earlier ones.
+func (s *segmentSource) checkStream(ctx context.Context, request check) (checkOutcome, error) {
+	current := getCredential(ctx)
+	outcome, err := s.checks.runCheck(ctx, current, request)
+	if err == nil && !slices.Equal(outcome.Repositories, access.GetPrincipal(ctx).Repositories) {
+		err = protocol.Errorf(protocol.CodeUnavailable, "the repositories of site %s have changed: repeat the request", outcome.Site)
+	}
+	if err != nil {
+		current.checkTime.Store(nil) // The stream's other credits must not rely on an earlier check.
+	}
+	return outcome, err
+}
+
+func (s *segmentSource) getUplinkPolicy(site string) (policy protocol.UplinkPolicy) {
+	if limit, found := s.rateLimits.Load(site); found {
+		policy.BitsPerSecond = limit.(int64)
+	}
+	return policy
+}
+
+// loadPart authorizes a caller with repository patterns each time, because the cache is shared by all.
+func (s *segmentSource) loadPart(ctx context.Context, part protocol.PartRequest) ([]byte, error) {
+	request := partRequest{Authorization: getCredential(ctx).authorization, Part: part}
+	if access.GetPrincipal(ctx).IsLimited() {
+		if _, err := callCore(ctx, s.cores, part.Plan.Hex(), authorizePart, request); err != nil {
+			return nil, err
+		}
+	}
+	return s.parts.loadPart(ctx, part.Part, func() ([]byte, error) { return s.fetchPart(request) })
+}
+
+// fetchPart outlasts the request that needs it, because others may wait for it. All edges ask the same core node for a part.
+func (s *segmentSource) fetchPart(request partRequest) (content []byte, err error) {
+	ctx, cancel := context.WithTimeout(s.lifetime, fetchTimeout)
+	defer cancel()
+	err = s.cores.tryUpstreams(ctx, request.Part.Part.Hex(), func(core *upstream) error {
+		ctx, cancel := core.withLifetime(ctx)
+		defer cancel()
+		body, err := readPart.Open(ctx, core.getTransport(classBulk), core.node.Endpoint, request)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		if content, err = io.ReadAll(io.LimitReader(body, recipe.MaxEncodedSize)); err != nil {
+			return err
+		}
+		if actual := object.ComputeDigest(content); actual != request.Part.Part {
+			return fmt.Errorf("part from node %s: expected digest %s, actual digest %s", core.node.Name, request.Part.Part, actual)
+		}
+		return nil
+	})
+	return content, err
+}

@@ -1,0 +1,165 @@
+package edge
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/lease"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+const (
+	pingInterval, pingTimeout = time.Second, 4 * time.Second
+	dialTimeout               = 5 * time.Second
+	// maxRefusalTime is how long an edge keeps its sessions on a core node without a quorum while it knows no better one.
+	maxRefusalTime = 30 * time.Second
+)
+
+// trafficClass selects separate connections, so that a check never waits behind a part or an upload.
+type trafficClass int
+
+const (
+	classControl trafficClass = iota
+	classSessions
+	classBulk
+	trafficClassCount
+)
+
+// upstreamState is the result of the polls of a core node, in order of preference.
+type upstreamState int
+
+const (
+	// upstreamHealthy has answered its latest poll.
+	upstreamHealthy upstreamState = iota
+	// upstreamSuspect is unpolled, or refuses as all do during an election. It keeps its requests.
+	upstreamSuspect
+	// upstreamFailed gets no request.
+	upstreamFailed
+)
+
+var errNotPolled = errors.New("no poll has finished yet")
+
+// upstream is an edge's view of one core node. It is safe for concurrent use.
+type upstream struct {
+	node       metadata.Node
+	processID  string
+	transports [trafficClassCount]*http2.Transport
+	// stopPolls belongs to the coreSet.
+	stopPolls context.CancelFunc
+
+	mutex  sync.Mutex
+	health upstreamHealth
+	// endLifetime ends health.lifetime.
+	endLifetime context.CancelFunc
+}
+
+type upstreamHealth struct {
+	state upstreamState
+	// err is nil exactly in upstreamHealthy.
+	err error
+	// answerTime is the start of the latest successful poll, and refusalTime the end of the first failed one since.
+	answerTime, refusalTime time.Time
+	// lifetime has ended exactly in upstreamFailed.
+	lifetime context.Context
+}
+
+func newUpstream(node metadata.Node, config *tls.Config, processID lease.ProcessID) *upstream {
+	config = config.Clone()
+	config.NextProtos = []string{applicationProtocol}
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := CheckCertificate(state.PeerCertificates[0], metadata.Topology{node}); err != nil {
+			return fmt.Errorf("another machine than core node %s answers: %s", node.Name, err.Error()) // It is no refusal for a client.
+		}
+		return nil
+	}
+	dialer := &tls.Dialer{NetDialer: &net.Dialer{KeepAlive: -1, Timeout: dialTimeout}, Config: config}
+
+	created := &upstream{node: node, processID: strconv.FormatUint(uint64(processID), 10), health: upstreamHealth{state: upstreamSuspect, err: errNotPolled}}
+	created.health.lifetime, created.endLifetime = context.WithCancel(context.Background())
+	for class := range created.transports {
+		created.transports[class] = &http2.Transport{
+			DialTLSContext: func(ctx context.Context, network, address string, _ *tls.Config) (net.Conn, error) {
+				return dialer.DialContext(ctx, network, address)
+			},
+			DisableCompression: true, ReadIdleTimeout: pingInterval, PingTimeout: pingTimeout, IdleConnTimeout: time.Minute,
+		}
+	}
+	return created
+}
+
+// roundTripFunc implements http.RoundTripper.
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+// getTransport returns a transport that adds processHeader to the caller's own request.
+func (u *upstream) getTransport(class trafficClass) http.RoundTripper {
+	return roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		request.Header.Set(processHeader, u.processID)
+		return u.transports[class].RoundTrip(request)
+	})
+}
+
+func (u *upstream) getHealth() upstreamHealth {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.health
+}
+
+// withLifetime returns a context that also ends when the node fails.
+func (u *upstream) withLifetime(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(u.getHealth().lifetime, cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
+func (u *upstream) recordAnswer(pollTime time.Time) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	lifetime := u.health.lifetime
+	if u.health.state == upstreamFailed {
+		lifetime, u.endLifetime = context.WithCancel(context.Background())
+	}
+	u.health = upstreamHealth{state: upstreamHealthy, answerTime: pollTime, lifetime: lifetime}
+}
+
+// recordFailure reports whether the node has just entered upstreamFailed. otherAnswerTime is the latest answerTime of
+// all nodes: a refusal shows a fault of this one only if another has had a quorum since.
+func (u *upstream) recordFailure(err error, otherAnswerTime time.Time) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.health.err = err; u.health.state == upstreamFailed {
+		return false
+	}
+	if u.health.refusalTime.IsZero() {
+		u.health.refusalTime = time.Now()
+	}
+
+	_, isRefusal := errors.AsType[*protocol.Error](err)
+	isConfirmed := otherAnswerTime.After(u.health.refusalTime) || time.Since(u.health.refusalTime) > maxRefusalTime
+	if isRefusal && !isConfirmed {
+		u.health.state = upstreamSuspect
+		return false
+	}
+	u.health.state = upstreamFailed
+	u.endLifetime()
+	return true
+}
+
+// closeConnections ends the requests to a node that is no longer used.
+func (u *upstream) closeConnections() {
+	u.recordFailure(net.ErrClosed, time.Time{})
+	for _, pool := range u.transports {
+		pool.CloseIdleConnections()
+	}
+}
