@@ -56,6 +56,12 @@ func (r *run) addMachine(process *testbed.Process, canBeDamaged bool) (m *machin
 }
 
 func (r *run) addNode(process *testbed.Process) error {
+	if process.IsEdge {
+		edge, err := r.addMachine(process, false)
+		r.edges = append(r.edges, edge)
+		return err
+	}
+
 	node, err := r.addMachine(process, len(r.nodes) == r.getFaultyDiskIndex() && needsFilesystem(r.schedule.registryActions))
 	if err != nil {
 		return err

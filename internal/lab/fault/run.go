@@ -41,12 +41,12 @@ type Options struct {
 
 type run struct {
 	Options
-	schedule schedule
-	recorder *history.Recorder
-	testbed  *testbed.Testbed
-	registry *workload.Registry
-	nodes    machines
-	sites    []*site
+	schedule     schedule
+	recorder     *history.Recorder
+	testbed      *testbed.Testbed
+	registry     *workload.Registry
+	nodes, edges machines
+	sites        []*site
 	// cleanups run in reverse order, after all processes have exited.
 	cleanups []func() error
 }
@@ -78,7 +78,7 @@ func RecordRun(ctx context.Context, options Options) (_ history.History, err err
 func (r *run) runOnTestbed(ctx context.Context) (err error) {
 	r.testbed, err = testbed.Start(ctx, testbed.Config{
 		Executable: r.Executable, Directory: r.Directory, NodeCount: cmp.Or(r.schedule.nodeCount, defaultNodeCount), Seed: r.Seed,
-		ZoneCount: r.schedule.zoneCount, PrepareNode: r.addNode,
+		ZoneCount: r.schedule.zoneCount, EdgeCount: r.schedule.edgeCount, PrepareNode: r.addNode,
 	})
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func (r *run) startWorkload(ctx context.Context) error {
 	config := workload.Config{
 		Admin: r.testbed.Admin, Recorder: r.recorder, Directory: directory, Seed: r.Seed, Mix: r.schedule.mix, HasEdits: r.schedule.hasEdits,
 		HasRetention: r.schedule.hasRetention, HasOverlap: r.schedule.hasOverlap, HasPauses: r.schedule.hasPauses,
-		ConstantFileCount: r.schedule.constantFileCount,
+		ConstantFileCount: r.schedule.constantFileCount, EdgeEndpoints: testbed.ListEndpoints(r.testbed.Edges),
 	}
 	if r.registry, err = workload.NewRegistry(ctx, config); err != nil {
 		return err
@@ -141,7 +141,7 @@ func (r *run) listRobots() (robots machines) {
 
 // takeSnapshots gives every disk a state to roll back to. This power loss is not counted as a fault.
 func (r *run) takeSnapshots(ctx context.Context) error {
-	all := slices.Concat(r.nodes, r.listRobots())
+	all := slices.Concat(r.nodes, r.edges, r.listRobots())
 	return runSteps(ctx,
 		all.bindStep(func(m *machine, ctx context.Context) error { return m.powerOff(ctx, (*disk.Disk).DropUnsyncedWrites) }),
 		all.bindStep((*machine).restartDaemon), r.registry.AuditAnchors, r.registry.WaitUntilHealthy)
@@ -159,6 +159,9 @@ func (r *run) runLoad(ctx context.Context) error {
 		for nodeIndex := range r.nodes {
 			group.Go(func() error { return r.runNodeFaults(ctx, load, nodeIndex) })
 		}
+	}
+	if len(r.schedule.edgeActions) > 0 {
+		group.Go(func() error { return r.runEdgeFaults(ctx, load) })
 	}
 	if r.schedule.runOperator != nil {
 		group.Go(func() error { return r.schedule.runOperator(r, ctx, load) })

@@ -41,6 +41,9 @@ type schedule struct {
 	nodeCount int
 	// zoneCount sets testbed.Config.ZoneCount.
 	zoneCount int
+	// edgeCount sets testbed.Config.EdgeCount. edgeActions are keys of actions with one target, for runEdgeFaults.
+	edgeCount   int
+	edgeActions []string
 	// These are keys of actions, for runRegistryFaults, runNodeFaults and runUpdates. Only one of the first two may be set.
 	registryActions, nodeActions, siteActions []string
 	// updatePhases defaults to all phases.
@@ -67,6 +70,7 @@ var (
 	allRegistryActions   = slices.Concat(commonActions, []string{"delay", "stale-majority"})
 	allSiteActions       = slices.Concat(commonActions, []string{"uplink-outage", "drop-connections", "disk-full", "corrupt-segments"})
 	zoneActions          = strings.Fields("zone-power-loss zone-partition zone-destruction")
+	allEdgeActions       = strings.Fields("kill restart pause pause power-loss disk-wipe disconnect partition partition block-inbound block-outbound")
 	damageActions        = strings.Fields("flip-bits truncate-file remove-file fail-reads fail-writes fail-syncs")
 
 	tagMix = workload.Mix{TagReadersPerNode: 3, TagWriters: 3, Pushers: 1, LeaseClients: 2}
@@ -81,6 +85,15 @@ var schedules = map[string]schedule{
 		mix: workload.DefaultMix, nodeCount: 5, zoneCount: 3, siteCount: 2,
 		registryActions: slices.Concat(commonActions, slices.Repeat(zoneActions, 4)),
 	},
+	"edges": {
+		mix: workload.Mix{TagWriters: 1, LeaseClients: 2}, siteCount: 3, satelliteCount: 1, edgeCount: 3,
+		edgeActions: allEdgeActions, siteActions: allSiteActions,
+	},
+	"edges-and-cores": {
+		mix: workload.Mix{TagWriters: 1, Pushers: 1, Collectors: 1, LeaseClients: 2}, siteCount: 2, satelliteCount: 1, edgeCount: 2,
+		edgeActions: allEdgeActions, registryActions: commonActions,
+	},
+	"isolated-edges": {mix: workload.Mix{LeaseClients: 3}, edgeCount: 2, edgeActions: []string{"partition", "pause", "kill"}},
 	// With three nodes in a zone, a placement that ignores zones loses packs.
 	"zone-loss":  {mix: workload.Mix{TagWriters: 1, Pushers: 6, Collectors: 1}, nodeCount: 9, zoneCount: 3, registryActions: []string{"zone-destruction"}},
 	"full-disks": {mix: workload.DefaultMix, siteCount: 2, registryActions: []string{"disk-full"}, siteActions: []string{"disk-full"}},

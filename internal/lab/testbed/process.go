@@ -30,7 +30,9 @@ type Process struct {
 	Name          string
 	DataDirectory string
 	// Zone is that of a registry node, or empty.
-	Zone    string
+	Zone string
+	// IsEdge is set for a registry node with that role.
+	IsEdge  bool
 	LogPath string
 	// Niceness, unless zero, is the nice value of the process from its next start.
 	Niceness int

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,7 +27,7 @@ func (t *Testbed) startRegistry(ctx context.Context) error {
 	if err := t.initializeCluster(ctx); err != nil {
 		return err
 	}
-	for _, node := range t.Nodes {
+	for _, node := range slices.Concat(t.Nodes, t.Edges) {
 		if t.config.PrepareNode != nil {
 			if err := t.config.PrepareNode(node); err != nil {
 				return err
@@ -39,18 +40,26 @@ func (t *Testbed) startRegistry(ctx context.Context) error {
 	return t.WaitForRegistry(ctx)
 }
 
-// initializeCluster creates the data center's hosts and the credentials, and sets t.Nodes and t.Admin.
+// initializeCluster creates the data center's hosts and the credentials, and sets t.Nodes, t.Edges and t.Admin.
 func (t *Testbed) initializeCluster(ctx context.Context) error {
-	for index := range t.config.NodeCount {
+	for index := range t.config.NodeCount + t.config.EdgeCount {
 		client, err := t.addHost(t.Network.DataCenter())
 		if err != nil {
 			return err
 		}
-		node := t.newNode(client, fmt.Sprintf("node%d", index+1))
+		isEdge, name := index >= t.config.NodeCount, fmt.Sprintf("node%d", index+1)
+		if isEdge {
+			name = fmt.Sprintf("edge%d", len(t.Edges)+1)
+		}
+		node := t.newNode(client, name)
 		if t.config.ZoneCount > 0 {
 			node.Zone = fmt.Sprintf("zone%d", index%t.config.ZoneCount+1)
 		}
-		t.Nodes = append(t.Nodes, node)
+		if node.IsEdge = isEdge; isEdge {
+			t.Edges = append(t.Edges, node)
+		} else {
+			t.Nodes = append(t.Nodes, node)
+		}
 	}
 	client, err := t.addHost(t.Network.DataCenter())
 	if err != nil {
@@ -76,8 +85,11 @@ func (t *Testbed) AddNode(ctx context.Context, name string) (*Process, error) {
 
 func (t *Testbed) createCredentials(ctx context.Context, client Client, flags ...string) error {
 	arguments := append([]string{"registry", "init", "--output-dir", t.getPath(credentialsDirectory)}, flags...)
-	for _, node := range t.Nodes {
+	for _, node := range slices.Concat(t.Nodes, t.Edges) {
 		arguments = append(arguments, "--node", node.Name+"="+getNodeAddress(node))
+		if node.IsEdge {
+			arguments = append(arguments, "--role", node.Name+"=edge")
+		}
 		if node.Zone != "" {
 			arguments = append(arguments, "--zone", node.Name+"="+node.Zone)
 		}
@@ -114,14 +126,30 @@ func getNodeAddress(node *Process) string {
 	return netip.AddrPortFrom(node.Host.Address(), registryPort).String()
 }
 
-// NewClient returns a client on host that uses all registry nodes and authenticates with token.
-func (t *Testbed) NewClient(host *link.Host, token string) Client {
-	var endpoints []string
-	for _, node := range t.Nodes {
+// ListEndpoints returns the https://IPV4:PORT of each of nodes.
+func ListEndpoints(nodes []*Process) (endpoints []string) {
+	for _, node := range nodes {
 		endpoints = append(endpoints, "https://"+getNodeAddress(node))
 	}
+	return endpoints
+}
+
+// NewClient returns a client on host that uses all core nodes and authenticates with token.
+func (t *Testbed) NewClient(host *link.Host, token string) Client {
+	return t.newClientOf(t.Nodes, host, token)
+}
+
+// newRobotClient returns a client without a host that uses the edges, or else the core nodes.
+func (t *Testbed) newRobotClient(token string) Client {
+	if len(t.Edges) > 0 {
+		return t.newClientOf(t.Edges, nil, token)
+	}
+	return t.NewClient(nil, token)
+}
+
+func (t *Testbed) newClientOf(nodes []*Process, host *link.Host, token string) Client {
 	return Client{Host: host, executable: t.config.Executable, environment: []string{
-		"WISP_REGISTRY=" + strings.Join(endpoints, ","),
+		"WISP_REGISTRY=" + strings.Join(ListEndpoints(nodes), ","),
 		"WISP_CA_FILE=" + t.getPath(credentialsDirectory, "ca.pem"),
 		"WISP_TOKEN=" + token,
 	}}

@@ -46,7 +46,7 @@ func (s *Site) AddRobot(agentArguments ...string) (*Robot, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	name := fmt.Sprintf("%s-robot%d", s.Name, len(s.robots)+1)
-	robot := &Robot{s.testbed.newProcess(s.testbed.NewClient(nil, s.token), name, append([]string{"agent", "--name", name}, agentArguments...)...)}
+	robot := &Robot{s.testbed.newProcess(s.testbed.newRobotClient(s.token), name, append([]string{"agent", "--name", name}, agentArguments...)...)}
 	if err := robot.ConnectTo(s.LAN); err != nil {
 		return nil, err
 	}

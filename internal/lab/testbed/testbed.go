@@ -31,6 +31,8 @@ type Config struct {
 	NodeCount int
 	// ZoneCount, unless 0, is the number of zones to which the nodes are assigned in turn.
 	ZoneCount int
+	// EdgeCount is the number of edges. If there are any, robots dial only them.
+	EdgeCount int
 	Seed      uint64
 	// PrepareNode, unless nil, is called for each registry node before its first start.
 	PrepareNode func(*Process) error
@@ -39,8 +41,8 @@ type Config struct {
 // Testbed is a running registry cluster to which sites can be added. It is safe for concurrent use.
 type Testbed struct {
 	Network *link.Network
-	// Nodes are the registry nodes, in the data center.
-	Nodes []*Process
+	// Nodes are the core nodes of the registry, and Edges its edges. Both are in the data center.
+	Nodes, Edges []*Process
 	// Admin runs commands with the admin token on a host in the data center.
 	Admin      Client
 	AdminToken string

@@ -57,6 +57,11 @@ var mutations = []Mutation{
 		directory: "internal/registry/lease", pattern: `func \(s \*Service\) CheckEpoch\(.*{`, replacement: returnNil,
 	},
 	{
+		// An edge checks only the token of a credit.
+		Guard: "edge-credit-check", Schedule: "isolated-edges", Checker: history.LeaseFencing,
+		directory: "internal/registry/edge", pattern: `IsCredit: true`, replacement: "IsCredit: false",
+	},
+	{
 		Guard: "object-fsync", Schedule: "unsealed-power-loss", Checker: history.AtomicImage,
 		directory: "internal/agent/store", pattern: `func \(b \*Batch\) syncStagedFiles\(.*{`, replacement: returnNil,
 		// The lab's disks have no volatile cache, so what pacing has written back would survive.

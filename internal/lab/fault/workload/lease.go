@@ -38,9 +38,12 @@ func (w *worker) runLeaseClient(ctx, load context.Context) error {
 			_, err := invokeOnce(ctx, w, protocol.CreatePlan, request)
 			return err
 		})
+		if len(w.EdgeEndpoints) > 0 {
+			w.requestSegment(ctx, request)
+		}
 		return nil
 	})
-	return cmp.Or(err, w.repeatUntilSuccess(ctx, w.acquireLease))
+	return cmp.Or(err, w.repeatUntilSuccess(ctx, func(ctx context.Context) history.Operation { return w.acquireLeaseAndSegment(ctx, request) }))
 }
 
 func (w *worker) enrollRobot(ctx context.Context) (robotToken string, err error) {

@@ -41,6 +41,8 @@ type Config struct {
 	// Admin sets WISP_REGISTRY, WISP_CA_FILE and WISP_TOKEN, which has the admin scope.
 	Admin    testbed.Client
 	Recorder *history.Recorder
+	// EdgeEndpoints, unless empty, makes each lease client also request segments from them.
+	EdgeEndpoints []string
 	// Directory receives temporary images.
 	Directory string
 	Seed      uint64

@@ -1,0 +1,96 @@
+package edge
+
+import (
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+const testPartSize = 10_000
+
+func openTestCache(t *testing.T, directory string, partCount int64) *partCache {
+	cache, err := openPartCache(directory, partCount*(testPartSize+entryOverheadBytes), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	return cache
+}
+
+// loadTestPart requires the right content, and reports whether it was fetched.
+func loadTestPart(t *testing.T, cache *partCache, content []byte) (isFetched bool) {
+	actual, err := cache.loadPart(t.Context(), object.ComputeDigest(content), func() ([]byte, error) {
+		isFetched = true
+		return content, nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, content, actual)
+	return isFetched
+}
+
+func TestCacheKeepsRecentIntactPartsAcrossRestarts(t *testing.T) {
+	directory := t.TempDir()
+	first, second, third := testenv.GenerateContent(1, testPartSize), testenv.GenerateContent(2, testPartSize), testenv.GenerateContent(3, testPartSize)
+	cache := openTestCache(t, directory, 2)
+	for _, content := range [][]byte{first, second, first, third} {
+		loadTestPart(t, cache, content)
+	}
+	require.NoError(t, os.WriteFile(cache.getPath(object.ComputeDigest(third)), second, 0o600))
+
+	cache = openTestCache(t, directory, 2)
+	require.False(t, loadTestPart(t, cache, first))
+	require.True(t, loadTestPart(t, cache, third), "its file is damaged")
+	require.True(t, loadTestPart(t, cache, second), "it was the least recently used")
+
+	cache = openTestCache(t, directory, 0)
+	require.True(t, loadTestPart(t, cache, first))
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+
+	cache = openTestCache(t, directory, 2)
+	require.NoError(t, os.Remove(directory))
+	require.True(t, loadTestPart(t, cache, first), "a failed write loses no download")
+}
+
+func TestCallersShareOneFetchButNoRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache, content := openTestCache(t, t.TempDir(), 1), testenv.GenerateContent(1, testPartSize)
+		digest, refusalDue, contentDue := object.ComputeDigest(content), make(chan struct{}), make(chan struct{})
+		var callers sync.WaitGroup
+		callers.Go(func() {
+			_, err := cache.loadPart(t.Context(), digest, func() ([]byte, error) {
+				<-refusalDue
+				return nil, protocol.Errorf(protocol.CodeUnauthenticated, "the token is revoked")
+			})
+			assert.ErrorContains(t, err, "revoked")
+		})
+		synctest.Wait()
+
+		var fetchCount atomic.Int64
+		for range 10 {
+			callers.Go(func() {
+				actual, err := cache.loadPart(t.Context(), digest, func() ([]byte, error) {
+					fetchCount.Add(1)
+					<-contentDue
+					return content, nil
+				})
+				assert.NoError(t, err)
+				assert.Equal(t, content, actual)
+			})
+		}
+		for _, due := range []chan struct{}{refusalDue, contentDue} {
+			synctest.Wait()
+			close(due)
+		}
+		callers.Wait()
+		require.EqualValues(t, 1, fetchCount.Load())
+	})
+}
