@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
+	"github.com/wisp-registry/wisp/internal/registry/edge"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
@@ -76,15 +78,12 @@ func TestEachCreditFollowsTheSettingsOfItsSite(t *testing.T) {
 	require.Equal(t, protocol.CodeUnauthenticated, stream.requestSegment())
 }
 
-func TestRevocationEndsARateLimitedCredit(t *testing.T) {
+func TestRevocationEndsACreditThatAClientReadsSlowly(t *testing.T) {
 	f := startFixture(t, 1)
 	robot := f.startLeader("robot")
-	const bitsPerSecond = 64_000 // The part takes 25 s.
-	servertest.CallRoute(t, f.admin, protocol.ChangeUplinkSettings, protocol.UplinkChange{Site: siteName, BitsPerSecond: new(int64(bitsPerSecond))})
-	f.waitForMessage(robot.session, func(message protocol.RegistryMessage) bool { return message.Uplink != nil })
-
 	stream := f.openCreditStream(robot.token, robot.session.Decision.Epoch, uint32(f.part.SegmentCount()))
 	servertest.CallRoute(t, f.admin, protocol.RevokeRobot, protocol.RobotRequest{Site: siteName, Robot: "robot"})
+	time.Sleep(edge.MaxCheckAge)
 	var code protocol.Code
 	for index := 0; index < f.part.SegmentCount() && code == ""; index++ {
 		code = stream.receiveSegment()

@@ -88,6 +88,7 @@ func (f *fixture) newTransport() *http.Transport {
 	tlsConfig := transport.NewTLSConfig()
 	tlsConfig.RootCAs = f.Roots
 	pool := transport.NewTransport(tlsConfig)
+	pool.HTTP2.MaxReceiveBufferPerStream = protocol.SegmentSize // The edge then sends only what the test reads.
 	f.t.Cleanup(pool.CloseIdleConnections)
 	return pool
 }

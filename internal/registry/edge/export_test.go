@@ -1,0 +1,3 @@
+package edge
+
+const MaxCheckAge = maxCheckAge
