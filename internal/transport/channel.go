@@ -78,8 +78,8 @@ func (s *Socket) GetPushLimit() int64 {
 	return protocol.MaxInlineBytes
 }
 
-// PushPlanParts moves the parts of plan to the datagram channel of s if PushParts takes them, and reports that. s may be nil.
-func (s *Socket) PushPlanParts(plan *protocol.PushedPlan) bool {
+// PushPlanParts moves the parts of plan to the datagram channel of s if PushParts takes them. s may be nil.
+func (s *Socket) PushPlanParts(plan *protocol.PushedPlan) {
 	parts := &plan.EarlyParts
 	if plan.Response != nil {
 		parts = &plan.Response.Parts
@@ -87,7 +87,6 @@ func (s *Socket) PushPlanParts(plan *protocol.PushedPlan) bool {
 	if plan.ChannelParts = s.PushParts(*parts); plan.ChannelParts != nil {
 		*parts = nil
 	}
-	return plan.ChannelParts != nil
 }
 
 // PushParts sends parts on the datagram channel of s, and returns what the client needs to find them. It returns nil if the

@@ -156,10 +156,19 @@ func (s *session) relayRegistryMessage(ctx context.Context, input *bufio.Reader)
 	if len(message.PromisedManifests) > 0 && !s.hasRunningTransfer.Load() {
 		socket.RestartAfterIdle()
 	}
-	if message.Plan != nil && socket.PushPlanParts(message.Plan) {
-		return s.sendMessage(ctx, message)
+	if message.Plan == nil {
+		return s.sendMessage(ctx, encoded)
 	}
-	return s.sendMessage(ctx, encoded)
+
+	// The core node cannot know whether the site has a datagram channel. The leader requests the parts that it does not get.
+	if response := message.Plan.Response; response != nil && response.CountInlineBytes() > socket.GetPushLimit() {
+		response.Parts = nil
+	}
+	if (protocol.PlanResponse{Parts: message.Plan.EarlyParts}).CountInlineBytes() > socket.GetPushLimit() {
+		return nil
+	}
+	socket.PushPlanParts(message.Plan)
+	return s.sendMessage(ctx, message)
 }
 
 func (s *session) sendMessage(ctx context.Context, message any) error {

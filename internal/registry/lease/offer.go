@@ -99,8 +99,16 @@ func (s *session) sendRelease(ctx context.Context, record protocol.TagRecord, re
 	return nil
 }
 
+// getPushLimit expects a datagram channel on each uplink that ends at an edge. Without one, that edge omits large parts.
+func (s *session) getPushLimit(ctx context.Context) int64 {
+	if s.caller.Edge.RoundTrip >= transport.MinUplinkRoundTrip {
+		return protocol.MaxPushedBytes
+	}
+	return transport.GetSocket(ctx).GetPushLimit()
+}
+
 func (s *session) pushPlan(ctx context.Context, request protocol.PlanRequest) {
-	request.Epoch, request.InlineBytes = s.granted.Epoch, min(request.InlineBytes, transport.GetSocket(ctx).GetPushLimit())
+	request.Epoch, request.InlineBytes = s.granted.Epoch, min(request.InlineBytes, s.getPushLimit(ctx))
 	pushed := protocol.PushedPlan{Manifest: request.Manifest, BasesHash: protocol.HashBases(request.Bases)}
 	sendParts := func(parts [][]byte) {
 		if s.offer.takeBytes(protocol.PlanResponse{Parts: parts}.CountInlineBytes()) {
