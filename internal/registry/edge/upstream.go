@@ -21,8 +21,6 @@ import (
 const (
 	pingInterval, pingTimeout = time.Second, 4 * time.Second
 	dialTimeout               = 5 * time.Second
-	// maxRefusalTime is how long an edge keeps its sessions on a core node without a quorum while it knows no better one.
-	maxRefusalTime = 30 * time.Second
 )
 
 // trafficClass selects separate connections, so that a check never waits behind a part or an upload.
@@ -146,8 +144,7 @@ func (u *upstream) recordFailure(err error, otherAnswerTime time.Time) bool {
 	}
 
 	_, isRefusal := errors.AsType[*protocol.Error](err)
-	isConfirmed := otherAnswerTime.After(u.health.refusalTime) || time.Since(u.health.refusalTime) > maxRefusalTime
-	if isRefusal && !isConfirmed {
+	if isRefusal && !otherAnswerTime.After(u.health.refusalTime) {
 		u.health.state = upstreamSuspect
 		return false
 	}
