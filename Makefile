@@ -18,9 +18,13 @@ docs:
 # The others measure transfer rates, or wait for a syncfs, which includes the writes of every other process.
 SERIAL_PACKAGES = /internal/(registry/(cluster|distribution|packstore|planner|server)|client|lab/(runtimes|sitefault))$$
 
+# These only compute, mostly on one core each, and have no time limits.
+COMPUTE_PACKAGES = /internal/(delta(/.*)?|bundle|recipe|manifest|ociimage/layerrecipe|agent/site|registry/cluster/recoverymodel|registry/gc/simulation)$$
+
 # The fault campaigns check promises that have time limits, so they run after the packages that saturate the processors.
 test:
-	go test -race -p 4 -timeout 40m $$(go list ./... | grep -Ev '/internal/lab/fault$$|$(SERIAL_PACKAGES)')
+	go test -race -timeout 40m $$(go list ./... | grep -E '$(COMPUTE_PACKAGES)')
+	go test -race -p 4 -timeout 40m $$(go list ./... | grep -Ev '/internal/lab/fault$$|$(SERIAL_PACKAGES)|$(COMPUTE_PACKAGES)')
 	go test -race -p 1 -timeout 40m $$(go list ./... | grep -E '$(SERIAL_PACKAGES)')
 	go test -race -timeout 40m ./internal/lab/fault
 
