@@ -71,6 +71,19 @@ six times as many as the former engine, and 1 of 12,000 schedules with faults.
 
 The last three were about 1 in 30,000 each.
 
+After the engine's last change, each simulation ran 100,000 new schedules from seed 600000. **Both missed the target of no violation.**
+
+| Simulation | This engine | The former engine |
+|---|---|---|
+| Plain use | 4 of 100,000, with 37 to 221 segments repeated or not needed | 3 of 12,000 |
+| Faults | 4 of 100,000, with 34 to 98 repeated segments after 1 to 3 interruptions | 1 of 51,000: an uplink that was idle for 20 s. None repeated too much |
+
+So plain use appears to fail less often than before, and faults may repeat segments more often. The counts are small, and the simulated registries differ.
+One cause is known, and follows. The other seven seeds are in `TestKnownIssueRareSchedulesRepeatSegments`. In seed 660719, a successor repeats segments of two dependent plans; the other traces were not read.
+
+The overlapping schedules with real processes ran 87 faults from seed 441000, without a violation of Single transfer. `overlapping-damage` with seed 441001 failed `contained-damage` twice, with 23.2 and 28.2 s
+for a limit of 20, at a load average of 260 on 32 cores. That resembles the [delay on saturated processors](fault-runs.md#overlapping-schedules-on-saturated-processors), but the seed was not run on an idle machine.
+
 **Open.** A robot that has copied a file for an unfinished update cannot name it as a base once the only robot with its image has left (`TestKnownIssueCopiedFileOfAnAbsentRobotsImageIsNoBase`).
 The former engine had that gap too. The request would have to name the bases of the robot's stored plans, with the files that the site lacks of them.
 
