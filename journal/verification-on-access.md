@@ -27,6 +27,8 @@ In the prototype that took an application with 640 MB from 9.6-10.0 s to 8.2-8.4
 **Failures on the way.**
 
 - containerd could not mount anything, on Linux 7.3 only. go-fuse offers passthrough by default, with which a FUSE filesystem counts as one of the two stacked filesystems that Linux allows. The check on 5.10 had passed.
+- A second container of containerd read a file that was modified after the first had opened it: they share a mount, and the kernel caches its lookups. Each reuse now probes the verifier, which checks the fingerprints of the files that it has accepted. A mount without a verifier gets the whole check. Mounting anew for each start would empty the directory while containerd mounts another container on it.
+- A paused verifier kept its access claim, which slowed every other sweep to 4 MB/s for each worker. The claim now expires after a second unless it is renewed.
 - On a data directory without a UUID, a write separates a hardlink. FUSE has no UUID either, and overlayfs drops its index if two layers have the same. That remains.
 - Interrupting a lookup at a signal would give `open` an EINTR that programs do not expect. Lookups ignore interruptions, so a killed process may wait for the 30 s of a repair. `wisp run` kills the verifier at its stop timeout.
 

@@ -29,9 +29,11 @@ func (f *fixture) listTreePaths(t require.TestingT, pattern string) []string {
 	return paths
 }
 
-// corruptStubs replaces the first occurrence of text in the stub image that pattern matches, and keeps the file's size and mtime.
+// corruptStubs replaces the first occurrence of text in each finished stub image that pattern matches, and keeps the file's size and mtime.
 func (f *fixture) corruptStubs(t *testing.T, pattern, text string) {
-	for _, path := range f.listTreePaths(t, pattern+"/stubs.ext4") {
+	corruptedCount := 0
+	for _, recordPath := range f.listTreePaths(t, pattern+"/stubs.json") {
+		path := filepath.Join(filepath.Dir(recordPath), "stubs.ext4")
 		if offset := strings.Index(readText(t, path), text); offset >= 0 {
 			info, err := os.Stat(path)
 			require.NoError(t, err)
@@ -39,10 +41,10 @@ func (f *fixture) corruptStubs(t *testing.T, pattern, text string) {
 			require.NoError(t, err)
 			_, err = file.WriteAt([]byte{text[0] ^ 1}, int64(offset))
 			require.NoError(t, errors.Join(err, file.Close(), os.Chtimes(path, time.Time{}, info.ModTime())))
-			return
+			corruptedCount++
 		}
 	}
-	require.Failf(t, "no stub image has the text", "pattern %q, text %q", pattern, text)
+	require.NotZero(t, corruptedCount, "no stub image of pattern %q has the text %q", pattern, text)
 }
 
 // buildVersion returns an image that is similar enough to every other result to share its base.

@@ -16,7 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// mountProbeTimeout is how long IsMountResponsive waits for a verifier.
+// mountProbeTimeout is how long ProbeMount waits for a verifier.
 const mountProbeTimeout = 2 * time.Second
 
 // startRequest selects an image, and how its files are verified.
@@ -49,17 +49,33 @@ func (m *Manager) prepareVerification(ctx context.Context, request startRequest,
 	return m.store.VerifyPinnedImage(ctx, source.pinned)
 }
 
-// IsMountResponsive reports whether the mount on directory answers a lookup, which it does not if its verifier is killed or hangs.
-func IsMountResponsive(directory string) bool {
+// MountState is the result of ProbeMount.
+type MountState int
+
+const (
+	// MountUnusable means that the verifier is killed or hangs, or that a file which it has accepted is damaged by now.
+	MountUnusable MountState = iota
+	// MountWithoutVerifier means that the mount verifies no access.
+	MountWithoutVerifier
+	// MountVerifying means that every access is as safe as in a new mount with a verifier.
+	MountVerifying
+)
+
+// ProbeMount returns the state of the mount on directory.
+func ProbeMount(directory string) MountState {
 	result := make(chan error, 1)
 	go func() {
-		_, err := os.Lstat(filepath.Join(directory, rand.Text()))
+		_, err := os.Lstat(filepath.Join(directory, verifier.ProbePrefix+rand.Text()))
 		result <- err
 	}()
 	select {
 	case err := <-result:
-		return errors.Is(err, fs.ErrNotExist)
+		if errors.Is(err, fs.ErrNotExist) {
+			return MountWithoutVerifier
+		} else if errors.Is(err, verifier.ErrProbePassed) {
+			return MountVerifying
+		}
 	case <-time.After(mountProbeTimeout):
-		return false
 	}
+	return MountUnusable
 }

@@ -178,10 +178,22 @@ func TestHungOrKilledVerifierExposesNoUnverifiedFile(t *testing.T) {
 		require.Error(t, read.err)
 		require.Empty(t, read.content)
 	}
-	require.False(t, rootfs.IsMountResponsive(mountPoint))
+	require.Equal(t, rootfs.MountUnusable, rootfs.ProbeMount(mountPoint))
 	content, err := io.ReadAll(opened)
 	require.NoError(t, err)
 	require.Equal(t, "opened", string(content))
+}
+
+func TestProbeDetectsDamageOfAFileWhoseLookupIsCached(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, storetest.NewImage("accessed", "other"))
+	require.Equal(t, rootfs.MountWithoutVerifier, rootfs.ProbeMount(f.mountImage(t, rootfs.MountOptions{})))
+	mountPoint := f.mountOnAccess(t)
+	require.Equal(t, "accessed", readText(t, mountPoint, "accessed"))
+	f.corruptFile(t, "other")
+	require.Equal(t, rootfs.MountVerifying, rootfs.ProbeMount(mountPoint))
+	f.corruptFile(t, "accessed")
+	require.Equal(t, rootfs.MountUnusable, rootfs.ProbeMount(mountPoint))
 }
 
 func TestRunWithVerificationOnAccessReadsNoWrongByteOnAnyDisk(t *testing.T) {

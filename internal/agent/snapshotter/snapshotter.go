@@ -169,10 +169,6 @@ type verification struct {
 
 // verifyImage returns the manifest of reference. Requests that were waiting when a check began share it. It requires mutex.
 func (s *snapshotter) verifyImage(ctx context.Context, reference string, requestNumber uint64) (object.Digest, error) {
-	if s.verifiesOnAccess {
-		image, err := s.store.ResolveImage(reference)
-		return image.Manifest, err
-	}
 	if latest := s.verifications[reference]; latest.lastRequestNumber >= requestNumber {
 		return latest.manifest, nil
 	}
@@ -185,6 +181,15 @@ func (s *snapshotter) verifyImage(ctx context.Context, reference string, request
 	return pinned.Image.Manifest, pinned.Close()
 }
 
+// resolveManifest is verifyImage, but leaves the verification to the mount if verifiesOnAccess is set.
+func (s *snapshotter) resolveManifest(ctx context.Context, reference string, requestNumber uint64) (object.Digest, error) {
+	if !s.verifiesOnAccess {
+		return s.verifyImage(ctx, reference, requestNumber)
+	}
+	image, err := s.store.ResolveImage(reference)
+	return image.Manifest, err
+}
+
 // mountImage verifies an image, and mounts it unless mountPoint has a working mount that is newer than every quarantine.
 func (s *snapshotter) mountImage(ctx context.Context, reference, member, mountPoint string) error {
 	requestNumber := s.requestCount.Add(1)
@@ -194,7 +199,7 @@ func (s *snapshotter) mountImage(ctx context.Context, reference, member, mountPo
 	if err != nil {
 		return err
 	}
-	root, err := s.verifyImage(ctx, reference, requestNumber)
+	root, err := s.resolveManifest(ctx, reference, requestNumber)
 	if err != nil {
 		return err
 	}
@@ -204,8 +209,18 @@ func (s *snapshotter) mountImage(ctx context.Context, reference, member, mountPo
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if isMounted && s.mountStamps[mountPoint] == stamp && rootfs.IsMountResponsive(mountPoint) {
-		return nil
+	if isMounted && s.mountStamps[mountPoint] == stamp {
+		if !s.verifiesOnAccess {
+			return nil
+		}
+		switch rootfs.ProbeMount(mountPoint) {
+		case rootfs.MountVerifying:
+			return nil
+		case rootfs.MountWithoutVerifier: // The host has no FUSE.
+			_, err := s.verifyImage(ctx, reference, requestNumber)
+			return err
+		case rootfs.MountUnusable:
+		}
 	}
 	if err := mount.UnmountAll(mountPoint, unix.MNT_DETACH); err != nil {
 		return err

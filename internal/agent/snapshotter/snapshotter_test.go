@@ -10,11 +10,13 @@ import (
 	"github.com/containerd/containerd/v2/core/snapshots"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func newTestSnapshotter(t *testing.T) *snapshotter {
@@ -75,4 +77,19 @@ func TestOnlyWaitingRequestsShareAVerification(t *testing.T) {
 	require.Equal(t, image.Manifest, root)
 	_, err = s.verifyImage(t.Context(), image.Reference, s.requestCount.Add(1))
 	require.ErrorIs(t, err, object.ErrNotFound)
+}
+
+// Without FUSE, a mount has no verifier despite verifiesOnAccess.
+func TestReusedMountWithoutVerifierNeedsTheWholeCheck(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	s, mountPoint := newTestSnapshotter(t), t.TempDir()
+	image := storetest.NewImage("file").MakeReady(t, s.store, "app:stable", 1)
+	require.NoError(t, s.mountImage(t.Context(), image.Reference, "", mountPoint))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
+
+	s.verifiesOnAccess = true
+	require.NoError(t, s.mountImage(t.Context(), image.Reference, "", mountPoint))
+	storetest.CorruptObject(t, s.store, object.ComputeDigest([]byte("file")), true)
+	require.ErrorIs(t, s.mountImage(t.Context(), image.Reference, "", mountPoint), object.ErrNotFound)
 }

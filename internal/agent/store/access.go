@@ -50,10 +50,8 @@ type AccessVerifier struct {
 	hashes       singleflight.Group
 	// repairDeadlines has a time.Time for each damaged object.Digest.
 	repairDeadlines sync.Map
-
-	mutex sync.Mutex
-	// recentHashCount counts the hashes that are running or have ended within accessClaimDuration.
-	recentHashCount int
+	// accepted has a key for each object.Digest for which WaitForObject has succeeded.
+	accepted sync.Map
 }
 
 // NewAccessVerifier writes nothing.
@@ -87,23 +85,21 @@ func (v *AccessVerifier) isUnchanged(digest object.Digest) bool {
 }
 
 func (v *AccessVerifier) rehashObject(ctx context.Context, digest object.Digest) error {
-	v.addRecentHashes(1)
-	defer time.AfterFunc(accessClaimDuration, func() { v.addRecentHashes(-1) })
+	hashContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for notify.Sleep(hashContext, accessClaimDuration/2) == nil {
+			v.claims.extendAccessClaim(accessClaimDuration)
+		}
+	}()
+	v.claims.extendAccessClaim(accessClaimDuration)
+	defer v.claims.extendAccessClaim(accessClaimDuration)
+
 	verified, err := v.store.rehashObject(ctx, digest, readFromCache)
 	if err == nil {
 		v.store.recordFingerprints([]fingerprint{verified})
 	}
 	return err
-}
-
-func (v *AccessVerifier) addRecentHashes(count int) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if v.recentHashCount += count; v.recentHashCount == 0 {
-		v.claims.removeClaim(accessClaim)
-	} else {
-		v.claims.addClaim(accessClaim)
-	}
 }
 
 // WaitForObject is VerifyObject, but reports a damaged object and, while an agent runs, waits for its repair.
@@ -120,8 +116,20 @@ func (v *AccessVerifier) WaitForObject(ctx context.Context, digest object.Digest
 	}
 	if err == nil {
 		v.repairDeadlines.Delete(digest)
+		v.accepted.Store(digest, nil)
 	}
 	return err
+}
+
+// AreAcceptedObjectsIntact applies the test of VerifyPinnedImage to the objects for which WaitForObject has succeeded.
+func (v *AccessVerifier) AreAcceptedObjectsIntact(ctx context.Context) bool {
+	var digests []object.Digest
+	for digest := range v.accepted.Range {
+		digests = append(digests, digest.(object.Digest))
+	}
+	v.fingerprints.refresh()
+	missing, err := v.store.checkFingerprints(ctx, digests, v.fingerprints, sweepForStart)
+	return err == nil && len(missing) == 0
 }
 
 // VerifyRemainingFiles verifies all files of the manifest root, with a low priority, and reports any damage.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,12 +12,12 @@ import (
 type claim int64
 
 const (
-	// accessClaim means that an application waits for the verification of files.
-	accessClaim claim = iota
 	// repairClaim means that an agent repairs the damage which other processes report.
-	repairClaim
+	repairClaim claim = iota
 	// firstRegionClaim plus the index of a region of the disk means that its small objects are being hashed.
 	firstRegionClaim
+	// firstAccessClaim plus an uptime in milliseconds means that an application waits for the verification of files at that time.
+	firstAccessClaim claim = 1 << 60
 	// firstObjectClaim plus a part of its digest means that a large object is being hashed.
 	firstObjectClaim claim = 1 << 61
 )
@@ -37,6 +38,19 @@ func (h claimHolder) applyLock(command int, target claim, lockType int16) (resul
 
 func (h claimHolder) addClaim(target claim) {
 	_, _ = h.applyLock(unix.F_OFD_SETLK, target, unix.F_RDLCK)
+}
+
+// getAccessClaim returns the access claim of the present time.
+func getAccessClaim() claim {
+	var uptime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &uptime) // It fails only for an unknown clock.
+	return firstAccessClaim + claim(time.Duration(uptime.Nano()).Milliseconds())
+}
+
+// extendAccessClaim adds the access claims until duration from now, so those of a paused process expire.
+func (h claimHolder) extendAccessClaim(duration time.Duration) {
+	lock := unix.Flock_t{Type: unix.F_RDLCK, Start: int64(firstAccessClaim), Len: int64(getAccessClaim()-firstAccessClaim) + duration.Milliseconds()}
+	_ = unix.FcntlFlock(h.Fd(), unix.F_OFD_SETLK, &lock)
 }
 
 func (h claimHolder) removeClaim(target claim) {

@@ -40,7 +40,7 @@ const (
 	claimPollInterval  = 10 * time.Millisecond
 	// A sweep waits for another's task for minTaskTimeout, plus the time to read it at minTaskRate bytes per second.
 	minTaskTimeout, minTaskRate = time.Second, 100e6
-	// maxYieldDelay precedes each read while an AccessVerifier has accessClaim.
+	// maxYieldDelay precedes each read while an AccessVerifier has the access claim.
 	maxYieldDelay = 250 * time.Millisecond
 )
 
@@ -170,7 +170,7 @@ func (s *sweep) runWorker(ctx context.Context, preferredQueue int) error {
 			break
 		}
 		if !s.mode.rehashesAll {
-			s.waitWhileClaimed(ctx, task.claim, task.computeTimeout())
+			s.waitWhileClaimed(ctx, func() claim { return task.claim }, task.computeTimeout())
 			s.claims.addClaim(task.claim)
 			s.fingerprints.refresh()
 			task.objects = slices.DeleteFunc(task.objects, func(selected sweptObject) bool { return s.fingerprints.contains(selected.fingerprint) })
@@ -209,8 +209,8 @@ func (t sweepTask) computeTimeout() time.Duration {
 	return minTaskTimeout + time.Duration(float64(totalSize)/minTaskRate*float64(time.Second))
 }
 
-func (s *sweep) waitWhileClaimed(ctx context.Context, target claim, timeout time.Duration) {
-	for deadline := time.Now().Add(timeout); ctx.Err() == nil && s.claims.isClaimedByOther(target) && time.Now().Before(deadline); {
+func (s *sweep) waitWhileClaimed(ctx context.Context, getTarget func() claim, timeout time.Duration) {
+	for deadline := time.Now().Add(timeout); ctx.Err() == nil && s.claims.isClaimedByOther(getTarget()) && time.Now().Before(deadline); {
 		_ = notify.Sleep(ctx, claimPollInterval) // The loop checks ctx.
 	}
 }

@@ -71,7 +71,7 @@ func (s *sweep) hashBatch(ctx context.Context, reader *directread.Reader, batch 
 }
 
 func (s *sweep) waitBeforeRead(ctx context.Context) error {
-	s.waitWhileClaimed(ctx, accessClaim, maxYieldDelay)
+	s.waitWhileClaimed(ctx, getAccessClaim, maxYieldDelay)
 	return ctx.Err()
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -20,6 +21,13 @@ const (
 	// firstShardNode plus the first byte of a digest is the node of its directory.
 	firstShardNode = objectsNode + 1
 	cacheTimeout   = 100 * 365 * 24 * time.Hour
+)
+
+// The kernel caches lookups, so a mount that another container will use needs a probe: the lookup of a name with ProbePrefix in its
+// root directory. That fails with ErrProbePassed if all objects that earlier lookups have found are still intact.
+const (
+	ProbePrefix    = ".wisp-verifier-probe-"
+	ErrProbePassed = unix.EALREADY
 )
 
 // filesystem has the store's directories, which all appear to be empty.
@@ -39,6 +47,11 @@ func (f *filesystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name strin
 	switch parent := header.NodeId; {
 	case parent == fuse.FUSE_ROOT_ID && name == store.ObjectDirectoryName:
 		entry.NodeId = objectsNode
+	case parent == fuse.FUSE_ROOT_ID && strings.HasPrefix(name, ProbePrefix):
+		if f.objects.AreAcceptedObjectsIntact(context.Background()) {
+			return fuse.Status(ErrProbePassed)
+		}
+		return fuse.EIO
 	case parent == fuse.FUSE_ROOT_ID:
 		entry.NodeId = absentNode
 	case parent == objectsNode && len(decoded) == 1:
