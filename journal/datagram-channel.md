@@ -35,7 +35,9 @@ a host-wide setting, and it alone gains time, delay and CPU. The sysctls are doc
 - **Only the parts of a pushed plan use UDP.** The session names them, so order is kept, and a failure costs only an ordinary credit.
 - **A remembered rate is distrusted after 3 s.** After a fall from 5 to 1 Mbit/s, updates of 50 KB to 1 MB cost under 1.2 bytes in simulation, instead of up to 2.0.
   The price is 0.35 s for 50 KB at 5 Mbit/s. With two repair packets, **50 KB takes 1.18 bytes and 1.0 to 1.4 s, against 1.12-1.17 and 0.6 to 1.3 s in release 3.**
-- **224 KiB are pushed only to a site with one target.** Pushed plans are not compared, so two tags could have repeated that much.
+- **224 KiB are pushed only to a site with one target.** Pushed plans are not compared, so two tags could have repeated that much. A pull that starts as the
+  tag moves could still do so, which raised the promised bound from 64 to 224 KiB. Bytes outrank time, so leaders offer 64 KiB again, and 200 KB takes one more round trip than the figures here.
+  The registry still accepts offers of 224 KiB. A leader could make them if a pull waited for the pushed plan.
 - **Heartbeats are datagrams.** Without them the mapping expires: 200 KB at 5/800 took 2.6 s instead of 1.7, and 50 KB crossed a TCP connection that no download had warmed.
   They also cut an idle site from 11.3 to 7.9-8.7 KB an hour. At 15 minutes, an empty message every 285 s replaces the node's pings, which cost 240 bytes instead of 137.
 - **The erasure code is 100 lines of our own.** It solves only for the missing packets of one group.

@@ -254,7 +254,7 @@ func TestOfferTakesItsCreditFromTheWindowUntilItIsWithdrawn(t *testing.T) {
 	m.HandleTransfersSaved(update.ID)
 
 	m.View[0].Requests = []site.Request{{Target: testTarget}}
-	require.Equal(t, site.WindowSize-protocol.MaxPushedBytes, countCreditedBytes(m.supplyPlan(t, m.stepAt(time.Second), testPlan)))
+	require.Equal(t, site.WindowSize-protocol.MaxInlineBytes, countCreditedBytes(m.supplyPlan(t, m.stepAt(time.Second), testPlan)))
 	first := testPlan.convertContent(content{1})
 	m.Plans[testPlan.getID()].Copies["a"] = site.Copy{Present: first, Synced: first}
 	decision := m.stepAt(time.Second)
@@ -262,7 +262,7 @@ func TestOfferTakesItsCreditFromTheWindowUntilItIsWithdrawn(t *testing.T) {
 	require.Zero(t, countCreditedBytes(decision))
 
 	m.HandleTransfersSaved(decision.Update.ID)
-	require.Equal(t, protocol.MaxPushedBytes+segmentSize, countCreditedBytes(m.stepAt(time.Second)))
+	require.Equal(t, protocol.MaxInlineBytes+segmentSize, countCreditedBytes(m.stepAt(time.Second)))
 }
 
 func TestPullKeepsTheFollowedImageInItsSeries(t *testing.T) {

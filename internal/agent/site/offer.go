@@ -59,9 +59,6 @@ func (l *leader) buildOffer() (offer protocol.PlanOffer) {
 
 	slices.SortFunc(bases, object.Digest.Compare)
 	offer.Bases, offer.Codecs, offer.InlineBytes = bases, l.view.ListCommonCodecs(), protocol.MaxInlineBytes
-	if len(offer.Targets) == 1 {
-		offer.InlineBytes = protocol.MaxPushedBytes // The plans of several targets would not be compared, and could repeat that much.
-	}
 	if len(offer.Targets) == 1 && slices.ContainsFunc(l.downloads, func(d *download) bool { return d.isActive && d.isRecorded() }) {
 		offer.InlineBytes = 0 // No other tag can overtake that download, so it gets the whole window.
 	}
