@@ -75,6 +75,8 @@ type CommitRequest struct {
 	// AllowsLargeXattrs accepts a version with xattrs that robots may omit. It is off because ext4 cannot store them; use it if the
 	// application does not need them. See journal/bugs/mount-omits-large-xattr.md.
 	AllowsLargeXattrs bool `cbor:"7,keyasint,omitempty"`
+	// CheckNumber limits the reads of replicas that attempts share to those with the same number. PrepareCommit has number 0.
+	CheckNumber int `cbor:"8,keyasint,omitempty"`
 }
 
 // CommitResponse answers a CommitRequest. The version is committed if Missing is empty.

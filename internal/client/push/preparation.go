@@ -9,8 +9,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// maxPreparationAge is how long after its end the reads of a preparation count for the commit.
-const maxPreparationAge = time.Minute
+// defaultMaxReadAge is how long after its end the reads of a preparation, or of an attempt of the commit, count for the next attempt.
+const defaultMaxReadAge = time.Minute
 
 // preparation is a call of protocol.PrepareCommit that runs beside the scan and the upload.
 type preparation struct {
@@ -33,7 +33,7 @@ func startPreparation(ctx context.Context, registry *client.Client, target proto
 
 // selectRequestID returns the ID for all attempts of the commit. A new one makes the registry read every replica again.
 func (p *preparation) selectRequestID() string {
-	if endTime := p.endTime.Load(); endTime != nil && time.Since(*endTime) > maxPreparationAge {
+	if endTime := p.endTime.Load(); endTime != nil && time.Since(*endTime) > defaultMaxReadAge {
 		return protocol.GenerateRequestID()
 	}
 	return p.requestID

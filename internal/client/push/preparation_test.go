@@ -58,6 +58,29 @@ func TestPushReplacesReplicasThatWereDamagedSinceTheLastPush(t *testing.T) {
 	}
 }
 
+func TestRepeatedCommitReadsReplicasAgainAfterALongUpload(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	small, large := buildRandomLayer(t, 1, 1, 500_000), buildRandomLayer(t, 2, 1, 1_000_000)
+	for _, location := range []string{ocitest.BuildSource(t, small), ocitest.BuildSource(t, small, large)} {
+		_, err := pushLocation(t.Context(), cluster.NewClient(cluster.AdminToken), location, protocol.Reference{Repository: "other", Tag: "first"}, Options{})
+		require.NoError(t, err)
+	}
+
+	// The first commit finds the large file missing. The small one is damaged after that commit has read it.
+	corruptLargeFiles(t, cluster.DataDirectories[0], ".pack", 900_000)
+	registry := interceptRoute(t, cluster, protocol.CommitVersion.Path, func(requestNumber int32, writer http.ResponseWriter, forward func(http.ResponseWriter)) {
+		if requestNumber == 2 {
+			corruptLargeFiles(t, cluster.DataDirectories[0], ".pack", 400_000)
+		}
+		forward(writer)
+	})
+	result, err := pushLocation(t.Context(), registry, ocitest.BuildSource(t, small, large), testTarget, Options{maxReadAge: time.Nanosecond})
+	require.NoError(t, err)
+	require.Greater(t, result.UploadedBytes, int64(1_500_000))
+	requireRetrievable(t, cluster, result)
+}
+
 func TestDamagedCachedLayerMovesNoTag(t *testing.T) {
 	t.Parallel()
 	cluster, directory := servertest.Start(t, 1), t.TempDir()
@@ -79,6 +102,6 @@ func TestCommitDoesNotRelyOnAnOldPreparation(t *testing.T) {
 	prepared := &preparation{requestID: "prepared"}
 	prepared.endTime.Store(new(time.Now()))
 	require.Equal(t, "prepared", prepared.selectRequestID())
-	prepared.endTime.Store(new(time.Now().Add(-2 * maxPreparationAge)))
+	prepared.endTime.Store(new(time.Now().Add(-2 * defaultMaxReadAge)))
 	require.NotEqual(t, "prepared", prepared.selectRequestID())
 }

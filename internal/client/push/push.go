@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,6 +35,9 @@ type Options struct {
 	// BeginPhase is called when "scan" or "upload" starts, and returns the receiver of that phase's progress.
 	// totalSize is zero if it is unknown. Upload sizes are uncompressed.
 	BeginPhase func(name string, totalSize int64) ociimage.Meter
+
+	// maxReadAge, unless zero, replaces defaultMaxReadAge between two attempts of the commit. Only tests set it.
+	maxReadAge time.Duration
 }
 
 // Result describes a committed push.
@@ -135,12 +139,17 @@ func (s *session) commitVersion(ctx context.Context, request protocol.CommitRequ
 			return Result{}, fmt.Errorf("commit version %s: object %s is still missing after %d attempts", request.Version, response.Missing[0], maxCommitAttempts)
 		}
 
+		responseTime := time.Now()
 		missing, err := s.findMissing(ctx, slices.Concat(s.imported.Files, s.pages.infos))
 		if err != nil {
 			return Result{}, fmt.Errorf("find missing objects: %w", err)
 		}
 		if err := s.uploadObjects(ctx, append(missing, response.Missing...)); err != nil {
 			return Result{}, err
+		}
+		// The request ID must not change, because a delayed duplicate of an earlier attempt may still commit.
+		if time.Since(responseTime) > cmp.Or(s.options.maxReadAge, defaultMaxReadAge) {
+			request.CheckNumber++
 		}
 	}
 }

@@ -72,7 +72,7 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 		}
 	}()
 	for {
-		confirmation, confirmationErr := confirm(replica.WithRequestID(ctx, request.RequestID), version)
+		confirmation, confirmationErr := confirm(replica.WithRequestID(ctx, formatCheckID(request)), version)
 		<-validated
 		if err := cmp.Or(validationErr, confirmationErr); err != nil {
 			return record, err
@@ -87,6 +87,14 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 			return record, err
 		}
 	}
+}
+
+// formatCheckID returns the ID under which holders remember the replicas that they have read for request.
+func formatCheckID(request protocol.CommitRequest) string {
+	if request.CheckNumber == 0 {
+		return request.RequestID
+	}
+	return fmt.Sprintf("%s/%d", request.RequestID, request.CheckNumber)
 }
 
 // versionObjects lists what a version references. Its manifests may be invalid, and its files missing.
