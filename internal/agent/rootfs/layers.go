@@ -122,7 +122,7 @@ func (m *Manager) openLayers(ctx context.Context, request layerRequest) (layerSt
 func (m *Manager) lockStack(topName string, check func(layerStack) error) (stack layerStack) {
 	var err error
 	for _, name := range listStackNames(topName) {
-		layer, treeErr := openTree(filepath.Join(m.treesDirectory, name))
+		layer, treeErr := m.openTree(name)
 		if treeErr == nil {
 			stack = append(stack, layer)
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"path/filepath"
 
 	"github.com/wisp-registry/wisp/internal/durable"
 )
@@ -21,15 +20,15 @@ func (m *Manager) VerifyLayers(ctx context.Context) error {
 		if ctx.Err() != nil {
 			break
 		}
-		if treeErr := verifyTree(filepath.Join(m.treesDirectory, name)); treeErr != nil && !isLockedOrRemoved(treeErr) {
+		if treeErr := m.verifyTree(name); treeErr != nil && !isLockedOrRemoved(treeErr) {
 			slog.Warn("a layer will be rebuilt", "error", treeErr)
 		}
 	}
 	return errors.Join(err, ctx.Err())
 }
 
-func verifyTree(directory string) error {
-	layer, err := openTree(directory)
+func (m *Manager) verifyTree(name string) error {
+	layer, err := m.openTree(name)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/manifest"
 )
@@ -35,14 +36,15 @@ var errNoSpaceForTree = errors.New("the data directory cannot hold a layer")
 // tree is a locked directory with one overlay layer of stubs. It never changes once it has a record. No file of it is synced,
 // because each is verified when it is read.
 type tree struct {
-	lock *os.File
+	lock  *os.File
+	store *store.Store
 	stubLayer
 }
 
-// openTree locks the finished tree in directory. It does not verify the stubs.
-func openTree(directory string) (_ *tree, err error) {
-	opened := &tree{}
-	if opened.lock, err = lockDirectory(directory, unix.LOCK_SH); err != nil {
+// openTree locks the finished tree with that name. It does not verify the stubs.
+func (m *Manager) openTree(name string) (_ *tree, err error) {
+	opened := &tree{store: m.store}
+	if opened.lock, err = lockDirectory(filepath.Join(m.treesDirectory, name), unix.LOCK_SH); err != nil {
 		return nil, err
 	}
 	err = durable.ReadJSON(opened.getPath(recordFile), &opened.record)
@@ -66,7 +68,8 @@ func (t *tree) getPath(name string) string { return filepath.Join(t.lock.Name(),
 
 // withdraw keeps later starts from using a tree that is damaged, and returns cause. Mounts keep their open file.
 func (t *tree) withdraw(cause error) error {
-	return errors.Join(fmt.Errorf("layer %s is damaged: %w", t.lock.Name(), cause), os.RemoveAll(t.getPath(recordFile)))
+	removalErr := os.RemoveAll(t.getPath(recordFile))
+	return errors.Join(fmt.Errorf("layer %s is damaged: %w", t.lock.Name(), cause), removalErr, t.store.AdvanceQuarantineStamp())
 }
 
 // verifyStubs reads the whole stub image, which also spares the mount small reads from the disk.
@@ -104,7 +107,7 @@ func (m *Manager) createTree(ctx context.Context, request layerRequest, prefix s
 	if err != nil {
 		return nil, err
 	}
-	created := &tree{lock: lock}
+	created := &tree{lock: lock, store: m.store}
 	if err := created.writeStubs(entries); err != nil {
 		return nil, errors.Join(fmt.Errorf("write layer %s: %w", lock.Name(), err), os.RemoveAll(lock.Name()), lock.Close())
 	}

@@ -1,7 +1,9 @@
 package snapshotter
 
 import (
+	"bytes"
 	"context"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -92,4 +94,31 @@ func TestReusedMountWithoutVerifierNeedsTheWholeCheck(t *testing.T) {
 	require.NoError(t, s.mountImage(t.Context(), image.Reference, "", mountPoint))
 	storetest.CorruptObject(t, s.store, object.ComputeDigest([]byte("file")), true)
 	require.ErrorIs(t, s.mountImage(t.Context(), image.Reference, "", mountPoint), object.ErrNotFound)
+}
+
+func TestMountOfAWithdrawnLayerIsNotReused(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	s, mountPoint := newTestSnapshotter(t), t.TempDir()
+	image := storetest.NewImage("directory/intact-name").MakeReady(t, s.store, "app:stable", 1)
+	require.NoError(t, s.mountImage(t.Context(), image.Reference, "", mountPoint))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
+	var before, after unix.Stat_t
+	require.NoError(t, unix.Stat(mountPoint, &before))
+	user, err := os.Open(mountPoint) // It keeps the next mount from having the same device number.
+	require.NoError(t, err)
+	defer user.Close()
+
+	paths, err := filepath.Glob(filepath.Join(s.store.LayerDirectory(), "../../trees/base-*/stubs.ext4"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(paths[0], bytes.ReplaceAll(content, []byte("intact-name"), []byte("broken-name")), 0))
+	require.NoError(t, s.manager.VerifyLayers(t.Context()))
+
+	require.NoError(t, s.mountImage(t.Context(), image.Reference, "", mountPoint))
+	require.NoError(t, unix.Stat(mountPoint, &after))
+	require.NotEqual(t, before.Dev, after.Dev)
+	require.FileExists(t, filepath.Join(mountPoint, "directory/intact-name"))
 }

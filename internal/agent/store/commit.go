@@ -127,7 +127,7 @@ func (b *Batch) publishObjects(added []stagedObject) error {
 	for _, digest := range replaced {
 		b.store.clearSuspect(digest)
 	}
-	return b.store.advanceQuarantineStamp()
+	return b.store.AdvanceQuarantineStamp()
 }
 
 // syncStagedFiles makes the content of staged durable.

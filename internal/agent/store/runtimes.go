@@ -68,6 +68,7 @@ func (s *Store) GetQuarantineStamp() (string, error) {
 	return strconv.FormatInt(info.ModTime().UnixNano(), 10), nil
 }
 
-func (s *Store) advanceQuarantineStamp() error {
+// AdvanceQuarantineStamp changes the result of GetQuarantineStamp, so that no existing mount is used for a new container.
+func (s *Store) AdvanceQuarantineStamp() error {
 	return s.createMarker(quarantineDirectory, rand.Text())
 }

@@ -50,7 +50,7 @@ func (s *Store) replaceShard(shard int) error {
 	if err := unix.Renameat2(unix.AT_FDCWD, s.getPath(replacement), unix.AT_FDCWD, s.getPath(shardPath), unix.RENAME_EXCHANGE); err != nil {
 		return fmt.Errorf("replace %s: %w", s.getPath(shardPath), err)
 	}
-	return s.advanceQuarantineStamp()
+	return s.AdvanceQuarantineStamp()
 }
 
 // freeDamagedNames replaces the shards in which one of digests has a damaged inode. It requires the exclusive object lock.
