@@ -47,6 +47,7 @@ SOURCE is one of:
 	command.Flags().Bool("allow-large-xattrs", false, "accept files with over 3,700 bytes of xattrs, which robots with ext4 may omit")
 	command.Flags().StringArray("exclude", nil, "omit the paths that match this .dockerignore pattern, such as '**/*.pyc' (repeatable)")
 	command.Flags().Bool("split-debug", false, "strip executables and libraries, and keep their debug sections in the registry for debuginfod")
+	addStatementFlag(command)
 	return addJSONFlag(addPlainHTTPFlag(command))
 }
 
@@ -91,6 +92,9 @@ func runPush(command *cobra.Command, arguments []string) error {
 	result, err := push.PublishImages(command.Context(), registry, source.Images, target, options)
 	if err != nil {
 		return fmt.Errorf("push %s: %w", target, err)
+	}
+	if err := writeStatement(command, target, result.Digest); err != nil {
+		return err
 	}
 	return printResult(command, result,
 		[]any{"digest", result.Digest}, []any{"sequence", result.Sequence}, []any{"uploaded", humanize.Bytes(uint64(result.UploadedBytes))})

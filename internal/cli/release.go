@@ -30,11 +30,14 @@ func newReleaseCreateCommand() *cobra.Command {
 		Long: `Point the tag REF at a version that consists of several named images, its members.
 
 Robots download, activate, check and roll back all members at once. Select one with the
---member flag of "wisp run", "wisp mount" and "wisp export".`,
+--member flag of "wisp run", "wisp mount" and "wisp export".
+
+With --statement, each SOURCE_REF must be REPOSITORY@DIGEST.`,
 		Example: "  wisp release create robot/stack:candidate navigation=robot/navigation:v7 vision=robot/vision:v3",
 		Args:    cobra.MinimumNArgs(2),
 	})
 	isForced := command.Flags().Bool("force", false, forceUsage)
+	addStatementFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		target, request, err := parseRelease(arguments)
 		if err != nil {
@@ -46,9 +49,18 @@ Robots download, activate, check and roll back all members at once. Select one w
 		}
 		defer registry.Close()
 
-		result, err := createRelease(command.Context(), registry, request, protocol.CommitRequest{RequestID: protocol.GenerateRequestID(), Target: target, IsForced: *isForced})
+		commit := protocol.CommitRequest{RequestID: protocol.GenerateRequestID(), Target: target, IsForced: *isForced}
+		if command.Flags().Changed("statement") {
+			if commit.Version, err = push.ComputeReleaseDigest(command.Context(), registry, request.Members); err != nil {
+				return fmt.Errorf("compute the statement of %s: %w", target, err)
+			}
+		}
+		result, err := createRelease(command.Context(), registry, request, commit)
 		if err != nil {
 			return fmt.Errorf("create release %s: %w", target, err)
+		}
+		if err := writeStatement(command, target, commit.Version); err != nil {
+			return err
 		}
 		return printResult(command, result, []any{"digest", result.Digest}, []any{"sequence", result.Sequence})
 	}
@@ -73,6 +85,7 @@ func parseRelease(arguments []string) (target protocol.Reference, request protoc
 	return target, request, err
 }
 
+// createRelease fails if commit has a Version, and the registry builds another.
 func createRelease(ctx context.Context, registry *client.Client, request protocol.ReleaseRequest, commit protocol.CommitRequest) (_ push.Result, err error) {
 	// Every attempt must build the same version, because they share a request ID.
 	for name, source := range request.Members {
@@ -83,11 +96,16 @@ func createRelease(ctx context.Context, registry *client.Client, request protoco
 		request.Members[name] = protocol.Reference{Repository: source.Repository, Digest: object.ComputeDigest(resolution.Version)}
 	}
 	commit.Members = slices.Collect(maps.Values(request.Members))
+	expected := commit.Version
 	var response protocol.CommitResponse
 	for range maxReleaseAttempts {
-		if commit.Version, err = client.Call(ctx, registry, protocol.BuildRelease, request); err == nil {
-			response, err = client.Call(ctx, registry, protocol.CommitVersion, commit)
+		if commit.Version, err = client.Call(ctx, registry, protocol.BuildRelease, request); err != nil {
+			return push.Result{}, err
 		}
+		if !expected.IsZero() && commit.Version != expected {
+			return push.Result{}, fmt.Errorf("the registry has built version %s, expected version %s", commit.Version, expected)
+		}
+		response, err = client.Call(ctx, registry, protocol.CommitVersion, commit)
 		if err != nil || len(response.Missing) == 0 {
 			return push.Result{Digest: commit.Version, Sequence: response.Sequence}, err
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/publisher"
 )
 
 // Routes that read tags and versions. Reads are linearizable; without quorum they fail with CodeUnavailable.
@@ -82,4 +83,7 @@ type Resolution struct {
 	Record Signed[TagRecord] `cbor:"1,keyasint,omitzero"`
 	// Version is the encoded version object. Receivers check it against the digest in Record or the reference.
 	Version []byte `cbor:"2,keyasint"`
+	// Signatures are publishers' signatures of Version in the reference's repository. Nothing has verified them. The list
+	// is complete only for a reference by digest.
+	Signatures []publisher.Signature `cbor:"3,keyasint,omitempty"`
 }

@@ -92,6 +92,13 @@ func (s Saver) requestPlan(ctx context.Context, stored *index) (_ protocol.Plan,
 		return protocol.Plan{}, err
 	}
 	request.Version = object.ComputeDigest(stored.Resolution.Version)
+	if stored.Reference.IsTag() { // The tag's resolution lacks the signatures that were added after its move.
+		version, err := client.Call(ctx, s.Registry, protocol.Resolve, protocol.Reference{Repository: request.Repository, Digest: request.Version})
+		if err != nil {
+			return protocol.Plan{}, err
+		}
+		stored.Resolution.Signatures = version.Signatures
+	}
 	for baseIndex, base := range s.Bases {
 		if _, request.Bases[baseIndex], err = s.resolveManifest(ctx, base); err != nil {
 			return protocol.Plan{}, err

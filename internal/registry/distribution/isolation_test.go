@@ -21,6 +21,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/publisher"
+	"github.com/wisp-registry/wisp/internal/publisher/publishertest"
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
@@ -224,6 +226,10 @@ func (p *prober) probeReferenceRoutes() {
 		probeJob(p, protocol.DiffJob, protocol.DiffRequest{Old: named, New: own})
 		probeRoute(p, protocol.BuildRelease, protocol.ReleaseRequest{Members: map[string]protocol.Reference{"member": named}})
 		probeRoute(p, protocol.SetTag, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: named, Target: own})
+		statement := publisher.Statement{Repository: named.Repository, Version: named.Digest}
+		probeRoute(p, protocol.AddSignature, protocol.AddSignatureRequest{
+			RequestID: protocol.GenerateRequestID(), Reference: named, Statement: statement.Encode(), Signature: publishertest.NewSigner(p.t).SignStatement(statement),
+		})
 		probeRoute(p, protocol.DeleteTag, protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: named})
 		probeRoute(p, protocol.DeleteImage, protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: named})
 		probeRoute(p, protocol.ChangeRollout, protocol.RolloutChange{

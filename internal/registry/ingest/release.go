@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -26,7 +24,8 @@ func (s *Service) BuildRelease(ctx context.Context, request protocol.ReleaseRequ
 	defer s.validations.Release(1)
 
 	writer := s.newWriter(ctx)
-	if digest, err = s.storeRelease(ctx, members, pageSink{writer, s}); err == nil {
+	builder := manifest.ReleaseBuilder{Members: members, LoadManifest: manifest.Loader{Source: s.packs}.Load, Sink: pageSink{writer, s}}
+	if digest, err = builder.StoreRelease(ctx); err == nil {
 		err = writer.Commit(ctx)
 	}
 	if err == nil {
@@ -56,85 +55,6 @@ func (s *Service) resolveMembers(ctx context.Context, request protocol.ReleaseRe
 		}
 	}
 	return members, nil
-}
-
-// storeRelease makes a manifest for each platform of a member that all members can run on.
-func (s *Service) storeRelease(ctx context.Context, members map[string]*manifest.Version, sink object.Sink) (object.Digest, error) {
-	isListed := map[string]bool{}
-	for _, version := range members {
-		for _, platform := range version.ListImages() {
-			isListed[platform.Platform] = true
-		}
-	}
-	delete(isListed, manifest.ArtifactPlatform)
-
-	release, mismatch := &manifest.Version{}, errors.New("they are artifacts")
-	for _, platform := range slices.Sorted(maps.Keys(isListed)) {
-		root, err := s.storePlatform(ctx, members, platform, sink)
-		switch {
-		case errors.Is(err, manifest.ErrPlatformNotFound):
-			mismatch = err
-		case err != nil:
-			return object.Digest{}, err
-		default:
-			release.Platforms = append(release.Platforms, manifest.PlatformManifest{Platform: platform, Manifest: root})
-		}
-	}
-
-	if len(release.Platforms) == 0 {
-		return object.Digest{}, protocol.Errorf(protocol.CodeInvalid, "the members have no common platform: %w", mismatch)
-	}
-	if err := s.addDebugFiles(ctx, members, release, sink); err != nil {
-		return object.Digest{}, err
-	}
-	return manifest.StoreVersion(ctx, sink, release)
-}
-
-// addDebugFiles gives release those of its members, which may be deleted before it.
-func (s *Service) addDebugFiles(ctx context.Context, members map[string]*manifest.Version, release *manifest.Version, sink object.Sink) error {
-	debugFiles := manifest.DebugFiles{}
-	for name, version := range members {
-		if root := version.FindDebugManifest(); !root.IsZero() {
-			files, err := manifest.Loader{Source: s.packs}.Load(ctx, root)
-			if err != nil {
-				return fmt.Errorf("member %q: %w", name, err)
-			}
-			debugFiles.AddManifest(files)
-		}
-	}
-	if len(debugFiles) == 0 {
-		return nil
-	}
-
-	files, err := debugFiles.BuildManifest()
-	if err != nil {
-		return err
-	}
-	root, err := manifest.Store(ctx, sink, files)
-	release.Platforms = append(release.Platforms, manifest.PlatformManifest{Platform: manifest.DebugPlatform, Manifest: root})
-	return err
-}
-
-func (s *Service) storePlatform(ctx context.Context, members map[string]*manifest.Version, platform string, sink object.Sink) (object.Digest, error) {
-	images, entryCount := map[string]*manifest.Manifest{}, 0
-	for name, version := range members {
-		root, err := version.SelectPlatform(platform)
-		if err == nil {
-			images[name], err = manifest.Loader{Source: s.packs}.Load(ctx, root)
-		}
-		if err != nil {
-			return object.Digest{}, fmt.Errorf("member %q: %w", name, err)
-		}
-		if entryCount += len(images[name].Entries); entryCount >= manifest.MaxEntryCount {
-			return object.Digest{}, fmt.Errorf("%w: the members exceed the limit of %d entries", manifest.ErrInvalid, manifest.MaxEntryCount)
-		}
-	}
-
-	release, err := manifest.NewRelease(platform, images)
-	if err != nil {
-		return object.Digest{}, err
-	}
-	return manifest.Store(ctx, sink, release)
 }
 
 // pageSink is a manifest.Reserver. A page that is collected before the commit makes the client repeat the request.

@@ -75,6 +75,7 @@ func (s *TagStore) buildRolloutChange(ctx context.Context, transaction *kv.Trans
 		event.Rollout.IsProtected = true
 	}
 	next := tagChange{tag: change.Tag, target: rollout.Target{Action: change.Action, Version: event.Version, Rollout: event.Rollout}, addedVersion: added.content}
+	next.addedSignatures = added.signatures
 	if change.Action == protocol.RolloutPin && added.content != nil {
 		next.target.ReleasedPins = change.Sites
 	}

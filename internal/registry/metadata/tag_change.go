@@ -17,7 +17,8 @@ type tagChange struct {
 	target rollout.Target
 	// addedVersion, unless nil, is an encoded version whose record the transaction compares and rewrites. It is the only
 	// version that target may name for the first time.
-	addedVersion []byte
+	addedVersion    []byte
+	addedSignatures signatureList
 }
 
 // prepareTagChange adds the writes that replace current, which is from loadTagForUpdate, to transaction. It returns the new record.
@@ -57,7 +58,7 @@ func (t tagState) buildSuccessor(ctx context.Context, change tagChange) (tagStat
 		event.ReleaseSequence = event.Sequence
 	}
 
-	next := tagState{Event: event, Owner: t.deriveOwner(ctx)}
+	next := tagState{Event: event, Owner: t.deriveOwner(ctx), Signatures: t.selectSuccessorSignatures(change)}
 	if !target.Rollout.Candidate.IsZero() && target.Action != protocol.RolloutStart {
 		next.StagePlan = t.StagePlan
 	}

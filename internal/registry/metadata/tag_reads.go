@@ -66,7 +66,7 @@ func (s *TagStore) buildResolution(ctx context.Context, state tagState, site str
 			return protocol.Resolution{}, err
 		}
 	}
-	return protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: content}, nil
+	return protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: content, Signatures: state.Signatures[record.Version.Hex()]}, nil
 }
 
 func (s *TagStore) readPinnedVersion(ctx context.Context, record protocol.TagRecord) ([]byte, error) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/publisher"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/rollout"
@@ -25,6 +26,8 @@ type tagState struct {
 	HasPins          bool   `cbor:"24,keyasint,omitempty"`
 	// StagePlan belongs to the rollout of Event.Rollout.Candidate.
 	StagePlan rollout.StagePlan `cbor:"25,keyasint,omitzero"`
+	// Signatures has, by the hexadecimal digest, those that the version and the candidate had when the tag got them.
+	Signatures map[string][]publisher.Signature `cbor:"71,keyasint,omitempty"`
 	release3Fields
 
 	// rollouts is set by loadTagForUpdate, and by loadTag if there is a log.

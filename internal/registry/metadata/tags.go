@@ -55,7 +55,8 @@ func (s *TagStore) resolveForUpdate(ctx context.Context, transaction *kv.Transac
 	if err == nil && !version.Exists() {
 		err = protocol.Errorf(protocol.CodeNotFound, "version %s not found", reference)
 	}
-	return tagState{Resolution: protocol.Resolution{Version: version.Value.Content}}, err
+	signatures := version.Value.Signatures.selectSignatures(reference.Repository)
+	return tagState{Resolution: protocol.Resolution{Version: version.Value.Content, Signatures: signatures}}, err
 }
 
 func (s *TagStore) getLiveTagForUpdate(ctx context.Context, transaction *kv.Transaction, reference protocol.Reference) (kv.Record[tagState], error) {
@@ -81,8 +82,9 @@ func (s *TagStore) SetTag(ctx context.Context, request protocol.SetTagRequest, g
 }
 
 type copiedVersion struct {
-	record  protocol.TagRecord
-	content []byte
+	record     protocol.TagRecord
+	content    []byte
+	signatures signatureList
 }
 
 // prepareVersionCopy completes commit with the version that source names, and adds its writes to transaction.
@@ -104,9 +106,9 @@ func (s *TagStore) prepareVersionCopy(ctx context.Context, transaction *kv.Trans
 	if !source.IsTag() {
 		transaction.If = append(transaction.If[:conditionCount], hasSameValue)
 	}
-	commit.Layers = original.Value.listStoredLayers()
-	record, err := s.store.Versions.prepareVersionCommit(ctx, transaction, commit)
-	return copiedVersion{record, commit.Content}, err
+	commit.Layers, commit.signatures = original.Value.listStoredLayers(), original.Value.Signatures
+	record, err := s.store.Versions.prepareVersionCommit(ctx, transaction, &commit)
+	return copiedVersion{record, commit.Content, commit.signatures}, err
 }
 
 // prepareTagUpdate adds the writes that publish record to transaction, and returns record with its sequence.
@@ -138,7 +140,7 @@ func (s *TagStore) prepareTagUpdate(ctx context.Context, transaction *kv.Transac
 		return record, err
 	}
 	target := rollout.Target{Action: rollout.ActionSet, Version: record.Version, Rollout: protocol.Rollout{Pins: current.Event.Rollout.Pins}}
-	return s.prepareTagChange(ctx, transaction, current, tagChange{tag: record.Reference(), target: target, addedVersion: commit.Content})
+	return s.prepareTagChange(ctx, transaction, current, tagChange{tag: record.Reference(), target: target, addedVersion: commit.Content, addedSignatures: commit.signatures})
 }
 
 // DeleteTag deletes a tag. Its version, its history and its sequence remain.

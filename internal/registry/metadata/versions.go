@@ -39,6 +39,8 @@ type Version struct {
 	Creation Instant `cbor:"5,keyasint,omitzero"`
 	// Owner is the ID of the token of the first commit, or empty.
 	Owner string `cbor:"20,keyasint,omitempty"`
+	// Signatures include those for other repositories, which follow the version when it is promoted.
+	Signatures signatureList `cbor:"71,keyasint,omitempty"`
 }
 
 // CompareCreation orders versions from the oldest to the newest.
@@ -78,6 +80,9 @@ type VersionCommit struct {
 	Generation Generation
 	// Guards must allow the move of Tag.
 	Guards []TagGuard
+
+	// signatures are added to those that the version has in Repository.
+	signatures signatureList
 }
 
 // VersionStore holds the committed versions, and the collection generation on which a commit depends.
@@ -109,11 +114,13 @@ func (s *VersionStore) CommitVersion(ctx context.Context, commit VersionCommit) 
 		if generation.Revision != commit.Generation.Revision {
 			return protocol.TagRecord{}, ErrGenerationChanged
 		}
-		return s.prepareVersionCommit(ctx, transaction, commit)
+		attempt := commit
+		return s.prepareVersionCommit(ctx, transaction, &attempt)
 	})
 }
 
-func (s *VersionStore) prepareVersionCommit(ctx context.Context, transaction *kv.Transaction, commit VersionCommit) (protocol.TagRecord, error) {
+// prepareVersionCommit adds the stored signatures to commit.
+func (s *VersionStore) prepareVersionCommit(ctx context.Context, transaction *kv.Transaction, commit *VersionCommit) (protocol.TagRecord, error) {
 	record := protocol.TagRecord{Repository: commit.Repository, Tag: commit.Tag, Version: object.ComputeDigest(commit.Content)}
 	if err := protocol.ValidateRepository(commit.Repository); err != nil {
 		return record, err
@@ -143,11 +150,13 @@ func (s *VersionStore) prepareVersionCommit(ctx context.Context, transaction *kv
 	if err := s.setLayers(ctx, &version, commit.Layers); err != nil {
 		return record, err
 	}
+	version.Signatures = existing.Value.Signatures.mergeRecords(commit.signatures)
+	commit.signatures = version.Signatures
 	transaction.Then = append(transaction.Then, s.versions.Put(existing.Key, version))
 	if commit.Tag == "" {
 		return record, nil
 	}
-	return s.store.Tags.prepareTagUpdate(ctx, transaction, record, commit)
+	return s.store.Tags.prepareTagUpdate(ctx, transaction, record, *commit)
 }
 
 // DeleteVersion deletes the version that reference names, unless a tag names it.

@@ -12,6 +12,8 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/publisher"
+	"github.com/wisp-registry/wisp/internal/publisher/publishertest"
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
@@ -46,6 +48,17 @@ var writeCases = map[string]func(*writeFixture) testWrite{
 	},
 	"images/delete": func(f *writeFixture) testWrite {
 		return testWrite{send: bindWrite(f, protocol.DeleteImage, newDeletion(f.pushImage("one", ""))), supersede: func() { f.pushImage("one", "") }}
+	},
+	"signatures/add": func(f *writeFixture) testWrite {
+		version := f.pushImage("one", "")
+		statement := publisher.Statement{Repository: version.Repository, Version: version.Digest}
+		request := protocol.AddSignatureRequest{
+			RequestID: protocol.GenerateRequestID(), Reference: version, Statement: statement.Encode(), Signature: publishertest.NewSigner(f.t).SignStatement(statement),
+		}
+		return testWrite{send: bindWrite(f, protocol.AddSignature, request), supersede: func() {
+			bindChange(f, protocol.DeleteImage, newDeletion(version))()
+			f.pushImage("one", "")
+		}}
 	},
 	"rollout/change": func(f *writeFixture) testWrite {
 		f.CreateToken(protocol.ScopeSite, f.getName())

@@ -1,0 +1,58 @@
+package publisher
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Key is an ECDSA P-256 public key, as a SubjectPublicKeyInfo in DER.
+type Key []byte
+
+// DecodeKeys parses one or more PEM blocks of type "PUBLIC KEY".
+func DecodeKeys(content []byte) (keys []Key, err error) {
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "PUBLIC KEY" {
+			return nil, fmt.Errorf(`expected a PEM block of type "PUBLIC KEY", actual type %.60q`, block.Type)
+		}
+		if _, err := Key(block.Bytes).parse(); err != nil {
+			return nil, err
+		}
+		keys = append(keys, block.Bytes)
+	}
+	if len(keys) == 0 {
+		return nil, errors.New(`expected a PEM block of type "PUBLIC KEY", found none`)
+	}
+	return keys, nil
+}
+
+func (k Key) parse() (*ecdsa.PublicKey, error) {
+	parsed, err := x509.ParsePKIXPublicKey(k)
+	if err != nil {
+		return nil, err
+	}
+	if key, isECDSA := parsed.(*ecdsa.PublicKey); isECDSA && key.Curve == elliptic.P256() {
+		return key, nil
+	}
+	return nil, errors.New("expected an ECDSA key on the curve P-256")
+}
+
+// FindSignature returns the first of signatures that one of keys has made for s. It ignores those beyond MaxSignatureCount.
+func (s Statement) FindSignature(keys []Key, signatures []Signature) (_ Signature, found bool) {
+	hash := sha256.Sum256(s.Encode())
+	for _, signature := range signatures[:min(len(signatures), MaxSignatureCount)] {
+		isSigner := func(key Key) bool {
+			parsed, err := key.parse()
+			return err == nil && ecdsa.VerifyASN1(parsed, hash[:], signature)
+		}
+		if slices.ContainsFunc(keys, isSigner) {
+			return signature, true
+		}
+	}
+	return nil, false
+}

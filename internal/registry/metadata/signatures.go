@@ -1,0 +1,105 @@
+package metadata
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/publisher"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
+)
+
+// signatureRecord is a signature of the statement that has Repository and the digest of the Version which holds the record.
+type signatureRecord struct {
+	Repository string              `cbor:"1,keyasint"`
+	Signature  publisher.Signature `cbor:"2,keyasint"`
+}
+
+// signatureList has at most publisher.MaxSignatureCount distinct records.
+type signatureList []signatureRecord
+
+func (l signatureList) hasRecord(record signatureRecord) bool {
+	return slices.ContainsFunc(l, func(other signatureRecord) bool {
+		return other.Repository == record.Repository && bytes.Equal(other.Signature, record.Signature)
+	})
+}
+
+// mergeRecords returns l, followed by as many of others as fit.
+func (l signatureList) mergeRecords(others signatureList) signatureList {
+	merged := slices.Clone(l)
+	for _, record := range others {
+		if len(merged) < publisher.MaxSignatureCount && !merged.hasRecord(record) {
+			merged = append(merged, record)
+		}
+	}
+	return merged
+}
+
+func (l signatureList) selectSignatures(repository string) (signatures []publisher.Signature) {
+	for _, record := range l {
+		if record.Repository == repository {
+			signatures = append(signatures, record.Signature)
+		}
+	}
+	return signatures
+}
+
+// AddSignature implements protocol.AddSignature. It changes no tag: a robot that waits reads the version by its digest.
+func (s *VersionStore) AddSignature(ctx context.Context, request protocol.AddSignatureRequest) error {
+	statement, err := publisher.DecodeStatement(request.Statement)
+	if err = cmp.Or(err, protocol.ValidateRepository(statement.Repository), request.Signature.Validate()); err != nil {
+		return protocol.Errorf(protocol.CodeInvalid, "add a signature to %s: %w", request.Reference, err)
+	}
+	// A node of release 3 would drop the signatures when it rewrites the version's record.
+	if err := s.store.Format.RequireUpgradedNodes(ctx, Release4FormatVersion); err != nil {
+		return err
+	}
+	_, err = kv.ApplyOnce(ctx, s.db, request.RequestID, func(transaction *kv.Transaction) (protocol.TagRecord, error) {
+		return protocol.TagRecord{}, s.prepareSignature(ctx, transaction, request.Reference, statement, request.Signature)
+	})
+	return err
+}
+
+func (s *VersionStore) prepareSignature(ctx context.Context, transaction *kv.Transaction, reference protocol.Reference, statement publisher.Statement, signature publisher.Signature) error {
+	state, err := s.store.Tags.resolveForUpdate(ctx, transaction, reference)
+	if err != nil {
+		return err
+	}
+	if actual := object.ComputeDigest(state.Resolution.Version); actual != statement.Version {
+		return protocol.Errorf(protocol.CodeConflict, "the statement is for version %s, but %s names version %s", statement.Version, reference, actual)
+	}
+	key := protocol.Reference{Repository: reference.Repository, Digest: statement.Version}.String()
+	stored, err := kv.GetForUpdate(ctx, transaction, s.versions, key)
+	if err != nil {
+		return err
+	}
+
+	version, record := stored.Value, signatureRecord{Repository: statement.Repository, Signature: signature}
+	version.Signatures = version.Signatures.mergeRecords(signatureList{record})
+	switch {
+	case !stored.Exists():
+		return protocol.Errorf(protocol.CodeNotFound, "version %s not found", key)
+	case !version.Signatures.hasRecord(record):
+		return protocol.Errorf(protocol.CodeConflict, "version %s already has the limit of %d signatures", key, publisher.MaxSignatureCount)
+	}
+	transaction.Then = append(transaction.Then, s.versions.Put(key, version))
+	return nil
+}
+
+// selectSuccessorSignatures returns the tagState.Signatures that follow change.
+func (t tagState) selectSuccessorSignatures(change tagChange) map[string][]publisher.Signature {
+	selected := map[string][]publisher.Signature{}
+	for _, version := range []object.Digest{change.target.Version, change.target.Rollout.Candidate} {
+		signatures := t.Signatures[version.Hex()]
+		if version == object.ComputeDigest(change.addedVersion) {
+			signatures = change.addedSignatures.selectSignatures(change.tag.Repository)
+		}
+		if len(signatures) > 0 {
+			selected[version.Hex()] = signatures
+		}
+	}
+	return selected
+}
