@@ -113,7 +113,15 @@ func (e engine) listTags(ctx context.Context) (map[string]string, error) {
 		ID       string
 		RepoTags []string
 	}
-	err := e.callEndpoint(ctx, http.MethodGet, "/images/json", &images)
+	// podman fails a listing during which any client removes an image.
+	const maxAttemptCount = 4
+	var err error
+	for range maxAttemptCount {
+		if err = e.callEndpoint(ctx, http.MethodGet, "/images/json", &images); !errors.Is(err, errEngineFailure) {
+			break
+		}
+	}
+
 	imageIDs := map[string]string{}
 	for _, image := range images {
 		imageIDs[image.ID] = image.ID

@@ -48,6 +48,21 @@ func TestEngineHasEveryTagChangeBeforeItAnswersOne(t *testing.T) {
 	require.NoError(t, newEngine(socketPath).changeTags(ctx, changes))
 }
 
+func TestListingThatOverlapsARemovalIsRepeated(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int32
+	socketPath := serveEngine(t, func(writer http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) == 1 {
+			http.Error(writer, `{"cause": "image not known"}`, http.StatusInternalServerError)
+			return
+		}
+		_, _ = io.WriteString(writer, `[{"Id": "first", "RepoTags": ["app:stable"]}]`)
+	})
+	imageIDs, err := newEngine(socketPath).listTags(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "first", imageIDs["app:stable"])
+}
+
 // hungTransport answers only the paths that it has a body for.
 type hungTransport map[string]string
 
