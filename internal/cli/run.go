@@ -68,6 +68,7 @@ func (f *runFlags) addHostAccessFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.sharedMemorySize, "shm-size", "", "size of a private /dev/shm, such as 1g (default: half of the memory)")
 	flags.StringArrayVarP(&f.options.Volumes, "volume", "v", nil, "bind mount, as HOST_PATH:CONTAINER_PATH[:ro] (repeatable)")
 	flags.StringArrayVar(&f.options.Devices, "device", nil, "HOST_PATH[:CONTAINER_PATH][:PERMISSIONS] of a device or a directory of devices, or a CDI name (repeatable)")
+	flags.StringArrayVar(&f.options.DeviceCgroupRules, "device-cgroup-rule", nil, "devices to allow, also those that appear later in a volume, such as 'c 189:* rwm' for USB (repeatable)")
 	flags.StringVar(&f.gpus, "gpus", "", "NVIDIA GPUs, through CDI: all, a count, or device=ID[,ID...]")
 	flags.StringArrayVar(&f.options.CDIDirectories, "cdi-spec-dir", nil, "directory of CDI specifications (repeatable; default: /etc/cdi and /var/run/cdi)")
 	flags.StringSliceVar(&f.options.AddedCapabilities, "cap-add", nil, "capabilities to add, such as SYS_NICE, or ALL")
@@ -75,7 +76,7 @@ func (f *runFlags) addHostAccessFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&f.options.ResourceLimits, "ulimit", nil, "resource limit, as NAME=SOFT[:HARD], such as rtprio=99 or memlock=-1 (repeatable)")
 	flags.Int64Var(&f.options.RealTimeRuntime, "cpu-rt-runtime", 0, "microseconds of real-time scheduling in each period, on cgroup v1")
 	flags.Uint64Var(&f.options.RealTimePeriod, "cpu-rt-period", 0, "microseconds of that period")
-	flags.StringArrayVar(&f.securityOptions, "security-opt", nil, "seccomp=unconfined omits the system call filter")
+	flags.StringArrayVar(&f.securityOptions, "security-opt", nil, "seccomp=unconfined omits the system call filter; systempaths=unconfined unmasks /proc and /sys (repeatable)")
 }
 
 func (f *runFlags) runContainer(command *cobra.Command, arguments []string) error {
@@ -118,8 +119,13 @@ func (f *runFlags) applyIsolationFlags() (err error) {
 		return fmt.Errorf("invalid --ipc %q: expected private or host", f.ipc)
 	}
 	for _, option := range f.securityOptions {
-		if f.options.IsUnconfined = option == "seccomp=unconfined" || option == "seccomp:unconfined"; !f.options.IsUnconfined {
-			return fmt.Errorf("invalid --security-opt %q: expected seccomp=unconfined", option)
+		switch option {
+		case "seccomp=unconfined", "seccomp:unconfined":
+			f.options.IsUnconfined = true
+		case "systempaths=unconfined":
+			f.options.UnmasksSystemPaths = true
+		default:
+			return fmt.Errorf("invalid --security-opt %q: expected seccomp=unconfined or systempaths=unconfined", option)
 		}
 	}
 

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/opencontainers/runtime-spec/specs-go"
@@ -18,10 +19,62 @@ import (
 	"tags.cncf.io/container-device-interface/pkg/parser"
 )
 
-var devicePermissionsPattern = regexp.MustCompile(`^[rwm]{1,3}$`)
+const (
+	// nvidiaRuntime is the program of "--runtime nvidia". It adds no device unless the container has nvidiaDevicesVariable.
+	nvidiaRuntime         = "nvidia-container-runtime"
+	nvidiaDevicesVariable = "NVIDIA_VISIBLE_DEVICES"
+)
 
-// addDevices adds the host devices of options, and then applies the CDI specifications of the others.
+var (
+	devicePermissionsPattern = regexp.MustCompile(`^[rwm]{1,3}$`)
+	// deviceCgroupRulePattern captures the type, the major and minor numbers, and the permissions. Each number fits 31 bits.
+	deviceCgroupRulePattern = regexp.MustCompile(`^([abc]) ([0-9]{1,9}|\*):([0-9]{1,9}|\*) ([rwm]{1,3})$`)
+)
+
+// configureNVIDIARuntime selects all GPUs for nvidiaRuntime, unless the image, a CDI specification or options names
+// nvidiaDevicesVariable. Options that remove the variable count as a selection.
+func configureNVIDIARuntime(spec *specs.Spec, options RunOptions) {
+	hasSelection := slices.ContainsFunc(slices.Concat(spec.Process.Env, options.Environment), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		return name == nvidiaDevicesVariable
+	})
+	if filepath.Base(options.Runtime) == nvidiaRuntime && !hasSelection {
+		spec.Process.Env = append(spec.Process.Env, nvidiaDevicesVariable+"=all")
+	}
+}
+
+// addDeviceCgroupRule takes "TYPE MAJOR:MINOR PERMISSIONS", in which a number may be "*".
+func addDeviceCgroupRule(spec *specs.Spec, rule string) error {
+	fields := deviceCgroupRulePattern.FindStringSubmatch(rule)
+	if fields == nil {
+		return errors.New(`expected TYPE MAJOR:MINOR PERMISSIONS, such as "c 189:* rwm"`)
+	}
+	if fields[1] == "a" && rule != "a *:* rwm" { // The kernel and runc ignore the other fields of this type.
+		return errors.New(`the type a allows every access to every device: use "a *:* rwm", or the type b or c`)
+	}
+	spec.Linux.Resources.Devices = append(spec.Linux.Resources.Devices, specs.LinuxDeviceCgroup{
+		Allow: true, Type: fields[1], Major: parseDeviceNumber(fields[2]), Minor: parseDeviceNumber(fields[3]), Access: fields[4],
+	})
+	return nil
+}
+
+// parseDeviceNumber returns nil for "*".
+func parseDeviceNumber(text string) *int64 {
+	number, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return nil
+	}
+	return &number
+}
+
+// addDevices adds the cgroup rules and host devices of options, and then applies the CDI specifications of the others.
 func addDevices(spec *specs.Spec, options RunOptions) error {
+	for _, rule := range options.DeviceCgroupRules {
+		if err := addDeviceCgroupRule(spec, rule); err != nil {
+			return fmt.Errorf("invalid device cgroup rule %q: %w", rule, err)
+		}
+	}
+
 	var qualifiedNames []string
 	for _, device := range options.Devices {
 		if parser.IsQualifiedName(device) {

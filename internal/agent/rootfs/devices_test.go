@@ -48,3 +48,37 @@ func TestRuntimeWrapperCreatesAndDeletesContainer(t *testing.T) {
 	require.Equal(t, "first", f.getRunOutput(t, "--runtime", filepath.Join(directory, "vendor"), "--", "cat", "/first"))
 	require.Equal(t, "create\nstart\ndelete\n", readText(t, directory, "calls"))
 }
+
+func TestNVIDIARuntimeGetsAllGPUsByDefault(t *testing.T) {
+	t.Parallel()
+	f, runtime := newFixture(t, buildBusyboxImage(t, `{}`)), filepath.Join(t.TempDir(), "nvidia")
+	require.NoError(t, os.WriteFile(runtime+"-container-runtime", []byte("#!/bin/sh\nexec runc \"$@\"\n"), 0o755))
+
+	for expected, flags := range map[string][]string{
+		"all\n":   {"--runtime", runtime},
+		"1\n":     {"--runtime", runtime, "--env", "NVIDIA_VISIBLE_DEVICES=1"},
+		"unset\n": nil,
+	} {
+		require.Equal(t, expected, f.getRunOutput(t, append(flags, "--", "sh", "-c", "echo ${NVIDIA_VISIBLE_DEVICES-unset}")...))
+	}
+}
+
+func TestDeviceCgroupRuleAllowsDeviceThatAppearsLater(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, buildBusyboxImage(t, `{}`))
+	// No driver has the major number 60, which is for local use. So an open that the cgroup allows fails with ENXIO.
+	const script = "busybox mknod /dev/camera c 60 7; cat /dev/camera 2>&1; true"
+	for rule, expected := range map[string]string{
+		"c 60:* rwm": "No such device or address",
+		"c 60:8 rwm": "Operation not permitted",
+		"b 60:* rwm": "Operation not permitted",
+	} {
+		require.Contains(t, f.getRunOutput(t, "--device-cgroup-rule", rule, "--", "sh", "-c", script), expected, rule)
+	}
+}
+
+func TestContainerInHostNetworkReadsHostsFile(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, buildBusyboxImage(t, `{"User": "robot"}`))
+	require.Equal(t, readText(t, "/etc/hosts"), f.getRunOutput(t, "--network", "host", "--", "cat", "/etc/hosts"))
+}

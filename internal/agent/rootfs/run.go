@@ -49,6 +49,8 @@ type RunOptions struct {
 	Volumes []string
 	// Devices holds HOST_PATH[:CONTAINER_PATH][:PERMISSIONS] of device nodes, and CDI names such as "nvidia.com/gpu=all".
 	Devices []string
+	// DeviceCgroupRules holds rules such as "c 189:* rwm", which also allow devices that appear after the start.
+	DeviceCgroupRules []string
 	// CDIDirectories, if not empty, replaces the standard directories of CDI specifications.
 	CDIDirectories []string
 	// Runtime, if not empty, is the OCI runtime: a program, or the NAME of a program "NAME-container-runtime".
@@ -70,7 +72,9 @@ type RunOptions struct {
 	UsesHostIPC bool
 	// IsUnconfined omits the seccomp filter.
 	IsUnconfined bool
-	// UsesHostNetwork shares the host's network namespace, /etc/hosts and /etc/resolv.conf.
+	// UnmasksSystemPaths leaves no path of /proc and /sys masked, and none of /proc read-only.
+	UnmasksSystemPaths bool
+	// UsesHostNetwork shares the host's network namespace, and follows its /etc/hosts and /etc/resolv.conf.
 	UsesHostNetwork bool
 	// IsReadOnly makes the root filesystem read-only.
 	IsReadOnly bool
@@ -161,6 +165,13 @@ func (i *instance) runContainer(ctx context.Context, options RunOptions) (exitCo
 			return 0, err
 		}
 		defer relay.Close()
+	}
+	if options.UsesHostNetwork {
+		stopUpdates, err := followHostFiles(i.directory, hostNetworkFiles)
+		if err != nil {
+			return 0, err
+		}
+		defer stopUpdates()
 	}
 	if err := writeSpec(supervisor, config, options); err != nil {
 		return 0, err

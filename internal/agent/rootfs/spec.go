@@ -49,6 +49,8 @@ func writeSpec(supervisor supervisorConfig, config imageConfig, options RunOptio
 	if err := errors.Join(addVolumes(spec, options.Volumes), addDevices(spec, options)); err != nil {
 		return err
 	}
+	unmaskPaths(spec, options)
+	configureNVIDIARuntime(spec, options)
 	spec.Mounts = slices.Concat(virtualMounts, spec.Mounts)
 	if !options.IsUnconfined {
 		if spec.Linux.Seccomp, err = seccomp.GetDefaultProfile(spec); err != nil {
@@ -61,6 +63,19 @@ func writeSpec(supervisor supervisorConfig, config imageConfig, options RunOptio
 		return err
 	}
 	return os.WriteFile(filepath.Join(supervisor.Directory, bundleDirectory, specFile), data, 0o600)
+}
+
+// unmaskPaths removes each mask that would hide a volume or a mount of a CDI specification, because runc masks paths after
+// it has mounted those. spec.Mounts must not have the virtual filesystems yet. A mount above a masked path leaves the mask.
+func unmaskPaths(spec *specs.Spec, options RunOptions) {
+	if options.UnmasksSystemPaths {
+		spec.Linux.MaskedPaths, spec.Linux.ReadonlyPaths = nil, nil
+	}
+	spec.Linux.MaskedPaths = slices.DeleteFunc(spec.Linux.MaskedPaths, func(maskedPath string) bool {
+		return slices.ContainsFunc(spec.Mounts, func(mount specs.Mount) bool {
+			return strings.HasPrefix(path.Clean(mount.Destination)+"/", maskedPath+"/")
+		})
+	})
 }
 
 func configureCgroup(spec *specs.Spec, instanceCgroup string, options RunOptions) {
@@ -130,10 +145,8 @@ func configureNetwork(spec *specs.Spec, directory string, usesHostNetwork bool) 
 		addBindMount(spec, hostsPath, "/etc/hosts", "ro")
 		return writeLoopbackHosts(hostsPath)
 	}
-	for _, name := range []string{"/etc/hosts", "/etc/resolv.conf"} {
-		if _, err := os.Stat(name); err == nil {
-			addBindMount(spec, name, name, "ro")
-		}
+	for _, hostPath := range hostNetworkFiles {
+		addBindMount(spec, getHostFileCopyPath(directory, hostPath), hostPath, "ro")
 	}
 	return nil
 }
