@@ -31,20 +31,24 @@ func TestStandalonePullAddsNoImageThatTheEnrolledSiteMayNotRead(t *testing.T) {
 }
 
 // retainRemovedImage leaves secret:stable without a reference, but retained as for a container of containerd.
-func (r *testRobot) retainRemovedImage() *store.Store {
+func (r *testRobot) retainRemovedImage() object.Digest {
 	digest := r.site.pushImage("secret:stable", fileSizes{"secret": 1000})
 	r.pullImage("secret:stable")
 	imageStore, err := store.OpenExisting(r.directory)
 	require.NoError(r.site, err)
 	require.NoError(r.site, imageStore.SetRetainedVersions([]object.Digest{digest}))
 	r.site.runAdmin("remove", "secret:stable", "--data-dir", r.directory)
-	return imageStore
+	return digest
 }
 
 func TestMoveWaitsUntilTheRuntimeReleasesAnImageOfTheFormerSite(t *testing.T) {
 	s := startSite(t)
 	robot := s.newRobot()
-	imageStore := robot.retainRemovedImage()
+	digest := robot.retainRemovedImage()
+	imageStore, err := store.OpenExisting(robot.directory)
+	require.NoError(t, err)
+	pinned, err := imageStore.PinUnverifiedImage("secret@" + digest.String()) // As a running container does.
+	require.NoError(t, err)
 	secretPath := robot.getObjectPath("secret", 1000)
 	require.FileExists(t, secretPath)
 
@@ -53,7 +57,7 @@ func TestMoveWaitsUntilTheRuntimeReleasesAnImageOfTheFormerSite(t *testing.T) {
 	robot.waitForStallReason("still in use")
 	require.Empty(t, robot.getStatus().Addresses)
 
-	require.NoError(t, imageStore.SetRetainedVersions(nil))
+	require.NoError(t, pinned.Close()) // The agent has no snapshotter, so it has cleared the retained versions itself.
 	s.waitUntil("the agent has started", func() bool { return robot.getStatus().Name != "" })
 	require.NoFileExists(t, secretPath)
 }

@@ -198,8 +198,11 @@ func (r *runtimeServices) startOCIEndpoint(ctx context.Context, config *Config, 
 	return nil
 }
 
-func (r *runtimeServices) startSnapshotter(ctx context.Context, config *Config, _ *store.Store) error {
+func (r *runtimeServices) startSnapshotter(ctx context.Context, config *Config, imageStore *store.Store) error {
 	if config.Runtimes.Containerd.Address == "" {
+		if err := snapshotter.ReleaseImages(config.DataDirectory, imageStore); err != nil {
+			config.Logger.Warn("release the images of the disabled containerd snapshotter", "error", err)
+		}
 		return nil
 	}
 	service, err := snapshotter.Start(ctx, config.DataDirectory, config.Runtimes.Containerd, config.formatFollowed(), config.Logger)

@@ -249,6 +249,12 @@ func (s *snapshotter) updateRetainedVersions(ctx context.Context) error {
 	return s.store.SetRetainedVersions(versions)
 }
 
+// ReleaseImages lets collection delete what a Service that is no longer configured has retained or mounted, except the image of
+// a running container. The snapshots stay, so a later Service retains their versions again. The caller must hold the lock of dataDirectory.
+func ReleaseImages(dataDirectory string, imageStore *store.Store) error {
+	return errors.Join(UnmountImages(dataDirectory), imageStore.ClearRetainedVersions())
+}
+
 // UnmountImages removes the mounts that a stopped Service has left. A running container keeps its image, and the next
 // Service mounts it again. The caller must hold the lock of dataDirectory.
 func UnmountImages(dataDirectory string) error {

@@ -58,6 +58,14 @@ func (s *Store) SetRetainedVersions(versions []object.Digest) error {
 	})
 }
 
+// ClearRetainedVersions is SetRetainedVersions without versions, but takes no lock if none is retained, as on most robots.
+func (s *Store) ClearRetainedVersions() error {
+	if current, err := s.readState(); err != nil || len(current.RetainedVersions) == 0 {
+		return err
+	}
+	return s.SetRetainedVersions(nil)
+}
+
 // GetQuarantineStamp returns a value that changes when an object is quarantined or replaced. A mount that was created
 // before such a change may still refer to the corrupt inode, even after a repair.
 func (s *Store) GetQuarantineStamp() (string, error) {
