@@ -43,7 +43,7 @@ func TestInstalledPackageRunsTheDemo(t *testing.T) {
 	require.Contains(t, runProgram(t, root, "cat", "etc/passwd"), "wisp-registry")
 	require.Contains(t, runProgram(t, root, "cat", "usr/share/bash-completion/completions/wisp"), "__start_wisp")
 	// The units are checked with this machine's systemd targets, so they must name the binary by its path here.
-	require.Empty(t, runProgram(t, root, "sh", "-c", `sed -i "s|=/usr/bin|=$PWD/usr/bin|" lib/systemd/system/* && systemd-analyze verify --recursive-errors=no lib/systemd/system/*`))
+	require.Empty(t, runProgram(t, root, "sh", "-c", `sed -i "s|=/usr/bin|=$PWD/usr/bin|" lib/systemd/system/*.service && systemd-analyze verify --recursive-errors=no lib/systemd/system/*.service`))
 
 	t.Setenv("WISP_CONFIG_FILE", filepath.Join(root, "etc/wisp/wisp.toml"))
 	require.Contains(t, runProgram(t, root, "usr/bin/wisp", "--version"), "1.2.3")

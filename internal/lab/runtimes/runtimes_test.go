@@ -110,6 +110,31 @@ func TestStoppedContainerSurvivesRebootAndCollection(t *testing.T) {
 	f.startWithSnapshotter().requireVersion(t, "third")
 }
 
+func TestAgentWithoutSnapshotterKeepsOnlyImagesOfRunningContainers(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startDaemon("containerd")
+	agent := f.startAgent()
+	f.rollOutBuild("first")
+	f.runProgram("ctr run", "--snapshotter", "wisp", containerdName, "stopped", "busybox", "true")
+	f.rollOutBuild("second")
+	running := f.startWithSnapshotter()
+	running.requireVersion(t, "second")
+	f.rollOutBuild("third")
+	f.rollOutBuild("fourth")
+	f.collectStore(t)
+	require.FileExists(t, f.getObjectPath("first"))
+
+	killDaemon(agent)
+	f.startAgent("--containerd-address", "")
+	f.waitUntil(func(t *assert.CollectT) {
+		f.collectStore(t)
+		require.NoFileExists(t, f.getObjectPath("first"))
+	})
+	require.FileExists(t, f.getObjectPath("second"))
+	running.requireVersion(t, "second")
+}
+
 func TestContainerdRefusesCorruptImageUntilRepaired(t *testing.T) {
 	t.Parallel()
 	for name, script := range map[string]string{
