@@ -74,6 +74,11 @@ Docker 28 and 29 read their containers' snapshots once, at their start.
 | Option | Result |
 |---|---|
 | The agent restarts Docker | Rejected: it would stop containers that were started since |
-| systemd holds the snapshotter's socket | Not built. It needs the descriptor passed through the self-update launcher, and a stopped agent would be started by any request |
-| A drop-in makes Docker wait until containerd reaches the agent | Shipped as an example, because it applies only to Docker with this snapshotter |
+| systemd holds the snapshotter's socket | Rejected. With a socket that listened but was not served, containerd 2.4.4 failed the request after 1.0 s (one run), so it would cover only an agent that starts faster. It also needs the descriptor passed through the self-update launcher |
+| A drop-in makes Docker wait until containerd reaches the agent | Built. It was first an example to copy, which left the default wrong. The package now installs it, so it waits only if `daemon.json` selects the snapshotter, and only while `ctr`'s error names the agent's socket. Its script is tested with containerd 1.6 and 2.4, but not with a Docker that uses the snapshotter |
 | Report a Docker that started without an agent | Built. Each agent records the daemons that it has served, so its own restart raises no alarm. One that is killed within 5 s of Docker's start causes a needless report |
+
+## An agent that loses its snapshotter
+
+Only the snapshotter updated the store's retained versions. After `containerd_address` was removed they stayed for good, as did the image mounts until a reboot. That kept their space, and blocked a move to a site that may not read them.
+Releasing them only for such a move would have kept the space, so an agent without the setting now releases both at its start. The cost: if the setting is removed by mistake, collection can delete the image of a stopped container. A running container keeps its image.
