@@ -160,6 +160,9 @@ func (s PlanState) isSmall() bool {
 	return s.Plan.Mode == protocol.PlanManifestOnly || s.countMaxBytes(s.getAllSegments()) <= maxSharedBytes
 }
 
+// mayYieldBases reports whether s and its inputs together may deliver more than maxSharedBytes.
+func (s PlanState) mayYieldBases() bool { return !s.isSmall() || len(s.Plan.Inputs.Sources) > 0 }
+
 func (s PlanState) getAllSegments() protocol.SegmentSet {
 	return protocol.NewPartSet(0, len(s.PartSizes))
 }

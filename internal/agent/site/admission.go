@@ -88,7 +88,7 @@ func (l *leader) stopPlan(d *download) {
 		if !other.isAdmitted() {
 			continue
 		}
-		if !p.state.isSmall() {
+		if p.state.mayYieldBases() {
 			other.progress.needsReview, other.progress.nextReviewTime = true, l.now
 		}
 		for _, source := range l.listPendingInputs(other) {
@@ -236,7 +236,7 @@ func (l *leader) noteFinishedImage(finished *download) {
 	if !isStored || !state.getAllSegments().Difference(state.listStoredSegments()).IsEmpty() {
 		return
 	}
-	isSmall := state.Plan.Mode == protocol.PlanComplete && state.isSmall()
+	isSmall := state.Plan.Mode == protocol.PlanComplete && !state.mayYieldBases()
 	for _, d := range l.downloads {
 		if isSmall || (finished.isAdmitted() && d.isAdmitted()) {
 			d.knownManifests = append(d.knownManifests, finished.target.Manifest)

@@ -66,6 +66,16 @@ func (l *leader) hasDependentPlan(planID object.Digest) bool {
 	return false
 }
 
+// mayHaveDependentPlan is hasDependentPlan, and also counts the plans that the registry is still computing against a claim for planID.
+func (l *leader) mayHaveDependentPlan(planID object.Digest) bool {
+	for _, action := range l.pending {
+		if creation, isCreation := action.operation.(CreatePlan); isCreation && !newClaimSet(creation.Request.Claims)[planID].IsEmpty() {
+			return true
+		}
+	}
+	return l.hasDependentPlan(planID)
+}
+
 // indexUnfinishedPlans returns the IDs of the recorded and stored plans for manifests that no member holds.
 func (l *leader) indexUnfinishedPlans() map[object.Digest]bool {
 	isUnfinished := map[object.Digest]bool{}

@@ -175,7 +175,7 @@ func (l *leader) endDownload(d *download) {
 // isPlanUnused reports whether deleting the plan of d loses nothing, and takes it from no peer.
 func (l *leader) isPlanUnused(d *download) bool {
 	p := d.progress
-	if l.isPlanStarted(d) || l.hasDependentPlan(d.planID) {
+	if l.isPlanStarted(d) || l.mayHaveDependentPlan(d.planID) {
 		return false
 	}
 	isUnshared := !p.isComplete && len(p.state.Copies) == 1

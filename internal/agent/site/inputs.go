@@ -78,6 +78,13 @@ func (l *leader) isSource(owner *download) bool {
 	return slices.ContainsFunc(l.downloads, func(d *download) bool { return !d.listInputSegments(owner.planID).IsEmpty() })
 }
 
+// isSourceOfRepair is isSource for the downloads of damaged images.
+func (l *leader) isSourceOfRepair(owner *download) bool {
+	return slices.ContainsFunc(l.downloads, func(d *download) bool {
+		return l.view.isDamaged(d.target.Manifest) && !d.listInputSegments(owner.planID).IsEmpty()
+	})
+}
+
 // listRequiredSegments returns the segments of the plan of owner that the admitted downloads wait for, except paused ones.
 func (l *leader) listRequiredSegments(owner *download) (required protocol.SegmentSet) {
 	for _, d := range l.downloads {

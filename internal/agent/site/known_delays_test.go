@@ -1,13 +1,11 @@
 package site_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -57,23 +55,4 @@ func TestKnownIssueLeaderWithAFullDiskRepeatsAWindow(t *testing.T) {
 	s.advanceUntilReady(t, s.robots[1])
 	require.LessOrEqual(t, s.repeatedCount, maxRepeatedSegments)
 	testenv.ExpectFailure(t, s.repeatedCount == 0, s.repeatedCount, "segments crossed the uplink twice")
-}
-
-// The causes of these violations of Single transfer are not established. journal/plan-inputs.md has their sizes.
-func TestKnownIssueRareSchedulesRepeatSegments(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{649226, 655510, 660719, 666472} {
-		t.Run(fmt.Sprint("faults with seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			err := newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule()
-			testenv.ExpectFailure(t, err == nil, err)
-		})
-	}
-	for _, seed := range []uint64{681558, 687338, 690919} {
-		t.Run(fmt.Sprint("releases with seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			err := newWorkload(seed, 1+int(seed%4)).runRandomReleases()
-			testenv.ExpectFailure(t, err == nil, err)
-		})
-	}
 }

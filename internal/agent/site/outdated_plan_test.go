@@ -109,6 +109,35 @@ func TestStartedPlanIsResumedWithOrWithoutARecord(t *testing.T) {
 	}
 }
 
+func TestStartedPlanIsReplacedAndClaimedIfAnImageHasOneOfItsFiles(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, newRequester("a", secondTarget))
+	m.View[0].Manifests = []object.Digest{otherTarget.Manifest}
+	m.storePlan(secondPlan, 1)
+	decision := m.answerReview(t, m.openPlans())
+	requireNewPlanRequest(t, decision, otherTarget.Manifest)
+	expected := []protocol.Claim{{Plan: secondPlan.getID(), Received: protocol.NewPartSet(1, 2)}}
+	require.Equal(t, expected, listOperations[site.CreatePlan](decision)[0].Request.Claims)
+}
+
+func TestCreditForARecipeDoesNotMakeAPendingPlanRecorded(t *testing.T) {
+	t.Parallel()
+	running := protocol.Transfer{Manifest: testTarget.Manifest, Plan: testPlan.getID(), Holders: []string{"a"}}
+	m := newTestLeader([]protocol.Transfer{running}, newRequester("a", testTarget))
+	m.storePlan(testPlan, testPlan.files)
+	m.openPlans()
+
+	m.storePlan(secondPlan, 0)
+	m.Plans[secondPlan.getID()].PartSizes[0], m.Plans[secondPlan.getID()].Copies["a"] = segmentSize, site.Copy{Present: protocol.NewPartSet(3, 4)}
+	m.View[0].Requests = append(m.View[0].Requests, site.Request{Target: secondTarget})
+	require.Len(t, listOperations[site.OpenPlan](m.stepAt(m.now)), 1)
+	require.Equal(t, segmentSize, countCreditedBytes(m.stepAt(m.now)))
+	m.stepAt(m.now)
+	for _, transfer := range m.BuildLeaseRequest().Transfers.Transfers {
+		require.NotEqual(t, secondPlan.getID(), transfer.Plan)
+	}
+}
+
 // Every leader resumes a recorded plan without a review.
 func TestRecipeDoesNotMakeAPlanRecordedBeforeItsAdmission(t *testing.T) {
 	t.Parallel()

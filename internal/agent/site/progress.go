@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -133,7 +134,31 @@ func (l *leader) newPlanProgress(d *download, state PlanState) *planProgress {
 			p.possibleCopies[name], p.ignoresHolders = protocol.NewFullSegmentSet(), true
 		}
 	}
+	if !d.isWhollyNeeded() && !l.isSourceOfRepair(d) {
+		l.addImageHolders(p, state.Plan.Manifest)
+	}
 	return p
+}
+
+// addImageHolders withholds the missing segments of a source if only absent robots have finished its manifest. The record
+// of a finished download names no plan, but all its files have crossed the uplink.
+func (l *leader) addImageHolders(p *planProgress, manifest object.Digest) {
+	finished := findTransfer(l.transfers, manifest)
+	if !finished.Plan.IsZero() {
+		return
+	}
+	for _, name := range l.listAbsentHolders(finished) {
+		p.possibleCopies[name] = protocol.NewFullSegmentSet()
+	}
+}
+
+// inheritHolderTimeout makes a source continue the holder timeout of its finished manifest, so that the waits do not add up.
+func (l *leader) inheritHolderTimeout(source *download) {
+	manifest := source.progress.state.Plan.Manifest
+	_, hasOwnTimeout := l.waitStartTimes[source.target.Manifest]
+	if startTime, found := l.waitStartTimes[manifest]; found && !hasOwnTimeout && findTransfer(l.transfers, manifest).Plan.IsZero() {
+		l.waitStartTimes[source.target.Manifest] = startTime
+	}
 }
 
 // findCopy returns the copy of a robot that this leader can use.
@@ -314,6 +339,7 @@ func (l *leader) runHolderTimeout(d *download) {
 		if !l.isPlanInUse(d) {
 			return
 		}
+		l.inheritHolderTimeout(d)
 		l.takeOverRecord(d)
 		record = findTransfer(l.transfers, d.target.Manifest)
 	}

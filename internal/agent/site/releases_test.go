@@ -161,6 +161,8 @@ func TestSimulatedStoppedPlansRepeatNoPartOfAFile(t *testing.T) {
 		"only a deleted plan could name a follower's files as bases": {101969, 103514},
 		"an input needs unclaimed segments of a third plan":          {108795},
 		"a plan without segments is the source of a received delta":  {509592},
+		"a plan is cancelled while a request claims it":              {687338},
+		"a plan that has only inputs yields bases":                   {690919},
 	} {
 		for _, seed := range seeds {
 			assert.NoError(t, newWorkload(seed, 1+int(seed%4)).runRandomReleases(), "%s, seed %d", description, seed)
@@ -168,12 +170,32 @@ func TestSimulatedStoppedPlansRepeatNoPartOfAFile(t *testing.T) {
 	}
 }
 
-// A follower has copied a file for an unfinished update. Only an image of the absent leader names that file, so it is no delta base.
+// A robot has copied a file for an unfinished update. Only an image of an absent robot names that file, so it is no delta base.
 func TestKnownIssueCopiedFileOfAnAbsentRobotsImageIsNoBase(t *testing.T) {
 	t.Parallel()
-	const seed = 630434
-	err := newWorkload(seed, 1+seed%4).runRandomReleases()
-	testenv.ExpectFailure(t, err == nil, err)
+	t.Run("file of an unfinished image", func(t *testing.T) {
+		w := newWorkload(0, 2)
+		stable, canary, maps, leader, holder := w.tags[0], w.tags[1], w.tags[2], w.members[0], w.members[1]
+		holder.platform = workloadPlatforms[1]
+		leader.addTags(stable, maps)
+		holder.addTags(canary)
+		copied := w.generateFiles(1, 200)
+		w.pushFiles(canary, copied)
+		require.NoError(t, w.finishUpdates())
+		w.pushFiles(stable, copied, w.generateFiles(1, 900))
+		w.runFor(5 * time.Second)
+		require.True(t, leader.files[copied[0]])
+
+		w.switchOff(holder, time.Minute)
+		w.pushFiles(maps, w.editFiles(copied, 1))
+		err := w.finishUpdates()
+		testenv.ExpectFailure(t, err == nil, err)
+	})
+	t.Run("base that the leader has staged", func(t *testing.T) {
+		const seed = 681558
+		err := newWorkload(seed, 1+seed%4).runRandomReleases()
+		testenv.ExpectFailure(t, err == nil, err)
+	})
 }
 
 func TestKnownIssueConcurrentUpdatesRepeatASmallSharedFile(t *testing.T) {

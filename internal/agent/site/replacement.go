@@ -40,7 +40,7 @@ func (l *leader) discardPlan(d *download) {
 	l.abandonActions(d)
 	l.stopPlan(d)
 	restarted := planning{previousBases: d.previousBases, needsNewPlan: d.needsNewPlan, discardedPlan: d.planID}
-	if l.isPlanStarted(d) || l.hasDependentPlan(d.planID) {
+	if l.isPlanStarted(d) || l.mayHaveDependentPlan(d.planID) {
 		l.retirePlan(d)
 	} else {
 		l.startAction(d.target.Manifest, DiscardPlan{d.planID})
