@@ -163,6 +163,7 @@ func TestSimulatedStoppedPlansRepeatNoPartOfAFile(t *testing.T) {
 		"a plan without segments is the source of a received delta":  {509592},
 		"a plan is cancelled while a request claims it":              {687338},
 		"a plan that has only inputs yields bases":                   {690919},
+		"a tag returns to a manifest that another tag requests":      {701481},
 	} {
 		for _, seed := range seeds {
 			assert.NoError(t, newWorkload(seed, 1+int(seed%4)).runRandomReleases(), "%s, seed %d", description, seed)
@@ -191,11 +192,12 @@ func TestKnownIssueCopiedFileOfAnAbsentRobotsImageIsNoBase(t *testing.T) {
 		err := w.finishUpdates()
 		testenv.ExpectFailure(t, err == nil, err)
 	})
-	t.Run("base that the leader has staged", func(t *testing.T) {
-		const seed = 681558
-		err := newWorkload(seed, 1+seed%4).runRandomReleases()
-		testenv.ExpectFailure(t, err == nil, err)
-	})
+	for name, seed := range map[string]uint64{"base that the leader has staged": 681558, "file that a successor has copied": 702685} {
+		t.Run(name, func(t *testing.T) {
+			err := newWorkload(seed, 1+int(seed%4)).runRandomReleases()
+			testenv.ExpectFailure(t, err == nil, err)
+		})
+	}
 }
 
 func TestKnownIssueConcurrentUpdatesRepeatASmallSharedFile(t *testing.T) {

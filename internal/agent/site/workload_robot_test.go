@@ -212,10 +212,11 @@ func (w *workload) followTag(r *workloadRobot, tag *followedTag) {
 			w.collectFiles(r)
 		}
 	}
+	if tag.successor.Target != latest.Target { // The updater withdraws it even if another tag has requested that manifest.
+		tag.successor = site.Successor{}
+	}
 	if tag.ready.sequence < tag.latest.sequence && r.machine.AddRequest(latest.Target) {
-		if tag.pending = tag.latest; tag.successor.Target != latest.Target {
-			tag.successor = site.Successor{}
-		}
+		tag.pending = tag.latest
 	}
 }
 

@@ -289,3 +289,42 @@ func TestMalformedClaimsFailNoRequest(t *testing.T) {
 	request.Claims = make([]protocol.Claim, protocol.MaxClaims+1)
 	require.True(t, protocol.HasCode(callForError(f, f.registry, protocol.CreatePlan, request), protocol.CodeInvalid))
 }
+
+func TestFileIsContinuedFromTheStoppedPlanThatHasMostOfIt(t *testing.T) {
+	f := startFixture(t, 1)
+	content := archivetest.GenerateNoise(1, 1_500_000)
+	for _, receivedSizes := range [][2]int{{300_000, 900_000}, {900_000, 300_000}} {
+		s := newSiteModel(f, fileContents{"readme.txt": {1}})
+		var stopped []*receivedPlan
+		for index := range receivedSizes { // Neither plan has received a segment when the other is requested.
+			stopped = append(stopped, s.requestPlan(f.pushContents(fileContents{"map": content, "tile": archivetest.GenerateNoise(byte(2+index), 100_000)})))
+		}
+		for index, size := range receivedSizes {
+			s.receiveStart(stopped[index], size)
+		}
+
+		s.bundleBytes = 0
+		s.installPlan(s.requestPlan(f.pushContents(fileContents{"map": content})))
+		require.LessOrEqual(t, s.bundleBytes, len(content)-900_000+2*protocol.SegmentSize, receivedSizes)
+	}
+}
+
+func TestStoppedPlanIsNoSourceOfAFileThatHasNotBegun(t *testing.T) {
+	f := startFixture(t, 1)
+	s := newSiteModel(f, fileContents{"readme.txt": {1}})
+	content := archivetest.GenerateNoise(1, 1_500_000)
+	s.receiveStart(s.requestPlan(f.pushContents(fileContents{"a-model": archivetest.GenerateNoise(2, 2_000_000), "map": content})), 300_000)
+	require.Empty(t, s.requestPlan(f.pushContents(fileContents{"map": editContent(content, "edit")})).Inputs.Sources)
+}
+
+// The registry's samples miss a file with many insertions.
+func TestReceivedFileIsABaseOfACopyWithManyInsertions(t *testing.T) {
+	f := startFixture(t, 1)
+	s := newSiteModel(f, fileContents{"readme.txt": {1}})
+	shared, content := archivetest.GenerateNoise(1, 300_000), archivetest.GenerateNoise(2, 1_500_000)
+	s.receiveStart(s.requestPlan(f.pushContents(fileContents{"library": shared, "map": content})), 2_000_000)
+
+	s.bundleBytes = 0
+	s.installPlan(s.requestPlan(f.pushContents(fileContents{"library": shared, "map": bytes.Join(slices.Collect(slices.Chunk(content, 2000)), []byte("edit"))})))
+	require.Less(t, s.bundleBytes, len(content)/10)
+}
