@@ -210,9 +210,11 @@ func OpenRecorder(path string) (*Recorder, error) {
 	return &Recorder{file: file}, err
 }
 
-// RecordOperation sets the operation's End to the current time and appends it. Close reports write errors.
+// RecordOperation appends operation. An End of zero becomes the current time. Close reports write errors.
 func (r *Recorder) RecordOperation(operation Operation) {
-	operation.FormatVersion, operation.End = formatVersion, time.Now()
+	if operation.FormatVersion = formatVersion; operation.End.IsZero() {
+		operation.End = time.Now()
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.err == nil {

@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/lab/history"
@@ -23,7 +24,7 @@ func (m *rolloutModel) applyAction(action protocol.RolloutAction, source object.
 		m.version, m.candidate = source, object.Digest{}
 	case protocol.RolloutStart, protocol.RolloutResume:
 		m.candidate = source
-	case protocol.RolloutRollBack, protocol.RolloutPause: // A site that is ready keeps the candidate of a pause, with another sequence.
+	case protocol.RolloutRollBack, protocol.RolloutPause: // For a site that keeps the candidate, see applyPauseOutcome.
 		m.candidate = object.Digest{}
 	case protocol.RolloutPin:
 		m.pin = source
@@ -60,7 +61,7 @@ func (s *Site) releaseVersion(ctx context.Context, target protocol.Reference) (s
 		if action == protocol.RolloutPause || action == protocol.RolloutResume {
 			_ = notify.Sleep(ctx, DrawDuration(s.random, 2*time.Second)) // The request checks ctx.
 		}
-		write := s.recordAction(ctx, action, target)
+		write := s.recordAction(ctx, action, target, sequence)
 		if sequence, err = write.Sequence, requireSuccess(write); err != nil {
 			break
 		}
@@ -68,24 +69,49 @@ func (s *Site) releaseVersion(ctx context.Context, target protocol.Reference) (s
 	return sequence, err
 }
 
-// recordAction records the action as a write of the sequence and digest that the site must see.
-func (s *Site) recordAction(ctx context.Context, action protocol.RolloutAction, target protocol.Reference) history.Operation {
+// recordAction records the action as a write of the sequence and digest that the site must see. previousSequence
+// is that of the preceding action of the release.
+func (s *Site) recordAction(ctx context.Context, action protocol.RolloutAction, target protocol.Reference, previousSequence uint64) history.Operation {
 	hadOverride := !cmp.Or(s.rollout.pin, s.rollout.candidate).IsZero()
 	s.rollout.applyAction(action, target.Digest)
 	override := cmp.Or(s.rollout.pin, s.rollout.candidate)
 	write := history.Operation{
-		Kind: history.KindSetTag, Reference: GetFollowedTag(s.name).String(), Digest: cmp.Or(override, s.rollout.version).String(),
+		Kind: history.KindSetTag, Client: s.name, Reference: GetFollowedTag(s.name).String(), Digest: cmp.Or(override, s.rollout.version).String(),
 	}
 	if hadOverride || !override.IsZero() {
 		write.RolloutAction = string(action)
 	}
-	return s.recordRequest(write, func(write *history.Operation) error {
+	write = measureCall(write, func(write *history.Operation) error {
 		record, err := s.sendAction(ctx, action, target)
 		if write.Sequence = record.Sequence; err == nil && !override.IsZero() {
 			write.Sequence++
 		}
 		return err
 	})
+	write.Node = s.getNodeName()
+	if action == protocol.RolloutPause && write.Outcome == history.OutcomeOK {
+		isAnyReady, _ := s.probe.PollReadiness(previousSequence)
+		write = applyPauseOutcome(write, s.name, s.readTagEvent(ctx), isAnyReady || target == s.previous, target.Digest)
+	}
+	s.Recorder.RecordOperation(write)
+	return write
+}
+
+// readTagEvent returns the latest event of the followed tag, or the zero value if the request fails.
+func (s *Site) readTagEvent(ctx context.Context) protocol.TagEvent {
+	reader := *s.worker // The copy leaves the order in which the writes use the nodes unchanged.
+	status, _ := invokeUntilDefinite(ctx, &reader, protocol.GetRolloutStatus, GetFollowedTag(s.name))
+	return status.Tag
+}
+
+// applyPauseOutcome changes pause, which returns site to the tag's version, into a write of candidate with the next sequence
+// if site keeps candidate. That requires that the pause's event lists site, and hasCandidate, which is read from the robots' disks.
+// A registry that lists a site without the candidate therefore violates linearizability.
+func applyPauseOutcome(pause history.Operation, site string, event protocol.TagEvent, hasCandidate bool, candidate object.Digest) history.Operation {
+	if hasCandidate && event.Sequence == pause.Sequence && slices.Contains(event.Rollout.ReachedSites, site) {
+		pause.Sequence, pause.Digest = pause.Sequence+1, candidate.String()
+	}
+	return pause
 }
 
 func (s *Site) sendAction(ctx context.Context, action protocol.RolloutAction, target protocol.Reference) (protocol.TagRecord, error) {

@@ -24,6 +24,8 @@ func (r *Registry) newWorker(name string, index int) *worker {
 
 func (w *worker) selectNextNode() { w.nodeIndex = (w.nodeIndex + 1) % len(w.endpoints) }
 
+func (w *worker) getNodeName() string { return fmt.Sprintf("node%d", w.nodeIndex+1) }
+
 func (w *worker) recordCall(operation history.Operation, call func(*history.Operation) error) history.Operation {
 	operation.Client = w.name
 	return recordCall(w.Recorder, operation, call)
@@ -33,7 +35,7 @@ func (w *worker) recordCall(operation history.Operation, call func(*history.Oper
 func (w *worker) recordRequest(operation history.Operation, call func(*history.Operation) error) history.Operation {
 	return w.recordCall(operation, func(operation *history.Operation) error {
 		err := call(operation)
-		operation.Node = fmt.Sprintf("node%d", w.nodeIndex+1)
+		operation.Node = w.getNodeName()
 		return err
 	})
 }

@@ -56,12 +56,19 @@ func RepeatUntilDone(load context.Context, random *rand.Rand, maxDelay time.Dura
 
 // recordCall runs call, which stores its response in the operation, and returns the recorded operation.
 func recordCall(recorder *history.Recorder, operation history.Operation, call func(*history.Operation) error) history.Operation {
+	operation = measureCall(operation, call)
+	recorder.RecordOperation(operation)
+	return operation
+}
+
+// measureCall runs call, and sets the interval and the outcome of operation.
+func measureCall(operation history.Operation, call func(*history.Operation) error) history.Operation {
 	operation.Start = time.Now()
 	err := call(&operation)
+	operation.End = time.Now()
 	if operation.Outcome = classifyError(err); err != nil {
 		operation.Error = err.Error()
 	}
-	recorder.RecordOperation(operation)
 	return operation
 }
 
