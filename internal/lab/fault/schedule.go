@@ -31,6 +31,8 @@ type schedule struct {
 	hasOverlap bool
 	// hasPauses sets workload.Config.HasPauses.
 	hasPauses bool
+	// hasDatagramCredits sets workload.Config.HasDatagramCredits.
+	hasDatagramCredits bool
 	// constantFileCount sets workload.Config.ConstantFileCount. An update that changes much of an image writes a new
 	// base layer, whose syncfs hides a missing fsync.
 	constantFileCount int
@@ -94,6 +96,11 @@ var schedules = map[string]schedule{
 		edgeActions: allEdgeActions, registryActions: commonActions,
 	},
 	"isolated-edges": {mix: workload.Mix{LeaseClients: 3}, edgeCount: 2, edgeActions: []string{"partition", "pause", "kill"}},
+	"datagram-fencing": {
+		mix: workload.Mix{LeaseClients: 3}, hasDatagramCredits: true, siteCount: 1, satelliteCount: 1, edgeCount: 1, minDuration: time.Second,
+		registryActions: []string{"partition", "block-inbound", "block-outbound", "pause", "kill"},
+		edgeActions:     []string{"partition", "pause"}, siteActions: []string{"pause", "partition"},
+	},
 	// With three nodes in a zone, a placement that ignores zones loses packs.
 	"zone-loss":  {mix: workload.Mix{TagWriters: 1, Pushers: 6, Collectors: 1}, nodeCount: 9, zoneCount: 3, registryActions: []string{"zone-destruction"}},
 	"full-disks": {mix: workload.DefaultMix, siteCount: 2, registryActions: []string{"disk-full"}, siteActions: []string{"disk-full"}},

@@ -62,6 +62,13 @@ var mutations = []Mutation{
 		directory: "internal/registry/edge", pattern: `IsCredit: true`, replacement: "IsCredit: false",
 	},
 	{
+		// Only credits that arrive over UDP are served despite their epoch.
+		Guard: "datagram-credit-check", Schedule: "datagram-fencing", Checker: history.LeaseFencing,
+		directory: "internal/registry/delivery", pattern: `added\.sentLog, added\.err = s\.service\.config\.BeginRead\(ctx, epoch\)`,
+		replacement:   "$0\nif _, isUDP := s.sender.(channelSender); isUDP { added.err = nil }",
+		substitutions: []string{"return c.sentLog.RecordSent(", "if c.sentLog == nil { return nil }\nreturn c.sentLog.RecordSent("},
+	},
+	{
 		Guard: "object-fsync", Schedule: "unsealed-power-loss", Checker: history.AtomicImage,
 		directory: "internal/agent/store", pattern: `func \(b \*Batch\) syncStagedFiles\(.*{`, replacement: returnNil,
 		// The lab's disks have no volatile cache, so what pacing has written back would survive.

@@ -29,6 +29,8 @@ func (w *worker) runLeaseClient(ctx, load context.Context) error {
 	if err != nil {
 		return err
 	}
+	sources := w.newDatagramSources()
+	defer sources.closeChannels()
 	err = RepeatUntilDone(load, w.random, 600*time.Millisecond, func() error {
 		w.selectNextNode()
 		if w.random.IntN(4) == 0 {
@@ -41,9 +43,12 @@ func (w *worker) runLeaseClient(ctx, load context.Context) error {
 		if len(w.EdgeEndpoints) > 0 {
 			w.requestSegment(ctx, request)
 		}
+		if len(sources) > 0 {
+			sources[w.random.IntN(len(sources))].requestSegment(ctx, request)
+		}
 		return nil
 	})
-	return cmp.Or(err, w.repeatUntilSuccess(ctx, func(ctx context.Context) history.Operation { return w.acquireLeaseAndSegment(ctx, request) }))
+	return cmp.Or(err, w.repeatUntilSuccess(ctx, func(ctx context.Context) history.Operation { return w.acquireLeaseAndSegments(ctx, request, sources) }))
 }
 
 func (w *worker) enrollRobot(ctx context.Context) (robotToken string, err error) {

@@ -43,6 +43,8 @@ type Config struct {
 	Recorder *history.Recorder
 	// EdgeEndpoints, unless empty, makes each lease client also request segments from them.
 	EdgeEndpoints []string
+	// HasDatagramCredits makes each lease client also request segments over UDP, from nodes and edges.
+	HasDatagramCredits bool
 	// Directory receives temporary images.
 	Directory string
 	Seed      uint64
