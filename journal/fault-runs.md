@@ -284,6 +284,38 @@ Two campaigns of `overlapping-releases` and `overlapping-damage` from seed 89400
 In the first, the leader waited 4.8 s for the plan of a manifest and 7.6 s for that of the files and its first bundle. The other two traces were not read.
 With only those two seeds running, the slowest of 37 updates took 9.7 s. That points to the known delay on saturated processors, which remains open; it is no fix.
 
+## A pause that a site had already reached
+
+`paused-rollouts` with seed 3 failed `linearizable-tags`. The first suspects were the shared read barrier, the fleet's running totals and pushed notifications. None was involved:
+
+| Second | Operation | Sequence | Version |
+|--:|---|--:|---|
+| 16.6 | `rollout start` of a version that the robots still stored | 24 | Candidate |
+| 16.7 | A robot is ready | 24 | Candidate |
+| 18.6 | `rollout pause`, as the workload recorded it | 25 | The tag's |
+| 19.3 | `wisp pull` | 26 | Candidate |
+
+A ready site keeps the candidate of a pause, with the sequence after the pause's, so the pull was right. The workload recorded every pause as a return to the tag's version.
+That held for as long as each candidate took longer to arrive than the 2 s before the pause, and no pull fell between the pause and the resume of one that did not.
+
+| Option | Result |
+|---|---|
+| Accept either result of a pull after a pause | Rejected: a site could alternate between them |
+| Record what the pause's event says | Rejected: a registry that lets every site keep the candidate would pass |
+| Record that the site keeps it if the event says so and a robot's disk has the candidate | Chosen: each pause still has one valid result, and the old one unless both hold |
+
+The event is read after the pause's interval has ended, so that interval is no longer than before. Seed 3 then passed, and its pause with sequence 25 was again the only one of 13 that the site had reached.
+
+## A resumed plan that ignored a later image
+
+`overlapping-releases` with seed 2 failed `single-transfer`: 8.69 MB for 5.86 MB of missing bytes, with one fault. The first guess, that the workload had miscounted, was wrong.
+The site had received 4.25 MB of its first build, installed the second, and returned to the first. It resumed the first plan, which has no bases, and kept it after two reviews,
+although the second build had bases for its edited files. The leader then estimated a replacement's cost by itself. Which term of that estimate was wrong was not traced, because that code is gone.
+
+Since 6d5bd68c the registry compares the encoded sizes. With the same seed the site resumed that build's plan, replaced it after the review, and received 6.22 MB, with one fault.
+None of the plan's bundles had arrived that time, so the planner was also tried with files of the same shape, after 0.7, 2.5, 4.25 and 7 MB: it replaced the plan each time, and sent at most the missing bytes and 135 more.
+`TestReviewReplacesAResumedPlanIfALaterImageHasABase` fails if `estimateRest` counts a delta with its decoded size.
+
 ## Mistakes in the harness
 
 - Runs passed while every OCI push failed with 404, because a failed write violates nothing. OCI pushers, collectors and lease clients must now
