@@ -24,6 +24,8 @@ type CoreService struct {
 	Leases  *lease.Service
 	Fleet   *fleet.Service
 	Planner *planner.Service
+	// CheckPreference fails while clients should prefer another node, although this one may have a quorum.
+	CheckPreference func() error
 	// Authorize treats an Authorization header as that of a new request for a route with the given scope.
 	Authorize func(ctx context.Context, authorization string, scope protocol.Scope) (access.Principal, error)
 }
@@ -31,6 +33,9 @@ type CoreService struct {
 // RegisterRoutes serves the routes with protocol.ScopeEdge.
 func (s CoreService) RegisterRoutes(router *access.Router) {
 	access.Register(router, listNodes, func(ctx context.Context, _ protocol.Empty) (metadata.Topology, error) {
+		if err := s.CheckPreference(); err != nil {
+			return nil, protocol.Errorf(protocol.CodeUnavailable, "%w", err)
+		}
 		ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 		defer cancel()
 		return s.Nodes.ListNodes(ctx)

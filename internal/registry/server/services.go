@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 
@@ -123,6 +124,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	}).RegisterRoutes(router)
 	edge.CoreService{
 		Nodes: n.Metadata.Nodes, Leases: leaseService, Fleet: fleetService, Planner: plannerService,
+		CheckPreference: func() error { return cmp.Or(n.checkSpeed(), n.checkOwnKey()) },
 		Authorize: func(ctx context.Context, authorization string, scope protocol.Scope) (access.Principal, error) {
 			return authorizeEdgeClient(ctx, router, authorization, scope)
 		},
