@@ -94,7 +94,8 @@ func connectIdleSite(ctx context.Context, admin *client.Client, config client.Co
 		return err
 	}
 	go func() {
-		for _, err := session.Receive(); err == nil; _, err = session.Receive() {
+		for err := error(nil); err == nil; {
+			_, err = session.Receive()
 		}
 	}()
 	return session.Send(protocol.LeaderMessage{Watch: []protocol.TagWatch{{Reference: protocol.Reference{Repository: "app", Tag: "stable"}}}})

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// CallerHeader, on the response to a request that an edge has forwarded, is SITE/ROBOT of the caller, for the edge's meter.
+// CallerHeader is SITE/ROBOT of the caller, on the response to a request that an edge has forwarded. The edge meters by it.
 const CallerHeader = "Wisp-Edge-Caller"
 
 // Edge is the process of an edge node through which a request has arrived. It is zero for a direct request.

@@ -78,6 +78,8 @@ func (g *Gate) ServeConnections(server *http.Server) {
 }
 
 // serveConnection hides the socket from the handlers, because it is not a site's: they must not meter, pace or reset it.
+//
+//nolint:staticcheck // net/http has no HTTP/2 settings for single connections.
 func (g *Gate) serveConnection(server *http.Server, connection *tls.Conn, handler http.Handler) {
 	state := connection.ConnectionState()
 	if len(state.VerifiedChains) == 0 || protocol.ParseNodeRole(state.PeerCertificates[0]) != protocol.RoleEdge {

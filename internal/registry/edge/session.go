@@ -103,9 +103,11 @@ func (s *session) relayMessages(ctx context.Context, input *bufio.Reader, stream
 	heartbeats.Go(func() {
 		_ = s.heartbeats.SendUntilError(ctx, func() error { return s.sendMessage(ctx, protocol.RegistryMessage{}) }) // The request's context then ends.
 	})
-	for s.relayRegistryMessage(ctx, stream.input) == nil {
+	for {
+		if s.relayRegistryMessage(ctx, stream.input) != nil {
+			return nil
+		}
 	}
-	return nil
 }
 
 // relayLeaderMessages always returns an error, which is io.EOF if the leader has ended its stream.

@@ -1,3 +1,4 @@
+//nolint:staticcheck // net/http speaks HTTP/2 over TLS only with the application protocol h2.
 package edge
 
 import (
