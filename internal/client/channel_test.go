@@ -187,6 +187,21 @@ func TestChannelCarriesSegmentsUnderTheRulesOfAStream(t *testing.T) {
 	require.Less(t, bed.streamBytes.Load(), int64(protocol.SegmentSize))
 }
 
+func TestRevocationEndsARunningStreamOfAChannel(t *testing.T) {
+	t.Parallel()
+	bed := newChannelTestbed(t, 4, true)
+	bed.beforeSend = func(object.Digest) error {
+		if endAccess := bed.endAccess.Load(); endAccess != nil {
+			bed.isRevoked.Store(true)
+			(*endAccess)()
+		}
+		return nil
+	}
+	err := bed.client.ReadCredit(t.Context(), bed.buildCredit("plan"), discardSegment)
+	require.True(t, protocol.HasCode(err, protocol.CodeUnauthenticated), err)
+	require.EqualValues(t, 1, bed.sentCount.Load())
+}
+
 func TestDownloadUsesTCPWithoutAChannel(t *testing.T) {
 	t.Parallel()
 	for reason, hasDatagrams := range map[error]bool{errNoChannel: false, errUDPBlocked: true} {

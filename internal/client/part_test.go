@@ -34,6 +34,8 @@ type partServer struct {
 	// beforeSend and beforeLoad, unless nil, can delay or fail a segment and a part.
 	beforeSend func(planID object.Digest) error
 	beforeLoad func() error
+	// endAccess ends the latest stream of a channel, as a revocation does.
+	endAccess atomic.Pointer[context.CancelFunc]
 }
 
 func (s *partServer) RecordSent(planID object.Digest, _ protocol.SegmentSet) error {
@@ -62,6 +64,11 @@ func (s *partServer) newService(datagrams *datagram.Listener) *delivery.Service 
 				return s.content, s.beforeLoad()
 			}
 			return s.content, nil
+		},
+		WatchAccess: func(ctx context.Context, _ *http.Request) (context.Context, context.CancelFunc) {
+			ctx, cancel := context.WithCancel(ctx)
+			s.endAccess.Store(&cancel)
+			return ctx, cancel
 		},
 		WaitForCPU: func(context.Context) error { return nil },
 	})

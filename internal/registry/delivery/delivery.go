@@ -39,6 +39,9 @@ type Config struct {
 	GetUplinkPolicy func(site string) protocol.UplinkPolicy
 	// Datagrams, unless nil, is at the address of the node's TCP listener, and carries the channels of protocol.OpenChannel.
 	Datagrams *datagram.Listener
+	// WatchAccess returns the context of one stream of a channel, which outlasts request. That ends when the access of
+	// request's token does. It may be nil if BeginRead and SentLog check the token.
+	WatchAccess func(ctx context.Context, request *http.Request) (context.Context, context.CancelFunc)
 	// WaitForCPU delays a download while the node is saturated.
 	WaitForCPU func(ctx context.Context) error
 }

@@ -70,18 +70,27 @@ func (s *Service) serveChannel(router *access.Router, request *http.Request, cha
 		if err != nil {
 			return err
 		}
-		principal, err := router.Authorize(request, protocol.StreamSegments.Scope)
-		if err != nil {
-			return err
-		}
-
-		ctx := access.WithPrincipal(request.Context(), principal)
-		current := s.newStream(ctx)
-		current.sender = channelSender{channel, current}
-		if err := current.serveCredits(ctx, input, frames); err != nil {
+		if err := s.serveChannelStream(router, request, channel, input, frames); err != nil {
 			return err
 		}
 	}
+}
+
+func (s *Service) serveChannelStream(router *access.Router, request *http.Request, channel *datagram.Channel, input *bufio.Reader, frames []protocol.CreditFrame) error {
+	if s.config.WatchAccess != nil {
+		ctx, cancel := s.config.WatchAccess(request.Context(), request)
+		defer cancel()
+		request = request.WithContext(ctx)
+	}
+	principal, err := router.Authorize(request, protocol.StreamSegments.Scope)
+	if err != nil {
+		return err
+	}
+
+	ctx := access.WithPrincipal(request.Context(), principal)
+	current := s.newStream(ctx)
+	current.sender = channelSender{channel, current}
+	return current.serveCredits(ctx, input, frames)
 }
 
 func (s channelSender) RequestTurn(transport.Rank, int) time.Duration {

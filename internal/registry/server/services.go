@@ -121,6 +121,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 			return leaseService.BeginRead(ctx, epoch)
 		},
 		LoadPart: plannerService.LoadPart, GetUplinkPolicy: fleetService.GetUplinkPolicy, WaitForCPU: n.downloads.waitForCPU, Datagrams: n.datagrams,
+		WatchAccess: n.cancelOnRevocation,
 	}).RegisterRoutes(router)
 	edge.CoreService{
 		Nodes: n.Metadata.Nodes, Leases: leaseService, Fleet: fleetService, Planner: plannerService,
