@@ -55,13 +55,17 @@ One site behind 10 Mbit/s and 300 ms, three core nodes and two edges, on a satur
 | Update | Ready after |
 |---|--:|
 | 200 KB, over UDP | 1.0-1.5 s |
-| The same as each core node in turn is paused | 1.8, 2.4, 3.5 s, without a new connection |
+| The same as each core node in turn is paused | 1.8, 2.4, 3.5 s, with too few bytes for a new connection |
 | The same as the site's edge is paused | 2.4 s |
 | 2 MB; with a limit of 1 Mbit/s | 3.4 s; 19.1 s |
 
 The registry counted 5,519,723 bytes for that site, and the link 5,520,518.
 
-FAULTS_PLACEHOLDER
+Seven fault runs of 60 s had 239 faults and no violation: `edges` with seeds 1, 2, 4 and 5, `edges-and-cores` with 1 and 3, and `isolated-edges` with 2.
+`wisp-lab mutate edge-credit-check` found 52 violations of lease fencing in its first run. No mutation shows yet that `single-transfer` would notice an edge without a log.
+
+Writing the edge's checks revealed a gap on core nodes: a stream of a datagram channel was authorized only at its start, so a revoked client could keep downloading by never ending it.
+It now ends like a request.
 
 ## Memory: the target of 100 KB is missed
 
