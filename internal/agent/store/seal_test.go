@@ -39,8 +39,8 @@ func pinReference(t *testing.T, s *store.Store) error {
 	return pinned.Close()
 }
 
+// It is not parallel: a child that another test forks would delay the IN_CLOSE_WRITE of a new object, which ends the seal.
 func TestSealOutlastsUpdatesCollectionsAndItsWatcher(t *testing.T) {
-	t.Parallel()
 	s := openSealedStore(t)
 	for index, content := range []string{"second", "third"} {
 		stopWatch := s.Watch()
