@@ -19,6 +19,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/updater"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/publisher"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
@@ -63,6 +64,8 @@ type Config struct {
 	IsIsolated bool
 	// PrefersBytes is as in updater.Config.
 	PrefersBytes bool
+	// PublisherKeys, unless empty, limit the robot to the versions that one of them has signed.
+	PublisherKeys []publisher.Key
 	// SelfUpdate, unless zero, is the element of Followed that holds the agent's binary. It needs a selfupdate.Launcher.
 	SelfUpdate protocol.Reference
 	Logger     *slog.Logger
@@ -95,6 +98,10 @@ type robot struct {
 // newRobot builds a member of the site of enrolled, or a standalone robot if enrolled is nil.
 func newRobot(ctx context.Context, config Config, enrolled *identity, isTransient bool) (*robot, error) {
 	imageStore, err := store.Open(config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	requiresSignatures, err := applyPublisherKeys(config, imageStore, isTransient)
 	if err != nil {
 		return nil, err
 	}
@@ -148,6 +155,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 		ListRuntimeFailures: config.Runtimes.started.listFailures, RefreshTrust: refreshTrust,
 		Platform: config.Platform, Followed: config.Followed, PendingDirectory: getPendingDirectory(config.DataDirectory), Logger: config.Logger,
 		DiskProbePath: filepath.Join(directory, diskProbeFile), Site: r.enrollment.Site, PrefersBytes: config.PrefersBytes,
+		RequiresSignatures: requiresSignatures,
 	})
 	return r, err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/publisher"
 )
 
 const progressInterval = 2 * time.Second
@@ -64,6 +65,8 @@ type Command struct {
 	DataDirectory string
 	// LoadConfig is called only if no agent runs.
 	LoadConfig func() (Config, error)
+	// PublisherKeys are those of LoadConfig. A running agent must accept no other signer.
+	PublisherKeys []publisher.Key
 	// ReportProgress is called periodically, with a Status that has no Images.
 	ReportProgress func(Status)
 }
@@ -102,6 +105,9 @@ func (o operation[Request, Response]) executeCommand(ctx context.Context, comman
 func (o operation[Request, Response]) executeOnce(ctx context.Context, command Command, request Request) (response Response, err error) {
 	lock, err := lockDataDirectory(ctx, command.DataDirectory)
 	if errors.Is(err, errAgentRunning) {
+		if err := command.checkAgentKeys(); err != nil {
+			return response, err
+		}
 		defer command.startProgress(ctx, func(ctx context.Context) Status { return queryAgentStatus(ctx, command.DataDirectory) })()
 		return callAgent(ctx, command.DataDirectory, o.route, request)
 	}

@@ -62,6 +62,9 @@ func runDaemon(ctx context.Context, config Config) error {
 		return fmt.Errorf("lock data directory %s: %w", config.DataDirectory, err)
 	}
 	defer lock.Close()
+	if err := storeAgentKeys(config); err != nil {
+		return err
+	}
 	listener, err := listenOnControlSocket(config.DataDirectory)
 	if err != nil {
 		return err

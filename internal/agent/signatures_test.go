@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,4 +57,120 @@ func TestStatementsHaveTheDigestThatTheCommandComputed(t *testing.T) {
 	s.runAdmin("signature", "add", followedTag, statementPath, signaturePath)
 	s.requireAdminError("names version "+vision.String(), "signature", "add", "vision:v1", statementPath, signaturePath)
 	s.requireAdminError("read the statement", "signature", "add", followedTag, signaturePath, statementPath)
+}
+
+const unsignedReason = "has no signature of a --publisher-key"
+
+func (s *testSite) writeStatement(repository string, version object.Digest) (path string) {
+	path = filepath.Join(s.TempDir(), "statement.json")
+	require.NoError(s, os.WriteFile(path, publisher.Statement{Repository: repository, Version: version}.Encode(), 0o600))
+	return path
+}
+
+func (p testPublisher) signVersion(repository string, version object.Digest) {
+	statementPath := p.site.writeStatement(repository, version)
+	p.site.runAdmin("signature", "add", repository+"@"+version.String(), statementPath, p.signFile(statementPath))
+}
+
+func (p testPublisher) formatKeyFlag() string { return "--publisher-key=" + p.publicKeyPath }
+
+func (r *testRobot) waitForMissingSignature(repository string, version object.Digest) {
+	r.site.Helper()
+	r.waitForStallReason(version.Hex()[:12] + " of " + repository + " " + unsignedReason)
+}
+
+func TestRobotActivatesOnlyVersionsThatItsKeysSigned(t *testing.T) {
+	s := startSite(t)
+	trusted, other := s.newPublisher(), s.newPublisher()
+	first := s.pushImage("app:first", fileSizes{"first": 100})
+	trusted.signVersion("app", first)
+	s.moveTag(first)
+	peer := s.startAgents(1)[0]
+	hook, waitForActivations := s.newHookLog()
+	robot := s.newRobot().startAgent("--follow", followedTag, "--on-activate", hook, "--self-update", agentTag, trusted.formatKeyFlag(), peer.formatPeersFlag())
+	t.Cleanup(func() { robot.stopAgent(syscall.SIGTERM) }) // The launcher then stops its agent.
+	waitForActivations(first)
+
+	// The second version has the signatures of another key, another version and another repository.
+	second := s.pushImage("app:second", fileSizes{"second": 100})
+	other.signVersion("app", second)
+	for _, signed := range []string{s.writeStatement("app", first), s.writeStatement("staging", second)} {
+		s.runAdmin("signature", "add", "app:second", s.writeStatement("app", second), trusted.signFile(signed))
+	}
+	s.moveTag(second)
+	s.waitForVersion(second, peer)
+	robot.waitForMissingSignature("app", second)
+	_, err := robot.runCommand("pull", followedTag)
+	require.ErrorContains(t, err, unsignedReason)
+	require.NoFileExists(t, robot.getObjectPath("second", 100))
+	require.Equal(t, first, robot.getActiveDigest())
+	_, err = peer.runCommand("pull", followedTag, trusted.formatKeyFlag())
+	require.ErrorContains(t, err, "the running agent accepts")
+
+	s.runAdmin("tag", "set", "app:first", agentTag) // A signed application must not replace the agent.
+	robot.waitForMissingSignature("wisp/agent", first)
+
+	trusted.signVersion("app", second)
+	waitForActivations(first, second)
+	require.Len(t, robot.getStatus().Images, 1)
+}
+
+func TestSignaturesReachASiteWithoutUplink(t *testing.T) {
+	s := startSite(t)
+	trusted := s.newPublisher()
+	digest := s.createRelease(fileSizes{"navigation": 100}, fileSizes{"vision": 100})
+	unsignedArchive, _ := s.saveArchive()
+	arguments := []string{"--follow", followedTag, trusted.formatKeyFlag()}
+	robots := []*testRobot{s.newRobot().startAgent(arguments...), s.newRobot()}
+	robots[1].startAgent(append(arguments, robots[0].formatPeersFlag())...)
+	for _, robot := range robots {
+		robot.waitForMissingSignature("app", digest)
+	}
+	for _, robot := range robots {
+		robot.stopAgent(syscall.SIGTERM)
+		robot.isUplinkDown.Store(true)
+	}
+	_, err := robots[0].runCommand("archive", "load", unsignedArchive) // The data directory has the keys.
+	require.ErrorContains(t, err, unsignedReason)
+
+	trusted.signVersion("app", digest)
+	signedArchive, _ := s.saveArchive()
+	robots[1].startAgent(append(arguments, robots[0].startAgent(arguments...).formatPeersFlag())...)
+	s.runAdmin("archive", "load", signedArchive, "--data-dir", robots[0].directory)
+	s.waitForVersion(digest, robots...)
+	robots[1].requireMemberFile("vision", "vision")
+}
+
+func TestAdoptedImageStartsOnlyAfterItsSignature(t *testing.T) {
+	s := startSite(t)
+	trusted, robot, source := s.newPublisher(), s.newDirectRobot(), "rootfs:"+t.TempDir()
+	digest := s.pushSource(source, followedTag)
+	s.runAdmin("adopt", source, "--data-dir", robot.directory)
+	_, err := robot.runCommand("pull", followedTag, "--publisher-key=")
+	require.ErrorContains(t, err, "invalid --publisher-key")
+	_, err = robot.runCommand("pull", followedTag, trusted.formatKeyFlag())
+	require.ErrorContains(t, err, unsignedReason)
+	export := []string{"export", "app@" + digest.String(), filepath.Join(t.TempDir(), "rootfs"), "--data-dir", robot.directory}
+	s.requireAdminError(unsignedReason, export...)
+
+	trusted.signVersion("app", digest)
+	require.Equal(t, digest, robot.pullImage(followedTag).Digest)
+	s.runAdmin(export...)
+}
+
+func TestImageFromBeforeTheKeysIsAFallbackOnceSigned(t *testing.T) {
+	s := startSite(t)
+	trusted := s.newPublisher()
+	first := s.pushImage(followedTag, fileSizes{"first": 100})
+	arguments := []string{"--follow", followedTag, "--health-check", "test $WISP_DIGEST = " + first.String()}
+	robot := s.newRobot().startAgent(arguments...)
+	require.Empty(t, robot.waitForActivationResult(first))
+	robot.stopAgent(syscall.SIGTERM)
+
+	second := s.pushImage(followedTag, fileSizes{"second": 100})
+	trusted.signVersion("app", first)
+	trusted.signVersion("app", second)
+	robot.startAgent(append(arguments, trusted.formatKeyFlag())...)
+	require.NotEmpty(t, robot.waitForActivationResult(second))
+	s.waitUntil("the robot has rolled back", func() bool { return robot.getActiveDigest() == first })
 }

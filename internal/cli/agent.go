@@ -110,9 +110,13 @@ func addRobotFlags(command *cobra.Command, listenAddress string, logLevel slog.L
 	flags.BoolVar(&config.PrefersBytes, "prefer-bytes", false, "accept slower decoding for fewer downloaded bytes; applies if all robots of the site have it")
 	flags.DurationVar(&config.HolderTimeout, "holder-timeout", site.DefaultHolderTimeout,
 		"how long to wait for unreachable robots before downloading their content again")
+	flags.StringArray(publisherKeyFlag, nil, "accept only versions that a PEM public key in `FILE` has signed (repeatable)")
 	installLogger := addLogFlags(command, logLevel)
 	return func() (_ agent.Config, err error) {
 		if err := verifyRobotFlags(config); err != nil {
+			return config, err
+		}
+		if config.PublisherKeys, err = loadPublisherKeys(command); err != nil {
 			return config, err
 		}
 		config.HardwareIDFile = getSetting(command, "hardware-id-file")

@@ -117,7 +117,7 @@ func setFlag(flag *pflag.Flag, value any, directory string) (err error) {
 	_, isListFlag := flag.Value.(pflag.SliceValue)
 	switch value := value.(type) {
 	case string:
-		isPath := strings.HasSuffix(flag.Name, "-file") || strings.HasSuffix(flag.Name, "-dir")
+		isPath := strings.HasSuffix(flag.Name, "-file") || strings.HasSuffix(flag.Name, "-dir") || flag.Name == publisherKeyFlag
 		if (isPath || strings.HasSuffix(flag.Name, "-address")) && strings.HasPrefix(value, "~") {
 			if _, err := os.Stat(filepath.Join(directory, value)); err != nil { // Release 2 may have stored data there.
 				return errors.New("~ is not expanded, so write the absolute path")

@@ -45,8 +45,12 @@ func configureRobotCommand(command *cobra.Command, run func(robot agent.Command,
 		if err != nil {
 			return err
 		}
+		publisherKeys, err := loadPublisherKeys(command)
+		if err != nil {
+			return err
+		}
 		var lastText string
-		return run(agent.Command{DataDirectory: dataDirectory, LoadConfig: loadConfig, ReportProgress: func(status agent.Status) {
+		return run(agent.Command{DataDirectory: dataDirectory, LoadConfig: loadConfig, PublisherKeys: publisherKeys, ReportProgress: func(status agent.Status) {
 			if text := formatUpdates(status); text != lastText {
 				lastText = text
 				command.PrintErr(escapeControlCharacters(text))

@@ -7,11 +7,14 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/publisher"
 )
+
+const publisherKeyFlag = "publisher-key"
 
 // maxSignatureFileSize limits statements, signatures and keys. It leaves room for a bundle with a transparency log entry.
 const maxSignatureFileSize = 1 << 20
@@ -96,4 +99,17 @@ func writeStatement(command *cobra.Command, target protocol.Reference, version o
 		return fmt.Errorf("%s is stored, but its statement is not: %w", target, err)
 	}
 	return nil
+}
+
+// loadPublisherKeys reads the files of the flag that addRobotFlags adds.
+func loadPublisherKeys(command *cobra.Command) (keys []publisher.Key, err error) {
+	// GetStringArray would omit an empty path, as from an unset variable, and so require no signature.
+	for _, path := range command.Flag(publisherKeyFlag).Value.(pflag.SliceValue).GetSlice() {
+		fileKeys, err := decodeFile(path, publisher.DecodeKeys)
+		if err != nil {
+			return nil, fmt.Errorf("invalid --%s: %w", publisherKeyFlag, err)
+		}
+		keys = append(keys, fileKeys...)
+	}
+	return keys, nil
 }

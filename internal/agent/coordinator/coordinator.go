@@ -64,6 +64,7 @@ type Coordinator struct {
 	startTime   time.Time
 	changed     notify.Signal
 	resolver    *resolver
+	signatures  signatureCache
 	tagReceived notify.Signal
 	pushed      pushedPlans
 	// recordMutex guards failedResets: the writes of loadTags that have failed, by tag.
@@ -110,6 +111,8 @@ func New(config Config) (*Coordinator, error) {
 	if config.Mesh != nil {
 		c.self.Name = config.Mesh.Name()
 		peer.Handle(config.Mesh, resolveRoute, c.serveResolve)
+		peer.Handle(config.Mesh, storedSignaturesRoute, c.serveStoredSignatures)
+		peer.Handle(config.Mesh, registrySignaturesRoute, c.serveRegistrySignatures)
 	}
 	c.publishPlans()
 	return c, nil

@@ -44,7 +44,8 @@ func (s *state) checkActivation(image Image, present preconditions) error {
 	return nil
 }
 
-// checkEligibility returns an error that wraps ErrIncomplete or, for a complete image, ErrWithdrawn.
+// checkEligibility returns an error that wraps ErrIncomplete or, for a complete image, ErrWithdrawn or ErrUnsigned.
+// An image without a reference is only held, and checkHeldStart guards its start.
 func (s *state) checkEligibility(image Image) error {
 	if !s.isComplete(image) {
 		return fmt.Errorf(`%w: version %.12s of %s has missing, corrupt or unreadable files; the agent or "wisp verify" repairs it`,
@@ -54,7 +55,10 @@ func (s *state) checkEligibility(image Image) error {
 		return fmt.Errorf("version %.12s of %s %w; the tag names version %.12s",
 			image.Version.Hex(), image.Reference, ErrWithdrawn, s.Tags[image.Reference].Version.Hex())
 	}
-	return nil
+	if image.Reference == "" {
+		return nil
+	}
+	return s.Publishers.checkStatement(image.getStatement())
 }
 
 func (s *state) isEligible(image Image) bool { return s.checkEligibility(image) == nil }

@@ -176,7 +176,7 @@ func (s *state) resolveImage(reference string) (Image, error) {
 
 	for _, held := range candidates {
 		if held.Version.String() == versionDigest && (manifestDigest == "" || held.Manifest.String() == manifestDigest) {
-			return Image{Reference: reference, Version: held.Version, Manifest: held.Manifest}, nil
+			return Image{Reference: reference, Version: held.Version, Manifest: held.Manifest}, s.checkHeldStart(held)
 		}
 	}
 	return Image{}, fmt.Errorf("%w: %s; fetch it with \"wisp pull\"", ErrImageNotFound, reference)

@@ -138,7 +138,7 @@ func (s *Store) FinishAnnouncement(image Image) error {
 }
 
 // Activate verifies the ready image of reference, and makes starts use it. If it has failed, its hook and health check run again.
-// The error wraps ErrIncomplete, ErrWithdrawn or ErrUpdatesLocked where they apply.
+// The error wraps ErrIncomplete, ErrWithdrawn, ErrUnsigned or ErrUpdatesLocked where they apply.
 func (s *Store) Activate(ctx context.Context, reference string) (active Image, err error) {
 	for {
 		current, err := s.readCheckedState(ctx)

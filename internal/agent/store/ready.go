@@ -20,8 +20,8 @@ const unknownReplacedBytes = math.MaxInt64 / 4
 
 // SetReady checks that the version object, manifest pages and files of image are committed, then
 // atomically and durably points image.Reference to it. The replaced image becomes the reference's
-// previous image. An image without a reference is only held, and so is a withdrawn one. The error wraps ErrIncomplete,
-// ErrWithdrawn or ErrStaleSequence where they apply.
+// previous image. An image without a reference is only held, and so is a withdrawn or unsigned one. The error wraps
+// ErrIncomplete, ErrWithdrawn, ErrUnsigned or ErrStaleSequence where they apply.
 // Under Watch, it reads only the pages in which image differs from a complete image.
 func (s *Store) SetReady(ctx context.Context, image Image) error {
 	return s.setReady(ctx, image, func(*state) {})

@@ -7,7 +7,7 @@ type ReferenceStatus struct {
 	Pointer
 	// Selected is the image that becomes active once it is verified and the update lock is free.
 	Selected Image
-	// CurrentRefusal and ActiveRefusal, unless nil, state why no hook runs for that image. They wrap ErrIncomplete or ErrWithdrawn.
+	// CurrentRefusal and ActiveRefusal, unless nil, state why no hook runs for that image. They are from checkEligibility.
 	CurrentRefusal, ActiveRefusal error
 	// IsDamaged is set while the ready or the active image lacks an object.
 	IsDamaged bool

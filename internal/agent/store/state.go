@@ -40,6 +40,7 @@ type state struct {
 	Limits            Limits   `json:"limits,omitzero"`
 	// RetainedVersions is the argument of the last SetRetainedVersions.
 	RetainedVersions []object.Digest `json:"retained_versions,omitempty"`
+	Publishers       publisherPolicy `json:"publishers,omitzero"`
 }
 
 // Pointer is the state of one reference. Current is its ready image.

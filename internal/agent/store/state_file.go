@@ -106,6 +106,7 @@ func (s *Store) readState() (*state, error) {
 		// A writer may not have synced the newer copy yet. A disk that refuses the sync must still start its images.
 		_ = errors.Join(syncFile(copies[0].path), durable.SyncDirectory(s.directory))
 	}
+	s.restorePublisherKeys(copies[0].state)
 	return copies[0].state, nil
 }
 
@@ -121,6 +122,7 @@ func (s *Store) updateState(modify func(*state) (isModified bool)) error {
 	if err := copies.getError(); err != nil {
 		return err
 	}
+	s.restorePublisherKeys(copies[0].state)
 	if !modify(copies[0].state) {
 		return nil
 	}

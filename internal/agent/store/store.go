@@ -25,6 +25,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/publisher"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
@@ -77,6 +78,8 @@ type Store struct {
 	fingerprintWarning     sync.Once
 	// verifiedImages holds each HeldManifest that SetReady or VerifyImage has checked.
 	verifiedImages sync.Map
+	// publisherKeys is the argument of SetPublisherKeys.
+	publisherKeys atomic.Pointer[[]publisher.Key]
 }
 
 // Open opens the store of dataDirectory, and creates, migrates or repairs its directories and state files as necessary.

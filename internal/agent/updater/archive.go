@@ -27,6 +27,9 @@ func (u *Updater) LoadArchive(ctx context.Context, source *archive.Archive) (sta
 	if err != nil {
 		return status, err
 	}
+	if err := u.recordSignature(release); err != nil {
+		return status, fmt.Errorf("%w, and then save the archive again", err)
+	}
 	if err := u.waitForPeers(ctx); err != nil {
 		return status, err
 	}

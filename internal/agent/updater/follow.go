@@ -58,6 +58,10 @@ func (u *Updater) followReference(ctx context.Context, reference protocol.Refere
 		if err == nil || errors.Is(err, errSuperseded) {
 			continue
 		}
+		if errors.Is(err, store.ErrUnsigned) { // The store has lost the signature during the update.
+			_ = notify.Sleep(ctx, delays.NextBackOff()) // The next iteration checks ctx.
+			continue
+		}
 		if !errors.Is(err, store.ErrWithdrawn) { // The store has a record that the snapshot is about to show.
 			u.publishFollowFailure(reference, err.Error())
 		}
@@ -123,6 +127,9 @@ func (u *Updater) resolveDigest(ctx context.Context, reference protocol.Referenc
 // installRelease returns errSuperseded if a later release cancels the update.
 func (u *Updater) installRelease(ctx context.Context, release coordinator.Release) error {
 	image, err := u.selectTarget(release)
+	if err == nil {
+		err = u.waitForSignature(ctx, release)
+	}
 	if err != nil {
 		return err
 	}

@@ -106,7 +106,7 @@ func (i *installation) performAttempts(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if errors.Is(err, store.ErrWithdrawn) {
+		if errors.Is(err, store.ErrWithdrawn) || errors.Is(err, store.ErrUnsigned) {
 			return err
 		}
 

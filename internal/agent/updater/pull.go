@@ -45,6 +45,9 @@ func (u *Updater) Pull(ctx context.Context, reference protocol.Reference) (proto
 // pullRelease returns errRolledBack if a rollback cancels the update.
 func (u *Updater) pullRelease(ctx context.Context, release coordinator.Release) error {
 	image, err := u.selectTarget(release)
+	if err == nil {
+		err = u.requireSignature(ctx, release)
+	}
 	if err != nil {
 		return err
 	}
@@ -195,7 +198,7 @@ func (u *Updater) repairFromRegistry(ctx context.Context, damaged store.Image, i
 	}
 	ready, _ := findReadyImage(u.coordinator.Snapshot(), image.Status) // An active image may be older than the ready one.
 	err = u.installOnce(ctx, target{Image: image, encodedVersion: release.Resolution.Version, isOnlyHeld: isOnlyHeld}, max(ready.Sequence, damaged.Sequence))
-	if errors.Is(err, store.ErrWithdrawn) { // The image is complete again.
+	if errors.Is(err, store.ErrWithdrawn) || errors.Is(err, store.ErrUnsigned) { // The image is complete again.
 		return nil
 	}
 	return err

@@ -57,6 +57,8 @@ type Config struct {
 	Platform string
 	// PrefersBytes makes the robot list bundle.OptionPreferBytes.
 	PrefersBytes bool
+	// RequiresSignatures is set if the store has publisher keys.
+	RequiresSignatures bool
 	// Followed lists the references that Run keeps up to date.
 	Followed []protocol.Reference
 	// PendingDirectory holds the release that each followed tag is being updated to.
@@ -110,6 +112,9 @@ func (u *Updater) Run(ctx context.Context) {
 	group.Go(func() { u.watchInventory(ctx) })
 	group.Go(func() { u.watchSuspectObjects(ctx) })
 	group.Go(func() { u.watchDisk(ctx) })
+	if u.config.RequiresSignatures {
+		group.Go(func() { u.fetchStoredImageSignatures(ctx) })
+	}
 	for _, reference := range u.config.Followed {
 		group.Go(func() { u.followReference(ctx, reference) })
 	}

@@ -1,0 +1,168 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/publisher"
+)
+
+// recentSignatureCount is the number of latest signatures that are kept without their image, which may be downloading.
+const recentSignatureCount = 16
+
+// ErrUnsigned reports a version that none of the robot's publisher keys is known to have signed.
+var ErrUnsigned = errors.New("has no signature of a --publisher-key")
+
+// publisherPolicy limits the versions that may start. Each of Signatures is valid for one of Keys. Without Keys, it allows all.
+type publisherPolicy struct {
+	Keys []publisher.Key `json:"keys,omitempty"`
+	// Signatures is ordered from the oldest to the latest.
+	Signatures []signatureRecord `json:"signatures,omitempty"`
+}
+
+type signatureRecord struct {
+	publisher.Statement
+	Signature publisher.Signature `json:"signature"`
+}
+
+// setKeys deletes the signatures of the keys that it removes.
+func (p *publisherPolicy) setKeys(keys []publisher.Key) (isModified bool) {
+	if slices.EqualFunc(p.Keys, keys, func(left, right publisher.Key) bool { return bytes.Equal(left, right) }) {
+		return false
+	}
+	updated := publisherPolicy{Keys: keys}
+	for _, record := range p.Signatures {
+		if _, isValid := record.FindSignature(keys, []publisher.Signature{record.Signature}); isValid {
+			updated.Signatures = append(updated.Signatures, record)
+		}
+	}
+	*p = updated
+	return true
+}
+
+func (p *publisherPolicy) listSignatures(statement publisher.Statement) (signatures []publisher.Signature) {
+	for _, record := range p.Signatures {
+		if record.Statement == statement {
+			signatures = append(signatures, record.Signature)
+		}
+	}
+	return signatures
+}
+
+// checkStatement returns an error that wraps ErrUnsigned.
+func (p *publisherPolicy) checkStatement(statement publisher.Statement) error {
+	if len(p.Keys) == 0 || len(p.listSignatures(statement)) > 0 {
+		return nil
+	}
+	return fmt.Errorf(`version %.12s of %s %w; add one with "wisp signature add"`, statement.Version.Hex(), statement.Repository, ErrUnsigned)
+}
+
+// allowsVersion is checkStatement for any repository.
+func (p *publisherPolicy) allowsVersion(version object.Digest) bool {
+	return len(p.Keys) == 0 || slices.ContainsFunc(p.Signatures, func(record signatureRecord) bool { return record.Version == version })
+}
+
+func (i Image) getStatement() publisher.Statement {
+	repository, _, _ := strings.Cut(i.Reference, "@")
+	repository, _, _ = strings.Cut(repository, ":")
+	return publisher.Statement{Repository: repository, Version: i.Version}
+}
+
+// checkHeldStart decides whether a held image may start by its digest. That needs no pointer, so checkEligibility does not apply.
+func (s *state) checkHeldStart(held HeldManifest) error {
+	for _, p := range s.Pointers {
+		if p.Active.getHeldManifest() == held {
+			return nil
+		}
+	}
+	if !s.Publishers.allowsVersion(held.Version) {
+		return fmt.Errorf(`version %.12s %w on this robot; fetch it with "wisp pull"`, held.Version.Hex(), ErrUnsigned)
+	}
+	return nil
+}
+
+// addSignature appends record, and deletes the older signatures of versions that are neither held nor tagged.
+func (s *state) addSignature(record signatureRecord) {
+	isNeeded := map[object.Digest]bool{}
+	for _, held := range s.Manifests {
+		isNeeded[held.Version] = true
+	}
+	for _, tag := range s.Tags {
+		isNeeded[tag.Version] = true
+	}
+	records := append(slices.Clone(s.Publishers.Signatures), record)
+	olderCount := max(0, len(records)-recentSignatureCount)
+	older := slices.DeleteFunc(records[:olderCount], func(other signatureRecord) bool { return !isNeeded[other.Version] })
+	s.Publishers.Signatures = slices.Concat(older, records[olderCount:])
+}
+
+// SetPublisherKeys durably replaces the keys that every process requires signatures of. No keys remove the requirement.
+func (s *Store) SetPublisherKeys(keys []publisher.Key) error {
+	s.publisherKeys.Store(nil)
+	defer s.publisherKeys.Store(&keys)
+	return s.updateState(func(current *state) bool { return current.Publishers.setKeys(keys) })
+}
+
+// restorePublisherKeys keeps a rebuilt state, or a write by a command of release 3, from removing the keys of a running agent.
+func (s *Store) restorePublisherKeys(current *state) {
+	if keys := s.publisherKeys.Load(); keys != nil && len(*keys) > 0 {
+		current.Publishers.setKeys(*keys)
+	}
+}
+
+// ListPublisherKeys returns the argument of the last SetPublisherKeys of any process.
+func (s *Store) ListPublisherKeys() ([]publisher.Key, error) {
+	current, err := s.readState()
+	if err != nil {
+		return nil, err
+	}
+	return current.Publishers.Keys, nil
+}
+
+// RecordSignature durably stores one of candidates that is valid, unless statement is allowed already. If none is, the
+// error wraps ErrUnsigned.
+func (s *Store) RecordSignature(statement publisher.Statement, candidates []publisher.Signature) error {
+	var refusal error
+	err := s.updateState(func(current *state) (isModified bool) {
+		if refusal = current.Publishers.checkStatement(statement); refusal == nil {
+			return false
+		}
+		signature, found := statement.FindSignature(current.Publishers.Keys, candidates)
+		if found {
+			current.addSignature(signatureRecord{statement, signature})
+			refusal = nil
+		}
+		return found
+	})
+	if err != nil {
+		return fmt.Errorf("store the signature of %s: %w", statement, err)
+	}
+	return refusal
+}
+
+// ListSignatures returns what RecordSignature has stored for statement.
+func (s *Store) ListSignatures(statement publisher.Statement) ([]publisher.Signature, error) {
+	current, err := s.readState()
+	if err != nil {
+		return nil, err
+	}
+	return current.Publishers.listSignatures(statement), nil
+}
+
+// ListUnsignedStatements returns those of the ready, active and fallback images that lack a signature, as after a change of keys.
+func (s *Store) ListUnsignedStatements() (statements []publisher.Statement, err error) {
+	current, err := s.readState()
+	if err != nil {
+		return nil, err
+	}
+	for _, image := range current.listRequiredImages() {
+		if statement := image.getStatement(); current.Publishers.checkStatement(statement) != nil && !slices.Contains(statements, statement) {
+			statements = append(statements, statement)
+		}
+	}
+	return statements, nil
+}

@@ -1,0 +1,59 @@
+package store_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/publisher"
+	"github.com/wisp-registry/wisp/internal/publisher/publishertest"
+)
+
+func TestEveryProcessRequiresTheStoredPublisherKeys(t *testing.T) {
+	ctx, directory := t.Context(), t.TempDir()
+	agentStore, err := store.Open(directory)
+	require.NoError(t, err)
+	commandStore, err := store.OpenExisting(directory)
+	require.NoError(t, err)
+	require.NoError(t, agentStore.ConfigureActivation(true, nil))
+	active := storetest.NewImage("first").MakeReady(t, agentStore, "app:stable", 1)
+	ready := storetest.NewImage("second").MakeReady(t, agentStore, "app:stable", 2)
+	statement, signer := publisher.Statement{Repository: "app", Version: ready.Version}, publishertest.NewSigner(t)
+	otherRepository := store.Image{Reference: "other:stable", Version: ready.Version, Manifest: ready.Manifest, Sequence: 1}
+	requireResult := func(expected error) {
+		t.Helper()
+		_, err := commandStore.ResolveImage("app@" + ready.Version.String())
+		require.ErrorIs(t, err, expected)
+		require.ErrorIs(t, commandStore.SetReady(ctx, ready), expected)
+		require.ErrorIs(t, commandStore.BeginAnnouncement(ctx, ready), expected)
+		require.ErrorIs(t, commandStore.SetReady(ctx, otherRepository), store.ErrUnsigned)
+		_, err = commandStore.ResolveImage("app@" + active.Version.String())
+		require.NoError(t, err)
+	}
+
+	require.NoError(t, agentStore.SetPublisherKeys([]publisher.Key{signer.Key}))
+	require.ErrorIs(t, agentStore.RecordSignature(statement, []publisher.Signature{publishertest.NewSigner(t).SignStatement(statement)}), store.ErrUnsigned)
+	requireResult(store.ErrUnsigned)
+	_, err = commandStore.Activate(ctx, ready.Reference)
+	require.ErrorIs(t, err, store.ErrUnsigned)
+
+	require.NoError(t, agentStore.RecordSignature(statement, []publisher.Signature{signer.SignStatement(statement)}))
+	for index := range byte(20) { // These do not displace the signature of a held image.
+		absent := publisher.Statement{Repository: "app", Version: object.Digest{index}}
+		require.NoError(t, agentStore.RecordSignature(absent, []publisher.Signature{signer.SignStatement(absent)}))
+	}
+	requireResult(nil)
+
+	nextKey := publishertest.NewSigner(t).Key
+	require.NoError(t, agentStore.SetPublisherKeys([]publisher.Key{nextKey, signer.Key}))
+	requireResult(nil)
+	require.NoError(t, agentStore.SetPublisherKeys([]publisher.Key{nextKey}))
+	requireResult(store.ErrUnsigned)
+
+	require.NoError(t, commandStore.SetPublisherKeys(nil)) // A write of release 3 has this effect.
+	require.ErrorIs(t, agentStore.SetReady(ctx, ready), store.ErrUnsigned)
+	requireResult(store.ErrUnsigned)
+}

@@ -1,0 +1,41 @@
+# Publisher signatures
+
+## Problem
+
+Whoever controlled the registry, or a push token, ran code on every robot. A trial showed that `wisp push docker://` dropped cosign's signature, and that a
+health check cannot enforce one, because the image starts while the check fails.
+
+## What is signed
+
+| Option | Result |
+|---|---|
+| The OCI manifest, as `cosign sign` does | A robot has files, not layers, so it cannot connect the signature to its content |
+| sigstore-go on the robot | 5.05 MB and 58 modules, needed only for keyless signatures |
+| Any JSON statement, sent with its signature | The statement has about 150 bytes, and the robot would parse JSON from the registry |
+| **One encoding of the repository and version digest** | The robot rebuilds the statement, so a resolution grows by at most 76 bytes for a signature. Chosen |
+
+The repository is signed so that an application cannot replace the agent. The price is a second signature for a promotion to another repository. The tag is not
+signed, because every promotion and rollback would then need the key; so a registry can replay an older signed build. Only P-256 is accepted: an RSA signature
+has at least 256 bytes, and `openssl dgst -sha256` cannot use Ed25519.
+
+The registry builds a release's file list, so signing the digest that it returns would sign whatever it chose. The builder moved to `manifest`, and
+`release create --statement` runs it too, on members that are named by digest.
+
+## Delivery
+
+The first idea was to raise a tag's sequence when a signature is added. That breaks `--if-sequence`, and needs a new action in the rollout log. Reading the
+version's record for each tag notification would add a metadata read to every update. So a tag copies the signatures when it gets a version, and a robot that
+lacks one asks a peer and then the leader. The leader reads again after an eighth of the wait so far, at most 5 minutes: about 335 reads on the first day, for any
+number of robots. Pinned versions always take this path. These options were compared by reading the code, not by measurement.
+
+## Enforcement
+
+The keys and the verified signatures are in the store's state, so that `checkEligibility` holds for every process. That predicate alone left three gaps:
+
+- Container runtimes import an image before it is ready, and deltas are decoded earlier still. The updater therefore asks the store before it requests an image.
+- A reference by digest starts any held image, including an adopted one, without a pointer. `checkHeldStart` guards that.
+- A rebuilt state, or a command of release 3, drops the field. A running agent keeps its keys in memory, and applies them to each state that it reads.
+
+An active image keeps starting after keys are added, because stopping a fleet by a change of configuration is worse than running what it already ran.
+
+The registry does not refuse to move a tag to an unsigned version. It has no keys, so it could only count signatures, and robots already wait and say why.
