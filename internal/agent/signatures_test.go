@@ -162,7 +162,7 @@ func TestImageFromBeforeTheKeysIsAFallbackOnceSigned(t *testing.T) {
 	s := startSite(t)
 	trusted := s.newPublisher()
 	first := s.pushImage(followedTag, fileSizes{"first": 100})
-	arguments := []string{"--follow", followedTag, "--health-check", "test $WISP_DIGEST = " + first.String()}
+	arguments := []string{"--follow", followedTag, "--on-activate", "test $WISP_DIGEST = " + first.String()}
 	robot := s.newRobot().startAgent(arguments...)
 	require.Empty(t, robot.waitForActivationResult(first))
 	robot.stopAgent(syscall.SIGTERM)
