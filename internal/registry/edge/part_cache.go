@@ -26,7 +26,7 @@ const (
 	entryOverheadBytes = 4 << 10
 )
 
-var fetchedBytesCounter = promauto.NewCounter(prometheus.CounterOpts{Name: "wisp_edge_fetched_bytes_total", Help: "Bytes of parts that this edge has fetched from core nodes."})
+var fetchedBytesCounter = promauto.NewCounter(prometheus.CounterOpts{Name: "wisp_registry_edge_fetched_bytes_total", Help: "Bytes of parts that this edge has fetched from core nodes."})
 
 // partCache keeps the most recently used parts in memory and in one file each. It verifies each file that it reads, so it
 // syncs none, and a disk that is full, damaged or emptied costs only fetches. It is safe for concurrent use.

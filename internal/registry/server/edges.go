@@ -6,10 +6,10 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http"
-	"slices"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // SetRole gives a new node its role. An edge has no Raft address.
@@ -21,7 +21,8 @@ func (a *NodeAddress) SetRole(role protocol.NodeRole) {
 
 // GetRole returns the role of the node that c configures.
 func (c Config) GetRole() protocol.NodeRole {
-	return c.Nodes[slices.IndexFunc(c.Nodes, func(node NodeAddress) bool { return node.Name == c.Name })].Role // LoadConfig checks the name.
+	self, _ := metadata.FindNode(c.listNodes(), c.Name) // LoadConfig refuses an unlisted name.
+	return self.Role
 }
 
 // authenticateEdgeRequest identifies the edge itself, or the client for which it has forwarded request.
