@@ -23,7 +23,7 @@ name, not reread. Speed and size figures are measurements, and are in [the bench
 | Nodes restart, join, drain and leave under load, and a drain can be cancelled | `TestRollingRestartFailsNoOperation`, `TestEveryNodeIsReplaced`, **`TestDestructiveCommandsRequireTheirPreconditions`** |
 | A full disk or metadata quota damages nothing | `full-disks`, `TestCollectionRepacksOnFullDisk`, `TestWritesContinueWhenHistoryReachesQuota` |
 | Tagged and reported versions are not deleted | `TestVersionDeletionExcludesTagging`, `TestRetentionKeepsReportedVersionAndOneTaggedDuringTheRun` |
-| Collections may overlap or be interrupted, and stop at an unreadable page | `slow-commits`, `TestCollectionFinishesInterruptedOneWithNodeDown`, `TestLostPageStopsCollectionUntilVersionIsPushedAgain` |
+| Collections may overlap or be interrupted, and stop at an unreadable page | `slow-collections`, `TestCollectionFinishesInterruptedOneWithNodeDown`, `TestLostPageStopsCollectionUntilVersionIsPushedAgain` |
 | A plan stays available while a site downloads it | `TestPlanOutlivesItsVersionOnlyWhilePinned`, **`TestPinnedPlanKeepsTheBasesOfADeletedVersion`** |
 | Sites share plans, and get only their own codecs | `TestSitesWithDifferentHistoriesShareThePrecomputedPlan`, `TestRobotWithOlderCodecsTakesOver` |
 | Overload is refused with `Retry-After` | `TestRequestsBeyondTheLimitGetRetryAfter`, `TestFullQueueAnswersRetryAfter` |

@@ -34,5 +34,5 @@ Only routes that are one operation get a barrier. A session's later messages may
 What remains to try: one request for the first two levels, and a pack's record that is written only once.
 
 The barrier narrows the window that the `slow-commits` schedule relies on. Without the generation check, that schedule lost versions in its first run before this change, and none in two runs after it.
-At a later commit, four runs lost none even with the barrier removed too. The schedule needs another way to delay a commit; until then, only the collection simulation detects that mutation.
+At a later commit, four runs lost none even with the barrier removed too. The schedule now [aims a collection at that window](guard-mutations.md#guards-that-needed-a-directed-schedule).
 The collection simulation runs its schedules with zones under one barrier for a whole push, on historical reads.

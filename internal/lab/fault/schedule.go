@@ -148,7 +148,8 @@ var schedules = map[string]schedule{
 		siteActions: []string{"delay", "delay", "delay", "pause", "power-loss", "partition", "uplink-outage"},
 	},
 	"stale-majority":      {mix: tagMix, registryActions: []string{"stale-majority"}, minDuration: 2 * time.Second},
-	"slow-commits":        {mix: workload.Mix{TagWriters: 1, Pushers: 8, Collectors: 3}, registryActions: []string{"delay"}, minDuration: 8 * time.Second},
+	"slow-commits":        {mix: workload.Mix{TagWriters: 1}, runOperator: (*run).runCommitRaces},
+	"slow-collections":    {mix: workload.Mix{TagWriters: 1, Pushers: 8, Collectors: 3}, registryActions: []string{"delay"}, minDuration: 8 * time.Second},
 	"registry-power-loss": {mix: workload.Mix{TagWriters: 1, Pushers: 3}, registryActions: []string{"power-loss-all"}},
 	"robot-power-loss":    {siteCount: 3, siteActions: []string{"power-loss", "power-loss-all"}},
 	"unsealed-power-loss": {

@@ -94,7 +94,7 @@ func (w *worker) pushImage(ctx context.Context, files image, shell []byte, tag p
 		if err != nil {
 			return err
 		}
-		client := w.Admin
+		client := w.getCommandClient()
 		client.Stderr = &w.Pushes
 		result, err := testbed.RunJSON[testbed.Tag](ctx, client, "push", "rootfs:"+directory, tag.String())
 		if operation.Digest, operation.Sequence = result.Digest, result.Sequence; err == nil {

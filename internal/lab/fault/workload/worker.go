@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/lab/history"
+	"github.com/wisp-registry/wisp/internal/lab/testbed"
 )
 
 // worker is one sequential client of a Registry.
@@ -16,6 +17,8 @@ type worker struct {
 	name      string
 	random    *rand.Rand
 	nodeIndex int
+	// commandEndpoint, unless empty, is the only endpoint of the worker's pushes and collections.
+	commandEndpoint string
 }
 
 func (r *Registry) newWorker(name string, index int) *worker {
@@ -25,6 +28,16 @@ func (r *Registry) newWorker(name string, index int) *worker {
 func (w *worker) selectNextNode() { w.nodeIndex = (w.nodeIndex + 1) % len(w.endpoints) }
 
 func (w *worker) getNodeName() string { return fmt.Sprintf("node%d", w.nodeIndex+1) }
+
+func (w *worker) selectCommandNode(nodeIndex int) { w.commandEndpoint = w.endpoints[nodeIndex] }
+
+// getCommandClient returns Admin, limited to commandEndpoint.
+func (w *worker) getCommandClient() testbed.Client {
+	if w.commandEndpoint == "" {
+		return w.Admin
+	}
+	return w.Admin.WithEnvironment("WISP_REGISTRY=" + w.commandEndpoint)
+}
 
 func (w *worker) recordCall(operation history.Operation, call func(*history.Operation) error) history.Operation {
 	operation.Client = w.name
@@ -59,7 +72,7 @@ func (w *worker) collectGarbage(ctx context.Context) history.Operation {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	return w.recordCall(history.Operation{Kind: history.KindCollect}, func(*history.Operation) error {
-		_, err := w.Admin.RunCommand(ctx, "gc")
+		_, err := w.getCommandClient().RunCommand(ctx, "gc")
 		return err
 	})
 }
