@@ -68,9 +68,12 @@ func TestRepeatedCommitReadsReplicasAgainAfterALongUpload(t *testing.T) {
 	}
 
 	// The first commit finds the large file missing. The small one is damaged after that commit has read it.
-	corruptLargeFiles(t, cluster.DataDirectories[0], ".pack", 900_000)
+	// An encoder could find earlier damage, and the push would then upload before its first commit.
 	registry := interceptRoute(t, cluster, protocol.CommitVersion.Path, func(requestNumber int32, writer http.ResponseWriter, forward func(http.ResponseWriter)) {
-		if requestNumber == 2 {
+		switch requestNumber {
+		case 1:
+			corruptLargeFiles(t, cluster.DataDirectories[0], ".pack", 900_000)
+		case 2:
 			corruptLargeFiles(t, cluster.DataDirectories[0], ".pack", 400_000)
 		}
 		forward(writer)
