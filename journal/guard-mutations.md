@@ -33,7 +33,7 @@ unmodified product also exceeded the stall limit in some runs ([defect 3](fault-
   The [read barrier](read-barrier.md) removed those reads, and that schedule (now `slow-collections`) stopped detecting the mutation: a delayed node also
   slows every collection, so a run had only about ten, and rarely a push in the window. Deleting during the commit, reusing files of several deleted
   versions, 16 pushers and contention on one tag each found nothing, on a loaded machine. `slow-commits` now deletes 20 versions, pushes their files again through the delayed
-  node 150 ms apart, and collects once through another node when the first push ends. With 500 ms of delay, one run in three lost a version.
+  node 150 ms apart, and collects once through another node when the first push ends. Three of six runs lost a version (two of six with 500 ms of delay).
 - **Lease epoch.** A real agent stops as soon as its session reports the revocation, so the epoch check is a second defense. Two
   clients that ignore revocations test it directly.
 - **Segment verification.** Decoded files are verified again, so no wrong image appears. With the stored segments of all robots
