@@ -9,8 +9,11 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
-// MaxNodeCount limits the core nodes of a cluster, and MaxEdgeCount its edges, of which each pings all nodes.
-const MaxNodeCount, MaxEdgeCount = 9, 64
+// The limits on a cluster's core nodes, each of which votes, and on its edges.
+const (
+	MaxNodeCount = 9
+	MaxEdgeCount = 64
+)
 
 // Node is a member of the registry cluster, whether or not it is running.
 type Node struct {
