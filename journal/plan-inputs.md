@@ -71,7 +71,7 @@ six times as many as the former engine, and 1 of 12,000 schedules with faults.
 
 The last three were about 1 in 30,000 each.
 
-After the engine's last change, each simulation ran 100,000 new schedules from seed 600000. **Both missed the target of no violation.**
+Then each simulation ran 100,000 new schedules from seed 600000. **Both missed the target of no violation.**
 
 | Simulation | This engine | The former engine |
 |---|---|---|
@@ -79,16 +79,49 @@ After the engine's last change, each simulation ran 100,000 new schedules from s
 | Faults | 4 of 100,000, with 34 to 98 repeated segments after 1 to 3 interruptions | 1 of 51,000: an uplink that was idle for 20 s. None repeated too much |
 
 So plain use appears to fail less often than before, and faults may repeat segments more often. The counts are small, and the simulated registries differ.
-One cause is known, and follows. The other seven seeds are in `TestKnownIssueRareSchedulesRepeatSegments`. In seed 660719, a successor repeats segments of two dependent plans; the other traces were not read.
+[The rare schedules](#the-rare-schedules) has their causes.
 
 The overlapping schedules with real processes ran 87 faults from seed 441000, without a violation of Single transfer. `overlapping-damage` with seed 441001 failed `contained-damage` twice, with 23.2 and 28.2 s
 for a limit of 20, at a load average of 260 on 32 cores. That resembles the [delay on saturated processors](fault-runs.md#overlapping-schedules-on-saturated-processors), but the seed was not run on an idle machine.
 
-**Open.** A robot that has copied a file for an unfinished update cannot name it as a base once the only robot with its image has left (`TestKnownIssueCopiedFileOfAnAbsentRobotsImageIsNoBase`).
-The former engine had that gap too. The request would have to name the bases of the robot's stored plans, with the files that the site lacks of them.
-
 Real processes found what the models lack: a resumed plan downloaded a deleted source again although its files were stored, the space estimate counted files that the robot had, a review kept
 a plan although an adopted image had one of its files, and the rest of a large executable gave an empty bundle.
+
+## The rare schedules
+
+The eight violations had four causes. Three are fixed, each with a test in `sources_test.go` that needs no seed and fails without the fix.
+
+| Seeds | Cause | Rule now |
+|---|---|---|
+| Faults: 649226, 655510, 660719, 666472 | A plan took inputs from a source, whose image was then finished on one robot, which left. The record of a finished download names no plan, so the successor took its outdated copy of the source for all that had been sent, and downloaded the rest again | The missing segments of such a source are withheld, with the holder timeout of the finished record. A repair does not wait |
+| 690919 | A plan with only inputs counted as small. When its image appeared, with bases for 189 segments of a running plan, nothing was reviewed | A plan with inputs may yield bases |
+| 687338 | A cancelled plan without segments was deleted while a running request claimed it. The new plan had deltas against files that never arrived, others took those as inputs, and the site found the loss one plan at a time | A plan stays while a running request claims it |
+| 630434, 681558 | A robot has copied a file from an image of another repository or platform, for an unfinished update or as a base. Once the only robot with that image has left, no manifest names the file | **Open** |
+
+All four violations with faults were thus a defect of this engine, as suspected: it is in the sources, which are new. It was also worse than the counts suggested. The checker stops at its
+limit, and the successor was repeating all that it lacked of the source's files.
+
+The other fix for that cause was to treat the inputs as lost. The next plan then waits for the finished record, but so do the segments that have never been sent. It was not built.
+My first version copied the start of the holder timeout when the source was added. That was lost, because the source has no record yet, so the two waits could add up. It is now copied with the record.
+
+**The open cause** is `TestKnownIssueCopiedFileOfAnAbsentRobotsImageIsNoBase`. The former engine had that gap too. The request would have to name the bases of the robot's stored plans, with the files
+that the site lacks of them. Seed 630434 passes since the fixes only because an earlier event changed its schedule, so the test now states the events, and has four seeds too.
+
+Seed 701481 was a defect of the simulated robot. If a tag returned to a manifest that another tag had requested, it kept publishing the cancelled successor, which the leader downloaded.
+The updater withdraws it first, and the model now does too. No checker, limit or workload has changed.
+
+After the fixes, from seed 800000:
+
+| Simulation | Violations |
+|---|---|
+| Faults | 0 of 41,000. The former rate predicts 1.6, so this count alone proves little |
+| Plain use | **2 of 31,000** (801402 and 811163). Both fail without the fixes too, and their traces show a base that the leader had copied, which is the open cause |
+
+An earlier run of a few thousand workloads from seed 700000, which was stopped, found 701481 and 702685. Plain use thus still misses the target, at no measurably lower rate.
+The overlapping schedules with real processes were not run again.
+
+A review of the replaced tests found one that no longer tested its subject: its recipe got no credit, so it passed without the rule that a pending plan has no record. Four cases had lost their test when their
+decision moved to the registry or changed: the stopped plan with most of a file, a file that has not begun, a copy with many insertions, and a started plan beside an image with one of its files. All have tests again, which passed at once.
 
 ## Unfinished downloads as a cache
 

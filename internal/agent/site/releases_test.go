@@ -192,7 +192,10 @@ func TestKnownIssueCopiedFileOfAnAbsentRobotsImageIsNoBase(t *testing.T) {
 		err := w.finishUpdates()
 		testenv.ExpectFailure(t, err == nil, err)
 	})
-	for name, seed := range map[string]uint64{"base that the leader has staged": 681558, "file that a successor has copied": 702685} {
+	for name, seed := range map[string]uint64{
+		"base that the leader has staged": 681558, "file that a successor has copied": 702685,
+		"base from another repository": 801402, "base on a former leader": 811163,
+	} {
 		t.Run(name, func(t *testing.T) {
 			err := newWorkload(seed, 1+int(seed%4)).runRandomReleases()
 			testenv.ExpectFailure(t, err == nil, err)
