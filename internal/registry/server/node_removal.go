@@ -18,9 +18,11 @@ func (n *Node) removeNode(ctx context.Context, request protocol.RemoveNodeReques
 	if err := n.deleteNodeRecord(ctx, request); err != nil {
 		return revocation, err
 	}
-	// This node's own eviction may interrupt CompleteUpgrade. The next start of a node repeats it.
-	if err := n.Metadata.Format.CompleteUpgrade(ctx); err != nil && request.Name != n.config.Name {
-		return revocation, err
+	// The other node may have been the last of release 3. This node is not, and would wait for a quorum that it has left.
+	if request.Name != n.config.Name {
+		if err := n.Metadata.Format.CompleteUpgrade(ctx); err != nil {
+			return revocation, err
+		}
 	}
 	return revocation, n.member.WaitForEviction(ctx, request.Name)
 }
