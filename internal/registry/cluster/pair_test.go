@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -165,9 +166,17 @@ func TestRunningNodeRejoinsAfterItsExclusion(t *testing.T) {
 	c := startTestCluster(t, 3, excludeQuickly)
 	excluded := c.members[2].instance.Load()
 
-	// Only the requests to c fail, so it tries to rejoin at once.
-	router := c.routers[2].Swap(nil)
-	require.Eventually(t, func() bool { return c.members[2].instance.Load() != excluded }, testTimeout, stepInterval)
+	// Only the requests to c fail, so it tries to rejoin at once. Its Raft messages still arrive, so it can win an election,
+	// and only another leader excludes it.
+	otherID, router := uint64(c.members[0].instance.Load().MemberID()), c.routers[2].Swap(nil)
+	require.Eventually(t, func() bool {
+		if c.members[2].IsLeader() {
+			ctx, cancel := context.WithTimeout(t.Context(), quorumTimeout)
+			defer cancel()
+			_ = excluded.MoveLeader(ctx, uint64(excluded.MemberID()), otherID) // The next poll repeats it.
+		}
+		return c.members[2].instance.Load() != excluded
+	}, testTimeout, stepInterval)
 	c.routers[2].Store(router)
 
 	c.execute(0, clientv3.OpPut("key", "value"))
