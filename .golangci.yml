@@ -4,7 +4,7 @@ linters:
   enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, misspell, nolintlint, revive, unconvert, usestdlibvars]
   settings:
     nolintlint: {require-explanation: true, require-specific: true}
-    errcheck: {exclude-functions: [github.com/wisp-registry/wisp/internal/immutable.RemoveAll]} # The preset exempts os.RemoveAll.
+    errcheck: {exclude-functions: [github.com/wisp-registry/wisp/internal/base/immutable.RemoveAll]} # The preset exempts os.RemoveAll.
     depguard:
       # Imports point downward: cli, lab, registry and agent, client, transport, protocol, formats, utilities.
       rules:
@@ -47,7 +47,7 @@ linters:
             - {pkg: github.com/wisp-registry/wisp/internal/bundle}
             - {pkg: github.com/wisp-registry/wisp/internal/ociimage}
         utilities:
-          files: ["**/internal/{batch,defect,durable,notify,osthread,relay,sparse,spool,telemetry,treediff,unixsocket}/**", "!$test"]
+          files: ["**/internal/base/**", "!**/internal/base/testenv/**", "!$test"]
           deny: [{pkg: github.com/wisp-registry/wisp/internal/}]
   exclusions:
     presets: [std-error-handling]

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
 func runProgram(t *testing.T, directory string, arguments ...string) string {

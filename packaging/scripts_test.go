@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
 // TestMaintainerScriptsControlServices runs each script below a root in which systemctl and systemd-run only log.

@@ -12,10 +12,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/base/sparse"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage"
-	"github.com/wisp-registry/wisp/internal/sparse"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestAdoptionCountsAnUnfinishedFileWithoutItsHoles(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent"
 	"github.com/wisp-registry/wisp/internal/agent/store"
-	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
 // writeTree adds files to directory, as pushImage does.

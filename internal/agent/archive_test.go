@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/wisp-registry/wisp/internal/relay"
+	"github.com/wisp-registry/wisp/internal/base/relay"
 )
 
 func (s *testSite) saveArchive(arguments ...string) (directory string, size int64) {

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/lab/fault/disk"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestPruneAndDiskLimits(t *testing.T) {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/immutable"
-	"github.com/wisp-registry/wisp/internal/relay"
-	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/base/immutable"
+	"github.com/wisp-registry/wisp/internal/base/relay"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
 // expectExpensivePull ends the test of a known issue. The site holds nearly all of followedTag, so a correct pull costs at most controlBytes.

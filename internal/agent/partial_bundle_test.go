@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/immutable"
+	"github.com/wisp-registry/wisp/internal/base/immutable"
 )
 
 func TestLaterBuildFinishesAStartedFileWithAUselessBase(t *testing.T) {

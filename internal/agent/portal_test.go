@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/relay"
+	"github.com/wisp-registry/wisp/internal/base/relay"
 )
 
 // startCaptivePortal sends the robot's connections to a server with a self-signed certificate while isCaptive is set.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/publisher"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // testPublisher is a key pair of OpenSSL.

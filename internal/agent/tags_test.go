@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/immutable"
+	"github.com/wisp-registry/wisp/internal/base/immutable"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/localcluster"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestMovedRobotInstallsTheVersionOfItsNewSite(t *testing.T) {

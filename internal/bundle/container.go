@@ -11,6 +11,8 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"github.com/wisp-registry/wisp/internal/base/sparse"
+	"github.com/wisp-registry/wisp/internal/base/spool"
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/bytecode"
 	"github.com/wisp-registry/wisp/internal/delta/container"
@@ -18,8 +20,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/sparse"
-	"github.com/wisp-registry/wisp/internal/spool"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 

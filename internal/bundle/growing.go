@@ -5,7 +5,7 @@ import (
 	"io"
 	"sync"
 
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 )
 
 // growingPayload is an unbounded pipe that retains its content. One goroutine writes while another reads.

@@ -16,11 +16,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	tcprelay "github.com/wisp-registry/wisp/internal/base/relay"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
-	tcprelay "github.com/wisp-registry/wisp/internal/relay"
-	"github.com/wisp-registry/wisp/internal/testenv"
 	"github.com/wisp-registry/wisp/internal/transport"
 	"github.com/wisp-registry/wisp/internal/transport/datagram"
 )

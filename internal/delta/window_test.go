@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 	"github.com/wisp-registry/wisp/internal/delta/gpu/gputest"
 	"github.com/wisp-registry/wisp/internal/delta/scratch"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // windowCase is a window with its inputs.

@@ -12,12 +12,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
 	"github.com/wisp-registry/wisp/internal/registry/backup/backuptest"
 	"github.com/wisp-registry/wisp/internal/registry/server"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func (c *clusterProcess) createBackup(directory string) (result backup.Result) {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/relay"
-	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/base/relay"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
 // restoreAndRelayNewerKeys returns a cluster that was restored with keysDirectory. A follower without an uplink has then

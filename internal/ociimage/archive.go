@@ -10,7 +10,7 @@ import (
 	"os"
 	"path"
 
-	"github.com/wisp-registry/wisp/internal/spool"
+	"github.com/wisp-registry/wisp/internal/base/spool"
 )
 
 const maxArchiveMemberCount = 1 << 16

@@ -17,7 +17,7 @@ import (
 
 	"github.com/containerd/platforms"
 
-	"github.com/wisp-registry/wisp/internal/spool"
+	"github.com/wisp-registry/wisp/internal/base/spool"
 )
 
 // Images in a container runtime are exported by its own client, which finds the runtime as it does for its user.

@@ -26,10 +26,10 @@ import (
 	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func importLocation(ctx context.Context, importer Importer, location string, pages object.Sink) (*Result, error) {

@@ -12,10 +12,10 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/wisp-registry/wisp/internal/base/spool"
 	"github.com/wisp-registry/wisp/internal/debuginfo"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/spool"
 )
 
 // maxBufferedFileSize is the size up to which an ELF file is examined in memory instead of a temporary file.

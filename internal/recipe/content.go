@@ -10,10 +10,10 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/wisp-registry/wisp/internal/base/sparse"
+	"github.com/wisp-registry/wisp/internal/base/spool"
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/sparse"
-	"github.com/wisp-registry/wisp/internal/spool"
 )
 
 // The content of a bundle is the bytes of its encoded items. It depends on no other bundle of its group, so the

@@ -7,9 +7,9 @@ import (
 	"os"
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/base/sparse"
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/sparse"
 )
 
 // A sibling is a file of an update that is the base of an item in a later bundle group. Bundles share no state,

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/base/sparse"
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/sparse"
 )
 
 // isMostlyHoles reports whether samples show that three quarters of a large file are zeros. The decoders of GPU code and of

@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/recipe"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func isFileReplaced(t *testing.T, target, base []byte) bool {

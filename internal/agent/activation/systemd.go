@@ -7,7 +7,7 @@ import (
 	"os/exec"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 )
 
 const managerQueryTimeout = 5 * time.Second

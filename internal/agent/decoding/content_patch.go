@@ -8,9 +8,9 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/decoding/patch"
 	"github.com/wisp-registry/wisp/internal/agent/peer"
+	"github.com/wisp-registry/wisp/internal/base/spool"
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/scratch"
-	"github.com/wisp-registry/wisp/internal/spool"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 

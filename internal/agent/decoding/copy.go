@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/notify"
+	"github.com/wisp-registry/wisp/internal/base/spool"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/spool"
 )
 
 const (

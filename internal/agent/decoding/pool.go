@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )

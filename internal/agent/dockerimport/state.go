@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
-	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/base/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/wisp-registry/wisp/internal/base/sparse"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/sparse"
 )
 
 // measureHolesRoute answers with a size for each digest.

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/defect"
+	"github.com/wisp-registry/wisp/internal/base/defect"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )

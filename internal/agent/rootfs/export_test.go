@@ -14,10 +14,10 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/base/treediff"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/testenv"
-	"github.com/wisp-registry/wisp/internal/treediff"
 )
 
 func TestExportRefusesNonEmptyDirectoryAndCorruptImage(t *testing.T) {

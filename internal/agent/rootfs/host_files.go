@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 )
 
 // hostFilePollInterval is the delay until a container sees a change. Polling, unlike inotify, also follows a chain of symlinks.

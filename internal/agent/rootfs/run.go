@@ -21,7 +21,7 @@ import (
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
-	"github.com/wisp-registry/wisp/internal/osthread"
+	"github.com/wisp-registry/wisp/internal/base/osthread"
 )
 
 const (

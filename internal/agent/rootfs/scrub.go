@@ -5,7 +5,7 @@ import (
 	"errors"
 	"log/slog"
 
-	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/base/durable"
 )
 
 // VerifyLayers reads each stub image from the disk, whereas a start may read it from the page cache. It withdraws a layer that

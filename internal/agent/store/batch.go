@@ -8,7 +8,7 @@ import (
 	"os"
 	"sync"
 
-	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/base/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 

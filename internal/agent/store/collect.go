@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wisp-registry/wisp/internal/immutable"
+	"github.com/wisp-registry/wisp/internal/base/immutable"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 

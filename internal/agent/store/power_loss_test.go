@@ -10,9 +10,9 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
-	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/base/durable"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/lab/fault/disk"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // openAfterPowerLoss opens a copy of a mounted disk, which lacks the writes that were not synced, and

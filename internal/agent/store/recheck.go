@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/base/durable"
 )
 
 // unrecordedCheck is a result of CheckImages that the disk refused to store. It applies to one generation of the state.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
 func TestReservationOfAStoppedProcessExpires(t *testing.T) {

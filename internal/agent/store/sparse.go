@@ -6,7 +6,7 @@ import (
 	"os"
 	"sync"
 
-	"github.com/wisp-registry/wisp/internal/sparse"
+	"github.com/wisp-registry/wisp/internal/base/sparse"
 )
 
 var writeBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, copyBufferSize) }}

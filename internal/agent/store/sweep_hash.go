@@ -5,7 +5,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/wisp-registry/wisp/internal/directread"
+	"github.com/wisp-registry/wisp/internal/base/directread"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 

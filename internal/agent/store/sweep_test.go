@@ -13,10 +13,10 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
-	"github.com/wisp-registry/wisp/internal/directread"
+	"github.com/wisp-registry/wisp/internal/base/directread"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // buildSweptImage returns an image with the sizes at which a sweep reads differently. Each content ends with formatLastBytes.

@@ -10,7 +10,7 @@ import (
 	"maps"
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
-	"github.com/wisp-registry/wisp/internal/defect"
+	"github.com/wisp-registry/wisp/internal/base/defect"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 

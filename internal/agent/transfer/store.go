@@ -21,7 +21,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )

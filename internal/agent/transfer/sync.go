@@ -10,8 +10,8 @@ import (
 	"github.com/bits-and-blooms/bitset"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wisp-registry/wisp/internal/durable"
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/durable"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 )
 
 const (

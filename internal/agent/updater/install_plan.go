@@ -11,7 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/decoding"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 

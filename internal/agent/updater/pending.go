@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
-	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/base/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )

@@ -14,6 +14,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/peer/peertest"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
+	"github.com/wisp-registry/wisp/internal/base/spool"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -21,8 +23,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"
-	"github.com/wisp-registry/wisp/internal/spool"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // openSmallStore returns a store without a margin, on a filesystem of byteCount bytes at directory.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestExtendedFramingsNeedTheOption(t *testing.T) {

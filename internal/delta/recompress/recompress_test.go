@@ -11,12 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 	"github.com/wisp-registry/wisp/internal/delta/arith"
 	"github.com/wisp-registry/wisp/internal/delta/lz"
 	"github.com/wisp-registry/wisp/internal/delta/recompress"
 	"github.com/wisp-registry/wisp/internal/delta/scratch"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 const tableSize = 1 << 18

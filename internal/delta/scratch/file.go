@@ -6,8 +6,8 @@ import (
 	"io"
 	"os"
 
-	"github.com/wisp-registry/wisp/internal/sparse"
-	"github.com/wisp-registry/wisp/internal/spool"
+	"github.com/wisp-registry/wisp/internal/base/sparse"
+	"github.com/wisp-registry/wisp/internal/base/spool"
 )
 
 // File is a temporary file whose zeros need no space. Disjoint ranges may be used concurrently. Its errors wrap ErrTemporaryFile.

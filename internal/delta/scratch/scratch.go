@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/base/sparse"
+	"github.com/wisp-registry/wisp/internal/base/spool"
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/sparse"
-	"github.com/wisp-registry/wisp/internal/spool"
 )
 
 // MaxHeapSize is the size up to which a Buffer is ordinary memory.

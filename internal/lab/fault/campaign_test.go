@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/lab/fault/clock"
 	"github.com/wisp-registry/wisp/internal/lab/history"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // runShortCampaign requires that one short run of each schedule passes.

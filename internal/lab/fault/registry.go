@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/lab/fault/workload"
-	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 const (

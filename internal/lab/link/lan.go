@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/osthread"
+	"github.com/wisp-registry/wisp/internal/base/osthread"
 )
 
 // MaxHostsPerLAN is the number of host addresses in a /24 subnet.

@@ -22,12 +22,12 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/base/treediff"
 	"github.com/wisp-registry/wisp/internal/lab/reference"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
-	"github.com/wisp-registry/wisp/internal/testenv"
-	"github.com/wisp-registry/wisp/internal/treediff"
 )
 
 var (

@@ -23,9 +23,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/dockerimport"
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/base/treediff"
 	"github.com/wisp-registry/wisp/internal/manifest"
-	"github.com/wisp-registry/wisp/internal/testenv"
-	"github.com/wisp-registry/wisp/internal/treediff"
 )
 
 // engine is a running Docker Engine or podman service. Its name is also that of its client program.

@@ -21,12 +21,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
-	"github.com/wisp-registry/wisp/internal/immutable"
+	"github.com/wisp-registry/wisp/internal/base/immutable"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	labreference "github.com/wisp-registry/wisp/internal/lab/reference"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 const (

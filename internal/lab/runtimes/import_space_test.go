@@ -23,8 +23,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/dockerimport"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/manifest"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // startEngineOnSmallDisk returns an engine with a first image, whose layers are on an ext4 filesystem of their own.

@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/wisp-registry/wisp/internal/relay"
-	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/base/relay"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
 var (

@@ -6,8 +6,8 @@ import (
 	"regexp"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
-	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 // stepAction defines one value of a step's action key.

@@ -3,8 +3,8 @@ package scenario
 import (
 	"context"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/lab/link"
-	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 // Phase is one period of a link whose conditions vary.

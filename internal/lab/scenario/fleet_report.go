@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wisp-registry/wisp/internal/treediff"
+	"github.com/wisp-registry/wisp/internal/base/treediff"
 )
 
 // floorFactor is the multiple of a site's floor from which FleetSummary.ExcessSeconds counts.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/treediff"
+	"github.com/wisp-registry/wisp/internal/base/treediff"
 )
 
 const minimalFleet = "version = 1\nsites = 300\nrobots = 2400\nfollowed_tags = 8\ninitial_tags = ['a', 'b']\n[[steps]]\naction = 'push'\ntag = 'c'\n"

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/lab/link"
-	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"os/exec"
 	"runtime"
 
+	"github.com/wisp-registry/wisp/internal/base/treediff"
 	"github.com/wisp-registry/wisp/internal/lab/link"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
-	"github.com/wisp-registry/wisp/internal/treediff"
 )
 
 const (

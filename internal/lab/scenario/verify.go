@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/base/treediff"
 	"github.com/wisp-registry/wisp/internal/lab/reference"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
-	"github.com/wisp-registry/wisp/internal/treediff"
 )
 
 const maxReportedDifferences = 5

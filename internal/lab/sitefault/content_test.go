@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/defect"
-	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/base/defect"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
 func TestUpdateSurvivesLossOfOnlyRobotWithBase(t *testing.T) {

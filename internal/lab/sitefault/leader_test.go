@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/lab/link"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestEachFailedLeaderCostsOneWindow(t *testing.T) {

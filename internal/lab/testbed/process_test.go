@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/lab/link"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // startScript runs a shell script as the only process of a testbed in directory.

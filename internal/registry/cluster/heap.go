@@ -4,7 +4,7 @@ import (
 	"context"
 	"runtime/metrics"
 
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 )
 
 // maxHungHeapGrowth is by how many bytes the heap may grow while the member hangs.

@@ -19,7 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"golang.org/x/time/rate"
 
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 

@@ -23,7 +23,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/base/durable"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 

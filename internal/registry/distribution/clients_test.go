@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/lab/reference"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 const (

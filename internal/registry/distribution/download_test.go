@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/registry/distribution"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // stalledWriter is the response to a client that reads nothing, and disconnects when it receives from disconnections.

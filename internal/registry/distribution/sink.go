@@ -9,9 +9,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/wisp-registry/wisp/internal/base/spool"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
-	"github.com/wisp-registry/wisp/internal/spool"
 )
 
 const (

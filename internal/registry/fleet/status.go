@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/wisp-registry/wisp/internal/batch"
+	"github.com/wisp-registry/wisp/internal/base/batch"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestOldSmallPacksAreMergedOnce(t *testing.T) {

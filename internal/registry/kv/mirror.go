@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/batch"
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/batch"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 )
 
 const mirrorReloadInterval = 250 * time.Millisecond

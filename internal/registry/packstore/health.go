@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 )
 
 const (

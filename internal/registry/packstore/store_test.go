@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestObjectsAreImmediatelyReadableThroughEveryNode(t *testing.T) {

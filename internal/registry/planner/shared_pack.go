@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/batch"
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/batch"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/wisp-registry/wisp/internal/base/telemetry"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
 	"github.com/wisp-registry/wisp/internal/registry/edge"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
-	"github.com/wisp-registry/wisp/internal/telemetry"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/wisp-registry/wisp/internal/base/telemetry"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
-	"github.com/wisp-registry/wisp/internal/telemetry"
 )
 
 // registerHealthRoutes serves the endpoints that load balancers poll. They need no token and reveal only the state.

@@ -28,7 +28,7 @@ var mutations = []Mutation{
 	{
 		// A caller joins the running read, as with singleflight.
 		Guard: "read-barrier", Schedule: "concurrent-pulls", Checker: history.LinearizableTags,
-		directory: "internal/batch", pattern: `(?s)for pending := r\.dequeueRead.*?\n\t}`,
+		directory: "internal/base/batch", pattern: `(?s)for pending := r\.dequeueRead.*?\n\t}`,
 		replacement: `r.mutex.Lock()
 			pending := r.queued[key]
 			r.mutex.Unlock()
@@ -76,7 +76,7 @@ var mutations = []Mutation{
 	},
 	{
 		Guard: "object-writeback", Schedule: "unsealed-power-loss", Checker: history.AtomicImage,
-		directory: "internal/durable", pattern: `func writeRanges\(.*{`, replacement: returnNil,
+		directory: "internal/base/durable", pattern: `func writeRanges\(.*{`, replacement: returnNil,
 	},
 	{
 		Guard: "object-syncfs", Schedule: "unsealed-power-loss", Checker: history.AtomicImage,

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/lab/fault"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 const moduleDirectory = "../../../.."
@@ -30,8 +30,8 @@ func TestEveryMutationMatchesAndCompiles(t *testing.T) {
 
 func TestMutationWithoutMatchIsRefused(t *testing.T) {
 	t.Parallel()
-	_, err := Mutation{Guard: "absent", directory: "internal/batch", pattern: "absentFunction"}.writeOverlay(moduleDirectory, t.TempDir())
-	require.ErrorContains(t, err, "no file in internal/batch matches absentFunction")
+	_, err := Mutation{Guard: "absent", directory: "internal/base/batch", pattern: "absentFunction"}.writeOverlay(moduleDirectory, t.TempDir())
+	require.ErrorContains(t, err, "no file in internal/base/batch matches absentFunction")
 	_, err = CheckGuards(t.Context(), []string{"absent"}, Options{})
 	require.ErrorContains(t, err, `unknown guard "absent"`)
 }

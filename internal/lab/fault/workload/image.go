@@ -15,7 +15,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/treediff"
+	"github.com/wisp-registry/wisp/internal/base/treediff"
 )
 
 const (

@@ -3,7 +3,7 @@ package workload
 import (
 	"strings"
 
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 )
 
 // PushPhase is a phase of "wisp push".

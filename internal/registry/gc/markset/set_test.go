@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/spool"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/registry/gc/markset"
-	"github.com/wisp-registry/wisp/internal/spool"
 )
 
 type fileCreator func(size int64) (*os.File, error)

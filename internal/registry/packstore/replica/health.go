@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/base/durable"
 )
 
 const (

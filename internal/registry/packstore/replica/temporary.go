@@ -4,7 +4,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/wisp-registry/wisp/internal/spool"
+	"github.com/wisp-registry/wisp/internal/base/spool"
 )
 
 // CreateTemporaryFile returns an empty file without a name on the disk of the replicas. It fails unless size bytes fit

@@ -13,7 +13,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/immutable"
+	"github.com/wisp-registry/wisp/internal/base/immutable"
 )
 
 // RequireRoot skips the test unless it runs as root. When CI=true it fails instead.

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/wisp-registry/wisp/internal/treediff"
+	"github.com/wisp-registry/wisp/internal/base/treediff"
 )
 
 var modTime = time.Unix(1_700_000_000, 0)

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/wisp-registry/wisp/internal/sparse"
+	"github.com/wisp-registry/wisp/internal/base/sparse"
 )
 
 func TestCountedHolesEqualWrittenHolesForAnyWriteSize(t *testing.T) {
