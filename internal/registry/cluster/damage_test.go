@@ -147,6 +147,30 @@ func TestPageCycleIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "referenced twice")
 }
 
+func TestEmptyKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	writeRecords(c)
+	c.stopAll()
+
+	// No checksum covers this entry. Its element is found by the sizes of its key and value.
+	path, key := c.findFile(0, databasePattern), []byte("\x01unchecked-key")
+	editDatabase(t, path, func(transaction *bbolt.Tx) error {
+		return transaction.Bucket(schema.Cluster.Name()).Put(key, []byte("value"))
+	})
+	_, err := raftlog.ScanDatabase(path)
+	require.NoError(t, err)
+
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	sizes := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, uint32(len(key))), uint32(len("value")))
+	damagedSizes := append(make([]byte, 4), sizes[4:]...)
+	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, sizes, damagedSizes), 0o600))
+
+	_, err = raftlog.ScanDatabase(path)
+	require.ErrorContains(t, err, "a page is malformed")
+}
+
 func editDatabase(t *testing.T, path string, edit func(*bbolt.Tx) error) {
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{NoFreelistSync: true})
 	require.NoError(t, err)

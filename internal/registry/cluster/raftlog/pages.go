@@ -88,7 +88,8 @@ func (c pageChecker) checkTree(pageID uint64) error {
 
 func (c pageChecker) checkPage(page []byte) (err error) {
 	header := decodePageHeader(page)
-	if header.Type != branchPageType && header.Type != leafPageType || len(page) < headerSize*(1+int(header.ElementCount)) {
+	isTreePage := header.Type == branchPageType || header.Type == leafPageType
+	if !isTreePage || len(page) < headerSize*(1+int(header.ElementCount)) {
 		return errMalformedPage
 	}
 
@@ -109,6 +110,9 @@ func (c pageChecker) checkLeafElement(remainder []byte) error {
 	element := decodeLeafElement(remainder)
 	valueOffset := uint64(element.KeyOffset) + uint64(element.KeySize)
 	if valueOffset+uint64(element.ValueSize) > uint64(len(remainder)) {
+		return errMalformedPage
+	}
+	if element.KeySize == 0 || element.KeySize > bbolt.MaxKeySize { // bbolt reads such a key, but refuses to write its copy.
 		return errMalformedPage
 	}
 	if element.Flags&bucketFlag == 0 {
