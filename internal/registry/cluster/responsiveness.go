@@ -148,15 +148,37 @@ func (m *Member) yieldIfSlow(ctx context.Context, statuses map[string]protocol.M
 		m.config.Logger.Warn("leaving clients and the Raft leadership to other nodes", "reason", reason)
 	}
 
+	successorNames := fasterNames
+	if len(fasterNames) == 0 {
+		// A leader whose database hangs keeps sending heartbeats, so no election replaces it, and only a leader starts a pair.
+		successorNames = listOtherServingNodes(statuses, m.config.Self.Name)
+	}
+	m.moveLeadership(ctx, successorNames)
+}
+
+func listOtherServingNodes(statuses map[string]protocol.MetadataStatus, selfName string) (names []string) {
+	for name, status := range statuses {
+		if name != selfName && status.Checksum != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// moveLeadership hands this member's leadership, if it has that, to the first voter among successorNames.
+func (m *Member) moveLeadership(ctx context.Context, successorNames []string) {
 	instance := m.getEstablishedInstance()
-	if instance == nil || !m.IsLeader() || len(fasterNames) == 0 {
+	if instance == nil || !m.IsLeader() {
 		return
 	}
-	for _, member := range instance.Cluster().Members() {
-		if member.Name == fasterNames[0] && !member.IsLearner {
-			ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
-			defer cancel()
-			_ = instance.MoveLeader(ctx, uint64(instance.MemberID()), uint64(member.ID)) // The next comparison repeats it.
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	for _, name := range successorNames {
+		for _, member := range instance.Cluster().Members() {
+			if member.Name == name && !member.IsLearner {
+				_ = instance.MoveLeader(ctx, uint64(instance.MemberID()), uint64(member.ID)) // The next comparison repeats it.
+				return
+			}
 		}
 	}
 }

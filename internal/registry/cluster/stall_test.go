@@ -10,11 +10,18 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// hangDatabase blocks the database of member c, which keeps answering from memory.
-func (c *testCluster) hangDatabase() (resume func()) {
+// hangDatabase makes the member at leaderIndex the leader, and blocks the database of member c, which keeps answering from memory.
+func (c *testCluster) hangDatabase(leaderIndex int) (resume func()) {
+	leaderID := uint64(c.members[leaderIndex].instance.Load().MemberID())
 	require.Eventually(c.t, func() bool {
-		instance := c.members[2].instance.Load()
-		return !c.members[2].IsLeader() || instance.TryTransferLeadershipOnShutdown() == nil
+		for _, member := range c.members {
+			if instance := member.instance.Load(); member.IsLeader() && member != c.members[leaderIndex] {
+				ctx, cancel := context.WithTimeout(c.t.Context(), quorumTimeout)
+				_ = instance.MoveLeader(ctx, uint64(instance.MemberID()), leaderID) // The next attempt repeats it.
+				cancel()
+			}
+		}
+		return c.members[leaderIndex].IsLeader()
 	}, testTimeout, stepInterval)
 	c.waitForStoredChecksums()
 	time.Sleep(2 * diskProbeInterval) // The last sample of the commit duration ends.
@@ -27,7 +34,7 @@ func (c *testCluster) hangDatabase() (resume func()) {
 func TestHungMemberLeavesClientsAndChecksToOthers(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)
-	defer c.hangDatabase()()
+	defer c.hangDatabase(0)()
 
 	t.Run("clients", func(t *testing.T) {
 		require.Eventually(t, func() bool { return c.members[2].WatchSpeed().Err() != nil }, testTimeout, stepInterval)
@@ -44,16 +51,21 @@ func TestHungMemberLeavesClientsAndChecksToOthers(t *testing.T) {
 
 func TestPairFormsWithoutAHungMember(t *testing.T) {
 	t.Parallel()
-	c := startTestCluster(t, 3, excludeQuickly)
-	resume := c.hangDatabase()
-	defer resume()
-	c.waitForPair()
-	c.stopMembers(1)
-	c.startStopped()
+	for role, leaderIndex := range map[string]int{"follower": 0, "leader": 2} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, 3, excludeQuickly)
+			resume := c.hangDatabase(leaderIndex)
+			defer resume()
+			c.waitForPair()
+			c.stopMembers(1)
+			c.startStopped()
 
-	resume()
-	c.waitUntilEqual()
-	require.Equal(t, map[string]string{"key": "value"}, c.readAll(2))
+			resume()
+			c.waitUntilEqual()
+			require.Equal(t, map[string]string{"key": "value"}, c.readAll(2))
+		})
+	}
 }
 
 func TestMemberWithoutALeaderEndsItsRunningRequestsOnce(t *testing.T) {
