@@ -29,3 +29,29 @@ func (s *Service) FindOutdatedRobot(ctx context.Context, minFeatureLevel int) (s
 	}
 	return "", nil
 }
+
+// FindRelease3Robot returns the name of an active robot of site, online or not, whose agent is of release 3 or earlier, or "".
+func (s *Service) FindRelease3Robot(ctx context.Context, site string) (string, error) {
+	listMembers, err := s.syncMembers(ctx)
+	if err != nil {
+		return "", err
+	}
+	return findRelease3Member(listMembers(site)), nil
+}
+
+// findRelease3Member prefers a robot whose enrollment shows its release too, because a leader of release 3 drops the
+// feature levels of all robots from its reports.
+func findRelease3Member(members []member) (name string) {
+	for _, robot := range members {
+		// Only an agent after release 3 describes its machine.
+		hasMachine := !robot.enrollment.Machine.IsZero()
+		switch {
+		case robot.record.Agent.FeatureLevel > 0:
+		case !hasMachine:
+			return robot.enrollment.Name
+		case robot.record.IsReported && name == "":
+			name = robot.enrollment.Name
+		}
+	}
+	return name
+}
