@@ -19,6 +19,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -106,7 +107,7 @@ func serveIdleSession(ctx context.Context, input io.Reader, output *protocol.Res
 	if err := output.SendFrame(protocol.RegistryMessage{Decision: &protocol.LeaseDecision{IsGranted: true}, Version: protocol.SessionVersion}); err != nil {
 		return err
 	}
-	return new(transport.Heartbeats).SendUntilError(ctx, func() error { return output.SendFrame(protocol.RegistryMessage{}) })
+	return notify.RunWatcher(ctx, new(transport.Heartbeats).NewCheck(func() error { return output.SendFrame(protocol.RegistryMessage{}) }))
 }
 
 func TestSessionOutlastsIdleTimeoutOfHAProxy(t *testing.T) {

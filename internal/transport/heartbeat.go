@@ -73,35 +73,46 @@ func SelectHeartbeatInterval(requestedInterval, siteInterval time.Duration) time
 	return min(cmp.Or(requestedInterval, interval), interval)
 }
 
-// SendUntilError calls send whenever the connection of the request that ctx belongs to has sent nothing for the interval, or
-// sends a datagram instead. A requested interval applies regardless of other traffic, which a load balancer may deliver to
-// other clients. It returns the first error of send, or the cause of ctx.
-func (h *Heartbeats) SendUntilError(ctx context.Context, send func() error) error {
-	requestedInterval, isRequested := ctx.Value(heartbeatIntervalKey{}).(time.Duration)
-	socket := GetSocket(ctx)
-	for sendTime, delay := time.Now(), MinHeartbeatInterval; ; {
-		if err := notify.Sleep(ctx, min(delay, datagramHeartbeatInterval)); err != nil { // The settings may change.
-			return err
+// NewCheck returns a check that calls send whenever the connection of the request that its context belongs to has sent nothing
+// for the interval, or sends a datagram instead. A requested interval applies regardless of other traffic, which a load balancer
+// may deliver to other clients. It fails if send does.
+func (h *Heartbeats) NewCheck(send func() error) notify.Check {
+	var sendTime time.Time
+	return func(ctx context.Context, watcher *notify.Watcher) (err error) {
+		delay := MinHeartbeatInterval
+		if sendTime.IsZero() {
+			sendTime = time.Now()
+		} else {
+			delay, err = h.sendIfDue(ctx, time.Since(sendTime), func() error {
+				defer func() { sendTime = time.Now() }()
+				return send()
+			})
 		}
-		mode, siteInterval := protocol.HeartbeatMode(h.mode.Load()), time.Duration(h.siteInterval.Load())
-		if mode == 0 {
-			siteInterval = 0
-		}
-		idleTime := time.Since(sendTime)
-		if !isRequested {
-			idleTime = min(idleTime, getSendIdleTime(ctx))
-		}
-
-		channel := socket.selectHeartbeatChannel(mode == protocol.HeartbeatsOverUDP && !isRequested && siteInterval == 0)
-		if channel != nil {
-			delay = channel.SendHeartbeatIfDue(datagramHeartbeatInterval, socket.isDeliveryOverdue())
-		} else if delay = SelectHeartbeatInterval(requestedInterval, siteInterval) - idleTime; delay <= 0 {
-			if err := send(); err != nil {
-				return err
-			}
-			sendTime, delay = time.Now(), SelectHeartbeatInterval(requestedInterval, siteInterval)
-		}
+		watcher.WakeAfter(min(delay, datagramHeartbeatInterval)) // The settings may change.
+		return err
 	}
+}
+
+// sendIfDue takes the time since the last call of send, and returns the delay until the next heartbeat.
+func (h *Heartbeats) sendIfDue(ctx context.Context, idleTime time.Duration, send func() error) (time.Duration, error) {
+	requestedInterval, isRequested := ctx.Value(heartbeatIntervalKey{}).(time.Duration)
+	mode, siteInterval := protocol.HeartbeatMode(h.mode.Load()), time.Duration(h.siteInterval.Load())
+	if mode == 0 {
+		siteInterval = 0
+	}
+	if !isRequested {
+		idleTime = min(idleTime, getSendIdleTime(ctx))
+	}
+
+	socket := GetSocket(ctx)
+	if channel := socket.selectHeartbeatChannel(mode == protocol.HeartbeatsOverUDP && !isRequested && siteInterval == 0); channel != nil {
+		return channel.SendHeartbeatIfDue(datagramHeartbeatInterval, socket.isDeliveryOverdue()), nil
+	}
+	interval := SelectHeartbeatInterval(requestedInterval, siteInterval)
+	if idleTime < interval {
+		return interval - idleTime, nil
+	}
+	return interval, send()
 }
 
 // selectHeartbeatChannel returns the channel that carries the heartbeats of s, or nil. s may be nil.

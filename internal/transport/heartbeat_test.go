@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -68,7 +69,7 @@ func openIdleSession(t *testing.T) (uplink *modelUplink, ended chan struct{}) {
 		if err := send(); err != nil {
 			return err
 		}
-		return new(Heartbeats).SendUntilError(ctx, send)
+		return notify.RunWatcher(ctx, new(Heartbeats).NewCheck(send))
 	}), nil)
 	server.Protocols, transport.Protocols = protocols, protocols
 	go func() { _ = server.Serve(uplink) }() // Post reports a failure.
@@ -111,7 +112,7 @@ func TestSiteIntervalAppliesOnlyToALeaderThatKnowsIt(t *testing.T) {
 			heartbeats.SetMode(mode)
 			heartbeats.SetSiteInterval(15 * time.Minute)
 			actual := 0
-			require.ErrorIs(t, heartbeats.SendUntilError(ctx, func() error { actual++; return nil }), context.DeadlineExceeded)
+			require.ErrorIs(t, notify.RunWatcher(ctx, heartbeats.NewCheck(func() error { actual++; return nil })), context.DeadlineExceeded)
 			require.Equal(t, expected, actual, "mode %d", mode)
 		})
 	}

@@ -9,8 +9,9 @@ import (
 
 // Signal broadcasts state changes. To miss none, call Wait before reading the state. The zero value is ready.
 type Signal struct {
-	mutex   sync.Mutex
-	changed chan struct{}
+	mutex    sync.Mutex
+	changed  chan struct{}
+	watchers map[*Watcher]struct{}
 }
 
 // Wait returns a channel that the next Broadcast closes.
@@ -23,7 +24,7 @@ func (s *Signal) Wait() <-chan struct{} {
 	return s.changed
 }
 
-// Broadcast wakes every current waiter.
+// Broadcast wakes every current waiter, and every Watcher that has subscribed.
 func (s *Signal) Broadcast() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -31,6 +32,7 @@ func (s *Signal) Broadcast() {
 		close(s.changed)
 		s.changed = nil
 	}
+	s.wakeWatchersLocked(len(s.watchers))
 }
 
 // WaitUntil evaluates condition now and after each Broadcast, until it holds or ctx ends.

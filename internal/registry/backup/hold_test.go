@@ -107,14 +107,15 @@ func TestUnfinishedRestoreIsHeldAndCannotBeConfirmed(t *testing.T) {
 	t.Parallel()
 	f := &fixture{Cluster: servertest.Start(t, 1), t: t}
 	token, admin := f.CreateToken(protocol.ScopePull, ""), f.NewClient(f.AdminToken)
-	checkHold, err := f.Nodes[0].Metadata.Backups.WaitForConfirmation(t.Context())
-	require.NoError(t, err)
+	checkHold := f.Nodes[0].Metadata.Backups.NewHoldCheck()
+	require.NotNil(t, checkHold)
 	require.NoError(t, checkHold(t.Context()))
 
 	servertest.CallRoute(t, admin, protocol.ApplyRestoreStep, protocol.RestoreStep{RestoreID: protocol.GenerateRequestID()})
 	require.ErrorContains(t, f.resolveTag(token), protocol.RestoreHoldReason)
 	require.ErrorContains(t, checkHold(t.Context()), protocol.RestoreHoldReason, "a watch from before the restore must end")
-	_, err = client.Call(t.Context(), admin, protocol.ConfirmRestore, protocol.ConfirmRestoreRequest{})
+	require.Nil(t, f.Nodes[0].Metadata.Backups.NewHoldCheck(), "no watch may start")
+	_, err := client.Call(t.Context(), admin, protocol.ConfirmRestore, protocol.ConfirmRestoreRequest{})
 	require.ErrorContains(t, err, "unfinished")
 }
 

@@ -7,11 +7,11 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"sync"
 	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
@@ -26,9 +26,7 @@ const frameBufferSize = 256
 type session struct {
 	heartbeats         transport.Heartbeats
 	hasRunningTransfer atomic.Bool
-	// outputMutex orders the heartbeats with the core node's messages.
-	outputMutex sync.Mutex
-	output      *protocol.ResponseStream
+	output             *protocol.FrameSender
 }
 
 // coreStream is a session's request to a core node.
@@ -41,7 +39,8 @@ type coreStream struct {
 
 func (s *Service) serveSession(writer http.ResponseWriter, request *http.Request) {
 	protocol.NewRawHandler(func(ctx context.Context, body io.Reader, output *protocol.ResponseStream) error {
-		current, input := &session{output: output}, bufio.NewReaderSize(body, frameBufferSize)
+		current, input := &session{output: protocol.NewFrameSender(output)}, bufio.NewReaderSize(body, frameBufferSize)
+		defer current.output.Close()
 		first, err := current.readLeaderMessage(input)
 		if err != nil {
 			return err
@@ -96,13 +95,9 @@ func (s *session) relayMessages(ctx context.Context, input *bufio.Reader, stream
 	// This goroutine may be blocked in a read that only the handler's return ends.
 	go func() { stream.output.CloseWithError(s.relayLeaderMessages(input, stream.output)) }()
 
-	ctx, cancel := context.WithCancel(ctx)
-	var heartbeats sync.WaitGroup
-	defer heartbeats.Wait()
-	defer cancel()
-	heartbeats.Go(func() {
-		_ = s.heartbeats.SendUntilError(ctx, func() error { return s.sendMessage(ctx, protocol.RegistryMessage{}) }) // The request's context then ends.
-	})
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	notify.StartWatcher(ctx, cancel, s.heartbeats.NewCheck(func() error { return s.sendMessage(ctx, protocol.RegistryMessage{}) }))
 	for {
 		if s.relayRegistryMessage(ctx, stream.input) != nil {
 			return nil
@@ -174,8 +169,6 @@ func (s *session) relayRegistryMessage(ctx context.Context, input *bufio.Reader)
 }
 
 func (s *session) sendMessage(ctx context.Context, message any) error {
-	s.outputMutex.Lock()
-	defer s.outputMutex.Unlock()
 	defer s.heartbeats.WatchDelivery(ctx)
 	return s.output.SendFrame(message)
 }

@@ -149,27 +149,22 @@ func (r *Reporter) HandleMessage(message protocol.LeaderMessage) {
 	r.publishSessionLocked()
 }
 
-// FollowUnlistedKeys sends protocol.RegistryMessage.UnlistedKeys whenever it changes, until ctx ends, send fails or the
+// NewUnlistedKeysCheck returns a check that sends protocol.RegistryMessage.UnlistedKeys whenever it changes. It fails if send does, or the
 // leader is superseded. A follower makes no request of its own, so no refusal tells it that another robot has superseded it.
-func (r *Reporter) FollowUnlistedKeys(ctx context.Context, send func(context.Context, protocol.RegistryMessage) error) error {
+func (r *Reporter) NewUnlistedKeysCheck(send func(context.Context, protocol.RegistryMessage) error) notify.Check {
 	var sent []protocol.KeyID
-	for {
-		keysChanged, robotsChanged := r.keysChanged.Wait(), r.service.store.Robots.RobotsChanged(r.site)
+	return func(ctx context.Context, watcher *notify.Watcher) error {
+		watcher.Subscribe(&r.keysChanged)
+		r.service.store.Robots.SubscribeToRobots(watcher, r.site)
 		if err := r.service.checkSupersession(ctx, r.leader); err != nil {
 			return err
 		}
-		if keys := r.listUnlistedKeys(); !slices.Equal(keys, sent) {
-			if err := send(ctx, protocol.RegistryMessage{UnlistedKeys: &keys}); err != nil {
-				return err
-			}
-			sent = keys
+		keys := r.listUnlistedKeys()
+		if slices.Equal(keys, sent) {
+			return nil
 		}
-		select {
-		case <-keysChanged:
-		case <-robotsChanged:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
+		sent = keys
+		return send(ctx, protocol.RegistryMessage{UnlistedKeys: &keys})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
@@ -104,7 +105,7 @@ func TestSessionOfASupersededLeaderEnds(t *testing.T) {
 	leader := f.addRobot("leader")
 	session, result := f.openSession(leader, 1), make(chan error)
 	go func() {
-		result <- session.FollowUnlistedKeys(t.Context(), func(context.Context, protocol.RegistryMessage) error { return nil })
+		result <- notify.RunWatcher(t.Context(), session.NewUnlistedKeysCheck(func(context.Context, protocol.RegistryMessage) error { return nil }))
 	}()
 	f.addRobot("leader")
 	require.True(t, protocol.HasCode(<-result, protocol.CodeUnauthenticated))

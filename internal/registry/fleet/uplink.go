@@ -10,6 +10,7 @@ import (
 	"time"
 	_ "time/tzdata" // Download windows must not depend on the packages of a node.
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -133,25 +134,11 @@ func (s *Service) GetUplinkPolicy(site string) protocol.UplinkPolicy {
 	return evaluateSettings(settings.Value, s.activity.sumActivity(site, now).MonthBytes, now)
 }
 
-// WatchUplinkPolicy calls check now and whenever the policy of site may have changed, until check fails or ctx ends.
+// SubscribeToUplinkPolicy wakes watcher when the policy of site may have changed. Each check must call it again.
 // Only a site with a window or a budget needs a timer.
-func (s *Service) WatchUplinkPolicy(ctx context.Context, site string, check func() error) error {
-	for {
-		changed := s.settings.mirror.RecordChanged(site)
-		if err := check(); err != nil {
-			return err
-		}
-
-		var timer <-chan time.Time
-		if settings := s.settings.mirror.Get(site).Value; len(settings.Windows) > 0 || settings.MonthlyBytes > 0 {
-			timer = time.After(policyCheckInterval)
-		}
-		select {
-		case <-changed:
-		case <-timer:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
+func (s *Service) SubscribeToUplinkPolicy(watcher *notify.Watcher, site string) {
+	if settings := s.settings.mirror.WatchRecord(watcher, site).Value; len(settings.Windows) > 0 || settings.MonthlyBytes > 0 {
+		watcher.WakeAfter(policyCheckInterval)
 	}
 }
 

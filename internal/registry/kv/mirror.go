@@ -102,6 +102,12 @@ func (m *Mirror[V]) WaitForRecord(ctx context.Context, key string, condition fun
 // RecordChanged is Changed for one key, and rarely for another. Use it where each site has a waiter.
 func (m *Mirror[V]) RecordChanged(key string) <-chan struct{} { return m.recordChanged.Get(key).Wait() }
 
+// WatchRecord is Get, and subscribes watcher to the changes of that record, and rarely to those of another.
+func (m *Mirror[V]) WatchRecord(watcher *notify.Watcher, key string) Record[V] {
+	watcher.Subscribe(m.recordChanged.Get(key))
+	return m.Get(key)
+}
+
 // Observe calls observe with every current record, and later with every change, before Revision advances.
 // A deletion is a record that does not exist. observe runs under the mirror's lock: it must not block or
 // call the mirror.

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -21,7 +19,7 @@ const maxWatchCount = 1024
 
 var errNotEnrolled = protocol.Errorf(protocol.CodeForbidden, "a site session needs the token of an enrolled robot")
 
-// errSessionEnded stops a session's goroutines when it ends in an orderly way.
+// errSessionEnded stops a session's watchers when it ends in an orderly way.
 var errSessionEnded = errors.New("session ended")
 
 // session is the registry's side of one leader's control channel.
@@ -35,7 +33,9 @@ type session struct {
 	reporter   *fleet.Reporter
 	leaseKey   string
 	// outgoing is read by the handler's goroutine, the only one that writes the response.
-	outgoing    chan protocol.RegistryMessage
+	outgoing chan protocol.RegistryMessage
+	// end cancels the context of runSession.
+	end         context.CancelCauseFunc
 	isWatched   map[protocol.Reference]bool
 	lastProbeID atomic.Uint64
 	lastReply   atomic.Pointer[protocol.ProbeReply]
@@ -110,29 +110,13 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 }
 
 func (s *session) runSession(ctx context.Context, first protocol.LeaderMessage, input *bufio.Reader, output *protocol.ResponseStream) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.waitForRevocation(ctx) })
-	group.Go(func() error { return s.followPolicy(ctx) })
-	group.Go(func() error { return s.followHold(ctx) })
-	group.Go(func() error { return s.reporter.FollowUnlistedKeys(ctx, s.sendMessage) })
-	group.Go(func() error { return s.endOnTrustChange(ctx, s.trustVersion) })
-	if !s.caller.HasEdge() { // An edge sends the heartbeats of its connections.
-		group.Go(func() error {
-			return s.heartbeats.SendUntilError(ctx, func() error { return s.sendMessage(ctx, protocol.RegistryMessage{}) })
-		})
+	ctx, s.end = context.WithCancelCause(ctx)
+	defer s.end(nil)
+	for _, check := range s.listChecks(ctx) {
+		notify.StartWatcher(ctx, s.end, check)
 	}
-	// This goroutine may be blocked in a read that only the handler's return ends, so run does not wait for the group.
-	group.Go(func() error {
-		for message := first; ; {
-			if err := s.handleMessage(ctx, group, message); err != nil {
-				return err
-			}
-			message = protocol.LeaderMessage{}
-			if err := protocol.ReadFrame(input, &message); err != nil {
-				return err
-			}
-		}
-	})
+	// This goroutine may be blocked in a read that only the handler's return ends.
+	go func() { s.end(s.handleMessages(ctx, first, input)) }()
 	for {
 		select {
 		case message := <-s.outgoing:
@@ -146,6 +130,33 @@ func (s *session) runSession(ctx context.Context, first protocol.LeaderMessage, 
 	}
 }
 
+// listChecks returns a check for each subject that every session follows.
+func (s *session) listChecks(ctx context.Context) []notify.Check {
+	checks := []notify.Check{
+		s.newLeaseCheck(),
+		s.checkPolicy,
+		s.checkTrust,
+		s.reporter.NewUnlistedKeysCheck(s.sendMessage),
+	}
+	if !s.caller.HasEdge() { // An edge sends the heartbeats of its connections.
+		checks = append(checks, s.heartbeats.NewCheck(func() error { return s.sendMessage(ctx, protocol.RegistryMessage{}) }))
+	}
+	return checks
+}
+
+// handleMessages handles message and then those of input. It always returns an error.
+func (s *session) handleMessages(ctx context.Context, message protocol.LeaderMessage, input *bufio.Reader) error {
+	for {
+		if err := s.handleMessage(ctx, message); err != nil {
+			return err
+		}
+		message = protocol.LeaderMessage{}
+		if err := protocol.ReadFrame(input, &message); err != nil {
+			return err
+		}
+	}
+}
+
 func (s *session) sendMessage(ctx context.Context, message protocol.RegistryMessage) error {
 	select {
 	case s.outgoing <- message:
@@ -155,7 +166,7 @@ func (s *session) sendMessage(ctx context.Context, message protocol.RegistryMess
 	}
 }
 
-func (s *session) handleMessage(ctx context.Context, group *errgroup.Group, message protocol.LeaderMessage) error {
+func (s *session) handleMessage(ctx context.Context, message protocol.LeaderMessage) error {
 	s.heartbeats.SetMode(message.Heartbeats)
 	if message.ProbeReply != nil {
 		s.lastReply.Store(message.ProbeReply)
@@ -174,7 +185,7 @@ func (s *session) handleMessage(ctx context.Context, group *errgroup.Group, mess
 			return protocol.Errorf(protocol.CodeInvalid, "cannot watch %q: a session watches at most %d tags, and no digest", watch.Reference, maxWatchCount)
 		}
 		s.isWatched[watch.Reference] = true
-		group.Go(func() error { return s.watchTag(ctx, watch) })
+		s.watchTag(ctx, watch)
 	}
 	if message.Transfers != nil {
 		if err := s.saveTransfers(ctx, *message.Transfers); err != nil {
@@ -223,22 +234,23 @@ func (s *session) updateOwnLease(ctx context.Context, modify func(*Record)) erro
 	return s.sendRevocation(ctx, record)
 }
 
-func (s *session) waitForRevocation(ctx context.Context) error {
-	mirror := s.service.mirror
-	if err := mirror.Sync(ctx); err != nil {
-		return err
-	}
-	for {
-		changed := mirror.RecordChanged(s.leaseKey)
-		if record := mirror.Get(s.leaseKey).Value; record.Epoch != s.granted.Epoch {
-			return s.sendRevocation(ctx, record)
-		} else if record.SessionCount != s.granted.SessionCount {
-			return errSessionEnded // If this robot still runs, the later session is that of a copy: CheckInstance tells it.
+// newLeaseCheck returns a check that ends the session once the lease has been granted again.
+func (s *session) newLeaseCheck() notify.Check {
+	mirror, isSynced := s.service.mirror, false
+	return func(ctx context.Context, watcher *notify.Watcher) error {
+		if !isSynced {
+			if err := mirror.Sync(ctx); err != nil {
+				return err
+			}
+			isSynced = true
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		switch record := mirror.WatchRecord(watcher, s.leaseKey).Value; {
+		case record.Epoch != s.granted.Epoch:
+			return s.sendRevocation(ctx, record)
+		case record.SessionCount != s.granted.SessionCount:
+			return errSessionEnded // If this robot still runs, the later session is that of a copy: CheckInstance tells it.
+		default:
+			return nil
 		}
 	}
 }

@@ -3,23 +3,35 @@ package lease
 import (
 	"context"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// watchTag sends each record of a tag that is later than watch.Known, until ctx ends.
-func (s *session) watchTag(ctx context.Context, watch protocol.TagWatch) error {
+// watchTag starts to send each record of a tag that is later than watch.Known, once no restore awaits its confirmation.
+func (s *session) watchTag(ctx context.Context, watch protocol.TagWatch) {
 	if !s.caller.Repositories.Allows(watch.Reference.Repository) {
-		return nil // The session ends when the site's patterns change.
+		return // The session ends when the site's patterns change.
 	}
 
-	checkHold, err := s.service.config.Metadata.Backups.WaitForConfirmation(ctx)
-	if err != nil {
-		return err
-	}
+	backups := s.service.config.Metadata.Backups
+	var checkTag notify.Check
+	notify.StartWatcher(ctx, s.end, func(ctx context.Context, watcher *notify.Watcher) error {
+		if checkTag == nil {
+			backups.SubscribeToHold(watcher)
+			checkHold := backups.NewHoldCheck()
+			if checkHold == nil {
+				return nil
+			}
+			checkTag = s.newTagCheck(ctx, watch, checkHold)
+		}
+		return checkTag(ctx, watcher)
+	})
+}
 
+func (s *session) newTagCheck(ctx context.Context, watch protocol.TagWatch, checkHold func(context.Context) error) notify.Check {
 	known, _ := watch.Known.DecodeUnverified() // Without a valid record, the site receives the current one.
 
-	return s.service.config.Metadata.Tags.WatchTag(ctx, watch.Reference, s.caller.Site, func(resolution protocol.Resolution) error {
+	return s.service.config.Metadata.Tags.NewTagCheck(watch.Reference, s.caller.Site, func(resolution protocol.Resolution) error {
 		if err := checkHold(ctx); err != nil {
 			return err // The leader's next session waits for the confirmation.
 		}

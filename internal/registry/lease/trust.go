@@ -3,6 +3,7 @@ package lease
 import (
 	"context"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -37,13 +38,13 @@ func (s *Service) findKeyID(id robotID) protocol.KeyID {
 	return 0
 }
 
-// endOnTrustChange ends the session once the site's trust differs from known. The leader keeps its lease, and
+// checkTrust ends the session once the site's trust has changed. The leader keeps its lease, and
 // receives the update when it opens the next session.
-func (s *session) endOnTrustChange(ctx context.Context, known protocol.TrustVersion) error {
-	if err := s.service.config.Metadata.Trust.WaitForTrustChange(ctx, s.caller.Site, known); err != nil {
-		return err
+func (s *session) checkTrust(_ context.Context, watcher *notify.Watcher) error {
+	if s.service.config.Metadata.Trust.WatchTrustVersion(watcher, s.caller.Site) != s.trustVersion {
+		return errSessionEnded
 	}
-	return errSessionEnded
+	return nil
 }
 
 // raiseEpochToFloor makes a lease's next epoch higher than any that was granted before a restore.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -14,12 +15,10 @@ type policyState struct {
 	remainingBytes int64
 }
 
-func (s *session) followPolicy(ctx context.Context) error {
-	return s.service.config.Fleet.WatchUplinkPolicy(ctx, s.caller.Site, func() error { return s.sendPolicyChange(ctx) })
-}
-
-func (s *session) followHold(ctx context.Context) error {
-	return s.service.config.Metadata.Backups.WatchHold(ctx, func() error { return s.sendPolicyChange(ctx) })
+func (s *session) checkPolicy(ctx context.Context, watcher *notify.Watcher) error {
+	s.service.config.Fleet.SubscribeToUplinkPolicy(watcher, s.caller.Site)
+	s.service.config.Metadata.Backups.SubscribeToHold(watcher)
+	return s.sendPolicyChange(ctx)
 }
 
 func (s *session) getPolicy() protocol.UplinkPolicy {

@@ -43,8 +43,6 @@ type identityIndex struct {
 	// trustChanged concerns all sites. siteChanged reports a change of the robots or revocations of one.
 	trustChanged notify.Signal
 	siteChanged  notify.KeyedSignal
-	// revocationPushes has an element for each further session that should receive the latest revocation.
-	revocationPushes chan struct{}
 
 	mutex  sync.RWMutex
 	robots robotIndex
@@ -67,7 +65,7 @@ func (s *RobotStore) openIdentityIndex(ctx context.Context) (err error) {
 	s.identities = &identityIndex{
 		robots: newRobotIndex(), siteTokens: map[string]string{}, revokedTokens: map[string]int64{},
 		revokedKeys: map[object.Digest]int64{}, revokedKeysBySite: multimap[string, object.Digest]{},
-		revokedNames: map[string]map[string]kv.Record[nameRevocation]{}, revocationPushes: make(chan struct{}, revocationPushCount),
+		revokedNames: map[string]map[string]kv.Record[nameRevocation]{},
 	}
 	if s.robotMirror, err = kv.NewMirror(ctx, s.robots); err != nil {
 		return err
@@ -145,9 +143,7 @@ func (x *identityIndex) addRevocationLocked(record kv.Record[tokenState]) {
 	x.latestRevoked = latest[max(0, len(latest)-maxListedTokenCount):]
 
 	x.siteChanged.Get(record.Value.Info.Site).Broadcast()
-	for range cap(x.revocationPushes) - len(x.revocationPushes) { // Senders hold the mutex, so none blocks.
-		x.revocationPushes <- struct{}{}
-	}
+	x.trustChanged.WakeWatchers(revocationPushCount)
 }
 
 func (x *identityIndex) observeNameRevocation(record kv.Record[nameRevocation]) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
@@ -60,25 +61,19 @@ func (s *BackupStore) IsHeldInCache() bool { return s.getCachedHold() == holdAct
 
 func (s *BackupStore) getCachedHold() holdState { return s.restoreMirror.Get(holdKey).Value.Hold }
 
-// WatchHold calls check now and whenever IsHeldInCache may have changed, until check fails or ctx ends.
-func (s *BackupStore) WatchHold(ctx context.Context, check func() error) (err error) {
-	waitErr := s.restoreMirror.WaitForRecord(ctx, holdKey, func(kv.Record[restoreState]) bool {
-		err = check()
-		return err != nil
-	})
-	return errors.Join(err, waitErr)
+// SubscribeToHold wakes watcher whenever IsHeldInCache may have changed.
+func (s *BackupStore) SubscribeToHold(watcher *notify.Watcher) {
+	s.restoreMirror.WatchRecord(watcher, holdKey)
 }
 
-// WaitForConfirmation returns once no restore awaits its confirmation. Start a watch of tags only then, so that it has
+// NewHoldCheck returns nil while a restore awaits its confirmation. Start a watch of tags only afterward, so that it has
 // the operator's corrections. Call checkHold before publishing each result of that watch: it fails
 // if the result may be a record of a later restore.
-func (s *BackupStore) WaitForConfirmation(ctx context.Context) (checkHold func(context.Context) error, err error) {
-	var initial holdState
-	err = s.restoreMirror.WaitForRecord(ctx, holdKey, func(record kv.Record[restoreState]) bool {
-		initial = record.Value.Hold
-		return initial != holdActive
-	})
-
+func (s *BackupStore) NewHoldCheck() (checkHold func(context.Context) error) {
+	initial := s.getCachedHold()
+	if initial == holdActive {
+		return nil
+	}
 	return func(ctx context.Context) error {
 		if err := s.restoreMirror.WaitForRevision(ctx, s.store.Tags.tagMirror.Revision()); err != nil {
 			return err
@@ -87,5 +82,5 @@ func (s *BackupStore) WaitForConfirmation(ctx context.Context) (checkHold func(c
 			return errHoldStarted
 		}
 		return nil
-	}, err
+	}
 }

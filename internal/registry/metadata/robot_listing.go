@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
@@ -122,9 +123,9 @@ func (s *RobotStore) SelectRobots(isSelected func(Robot) bool) (robots []Robot) 
 	return robots
 }
 
-// RobotsChanged returns a channel that is closed when the result of ListRobots may have changed.
-func (s *RobotStore) RobotsChanged(site string) <-chan struct{} {
-	return s.identities.siteChanged.Get(site).Wait()
+// SubscribeToRobots wakes watcher whenever the result of ListRobots may have changed.
+func (s *RobotStore) SubscribeToRobots(watcher *notify.Watcher, site string) {
+	watcher.Subscribe(s.identities.siteChanged.Get(site))
 }
 
 // IsKeyEnrolled reports whether any site has an enrollment, in any state, of a key with the given ID.

@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
@@ -190,19 +192,17 @@ func TestConversionKeepsEveryRobotListedAndDropsOutdatedRecords(t *testing.T) {
 	for _, node := range []*metadata.Store{store, other} {
 		conversions.Go(func() { assert.NoError(t, node.Format.CompleteUpgrade(t.Context())) })
 	}
-	finished := make(chan struct{})
+	converting, finish := context.WithCancel(t.Context())
 	go func() {
 		conversions.Wait()
-		close(finished)
+		finish()
 	}()
-	for isFinished := false; !isFinished; {
-		select {
-		case <-finished:
-			isFinished = true
-		case <-store.Robots.RobotsChanged("depot"):
-		}
+	require.ErrorIs(t, notify.RunWatcher(converting, func(_ context.Context, watcher *notify.Watcher) error {
+		store.Robots.SubscribeToRobots(watcher, "depot")
 		assert.Len(t, store.Robots.ListRobots("depot"), robotCount)
-	}
+		return nil
+	}), context.Canceled)
+	assert.Len(t, store.Robots.ListRobots("depot"), robotCount)
 	require.Equal(t, expected, listAllRobots(t, store))
 	require.Len(t, readRobotRecords(t, store), robotCount)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
@@ -69,19 +70,15 @@ func selectPatterns(access siteAccess, getCarried func() protocol.RepositoryPatt
 	return access.Repositories
 }
 
-// WaitForAccessChange returns once the patterns that apply to token differ from known, or ctx ends.
-func (s *SiteStore) WaitForAccessChange(ctx context.Context, token protocol.TokenInfo, known protocol.RepositoryPatterns) {
-	for {
-		accessChanged, robotsChanged := s.accessMirror.RecordChanged(token.Site), s.store.Robots.RobotsChanged(token.Site)
+// NewAccessCheck returns a check that fails with context.Canceled once the patterns that apply to token differ from known.
+func (s *SiteStore) NewAccessCheck(token protocol.TokenInfo, known protocol.RepositoryPatterns) notify.Check {
+	return func(_ context.Context, watcher *notify.Watcher) error {
+		s.accessMirror.WatchRecord(watcher, token.Site)
+		s.store.Robots.SubscribeToRobots(watcher, token.Site)
 		if !slices.Equal(known, s.GetCachedRepositories(token)) {
-			return
+			return context.Canceled
 		}
-		select {
-		case <-accessChanged:
-		case <-robotsChanged:
-		case <-ctx.Done():
-			return
-		}
+		return nil
 	}
 }
 

@@ -132,29 +132,32 @@ func (s *TagStore) GetCachedTag(ctx context.Context, reference protocol.Referenc
 	return state.Event, state.isLive(), err
 }
 
-// WatchTag calls report with the tag's resolution for site, once the tag exists, and then whenever its
-// sequence increases; it may skip intermediate sequences. It opens no etcd watch of its own. It returns
-// when ctx ends, report fails, or the node loses quorum and would therefore miss updates.
-func (s *TagStore) WatchTag(ctx context.Context, reference protocol.Reference, site string, report func(protocol.Resolution) error) error {
-	var reportedSequence uint64
+// NewTagCheck returns a check that calls report with the tag's resolution for site, once the tag exists, and then whenever its
+// sequence increases; it may skip intermediate sequences. It opens no etcd watch of its own. It fails
+// when report fails, or the node loses quorum and would therefore miss updates.
+func (s *TagStore) NewTagCheck(reference protocol.Reference, site string, report func(protocol.Resolution) error) notify.Check {
 	s.startQuorumChecks.Do(func() { s.db.StartTask(s.checkQuorum) })
-	quorumLost := s.quorumLost.Wait()
-	err := s.tagMirror.Sync(ctx)
-	for err == nil {
-		changed := s.tagMirror.RecordChanged(reference.String())
-		if state := s.tagMirror.Get(reference.String()).Value; state.isLive() && state.Event.Sequence > reportedSequence {
-			reportedSequence, err = state.Event.Sequence, s.reportResolution(ctx, state, site, report)
-			continue
+	var reportedSequence uint64
+	initialLossCount, isSynced := s.quorumLossCount.Load(), false
+
+	return func(ctx context.Context, watcher *notify.Watcher) error {
+		watcher.Subscribe(&s.quorumLost)
+		if !isSynced {
+			if err := s.tagMirror.Sync(ctx); err != nil {
+				return err
+			}
+			isSynced = true
 		}
-		select {
-		case <-ctx.Done():
-			err = context.Cause(ctx)
-		case <-quorumLost:
-			err = fmt.Errorf("watch tag %s: %w", reference, kv.ErrUnavailable)
-		case <-changed:
+		if s.quorumLossCount.Load() != initialLossCount {
+			return fmt.Errorf("watch tag %s: %w", reference, kv.ErrUnavailable)
 		}
+		state := s.tagMirror.WatchRecord(watcher, reference.String()).Value
+		if !state.isLive() || state.Event.Sequence <= reportedSequence {
+			return nil
+		}
+		reportedSequence = state.Event.Sequence
+		return s.reportResolution(ctx, state, site, report)
 	}
-	return err
 }
 
 func (s *TagStore) reportResolution(ctx context.Context, stored tagState, site string, report func(protocol.Resolution) error) error {
@@ -173,12 +176,17 @@ func (s *TagStore) reportResolution(ctx context.Context, stored tagState, site s
 
 // checkQuorum ends all tag watches whenever this node cannot confirm that it receives every change.
 func (s *TagStore) checkQuorum(ctx context.Context) {
-	defer s.quorumLost.Broadcast()
+	defer s.reportQuorumLoss()
 	for notify.Sleep(ctx, watchCheckInterval) == nil {
 		if s.tagMirror.Sync(ctx) != nil {
-			s.quorumLost.Broadcast()
+			s.reportQuorumLoss()
 		}
 	}
+}
+
+func (s *TagStore) reportQuorumLoss() {
+	s.quorumLossCount.Add(1)
+	s.quorumLost.Broadcast()
 }
 
 // ListTags returns the tags of repository, or of all repositories if it is empty, in name order.

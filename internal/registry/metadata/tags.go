@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -31,6 +32,7 @@ type TagStore struct {
 
 	startQuorumChecks sync.Once
 	quorumLost        notify.Signal
+	quorumLossCount   atomic.Uint64
 }
 
 func newTagStore(shared subject) *TagStore {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -183,10 +184,10 @@ func TestWatchTagReportsWritesOfOtherNodes(t *testing.T) {
 	var watch errgroup.Group
 	watch.Go(func() error {
 		defer close(versions)
-		return watcher.Tags.WatchTag(ctx, stableTag, "", func(resolution protocol.Resolution) error {
+		return notify.RunWatcher(ctx, watcher.Tags.NewTagCheck(stableTag, "", func(resolution protocol.Resolution) error {
 			versions <- string(resolution.Version)
 			return nil
-		})
+		}))
 	})
 	require.Equal(t, "one", <-versions)
 	commitVersion(t, writer, "unrelated", "other")

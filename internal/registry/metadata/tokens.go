@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
@@ -164,10 +165,15 @@ func (s *TokenStore) checkToken(state tokenState) error {
 	}
 }
 
-// WaitForRevocation returns once token is disabled or ctx ends.
-func (s *TokenStore) WaitForRevocation(ctx context.Context, token string) {
+// NewRevocationCheck returns a check that fails with context.Canceled once token is disabled.
+func (s *TokenStore) NewRevocationCheck(token string) notify.Check {
 	id := getTokenID(protocol.HashToken(token))
-	_ = s.tokenMirror.WaitForRecord(ctx, id, func(token kv.Record[tokenState]) bool { return token.Value.isDisabled() }) // The only error is that of ctx.
+	return func(_ context.Context, watcher *notify.Watcher) error {
+		if s.tokenMirror.WatchRecord(watcher, id).Value.isDisabled() {
+			return context.Canceled
+		}
+		return nil
+	}
 }
 
 func (s *TokenStore) isRevoked(tokenID string) bool {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
@@ -124,21 +125,11 @@ func (s *TrustStore) GetTrustUpdate(site string) protocol.TrustUpdate {
 	return update
 }
 
-// WaitForTrustChange returns once site should receive a GetTrustUpdate whose version differs from known, or ctx ends.
-func (s *TrustStore) WaitForTrustChange(ctx context.Context, site string, known protocol.TrustVersion) error {
-	for {
-		trustChanged, siteChanged := s.store.Robots.identities.trustChanged.Wait(), s.store.Robots.identities.siteChanged.Get(site).Wait()
-		if s.GetTrustUpdate(site).Version() != known {
-			return nil
-		}
-		select {
-		case <-trustChanged:
-		case <-siteChanged:
-		case <-s.store.Robots.identities.revocationPushes:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
+// WatchTrustVersion returns the version of GetTrustUpdate, and subscribes watcher to the changes that site should receive at once.
+func (s *TrustStore) WatchTrustVersion(watcher *notify.Watcher, site string) protocol.TrustVersion {
+	watcher.Subscribe(&s.store.Robots.identities.trustChanged)
+	s.store.Robots.SubscribeToRobots(watcher, site)
+	return s.GetTrustUpdate(site).Version()
 }
 
 // RecordRobotTrustChain stores the chain of a robot if it is the longest known extension of the cluster's chain. The caller

@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
@@ -50,16 +52,29 @@ func TestRevocationReachesItsOwnSiteAndSomeOthers(t *testing.T) {
 	defer sessions.Wait()
 	defer cancel()
 	var endedCount atomic.Int64
+	var subscriptions sync.WaitGroup
+	errTrustChanged := errors.New("trust changed")
+	waitForTrustChange := func(site string, reportSubscription func()) error {
+		return notify.RunWatcher(ctx, func(_ context.Context, watcher *notify.Watcher) error {
+			defer reportSubscription()
+			if store.Trust.WatchTrustVersion(watcher, site) != (protocol.TrustVersion{}) {
+				return errTrustChanged
+			}
+			return nil
+		})
+	}
 	for index := 1; index <= 100; index++ {
+		subscriptions.Add(1)
 		sessions.Go(func() {
-			if store.Trust.WaitForTrustChange(ctx, fmt.Sprint("site-", index), protocol.TrustVersion{}) == nil {
+			if errors.Is(waitForTrustChange(fmt.Sprint("site-", index), sync.OnceFunc(subscriptions.Done)), errTrustChanged) {
 				endedCount.Add(1)
 			}
 		})
 	}
+	subscriptions.Wait()
 
 	require.NoError(t, store.Tokens.RevokeToken(ctx, protocol.RevokeTokenRequest{ID: token.ID}))
-	require.NoError(t, store.Trust.WaitForTrustChange(ctx, "site-0", protocol.TrustVersion{}))
+	require.ErrorIs(t, waitForTrustChange("site-0", func() {}), errTrustChanged)
 	require.Eventually(t, func() bool { return endedCount.Load() >= 15 }, time.Minute, time.Millisecond)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/cluster"
@@ -67,7 +68,7 @@ func (n *Node) authenticateToken(request *http.Request) (access.Principal, error
 	}
 	patterns, err := n.Metadata.Sites.GetRepositories(ctx, info)
 	if info.Site != "" {
-		go n.cancelOnAccessChange(request.Context(), info, patterns)
+		n.cancelOnAccessChange(request.Context(), info, patterns)
 	}
 	return access.Principal{Scope: info.Scope, Site: info.Site, Robot: info.Robot, TokenID: info.ID, IsSuspended: info.IsSuspended, Repositories: patterns}, err
 }
@@ -98,15 +99,12 @@ func getToken(request *http.Request) string {
 // cancelOnRevocation returns a context that also ends when the request's token is revoked, so that
 // revocation ends site sessions and downloads.
 func (n *Node) cancelOnRevocation(ctx context.Context, request *http.Request) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	// A request that revokes its own token must still report its success.
 	if token := getToken(request); token != "" && !slices.Contains([]string{protocol.RevokeToken.Path, protocol.ConfirmTokens.Path, protocol.ApplyRestoreStep.Path}, request.URL.Path) {
-		go func() {
-			defer cancel()
-			n.Metadata.Tokens.WaitForRevocation(ctx, token)
-		}()
+		notify.StartWatcher(ctx, cancel, n.Metadata.Tokens.NewRevocationCheck(token))
 	}
-	return context.WithValue(ctx, cancelRequestKey{}, cancel), cancel
+	return context.WithValue(ctx, cancelRequestKey{}, cancel), func() { cancel(nil) }
 }
 
 type cancelRequestKey struct{}
@@ -114,8 +112,7 @@ type cancelRequestKey struct{}
 // cancelOnAccessChange cancels ctx, which descends from a result of cancelOnRevocation, once the site of token no longer
 // has patterns. The robot then repeats its request.
 func (n *Node) cancelOnAccessChange(ctx context.Context, token protocol.TokenInfo, patterns protocol.RepositoryPatterns) {
-	if cancel, isCancellable := ctx.Value(cancelRequestKey{}).(context.CancelFunc); isCancellable {
-		n.Metadata.Sites.WaitForAccessChange(ctx, token, patterns)
-		cancel()
+	if cancel, isCancellable := ctx.Value(cancelRequestKey{}).(context.CancelCauseFunc); isCancellable {
+		notify.StartWatcher(ctx, cancel, n.Metadata.Sites.NewAccessCheck(token, patterns))
 	}
 }
