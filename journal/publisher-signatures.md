@@ -38,4 +38,6 @@ The keys and the verified signatures are in the store's state, so that `checkEli
 
 An active image keeps starting after keys are added, because stopping a fleet by a change of configuration is worse than running what it already ran.
 
-The registry does not refuse to move a tag to an unsigned version. It has no keys, so it could only count signatures, and robots already wait and say why.
+At first the registry moved a tag to an unsigned version, because robots wait and say why. But the pipeline then succeeds while the fleet stalls. Now each robot
+reports one bit, and the guard that protects followers' platforms also requires some signature. Reporting the keys would detect a wrong key too, for 91 bytes a key in each
+session and site record; it was not built.

@@ -148,7 +148,9 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 		r.trustStore.repeatStatus = r.coordinator.RepeatStatus
 		r.coordinator.RepeatStatus() // The robot may have been removed while it was off.
 	}
-	r.coordinator.Publish(func(self *site.Member) { self.IsTransient = isTransient })
+	r.coordinator.Publish(func(self *site.Member) {
+		self.IsTransient, self.Agent.RequiresSignatures = isTransient, requiresSignatures
+	})
 	r.updater, err = updater.New(ctx, updater.Config{
 		Coordinator: r.coordinator, Mesh: r.mesh, Registry: r.registry, Objects: objects, Transfers: r.transfers, Trust: trust,
 		SetReady: newReadySetter(config, imageStore), PrepareLayers: newLayerPreparer(config),

@@ -295,7 +295,7 @@ func (r *robot) publishAgent(ctx context.Context) {
 func (r *robot) publishAgentOnce() {
 	current := r.trustStore.current.Load()
 	r.coordinator.Publish(func(self *site.Member) {
-		self.Agent = protocol.AgentInfo{Version: r.trustStore.config.Version, Platform: r.trustStore.config.Platform, IsDuplicate: current.isDuplicate()}
+		self.Agent.Version, self.Agent.Platform, self.Agent.IsDuplicate = r.trustStore.config.Version, r.trustStore.config.Platform, current.isDuplicate()
 		self.Agent.FeatureLevel = protocol.CurrentFeatureLevel
 		self.KeyID = protocol.ComputeKeyID(protocol.EncodeRobotKey(current.getKey()))
 	})

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -107,7 +108,7 @@ func TestRobotActivatesOnlyVersionsThatItsKeysSigned(t *testing.T) {
 	_, err = peer.runCommand("pull", followedTag, trusted.formatKeyFlag())
 	require.ErrorContains(t, err, "the running agent accepts")
 
-	s.runAdmin("tag", "set", "app:first", agentTag) // A signed application must not replace the agent.
+	s.runAdmin("tag", "set", "app:first", agentTag, "--force") // A signed application must not replace the agent.
 	robot.waitForMissingSignature("wisp/agent", first)
 
 	trusted.signVersion("app", second)
@@ -173,4 +174,35 @@ func TestImageFromBeforeTheKeysIsAFallbackOnceSigned(t *testing.T) {
 	robot.startAgent(append(arguments, trusted.formatKeyFlag())...)
 	require.NotEmpty(t, robot.waitForActivationResult(second))
 	s.waitUntil("the robot has rolled back", func() bool { return robot.getActiveDigest() == first })
+}
+
+func TestRegistryRefusesUnsignedVersionsForVerifyingFollowers(t *testing.T) {
+	s := startSite(t)
+	trusted := s.newPublisher()
+	first := s.pushImage(followedTag, fileSizes{"first": 100})
+	robot := s.newRobot().startAgent("--follow", followedTag, trusted.formatKeyFlag())
+	robot.waitForMissingSignature("app", first)
+	s.waitUntil("the registry has the robot's report", func() bool {
+		return strings.Contains(s.runAdmin("fleet", "status", "--json"), unsignedReason)
+	})
+
+	const refusal = `run "wisp signature add"`
+	second := s.pushImage("staging:second", fileSizes{"second": 100})
+	trusted.signVersion("staging", second)
+	s.requireAdminError(refusal, "push", "rootfs:"+t.TempDir(), followedTag)
+	s.requireAdminError(refusal, "release", "create", followedTag, "member=staging:second")
+	s.requireAdminError(refusal, "tag", "set", "staging:second", followedTag)
+	s.requireAdminError(refusal, "rollout", "start", "staging:second", followedTag, "--percent", "50")
+
+	statementPath := s.writeStatement("app", second)
+	s.runAdmin("signature", "add", "staging:second", statementPath, trusted.signFile(statementPath))
+	s.runAdmin("tag", "set", "staging:second", followedTag)
+	s.waitForVersion(second, robot)
+
+	third := s.pushImage("app:third", fileSizes{"third": 100})
+	s.runAdmin("rollout", "start", "app:third", followedTag, "--percent", "50", "--force")
+	s.requireAdminError(refusal, "rollout", "expand", followedTag, "--percent", "100")
+	trusted.signVersion("app", third)
+	s.runAdmin("rollout", "expand", followedTag, "--percent", "100")
+	s.waitForVersion(third, robot)
 }

@@ -20,7 +20,7 @@ import (
 
 func init() { registerCommand(newPushCommand) }
 
-const forceUsage = "move the tag even if robots that follow it would lose their platform"
+const forceUsage = "move the tag even if robots that follow it would lose their platform, or wait for a signature"
 
 func newPushCommand() *cobra.Command {
 	command := &cobra.Command{

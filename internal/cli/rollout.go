@@ -35,7 +35,7 @@ func defineRolloutCommand(usage, summary string, checkArguments cobra.Positional
 			command.Flags().IntVar(&change.Percent, "percent", 0, "share of the sites that follow the tag, 1 to 100")
 		}
 		if slices.Contains(flagNames, "force") {
-			command.Flags().BoolVar(&change.IsForced, "force", false, "release the version even if it lacks a platform that the tag's followers use")
+			command.Flags().BoolVar(&change.IsForced, "force", false, "release the version even if it lacks a platform or a signature that the tag's followers need")
 		}
 		var maxFailureCount int
 		if slices.Contains(flagNames, "max-failures") {

@@ -43,7 +43,7 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 	defer session.sink.Close()
 	version, err := session.buildVersion(ctx)
 	if err == nil && tag != "" {
-		err = s.PlatformGuard.CheckTagMove(ctx, protocol.Reference{Repository: repository, Tag: tag}, version)
+		err = s.FollowerGuard.CheckTagMove(ctx, protocol.Reference{Repository: repository, Tag: tag}, protocol.Resolution{Version: version})
 	}
 	if err == nil {
 		err = session.storePages(ctx)

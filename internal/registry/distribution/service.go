@@ -42,8 +42,8 @@ type Config struct {
 	Metadata *metadata.Store
 	Packs    *packstore.Store
 	Logger   *slog.Logger
-	// PlatformGuard is optional.
-	PlatformGuard *ingest.PlatformGuard
+	// FollowerGuard is optional.
+	FollowerGuard *ingest.FollowerGuard
 	// KeepsOriginalLayers stops collections on this node from replacing layers with recipes. It makes standard
 	// pulls of older images faster, and is off because it takes several times the space. Turn it on if such pulls
 	// are frequent. See journal/oci-layer-storage.md.

@@ -28,7 +28,7 @@ const shutdownTimeout = 2 * time.Second
 // Config holds the dependencies of a Service.
 type Config struct {
 	Metadata *metadata.Store
-	// Pages is as in ingest.PlatformGuard.
+	// Pages is as in ingest.FollowerGuard.
 	Pages    object.Source
 	NodeName string
 	// Transport carries requests to other nodes.

@@ -20,8 +20,10 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 		}
 	}
 
-	guard := ingest.PlatformGuard{Metadata: s.store, ListFollowerPlatforms: s.ListFollowerPlatforms, Pages: s.config.Pages}
+	guard := ingest.FollowerGuard{Metadata: s.store, ListFollowerPlatforms: s.ListFollowerPlatforms, Pages: s.config.Pages}
+	guard.FindVerifyingFollower = s.FindVerifyingFollower
 	if request.Action == protocol.RolloutPin {
+		guard.FindVerifyingFollower = func(tag protocol.Reference) string { return s.findVerifyingFollowerAtSites(tag, request.Sites) }
 		guard.ListFollowerPlatforms = func(ctx context.Context, tag protocol.Reference) ([]string, error) {
 			return s.listPlatformsAtSites(ctx, tag, func() []string { return request.Sites })
 		}

@@ -59,7 +59,7 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 	}
 
 	commit := metadata.VersionCommit{RequestID: request.RequestID, Repository: request.Target.Repository, Tag: request.Target.Tag, Layers: request.Layers}
-	commit.Guards = s.PlatformGuard.SelectGuards(request.IsForced)
+	commit.Guards = s.FollowerGuard.SelectGuards(request.IsForced)
 	// The validation and the encoders run beside the confirmation. A wait for a sync.Once would stop a simulation's clock.
 	var content []byte
 	var validationErr error

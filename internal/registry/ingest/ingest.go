@@ -31,8 +31,8 @@ const (
 
 // Service is safe for concurrent use.
 type Service struct {
-	// PlatformGuard is optional.
-	PlatformGuard *PlatformGuard
+	// FollowerGuard is optional.
+	FollowerGuard *FollowerGuard
 	// Visibility is required for callers with repository patterns.
 	Visibility *visibility.Index
 	// ObserveUpload is optional, and must not block. It receives a version whose objects are all stored, before the

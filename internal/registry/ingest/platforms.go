@@ -10,23 +10,10 @@ import (
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-// PlatformGuard refuses a tag move that would stall robots: one that drops a platform which followers of the tag use.
-// The followers are no condition of the move's transaction, because it prevents a mistake and protects no invariant.
-type PlatformGuard struct {
-	Metadata              *metadata.Store
-	ListFollowerPlatforms func(ctx context.Context, tag protocol.Reference) ([]string, error)
-	// Pages is optional. Without it, the members of releases are not compared.
-	Pages object.Source
-}
-
-// CheckTagMove returns an error with protocol.CodeConflict if tag must not move to encodedVersion. A nil guard allows all.
-func (g *PlatformGuard) CheckTagMove(ctx context.Context, tag protocol.Reference, encodedVersion []byte) error {
-	if g == nil || !tag.IsTag() {
-		return nil
-	}
+// checkPlatforms refuses a move of tag that drops a platform which its followers use.
+func (g *FollowerGuard) checkPlatforms(ctx context.Context, tag protocol.Reference, encodedVersion []byte) error {
 	resolution, err := g.Metadata.Tags.Resolve(ctx, tag)
 	if err != nil {
 		return ignoreNotFound(err)
@@ -48,22 +35,9 @@ func (g *PlatformGuard) CheckTagMove(ctx context.Context, tag protocol.Reference
 	return err
 }
 
-// SetTag implements protocol.SetTag.
-func (g *PlatformGuard) SetTag(ctx context.Context, request protocol.SetTagRequest) (protocol.TagRecord, error) {
-	return g.Metadata.Tags.SetTag(ctx, request, g.SelectGuards(request.IsForced)...)
-}
-
-// SelectGuards returns the guards of a write: CheckTagMove, unless isForced.
-func (g *PlatformGuard) SelectGuards(isForced bool) []metadata.TagGuard {
-	if isForced {
-		return nil
-	}
-	return []metadata.TagGuard{g.CheckTagMove}
-}
-
 // dropsPlatform reports whether robots of platform would get no image from next, or would newly fall back to a 32-bit
 // architecture, for the image or for a member of a release.
-func (g *PlatformGuard) dropsPlatform(ctx context.Context, current, next *manifest.Version, platform string) bool {
+func (g *FollowerGuard) dropsPlatform(ctx context.Context, current, next *manifest.Version, platform string) bool {
 	before, beforeErr := current.MatchPlatform(platform)
 	after, afterErr := next.MatchPlatform(platform)
 	if beforeErr != nil || afterErr != nil {
@@ -84,7 +58,7 @@ func (g *PlatformGuard) dropsPlatform(ctx context.Context, current, next *manife
 func getArchitecture(platform string) string { return strings.Split(platform+"/", "/")[1] }
 
 // loadMemberArchitectures returns none if the config of root is unreadable, because a tag must stay movable without the packs.
-func (g *PlatformGuard) loadMemberArchitectures(ctx context.Context, root object.Digest) map[string]string {
+func (g *FollowerGuard) loadMemberArchitectures(ctx context.Context, root object.Digest) map[string]string {
 	if g.Pages == nil {
 		return nil
 	}

@@ -13,9 +13,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
-func TestPlatformGuardGivesARepeatedPushItsFirstResult(t *testing.T) {
+func TestFollowerGuardGivesARepeatedPushItsFirstResult(t *testing.T) {
 	f, followerPlatform := newFixture(t), "linux/arm64"
-	f.PlatformGuard = &ingest.PlatformGuard{Metadata: f.node.Metadata, ListFollowerPlatforms: func(context.Context, protocol.Reference) ([]string, error) {
+	f.FollowerGuard = &ingest.FollowerGuard{Metadata: f.node.Metadata, ListFollowerPlatforms: func(context.Context, protocol.Reference) ([]string, error) {
 		return []string{followerPlatform}, nil
 	}}
 	amd64Version, writer := f.storeVersion(), f.node.Packs.NewWriter()
@@ -43,7 +43,7 @@ func TestPlatformGuardGivesARepeatedPushItsFirstResult(t *testing.T) {
 func TestGuardRefusesFallbackToAnotherArchitecture(t *testing.T) {
 	f, followerPlatform := newReleaseFixture(t), ""
 	admin, node := f.NewClient(f.AdminToken), f.Nodes[0]
-	guard := &ingest.PlatformGuard{Metadata: node.Metadata, ListFollowerPlatforms: func(context.Context, protocol.Reference) ([]string, error) {
+	guard := &ingest.FollowerGuard{Metadata: node.Metadata, ListFollowerPlatforms: func(context.Context, protocol.Reference) ([]string, error) {
 		return []string{followerPlatform}, nil
 	}}
 	guard.Pages = node.Packs

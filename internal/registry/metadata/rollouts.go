@@ -50,10 +50,10 @@ func (s *TagStore) buildRolloutChange(ctx context.Context, transaction *kv.Trans
 		if added, err = s.prepareVersionCopy(ctx, transaction, reference, VersionCommit{Repository: change.Tag.Repository}); err != nil {
 			return err
 		}
-		return checkReplacement(ctx, change.Tag, current, added.content, guards)
+		return checkReplacement(ctx, change.Tag, current, added.content, added.signatures, guards)
 	}
 	if candidate := current.Event.Rollout.Candidate; change.Action == protocol.RolloutExpand && !candidate.IsZero() {
-		err = checkReplacement(ctx, change.Tag, current, current.findContent(candidate), guards)
+		err = checkReplacement(ctx, change.Tag, current, current.findContent(candidate), nil, guards)
 	} else if change.Source != (protocol.Reference{}) {
 		err = addVersion(change.Source)
 	}

@@ -7,14 +7,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// A TagGuard fails if the robots that follow tag must not get encodedVersion. It runs while the write is prepared, so
-// its refusal is recorded, and a request that has been applied is not refused.
-type TagGuard func(ctx context.Context, tag protocol.Reference, encodedVersion []byte) error
+// A TagGuard fails if the robots that follow tag must not get replacement, whose Signatures are those that the write copies
+// or has read. It runs while the write is prepared, so its refusal is recorded, and a request that has been applied is not refused.
+type TagGuard func(ctx context.Context, tag protocol.Reference, replacement protocol.Resolution) error
 
 // checkReplacement applies checkReplacementIsRunnable and guards.
-func checkReplacement(ctx context.Context, tag protocol.Reference, current tagState, replacement []byte, guards []TagGuard) error {
+func checkReplacement(ctx context.Context, tag protocol.Reference, current tagState, replacement []byte, signatures signatureList, guards []TagGuard) error {
 	for _, guard := range guards {
-		if err := guard(ctx, tag, replacement); err != nil {
+		if err := guard(ctx, tag, protocol.Resolution{Version: replacement, Signatures: signatures.selectSignatures(tag.Repository)}); err != nil {
 			return err
 		}
 	}

@@ -138,7 +138,7 @@ func (s *TagStore) prepareTagUpdate(ctx context.Context, transaction *kv.Transac
 	if err := checkRolloutProtection(ctx, current.Event); err != nil {
 		return record, err
 	}
-	if err := checkReplacement(ctx, record.Reference(), current, commit.Content, commit.Guards); err != nil {
+	if err := checkReplacement(ctx, record.Reference(), current, commit.Content, commit.signatures, commit.Guards); err != nil {
 		return record, err
 	}
 	target := rollout.Target{Action: rollout.ActionSet, Version: record.Version, Rollout: protocol.Rollout{Pins: current.Event.Rollout.Pins}}

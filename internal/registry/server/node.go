@@ -55,7 +55,7 @@ type Node struct {
 	logger              *slog.Logger
 	credentials         *credentials.Node
 	transport           *transport.PeerPool
-	platformGuard       ingest.PlatformGuard
+	followerGuard       ingest.FollowerGuard
 	ingest              *ingest.Service
 	visibility          *visibility.Index
 	fleet               *fleet.Service

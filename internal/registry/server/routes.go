@@ -17,7 +17,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 		return store.Tags.FindWithdrawals(ctx, query, access.GetPrincipal(ctx).Site)
 	})
 	access.Register(router, protocol.ReturnWithdrawals, withEmptyResponse(n.receiveWithdrawals))
-	access.Register(router, protocol.SetTag, n.platformGuard.SetTag)
+	access.Register(router, protocol.SetTag, n.followerGuard.SetTag)
 	access.Register(router, protocol.AddSignature, withEmptyResponse(store.Versions.AddSignature))
 	access.Register(router, protocol.GetTagHistory, store.Tags.GetTagHistory)
 	access.Register(router, protocol.DeleteTag, withEmptyResponse(store.Tags.DeleteTag))

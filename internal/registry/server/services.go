@@ -65,10 +65,10 @@ func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (
 		return err
 	}
 	n.ingest = ingest.New(n.Metadata, n.Packs)
-	n.ingest.PlatformGuard, n.ingest.Visibility = &n.platformGuard, n.visibility
+	n.ingest.FollowerGuard, n.ingest.Visibility = &n.followerGuard, n.visibility
 	n.ingest.RegisterRoutes(router)
 	debuginfod.NewService(n.Packs, n.visibility).RegisterRoutes(router)
-	ociService := distribution.NewService(distribution.Config{PlatformGuard: &n.platformGuard, Metadata: n.Metadata, Packs: n.Packs, Logger: n.logger, KeepsOriginalLayers: n.config.KeepsOriginalLayers})
+	ociService := distribution.NewService(distribution.Config{FollowerGuard: &n.followerGuard, Metadata: n.Metadata, Packs: n.Packs, Logger: n.logger, KeepsOriginalLayers: n.config.KeepsOriginalLayers})
 	n.deferStop(ociService.Close)
 	ociService.RegisterRoutes(router)
 	n.Collector.AddRootProvider(ociService)
@@ -85,7 +85,8 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	n.deferStop(fleetService.Start())
 	n.Metadata.Clock.SetClock(fleetService.Now)
 	n.Metadata.Tokens.StartTokenPruning()
-	n.platformGuard = ingest.PlatformGuard{Metadata: n.Metadata, ListFollowerPlatforms: fleetService.ListFollowerPlatforms, Pages: n.Packs}
+	n.followerGuard = ingest.FollowerGuard{Metadata: n.Metadata, ListFollowerPlatforms: fleetService.ListFollowerPlatforms, Pages: n.Packs}
+	n.followerGuard.FindVerifyingFollower = fleetService.FindVerifyingFollower
 	n.Metadata.Audit.StartAuditPruning()
 	fleetService.RegisterRoutes(router)
 	dashboard.RegisterRoutes(router, fleetService.GetStatus)
