@@ -104,6 +104,7 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 		return err
 	}
 	supervisor := activation.Supervisor{Options: config.Activation, Store: d.robot.store, Followed: config.Followed, Logger: config.Logger}
+	supervisor.PublishHealth = d.robot.coordinator.PublishHealth
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if config.SelfUpdate != (protocol.Reference{}) {

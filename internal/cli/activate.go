@@ -57,11 +57,14 @@ func addActivationFlags(command *cobra.Command) func() (activation.Options, erro
 	flags.StringVar(&options.ReadyHook, "on-ready", "", "shell command to run when a followed image is downloaded and verified")
 	flags.StringVar(&options.ActivationHook, "on-activate", "", "shell command that restarts the application; never runs while the update lock is held")
 	flags.StringVar(&options.HealthCheck, "health-check", "", "shell command that must succeed after an activation, or the previous image returns")
+	flags.DurationVar(&options.HealthInterval, "health-interval", 0,
+		fmt.Sprintf("repeat the health check at this interval after it has passed (default: every %s, and only during a soak)", activation.DefaultSoakInterval))
+	flags.IntVar(&options.HealthFailureCount, "health-failures", 3, "consecutive failures of the repeated check that are reported; during a soak, the previous image returns")
 	flags.DurationVar(&options.Timeout, "hook-timeout", 2*time.Minute, "limit for each hook, and for the attempts of a health check")
 	return func() (activation.Options, error) {
 		if options.Timeout <= 0 {
 			return options, fmt.Errorf("invalid hook-timeout %s: expected a positive duration", options.Timeout)
 		}
-		return options, nil
+		return options, options.ValidateRepetition()
 	}
 }

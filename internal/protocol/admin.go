@@ -78,6 +78,8 @@ type TagEvent struct {
 	// IsExplicitMove marks a push, a SetTag or the completion of a rollout. Only the histories in the format
 	// of release 3 have it.
 	IsExplicitMove bool `cbor:"23,keyasint,omitempty" json:"-"`
+	// StagePlan is nil for a manual rollout. It is replaced, never modified.
+	StagePlan *StagePlan `cbor:"90,keyasint,omitempty" json:"stage_plan,omitempty"`
 	// SiteRecords is set only within a node, for a tag's latest event.
 	SiteRecords SiteRecordSource `cbor:"-" json:"-"`
 }

@@ -34,6 +34,8 @@ type ImageStatus struct {
 	ActiveFailure string `cbor:"9,keyasint,omitempty" json:"active_failure,omitempty"`
 	// OmittedXattrs describes the xattrs of Digest or ActiveDigest that this robot's starts lack, or is empty. It delays nothing.
 	OmittedXattrs string `cbor:"10,keyasint,omitempty" json:"omitted_xattrs,omitempty"`
+	// HealthIntervalSeconds, unless zero, is the interval at which the robot repeats the health check of the active Digest.
+	HealthIntervalSeconds int64 `cbor:"90,keyasint,omitempty" json:"health_interval_seconds,omitempty"`
 	// IsDamaged marks an entry of "wisp status" that is listed only for its ActiveDigest, because Digest awaits a repair.
 	IsDamaged bool `cbor:"-" json:"is_damaged,omitempty"`
 }

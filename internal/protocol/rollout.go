@@ -47,6 +47,11 @@ type RolloutChange struct {
 	Percent int       `cbor:"6,keyasint,omitempty"`
 	// MaxFailureCount, unless nil, replaces Rollout.MaxFailureCount.
 	MaxFailureCount *int `cbor:"7,keyasint,omitempty"`
+	// StagePlan, unless nil, replaces Sites and Percent of a start, so a node of release 3 refuses it. Only its Stages,
+	// SoakPolicy and FailurePolicy are read.
+	StagePlan *StagePlan `cbor:"90,keyasint,omitempty"`
+	// MinActivePercent, unless zero, replaces that of the running StagePlan.
+	MinActivePercent int `cbor:"91,keyasint,omitempty"`
 	// IsForced is as in CommitRequest.
 	IsForced bool `cbor:"8,keyasint,omitempty"`
 }
@@ -164,6 +169,8 @@ type RolloutStatus struct {
 	RolloutCounts
 	// Behind has the first of the counted robots on which the version is not active, those that are not ready first.
 	Behind []BehindRobot `cbor:"10,keyasint,omitempty" json:"behind"`
+	// Soak is set while Tag has a running StagePlan.
+	Soak *SoakStatus `cbor:"90,keyasint,omitempty" json:"soak,omitempty"`
 	// PauseFailure states why the rollout must pause by itself, and why the answering node could not write that.
 	PauseFailure string `cbor:"11,keyasint,omitempty" json:"pause_failure,omitempty"`
 }

@@ -70,6 +70,8 @@ type RegistryMessage struct {
 	TransfersSaved uint64 `cbor:"4,keyasint,omitempty"`
 	// Challengers comes with Probe. It names the robot that requests the lease, and its peers.
 	Challengers []string `cbor:"10,keyasint,omitempty"`
+	// HealthQuery, unless nil, comes with Probe.
+	HealthQuery *HealthQuery `cbor:"90,keyasint,omitempty"`
 	// PeerAddresses relays the LAN addresses of challengers.
 	PeerAddresses []string     `cbor:"5,keyasint,omitempty"`
 	TagConflict   *TagConflict `cbor:"7,keyasint,omitempty"`
@@ -153,6 +155,8 @@ type ProbeReply struct {
 	Followers []string `cbor:"3,keyasint,omitempty"`
 	// UnconfirmedPeers names the other robots that it reaches.
 	UnconfirmedPeers []string `cbor:"8,keyasint,omitempty"`
+	// Health answers RegistryMessage.HealthQuery. A leader of release 3 omits it.
+	Health *[]RobotHealth `cbor:"90,keyasint,omitempty"`
 	// AwaitedHolders names the unreachable robots for whose bytes the leader waits, if it downloads nothing.
 	AwaitedHolders []string `cbor:"5,keyasint,omitempty"`
 }

@@ -36,6 +36,8 @@ type TagRecord struct {
 	// CounterFloor is zero unless the registry has lost writes, as in a restore. Changes of the tag up to that sequence may be
 	// lost, and with them their withdrawals. A site's RollbackSequence is at least CounterFloor.
 	CounterFloor uint64 `cbor:"26,keyasint,omitempty" json:"-"`
+	// Soaking names the candidate of a running StagePlan. A robot returns from it if its repeated health check fails.
+	Soaking VersionPrefixes `cbor:"90,keyasint,omitempty" json:"-"`
 	// Recipient is the site for which the registry read a record without Site. It proves that this site has no override.
 	// It is never stored in the registry.
 	Recipient string `cbor:"22,keyasint,omitempty" json:"-"`

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -33,6 +34,11 @@ type Options struct {
 	ActivationHook string
 	// HealthCheck is repeated until it succeeds or Timeout has passed.
 	HealthCheck string
+	// HealthInterval separates the repetitions of HealthCheck after its first success. Zero repeats it only during a soak,
+	// at DefaultSoakInterval.
+	HealthInterval time.Duration
+	// HealthFailureCount consecutive failures of those repetitions are a failure of the image.
+	HealthFailureCount int
 	// Timeout limits each hook and each health check.
 	Timeout time.Duration
 	// RegisterImage, unless nil, gives the active image of reference to a container runtime. ActivationHook and HealthCheck
@@ -62,6 +68,7 @@ type Store interface {
 	BeginStep(ctx context.Context, step store.Activation) error
 	RestartSteps(step store.Activation) error
 	FinishStep(step store.Activation, failure error) error
+	FinishRepeatedCheck(step store.Activation, failure error) error
 }
 
 // Supervisor applies Options to the followed references of one store. It is not safe for concurrent use.
@@ -73,6 +80,14 @@ type Supervisor struct {
 	StepFuncs map[string]StepFunc
 	Logger    *slog.Logger
 
+	// PublishHealth, unless nil, receives the results of the repeated health checks whenever they change.
+	PublishHealth func([]protocol.ImageHealth)
+
+	// monitors has the references whose health check is repeated, and publishedHealth their last published results.
+	monitors        map[string]*monitor
+	publishedHealth []protocol.ImageHealth
+	// passedActivations has, by reference, the number of the latest activation whose first check this process has seen pass.
+	passedActivations map[string]uint64
 	// storeResult, unless nil, writes a result that the disk has refused. No step begins until it succeeds.
 	storeResult func() error
 	retries     map[string]retry
@@ -116,6 +131,7 @@ func (s *Supervisor) Run(ctx context.Context) {
 		lastFailure = fmt.Sprint(err)
 
 		if !hasAdvanced {
+			s.repeatHealthChecks(ctx)
 			s.waitForLockOrPoll(ctx, errors.Is(err, store.ErrUpdatesLocked))
 		}
 	}
@@ -337,8 +353,12 @@ func (s *Supervisor) checkHealth(ctx context.Context, step store.Activation) err
 
 	checkContext, cancel := notify.WithPausableTimeout(ctx, s.Timeout)
 	defer cancel()
+	output := &lastLineWriter{copy: os.Stderr} // An attempt that the timeout interrupts may have no output of its own.
 	for checkCount := 1; ; checkCount++ {
-		failure := s.runHook(checkContext, hook{script: s.HealthCheck}, step.Active)
+		failure := s.runCheck(checkContext, step.Active, output)
+		if failure == nil {
+			s.recordFirstPass(step)
+		}
 		if failure == nil || step.Failure != "" || checkCount == s.maxCheckCount || notify.Sleep(checkContext, pollInterval) != nil {
 			return s.finishStep(ctx, step, failure)
 		}

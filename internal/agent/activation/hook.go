@@ -44,6 +44,8 @@ type hook struct {
 	script string
 	// mayStartDaemons keeps the processes that remain when the script exits. A timeout ends them in any case.
 	mayStartDaemons bool
+	// output, unless nil, replaces the agent's standard error as the script's output.
+	output *os.File
 	// lock, unless nil, stays open until the script has ended, even if the agent is killed.
 	lock *os.File
 }
@@ -85,6 +87,9 @@ func (s *Supervisor) runScript(ctx context.Context, h hook, image store.Image, w
 	command.Env = append(os.Environ(), scriptVariable+"="+h.script,
 		"WISP_REFERENCE="+image.Reference, "WISP_DIGEST="+image.Version.String(), fmt.Sprint("WISP_SEQUENCE=", image.Sequence))
 	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(startScript), os.Stderr, os.Stderr
+	if h.output != nil {
+		command.Stdout, command.Stderr = h.output, h.output
+	}
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.ExtraFiles = []*os.File{watchdogInput, startWriter}
 	err = command.Start()

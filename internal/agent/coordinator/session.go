@@ -186,6 +186,9 @@ func (c *Coordinator) receiveMessages(session *client.Session) error {
 				c.machine.HandleChallenge(c.getTime(), message.Challengers)
 				reply = c.machine.BuildProbeReply(message.Probe)
 			})
+			if message.HealthQuery != nil {
+				reply.Health = new(listRobotHealth(c.Snapshot().View, *message.HealthQuery))
+			}
 			if err := session.Send(protocol.LeaderMessage{ProbeReply: &reply}); err != nil {
 				return err
 			}

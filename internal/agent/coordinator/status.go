@@ -159,6 +159,7 @@ func buildCompleteStatus(view site.View) []protocol.StatusGroup {
 func buildRobotReport(member site.Member, isDownloadReported bool) robotReport {
 	state := protocol.RobotState{StallReason: member.StallReason, IsUpdating: isDownloadReported && len(member.Requests) > 0, IsTransient: member.IsTransient}
 	for _, image := range member.Images {
+		image.Status.HealthIntervalSeconds = getHealthIntervalSeconds(member, image.Status)
 		state.Images, state.StallReason = append(state.Images, image.Status), cmp.Or(state.StallReason, image.Status.HealthFailure)
 	}
 	state.SetFollowedTags(member.FollowedTags)

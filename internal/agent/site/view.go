@@ -70,6 +70,8 @@ type Member struct {
 	// Agent, without its Codecs, and KeyID are for the leader's status report.
 	Agent protocol.AgentInfo `cbor:"40,keyasint,omitzero"`
 	KeyID protocol.KeyID     `cbor:"41,keyasint,omitempty"`
+	// Health has an entry for each reference whose health check the robot repeats.
+	Health []protocol.ImageHealth `cbor:"90,keyasint,omitempty"`
 	// StatusID changes when the registry may no longer have what the leader has reported, which then reports every robot again.
 	// It is 0 until the process ends a session.
 	StatusID uint32 `cbor:"42,keyasint,omitempty"`

@@ -47,12 +47,14 @@ type Activation struct {
 	AttemptCount int `json:"attempt_count,omitempty"`
 	// Failure is the latest failure of Active if there was no image to return to. It lasts until PhaseHealthy.
 	Failure string `json:"failure,omitempty"`
+	// RepeatedFailure is the failure of the repeated health check of Active in PhaseHealthy, unless that has rejected it.
+	RepeatedFailure string `json:"repeated_failure,omitempty"`
 	// WaitReason states why the step of Phase, or the activation of another image, has not begun, if that is known.
 	WaitReason string `json:"wait_reason,omitempty"`
 	// WasDamaged means that Active has lacked an object since its steps began.
 	WasDamaged bool `json:"was_damaged,omitempty"`
 
-	// Fallback is the latest image that reached PhaseHealthy or, if none did, the first that was replaced.
+	// Fallback is the latest image that reached PhaseHealthy and is past its soak or, if none did, the first that was replaced.
 	// The latest usable one of PassedImages replaces it while it is withdrawn. Collection keeps it, and Active.
 	Fallback Image `json:"fallback,omitzero"`
 	// PassedImages are the latest images that reached PhaseHealthy, ordered by their last pass or rollback to them.
@@ -118,7 +120,7 @@ func (a *Activation) getRejection(image Image) Rejection {
 
 func (a *Activation) restartSteps() {
 	a.Number, a.Phase, a.AttemptCount, a.Failure, a.WaitReason = a.Number+1, PhaseApplying, 0, "", ""
-	a.WasDamaged = false
+	a.WasDamaged, a.RepeatedFailure = false, ""
 }
 
 // removeRejection lets image be activated again.
@@ -141,21 +143,17 @@ func (s *state) finishStep(p *Pointer, failure error) {
 	case p.Phase == PhaseApplying:
 		p.Phase = PhaseChecking
 	default:
-		p.Phase, p.Failure, p.Fallback = PhaseHealthy, "", p.Active
-		s.recordPass(p)
+		p.Phase, p.Failure = PhaseHealthy, ""
+		s.confirmActive(p)
 		s.updateFallback(p)
 	}
 	p.AttemptCount, p.WaitReason = 0, ""
 }
 
 func (s *state) failStep(p *Pointer, failure error) {
-	reason := fmt.Sprintf("health check of %s at %.12s failed: %v", p.Active.Reference, p.Active.Version.Hex(), failure)
+	reason := describeFailure(p.Active, failure)
 	if _, found := s.selectFallback(*p); found {
-		p.Rejections, p.Failure = append(p.Rejections, Rejection{
-			Version: p.Active.Version, Manifest: p.Active.Manifest, Reason: reason, Sequence: p.Active.Sequence,
-			EndsWithRepair: p.WasDamaged || !s.isComplete(p.Active),
-		}), ""
-		s.removeRepairedRejections(p)
+		s.rejectActive(p, reason)
 		return
 	}
 
@@ -163,6 +161,18 @@ func (s *state) failStep(p *Pointer, failure error) {
 	if errors.Is(failure, ErrInterrupted) {
 		p.Phase = PhaseHalted
 	}
+}
+
+func describeFailure(image Image, failure error) string {
+	return fmt.Sprintf("health check of %s at %.12s failed: %v", image.Reference, image.Version.Hex(), failure)
+}
+
+func (s *state) rejectActive(p *Pointer, reason string) {
+	p.Rejections, p.Failure = append(p.Rejections, Rejection{
+		Version: p.Active.Version, Manifest: p.Active.Manifest, Reason: reason, Sequence: p.Active.Sequence,
+		EndsWithRepair: p.WasDamaged || !s.isComplete(p.Active),
+	}), ""
+	s.removeRepairedRejections(p)
 }
 
 // recordDamageChange updates the activations after held has been marked as damaged or as repaired.

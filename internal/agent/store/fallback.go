@@ -21,7 +21,7 @@ func (s *state) isUsableFallback(p *Pointer, image Image) bool {
 
 // recordPass makes a healthy p.Active the last of p.PassedImages.
 func (s *state) recordPass(p *Pointer) {
-	if p.Phase == PhaseHealthy && s.isChecked(p.Active.Reference) {
+	if s.hasPassed(p) && s.isChecked(p.Active.Reference) {
 		s.appendPassedImage(p, p.Active)
 	}
 }

@@ -9,6 +9,8 @@ type ReferenceStatus struct {
 	Selected Image
 	// CurrentRefusal and ActiveRefusal, unless nil, state why no hook runs for that image. They are from checkEligibility.
 	CurrentRefusal, ActiveRefusal error
+	// IsSoaking is set while the active image is the candidate of a rollout that advances by itself.
+	IsSoaking bool
 	// IsDamaged is set while the ready or the active image lacks an object.
 	IsDamaged bool
 	// HealthFailure and IsHealthCheckPending describe Current, as in protocol.ImageStatus.
@@ -63,15 +65,16 @@ func (s *state) describeReference(reference string) ReferenceStatus {
 	status := ReferenceStatus{Pointer: p, Selected: s.selectActive(p), HealthFailure: p.findRejection(p.Current)}
 	status.CurrentRefusal, status.ActiveRefusal = s.checkEligibility(p.Current), s.checkEligibility(p.Active)
 	status.IsDamaged = !s.isComplete(p.Current) || !s.isComplete(p.Active)
+	status.IsSoaking = s.isSoaking(p.Active)
 	isCurrentActive := p.IsCurrentActive()
 
 	switch {
 	case status.HealthFailure != "" && p.Failure != "":
 		status.HealthFailure += "; after the rollback, " + p.Failure
 	case status.HealthFailure == "" && isCurrentActive:
-		status.HealthFailure = p.Failure
+		status.HealthFailure = cmp.Or(p.Failure, p.RepeatedFailure)
 	case status.HealthFailure == "":
-		status.ActiveFailure = cmp.Or(p.findRejection(p.Active), p.Failure)
+		status.ActiveFailure = cmp.Or(p.findRejection(p.Active), p.Failure, p.RepeatedFailure)
 		if status.ActiveFailure == "" && !s.isComplete(p.Active) {
 			status.ActiveFailure = status.ActiveRefusal.Error()
 		}

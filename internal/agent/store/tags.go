@@ -51,8 +51,13 @@ func (s *state) setTag(reference string, record TagRecord) {
 }
 
 func (s *state) storeTag(reference string, record TagRecord) {
+	p, found := s.Pointers[reference]
+	wasSoaking := found && s.isSoaking(p.Active)
 	s.Tags[reference] = record
-	if p, found := s.Pointers[reference]; found {
+	if found {
+		if wasSoaking && !s.isWithdrawn(p.Active) {
+			s.confirmActive(&p)
+		}
 		s.updateFallback(&p)
 		s.Pointers[reference] = p
 	}

@@ -59,9 +59,7 @@ func (t tagState) buildSuccessor(ctx context.Context, change tagChange) (tagStat
 	}
 
 	next := tagState{Event: event, Owner: t.deriveOwner(ctx), Signatures: t.selectSuccessorSignatures(change)}
-	if !target.Rollout.Candidate.IsZero() && target.Action != protocol.RolloutStart {
-		next.StagePlan = t.StagePlan
-	}
+	next.Event.StagePlan = target.StagePlan
 	var err error
 	if next.Resolution.Version, err = t.requireContent(target.Version, change.addedVersion); err == nil && !target.Rollout.Candidate.IsZero() {
 		next.CandidateVersion, err = t.requireContent(target.Rollout.Candidate, change.addedVersion)

@@ -59,6 +59,8 @@ func (s *TagStore) buildResolution(ctx context.Context, state tagState, site str
 	record := state.Event.GetSiteRecord(site).WithWithdrawals(state.Event.SiteRecords.ListWithdrawals(site))
 	if record.Site == "" {
 		record.Recipient = site
+	} else if plan := state.Event.StagePlan; plan.IsRunning() {
+		record.Soaking = protocol.FormatVersionPrefix(plan.Candidate)
 	}
 	content := state.findContent(record.Version)
 	if content == nil {

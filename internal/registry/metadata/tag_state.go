@@ -24,8 +24,6 @@ type tagState struct {
 	// CandidateVersion is the encoded version of Event.Rollout.Candidate.
 	CandidateVersion []byte `cbor:"23,keyasint,omitempty"`
 	HasPins          bool   `cbor:"24,keyasint,omitempty"`
-	// StagePlan belongs to the rollout of Event.Rollout.Candidate.
-	StagePlan rollout.StagePlan `cbor:"25,keyasint,omitzero"`
 	// Signatures has, by the hexadecimal digest, those that the version and the candidate had when the tag got them.
 	Signatures map[string][]publisher.Signature `cbor:"71,keyasint,omitempty"`
 	release3Fields

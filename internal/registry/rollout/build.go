@@ -15,6 +15,8 @@ type Target struct {
 	Action   protocol.RolloutAction
 	Version  object.Digest
 	Rollout  protocol.Rollout
+	// StagePlan is stored in the tag's record, not in its log.
+	StagePlan *protocol.StagePlan
 	// IsRecreation is as in Change.
 	IsRecreation bool
 	// ReleasedPins are the sites that a pin with a source names. See Pin.IsRelease.

@@ -1,0 +1,172 @@
+package activation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/base/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// DefaultSoakInterval separates the health checks during a soak if Options.HealthInterval is zero.
+const DefaultSoakInterval = 10 * time.Second
+
+// ValidateRepetition checks the options of repeated health checks.
+func (o Options) ValidateRepetition() error {
+	switch {
+	case o.HealthInterval < 0:
+		return fmt.Errorf("invalid health-interval %s: expected a positive duration", o.HealthInterval)
+	case o.HealthInterval > 0 && o.HealthCheck == "":
+		return errors.New("health-interval needs a health-check to repeat")
+	case o.HealthFailureCount < 1:
+		return fmt.Errorf("invalid health-failures %d: expected 1 or more", o.HealthFailureCount)
+	}
+	return nil
+}
+
+// monitor is the state of the repeated health checks of one activation. It performs no I/O.
+type monitor struct {
+	protocol.ImageHealth
+	activationNumber uint64
+	// firstCheckTime and lastCheckTime are the starts of checks, or zero before the first.
+	firstCheckTime, lastCheckTime time.Time
+	// hasPassed is set by the first success. Until then the application may still be starting, as after a boot.
+	hasPassed bool
+	// failureCount counts the consecutive failures.
+	failureCount int
+}
+
+// recordCheck applies the result of the check that began at startTime, and reports whether the image has failed.
+func (m *monitor) recordCheck(startTime time.Time, isPassed bool, options Options) (hasFailed bool) {
+	m.firstCheckTime = cmp.Or(m.firstCheckTime, startTime)
+	if isPassed {
+		if m.hasPassed && !m.IsFailing {
+			// A longer gap, as in a stopped process or during a hook, was not observed.
+			m.HealthyDuration += min(startTime.Sub(m.lastCheckTime), 2*(m.Interval+pollInterval))
+		}
+		m.hasPassed, m.failureCount = true, 0
+	} else if m.hasPassed || startTime.Sub(m.firstCheckTime) >= options.Timeout {
+		m.failureCount++
+	}
+	m.lastCheckTime, m.IsFailing = startTime, !isPassed
+
+	hasFailed = !isPassed && m.failureCount >= max(options.HealthFailureCount, 1)
+	if hasFailed {
+		m.HealthyDuration = 0
+	}
+	return hasFailed
+}
+
+// repeatHealthChecks runs the checks that are due. Run calls it only while no step can proceed, so no check overlaps a hook.
+func (s *Supervisor) repeatHealthChecks(ctx context.Context) {
+	if s.HealthCheck == "" || s.storeResult != nil {
+		return
+	}
+	statuses, err := s.Store.ListReferences()
+	if err != nil {
+		return // advanceAll reports it.
+	}
+
+	s.updateMonitors(statuses)
+	s.publishHealth()
+	for name, current := range s.monitors {
+		if time.Since(current.lastCheckTime) >= current.Interval && s.storeResult == nil {
+			s.repeatHealthCheck(ctx, current, statuses[name], statuses)
+			s.publishHealth()
+		}
+	}
+}
+
+// updateMonitors keeps a monitor for each activation whose check is to be repeated.
+func (s *Supervisor) updateMonitors(statuses map[string]store.ReferenceStatus) {
+	monitors := map[string]*monitor{}
+	for _, reference := range s.Followed {
+		name := reference.String()
+		status := statuses[name]
+		// A failure that was reported during a soak ends only with a passed check.
+		isRepeated := s.HealthInterval > 0 || status.IsSoaking || status.RepeatedFailure != ""
+		if !isRepeated || !status.NeedsRepeatedCheck() || s.StepFuncs[name] != nil {
+			continue
+		}
+		current := s.monitors[name]
+		if current == nil || current.activationNumber != status.Number {
+			current = &monitor{activationNumber: status.Number, hasPassed: status.Number != 0 && s.passedActivations[name] == status.Number}
+			current.Reference, current.Version, current.Interval = reference, status.Active.Version, cmp.Or(s.HealthInterval, DefaultSoakInterval)
+			if current.hasPassed {
+				current.lastCheckTime = time.Now()
+			}
+		}
+		monitors[name] = current
+	}
+	s.monitors = monitors
+}
+
+// recordFirstPass notes that this process has seen the health check of step succeed.
+func (s *Supervisor) recordFirstPass(step store.Activation) {
+	if s.passedActivations == nil {
+		s.passedActivations = map[string]uint64{}
+	}
+	s.passedActivations[step.Active.Reference] = step.Number
+}
+
+func (s *Supervisor) repeatHealthCheck(ctx context.Context, current *monitor, status store.ReferenceStatus, statuses map[string]store.ReferenceStatus) {
+	if s.verifyImage(ctx, status.Active) != nil || s.Store.CheckActivation(ctx, status.Active) != nil { // A check may start the image.
+		return
+	}
+	checkContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go s.cancelOnNewSelection(checkContext, cancel, statuses)
+
+	startTime := time.Now()
+	failure := s.runCheck(checkContext, status.Active, &lastLineWriter{})
+	if failure != nil {
+		waitWhileShuttingDown(ctx)
+	}
+	if checkContext.Err() != nil {
+		return
+	}
+	if failure != nil && !current.IsFailing {
+		s.Logger.Warn("a repeated health check has failed", "reference", current.Reference, "error", failure)
+	}
+
+	// Only a change is stored and reported, even if the output differs at each failure.
+	hasFailed, isStoredAsFailed := current.recordCheck(startTime, failure == nil, s.Options), status.RepeatedFailure != ""
+	switch {
+	case hasFailed && !isStoredAsFailed:
+		s.Logger.Error("image failed after it had passed its health check", "reference", current.Reference, "digest", current.Version, "error", failure)
+	case failure == nil && isStoredAsFailed:
+		s.Logger.Info("image passes its health check again", "reference", current.Reference, "digest", current.Version)
+	default:
+		return
+	}
+	_ = s.recordResult(ctx, func() error { return s.Store.FinishRepeatedCheck(status.Activation, failure) }) // advanceAll repeats a failed write.
+}
+
+// cancelOnNewSelection keeps a slow check from delaying an update or a rollback.
+func (s *Supervisor) cancelOnNewSelection(ctx context.Context, cancel func(), initial map[string]store.ReferenceStatus) {
+	isUnchanged := func(left, right store.ReferenceStatus) bool {
+		return left.Number == right.Number && left.Selected.Version == right.Selected.Version
+	}
+	for notify.Sleep(ctx, pollInterval) == nil {
+		if statuses, err := s.Store.ListReferences(); err == nil && !maps.EqualFunc(initial, statuses, isUnchanged) {
+			cancel()
+		}
+	}
+}
+
+func (s *Supervisor) publishHealth() {
+	var health []protocol.ImageHealth
+	for _, name := range slices.Sorted(maps.Keys(s.monitors)) {
+		health = append(health, s.monitors[name].ImageHealth)
+	}
+	if s.PublishHealth != nil && !slices.Equal(health, s.publishedHealth) {
+		s.PublishHealth(health)
+		s.publishedHealth = health
+	}
+}

@@ -1,0 +1,139 @@
+package activation
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// newSoakingRobot returns a robot on which candidate has replaced previous, has passed its first check, and is in its soak.
+func newSoakingRobot(t *testing.T) (r *testRobot, previous, candidate store.Image) {
+	t.Parallel()
+	r = newTestRobot(t)
+	r.supervisor.HealthFailureCount = 2
+	r.supervisor.HealthCheck = "echo starting; echo motor $$ is hot >&2; " + r.supervisor.HealthCheck
+	previous = r.releaseImage("previous")
+	r.requireRunning(previous)
+	candidate = r.releaseImage("candidate")
+	r.recordTag(candidate, protocol.FormatVersionPrefix(candidate.Version))
+	r.requireRunning(candidate)
+	return r, previous, candidate
+}
+
+func (r *testRobot) recordTag(image store.Image, soaking protocol.VersionPrefixes) {
+	record := protocol.TagRecord{Sequence: r.sequence, Version: image.Version, Soaking: soaking}
+	signer := protocol.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	signed := protocol.Marshal(protocol.Resolution{Record: protocol.Sign(signer, record)})
+	_, err := r.store.RecordTag(followedTag, store.TagRecord{Sequence: record.Sequence, Version: image.Version, Signed: signed})
+	require.NoError(r, err)
+}
+
+// repeatChecks lets checkCount intervals pass, and returns how often the check has run.
+func (r *testRobot) repeatChecks(checkCount int) int {
+	initialCount := strings.Count(r.readFile("log"), "check")
+	r.supervisor.updateMonitors(map[string]store.ReferenceStatus{followedTag: r.getStatus()})
+	for range checkCount {
+		for _, current := range r.supervisor.monitors {
+			current.lastCheckTime = time.Now().Add(-current.Interval)
+		}
+		r.supervisor.repeatHealthChecks(r.Context())
+	}
+	return strings.Count(r.readFile("log"), "check") - initialCount
+}
+
+func TestRepeatedFailureDuringASoakRevertsTheRobot(t *testing.T) {
+	r, previous, candidate := newSoakingRobot(t)
+	require.Equal(t, 2, r.repeatChecks(2))
+	r.setFault("check", candidate, "failure")
+	r.repeatChecks(1)
+	require.Empty(t, r.requireRunning(candidate).HealthFailure)
+	require.True(t, r.supervisor.monitors[followedTag].IsFailing)
+
+	r.repeatChecks(1)
+	require.Regexp(t, `failed: exit status 1: motor \d+ is hot$`, r.requireRunning(previous).HealthFailure)
+	require.Zero(t, r.repeatChecks(2), "the previous image is in no soak")
+}
+
+func TestRepeatedFailureAfterASoakIsOnlyReported(t *testing.T) {
+	r, _, candidate := newSoakingRobot(t)
+	r.supervisor.HealthInterval = time.Minute
+	r.recordTag(candidate, "")
+	clearFault := r.setFault("check", candidate, "failure")
+	r.repeatChecks(2)
+	failure := r.requireRunning(candidate).HealthFailure
+	require.Contains(t, failure, "is hot")
+	require.Equal(t, 3, r.repeatChecks(3))
+	require.Equal(t, failure, r.requireRunning(candidate).HealthFailure, "other output is no change")
+
+	clearFault()
+	r.repeatChecks(1)
+	require.Empty(t, r.requireRunning(candidate).HealthFailure)
+
+	next := r.releaseImage("next")
+	r.setFault("check", next, "failure")
+	r.requireRunning(candidate)
+}
+
+func TestRepeatedCheckWaitsForTheApplicationAfterARestart(t *testing.T) {
+	r, previous, candidate := newSoakingRobot(t)
+	r.startSupervisor(r.supervisor.Options)
+	r.setFault("check", candidate, "failure")
+	require.Equal(t, 4, r.repeatChecks(4))
+	r.requireRunning(candidate)
+
+	r.supervisor.monitors[followedTag].firstCheckTime = time.Now().Add(-r.supervisor.Timeout)
+	r.repeatChecks(2)
+	r.requireRunning(previous)
+}
+
+func TestSlowRepeatedCheckGivesWayToAnotherVersion(t *testing.T) {
+	r, _, _ := newSoakingRobot(t)
+	startedPath := filepath.Join(r.directory, "started")
+	r.supervisor.HealthCheck, r.supervisor.Timeout, r.supervisor.HealthFailureCount = "touch "+startedPath+"; sleep 3600", time.Hour, 1
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		r.repeatChecks(1)
+	}()
+	require.Eventually(t, func() bool { return os.Remove(startedPath) == nil }, time.Minute, 10*time.Millisecond)
+	r.releaseImage("next")
+	<-ended
+	require.Empty(t, r.getStatus().Rejections)
+}
+
+func TestHealthyDurationCountsOnlyIntervalsBetweenPassedChecks(t *testing.T) {
+	current, now := monitor{ImageHealth: protocol.ImageHealth{Interval: 10 * time.Second}}, time.Now()
+	for index, step := range []struct {
+		delaySeconds    int
+		isPassed        bool
+		expectedSeconds int
+	}{{0, true, 0}, {10, true, 10}, {10, false, 10}, {10, true, 10}, {10, true, 20}, {3600, true, 42}, {10, false, 42}, {10, false, 0}, {10, true, 0}} {
+		now = now.Add(time.Duration(step.delaySeconds) * time.Second)
+		current.recordCheck(now, step.isPassed, Options{HealthFailureCount: 2})
+		require.Equal(t, time.Duration(step.expectedSeconds)*time.Second, current.HealthyDuration, index)
+	}
+}
+
+func TestLastLineOfOutputIsBoundedText(t *testing.T) {
+	for output, expected := range map[string]string{
+		"":                               "",
+		"first\r\n  last  \r\n \n\n":     "last",
+		"10%\r20%\rno newline":           "no newline",
+		"a\xffb\n":                       "ab",
+		"x" + strings.Repeat("é", 1<<16): "x" + strings.Repeat("é", maxOutputLineLength/2-1),
+	} {
+		var writer lastLineWriter
+		fmt.Fprint(&writer, output[:len(output)/2])
+		fmt.Fprint(&writer, output[len(output)/2:])
+		require.Equal(t, expected, writer.finishLine())
+	}
+}

@@ -1,0 +1,50 @@
+package store
+
+import "context"
+
+// While the tag's record names the active image as soaking, the image does not become its own fallback. A failure of its
+// repeated health check can therefore still reject it. At any other time that failure is only reported, because its cause
+// is more likely the robot than a version which the fleet has accepted.
+
+func (s *state) isSoaking(image Image) bool {
+	return s.Tags[image.Reference].decodeSigned().Soaking.HasVersion(image.Version)
+}
+
+// hasPassed reports whether p.Active has passed its health check and its soak, if it has one.
+func (s *state) hasPassed(p *Pointer) bool {
+	return p.Phase == PhaseHealthy && p.findRejection(p.Active) == "" && !s.isSoaking(p.Active)
+}
+
+// confirmActive makes p.Active the fallback of later images if it has passed.
+func (s *state) confirmActive(p *Pointer) {
+	if s.hasPassed(p) {
+		p.Fallback = p.Active
+		s.recordPass(p)
+	}
+}
+
+// NeedsRepeatedCheck reports whether the active image has passed its health check, and that check may run again.
+func (r ReferenceStatus) NeedsRepeatedCheck() bool {
+	return r.Phase == PhaseHealthy && r.findRejection(r.Active) == "" && r.ActiveRefusal == nil
+}
+
+// FinishRepeatedCheck durably stores that the repeated health check of step.Active has failed or, if failure is nil,
+// passes again. step must be in PhaseHealthy.
+func (s *Store) FinishRepeatedCheck(step Activation, failure error) error {
+	if failure != nil {
+		_, _ = s.readCheckedState(context.Background()) // As in FinishStep.
+	}
+	return s.updateStep(step, func(current *state, p *Pointer) error {
+		p.RepeatedFailure = ""
+		if failure == nil {
+			return nil
+		}
+		reason := describeFailure(p.Active, failure)
+		if _, hasFallback := current.selectFallback(*p); hasFallback && current.isSoaking(p.Active) {
+			current.rejectActive(p, reason)
+		} else {
+			p.RepeatedFailure = reason
+		}
+		return nil
+	})
+}
