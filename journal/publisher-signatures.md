@@ -41,3 +41,9 @@ An active image keeps starting after keys are added, because stopping a fleet by
 At first the registry moved a tag to an unsigned version, because robots wait and say why. But the pipeline then succeeds while the fleet stalls. Now each robot
 reports one bit, and the guard that protects followers' platforms also requires some signature. Reporting the keys would detect a wrong key too, for 91 bytes a key in each
 session and site record; it was not built.
+
+## Signing again
+
+ECDSA is randomized, so a pipeline that signed an unchanged build filled the version's 16 entries, failed from its 17th run, and left no room for the next key. Each
+resolution also had 1.2 kB of signatures. Evicting the oldest could delete the only signature of a key that robots still use. A signature and its statement determine two
+candidate keys, so the registry now keeps a signature only if no stored one shares a candidate. A shared candidate verifies both, so no key loses its signature.

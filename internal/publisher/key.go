@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/sha256"
@@ -14,9 +15,11 @@ import (
 // Key is an ECDSA P-256 public key, as a SubjectPublicKeyInfo in DER.
 type Key []byte
 
+func trimByteOrderMark(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\uFEFF")) }
+
 // DecodeKeys parses one or more PEM blocks of type "PUBLIC KEY".
 func DecodeKeys(content []byte) (keys []Key, err error) {
-	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(trimByteOrderMark(content)); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type != "PUBLIC KEY" {
 			return nil, fmt.Errorf(`expected a PEM block of type "PUBLIC KEY", actual type %.60q`, block.Type)
 		}

@@ -3,8 +3,11 @@ package publisher_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/elliptic"
 	"crypto/x509"
+	"encoding/asn1"
 	"encoding/pem"
+	"math/big"
 	"os"
 	"testing"
 
@@ -70,4 +73,33 @@ func TestInvalidFilesAreRefused(t *testing.T) {
 		_, err := publisher.DecodeKeys(content)
 		require.Error(t, err, "%s", content)
 	}
+}
+
+func TestSignaturesHaveTheSameSignerOnlyForOneKeyAndStatement(t *testing.T) {
+	statement, signer := publisher.Statement{Repository: "app"}, publishertest.NewSigner(t)
+	signature := signer.SignStatement(statement)
+	for range 32 {
+		require.True(t, statement.HaveSameSigner(signature, signer.SignStatement(statement)))
+		require.False(t, statement.HaveSameSigner(signature, signer.SignStatement(publisher.Statement{Repository: "other"})))
+		require.False(t, statement.HaveSameSigner(signature, publishertest.NewSigner(t).SignStatement(statement)))
+	}
+	for _, r := range []*big.Int{big.NewInt(-1), big.NewInt(0), big.NewInt(1), big.NewInt(5), elliptic.P256().Params().N} {
+		invalid, err := asn1.Marshal(struct{ R, S *big.Int }{r, big.NewInt(1)})
+		require.NoError(t, err)
+		require.False(t, statement.HaveSameSigner(signature, invalid))
+	}
+}
+
+func TestKeysAndBundlesMayHaveAByteOrderMarkAndCRLF(t *testing.T) {
+	readEdited := func(name string) []byte {
+		return append([]byte("\uFEFF"), bytes.ReplaceAll(readFixture(t, name), []byte("\n"), []byte("\r\n"))...)
+	}
+	statement, err := publisher.DecodeStatement(readFixture(t, "statement.json"))
+	require.NoError(t, err)
+	keys, err := publisher.DecodeKeys(readEdited("cosign.pub"))
+	require.NoError(t, err)
+	signature, err := publisher.DecodeSignatureFile(readEdited("bundle.json"), statement)
+	require.NoError(t, err)
+	_, found := statement.FindSignature(keys, []publisher.Signature{signature})
+	require.True(t, found)
 }

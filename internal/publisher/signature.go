@@ -45,6 +45,7 @@ type cosignBundle struct {
 // DecodeSignatureFile parses a bundle of "cosign sign-blob", or the output of "openssl dgst -sha256 -sign". It fails if a
 // bundle states that it is for another file than statement.
 func DecodeSignatureFile(content []byte, statement Statement) (Signature, error) {
+	content = trimByteOrderMark(content)
 	if !bytes.HasPrefix(bytes.TrimSpace(content), []byte("{")) {
 		return content, Signature(content).Validate()
 	}

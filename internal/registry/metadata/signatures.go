@@ -18,20 +18,24 @@ type signatureRecord struct {
 	Signature  publisher.Signature `cbor:"2,keyasint"`
 }
 
-// signatureList has at most publisher.MaxSignatureCount distinct records.
+// signatureList has at most publisher.MaxSignatureCount records, and one for each repository and key.
 type signatureList []signatureRecord
 
-func (l signatureList) hasRecord(record signatureRecord) bool {
-	return slices.ContainsFunc(l, func(other signatureRecord) bool {
-		return other.Repository == record.Repository && bytes.Equal(other.Signature, record.Signature)
-	})
+// hasSigner reports whether l has record, or another signature of its statement by its key. Both belong to version.
+func (l signatureList) hasSigner(version object.Digest, record signatureRecord) bool {
+	statement, signatures := publisher.Statement{Repository: record.Repository, Version: version}, l.selectSignatures(record.Repository)
+	// Each tag move merges equal lists, which must not cost curve arithmetic.
+	if slices.ContainsFunc(signatures, func(other publisher.Signature) bool { return bytes.Equal(other, record.Signature) }) {
+		return true
+	}
+	return slices.ContainsFunc(signatures, func(other publisher.Signature) bool { return statement.HaveSameSigner(other, record.Signature) })
 }
 
 // mergeRecords returns l, followed by as many of others as fit.
-func (l signatureList) mergeRecords(others signatureList) signatureList {
+func (l signatureList) mergeRecords(version object.Digest, others signatureList) signatureList {
 	merged := slices.Clone(l)
 	for _, record := range others {
-		if len(merged) < publisher.MaxSignatureCount && !merged.hasRecord(record) {
+		if len(merged) < publisher.MaxSignatureCount && !merged.hasSigner(version, record) {
 			merged = append(merged, record)
 		}
 	}
@@ -78,11 +82,11 @@ func (s *VersionStore) prepareSignature(ctx context.Context, transaction *kv.Tra
 	}
 
 	version, record := stored.Value, signatureRecord{Repository: statement.Repository, Signature: signature}
-	version.Signatures = version.Signatures.mergeRecords(signatureList{record})
+	version.Signatures = version.Signatures.mergeRecords(statement.Version, signatureList{record})
 	switch {
 	case !stored.Exists():
 		return protocol.Errorf(protocol.CodeNotFound, "version %s not found", key)
-	case !version.Signatures.hasRecord(record):
+	case !version.Signatures.hasSigner(statement.Version, record):
 		return protocol.Errorf(protocol.CodeConflict, "version %s already has the limit of %d signatures", key, publisher.MaxSignatureCount)
 	}
 	transaction.Then = append(transaction.Then, s.versions.Put(key, version))

@@ -74,3 +74,19 @@ func TestSignatureBeyondTheLimitIsRefused(t *testing.T) {
 	requireCode(t, protocol.CodeConflict, err)
 	requireSignatures(t, store, version, expected...)
 }
+
+func TestRepeatedSigningLeavesRoomForAnotherKey(t *testing.T) {
+	t.Parallel()
+	store, version, signer := metadatatest.NewStore(t), getVersionReference("one"), publishertest.NewSigner(t)
+	commitVersion(t, store, "one", "")
+	statement := publisher.Statement{Repository: version.Repository, Version: version.Digest}
+	var signatures []publisher.Signature
+	for index := range 2 * publisher.MaxSignatureCount {
+		signatures = append(signatures, signer.SignStatement(statement))
+		request := protocol.AddSignatureRequest{RequestID: protocol.GenerateRequestID(), Reference: version, Statement: statement.Encode(), Signature: signatures[index]}
+		require.NoError(t, store.Versions.AddSignature(t.Context(), request))
+	}
+	ofNextKey, err := addSignature(t, store, version, version.Repository)
+	require.NoError(t, err)
+	requireSignatures(t, store, version, signatures[0], ofNextKey)
+}

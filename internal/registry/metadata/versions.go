@@ -150,7 +150,7 @@ func (s *VersionStore) prepareVersionCommit(ctx context.Context, transaction *kv
 	if err := s.setLayers(ctx, &version, commit.Layers); err != nil {
 		return record, err
 	}
-	version.Signatures = existing.Value.Signatures.mergeRecords(commit.signatures)
+	version.Signatures = existing.Value.Signatures.mergeRecords(record.Version, commit.signatures)
 	commit.signatures = version.Signatures
 	transaction.Then = append(transaction.Then, s.versions.Put(existing.Key, version))
 	if commit.Tag == "" {
