@@ -55,6 +55,7 @@ func configureFleetCommand(command *cobra.Command, run func(*scenario.Fleet, sce
 	var state runOptions
 	addRemoteRegistryFlags(command, &options.Registry)
 	state.addStateFlags(command)
+	command.Flags().StringSliceVar(&options.Registry.EdgeEndpoints, "edges", nil, "comma-separated https://IPV4:PORT endpoints of edges; sites then dial only these")
 	command.Flags().StringVar(&options.ControllerAddress, "controller", "", "HOST:PORT at which the controller listens")
 	command.Flags().IntVar(&options.ShardCount, "shards", 1, "number of shards")
 	markFlagsRequired(command, "controller")
@@ -102,8 +103,8 @@ func newControllerCommand() *cobra.Command {
 	var controllerOptions scenario.ControllerOptions
 	command.Flags().StringVar(&controllerOptions.ReportPath, "report", "", "JSON file that is replaced with the results after every step")
 	markFlagsRequired(command, "report")
-	command.Flags().StringVar(&controllerOptions.KillCommand, "kill-node", "", "shell command that kills one registry node")
-	command.Flags().StringVar(&controllerOptions.RestartCommand, "restart-node", "", "shell command that restarts that node in the background")
+	command.Flags().StringVar(&controllerOptions.KillCommand, "kill-node", "", "shell command that kills one registry node, or the node, edge or zone in $WISP_LAB_TARGET")
+	command.Flags().StringVar(&controllerOptions.RestartCommand, "restart-node", "", "shell command that restarts those nodes in the background")
 	return configureFleetCommand(command, func(fleet *scenario.Fleet, options scenario.FleetOptions) error {
 		options.Layout = command.Flags().Arg(1)
 		listener, err := net.Listen("tcp", options.ControllerAddress)

@@ -52,7 +52,7 @@ func newLeader(ctx context.Context, config Config) (l leader, err error) {
 	}
 	l.updater, err = updater.New(ctx, updater.Config{
 		Coordinator: l.coordinator, Registry: l.registry, Objects: updater.NewObjects(imageStore), Transfers: l.transfers,
-		Followed: []protocol.Reference{config.FollowedTag}, Logger: config.Logger,
+		PendingDirectory: config.Directory, Followed: []protocol.Reference{config.FollowedTag}, Logger: config.Logger,
 	})
 	return l, err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,8 +19,8 @@ const triggerPollInterval = 10 * time.Millisecond
 
 // faultAction defines one value of a fault's action key.
 type faultAction struct {
-	// selectProcess is nil for a fault of the network.
-	selectProcess func(*runner, context.Context, *site, Fault) (*testbed.Process, error)
+	// selectProcesses is nil for a fault of the network.
+	selectProcesses func(*runner, context.Context, *site, Fault) ([]*testbed.Process, error)
 	// set injects the fault if isInjected is true, and undoes it otherwise.
 	set func(target faultTarget, ctx context.Context, isInjected bool) error
 	// requiresDuration is set if an update cannot finish during the fault.
@@ -27,13 +28,13 @@ type faultAction struct {
 }
 
 var faultActions = map[string]faultAction{
-	"kill-leader":          {selectProcess: (*runner).selectLeader, set: faultTarget.setKilled},
-	"kill-leader-silently": {selectProcess: (*runner).selectLeader, set: faultTarget.setKilledSilently},
-	"pause-leader":         {selectProcess: (*runner).selectLeader, set: faultTarget.setPaused},
-	"kill-node":            {selectProcess: (*runner).selectNode, set: faultTarget.setKilled},
-	"kill-node-silently":   {selectProcess: (*runner).selectNode, set: faultTarget.setKilledSilently},
-	"pause-node":           {selectProcess: (*runner).selectNode, set: faultTarget.setPaused},
-	"stop-node":            {selectProcess: (*runner).selectNode, set: faultTarget.setStopped},
+	"kill-leader":          {selectProcesses: (*runner).selectLeader, set: faultTarget.setKilled},
+	"kill-leader-silently": {selectProcesses: (*runner).selectLeader, set: faultTarget.setKilledSilently},
+	"pause-leader":         {selectProcesses: (*runner).selectLeader, set: faultTarget.setPaused},
+	"kill-node":            {selectProcesses: (*runner).selectNodes, set: faultTarget.setKilled},
+	"kill-node-silently":   {selectProcesses: (*runner).selectNodes, set: faultTarget.setKilledSilently},
+	"pause-node":           {selectProcesses: (*runner).selectNodes, set: faultTarget.setPaused},
+	"stop-node":            {selectProcesses: (*runner).selectNodes, set: faultTarget.setStopped},
 	"block-udp":            {set: faultTarget.setUDPBlocked},
 	"drop-connections":     {set: faultTarget.dropConnections},
 	"outage":               {set: faultTarget.setOutage, requiresDuration: true},
@@ -93,18 +94,18 @@ func (i *faultInjector) waitForTrigger(ctx context.Context, changeBytes int64) e
 	return notify.Sleep(ctx, convertSeconds(i.fault.AfterSeconds))
 }
 
-func (i *faultInjector) injectAndUndo(ctx context.Context, stepFinished <-chan struct{}) (err error) {
+func (i *faultInjector) injectAndUndo(ctx context.Context, stepFinished <-chan struct{}) error {
 	action := faultActions[i.fault.Action]
-	target, targetName := faultTarget{network: i.runner.testbed.Network, site: i.site}, i.site.Name
-	if action.selectProcess != nil {
-		if target.process, err = action.selectProcess(i.runner, ctx, i.site, i.fault); err != nil {
-			return err
-		}
-		targetName = target.process.Name
+	targets, targetName, err := i.selectTargets(ctx, action)
+	if err != nil {
+		return err
+	}
+	setInjected := func(isInjected bool) error {
+		return testbed.RunForEach(ctx, -1, targets, func(ctx context.Context, target faultTarget) error { return action.set(target, ctx, isInjected) })
 	}
 	*i.result = FaultResult{i.fault.Action, targetName, time.Since(i.start).Seconds(), i.countReceivedPayload()}
 	i.runner.Logger.Info("injecting a fault", "action", i.fault.Action, "target", targetName)
-	if err := action.set(target, ctx, true); err != nil {
+	if err := setInjected(true); err != nil {
 		return err
 	}
 
@@ -119,27 +120,46 @@ func (i *faultInjector) injectAndUndo(ctx context.Context, stepFinished <-chan s
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	return action.set(target, ctx, false)
+	return setInjected(false)
 }
 
-func (*runner) selectLeader(ctx context.Context, s *site, _ Fault) (*testbed.Process, error) {
+// selectTargets returns one target for each process of the fault, or the site, and their names.
+func (i *faultInjector) selectTargets(ctx context.Context, action faultAction) (targets []faultTarget, description string, err error) {
+	target := faultTarget{network: i.runner.testbed.Network, site: i.site}
+	if action.selectProcesses == nil {
+		return []faultTarget{target}, i.site.Name, nil
+	}
+	processes, err := action.selectProcesses(i.runner, ctx, i.site, i.fault)
+	var names []string
+	for _, target.process = range processes {
+		targets, names = append(targets, target), append(names, target.process.Name)
+	}
+	return targets, strings.Join(names, ","), err
+}
+
+func (*runner) selectLeader(ctx context.Context, s *site, _ Fault) ([]*testbed.Process, error) {
 	leader, err := s.WaitForLeader(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
-	return leader.Process, nil
+	return []*testbed.Process{leader.Process}, nil
 }
 
-func (r *runner) selectNode(_ context.Context, s *site, fault Fault) (*testbed.Process, error) {
-	index := fault.Node - 1
-	if fault.Node == 0 {
-		sender := s.Uplink().LastSender()
-		index = slices.IndexFunc(r.testbed.Nodes, func(node *testbed.Process) bool { return node.Host == sender })
+func (r *runner) selectNodes(_ context.Context, s *site, fault Fault) ([]*testbed.Process, error) {
+	nodes := slices.Concat(r.testbed.Nodes, r.testbed.Edges)
+	switch {
+	case fault.Node != 0:
+		return r.testbed.Nodes[fault.Node-1 : fault.Node], nil
+	case fault.Edge != 0:
+		return r.testbed.Edges[fault.Edge-1 : fault.Edge], nil
+	case fault.Zone != 0:
+		return slices.DeleteFunc(nodes, func(node *testbed.Process) bool { return node.Zone != testbed.FormatZone(fault.Zone) }), nil
 	}
-	if index < 0 {
+	sender := s.Uplink().LastSender()
+	if nodes = slices.DeleteFunc(nodes, func(node *testbed.Process) bool { return node.Host != sender }); len(nodes) == 0 {
 		return nil, fmt.Errorf("no registry node has sent data to %s", s.Name)
 	}
-	return r.testbed.Nodes[index], nil
+	return nodes, nil
 }
 
 type faultTarget struct {

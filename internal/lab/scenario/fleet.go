@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/wisp-registry/wisp/internal/lab/link"
+	"github.com/wisp-registry/wisp/internal/lab/testbed"
 )
 
 const (
@@ -15,6 +16,7 @@ const (
 	faultKillNode = "kill-node"
 	ethernetMTU   = 1500
 	maxTagCount   = 100
+	unsetCount    = math.MinInt
 )
 
 // Fleet is the content of a fleet file: a scenario whose sites are drawn from Seed and run on many machines.
@@ -32,6 +34,10 @@ type Fleet struct {
 	LossPercent     [2]float64 `toml:"loss_percent"`
 	LANMbps         [2]float64 `toml:"lan_mbps"`
 	LANMTU          int        `toml:"lan_mtu"`
+	// LargestSiteCount sites have the maximum of SiteSize, if RobotCount allows it.
+	LargestSiteCount int `toml:"largest_sites"`
+	// MaxAgentSiteSize is the size above which a site is emulated, as far as EmulatedSiteCount allows.
+	MaxAgentSiteSize int `toml:"max_agent_site_robots"`
 	// DedicatedSiteCount of the smallest sites each get one of the last shards, so their robots do not compete for CPU.
 	DedicatedSiteCount int `toml:"dedicated_sites"`
 	// EmulatedSiteCount sites, of all sizes, have no agent processes. They run alone on the first EmulatedShardCount shards.
@@ -57,12 +63,16 @@ type FleetStep struct {
 	StagingSeconds float64 `toml:"staging_seconds"`
 }
 
-// FleetFault applies a Fault to SitePercent of the sites, or kills one registry node.
+// FleetFault applies a Fault to SitePercent of the sites, or kills registry nodes.
 type FleetFault struct {
 	Action          string  `toml:"action"`
 	SitePercent     int     `toml:"site_percent"`
 	AfterSeconds    float64 `toml:"after_seconds"`
 	DurationSeconds float64 `toml:"duration_seconds"`
+	// Node, Edge and Zone are passed to the commands of faultKillNode. At most one is set.
+	Node int `toml:"node"`
+	Edge int `toml:"edge"`
+	Zone int `toml:"zone"`
 }
 
 // ParseFleet decodes and validates a fleet file. It refuses unknown keys.
@@ -70,9 +80,13 @@ func ParseFleet(data []byte) (*Fleet, error) {
 	fleet := &Fleet{
 		Seed: 1, StepTimeoutSeconds: 900, TagCount: 1, RobotCoreCount: 4, SiteSize: [2]int{4, 30}, UplinkMbps: [2]float64{1, 5},
 		RTTMilliseconds: [2]float64{300, 800}, LossPercent: [2]float64{0, 3}, LANMbps: [2]float64{50, 100}, LANMTU: ethernetMTU,
+		LargestSiteCount: unsetCount, MaxAgentSiteSize: link.MaxHostsPerLAN,
 	}
 	if err := decodeTOML(data, fleet); err != nil {
 		return nil, err
+	}
+	if fleet.LargestSiteCount == unsetCount {
+		fleet.LargestSiteCount = fleet.SiteCount / 100
 	}
 	return fleet, fleet.validateFleet()
 }
@@ -94,6 +108,8 @@ func (f *Fleet) validateFleet() error {
 		checkInterval("loss_percent", f.LossPercent, 0, 100),
 		checkInterval("lan_mbps", f.LANMbps, 0.01, 1e5),
 		link.LANConfig{MTU: f.LANMTU}.Validate(),
+		checkRange("largest_sites", f.LargestSiteCount, 0, f.SiteCount),
+		checkRange("max_agent_site_robots", f.MaxAgentSiteSize, 1, link.MaxHostsPerLAN),
 		checkRange("dedicated_sites", f.DedicatedSiteCount, 0, f.SiteCount-1),
 		checkRange("emulated_sites", f.EmulatedSiteCount, 0, f.SiteCount-f.DedicatedSiteCount-1),
 		checkRange("emulated_shards", f.EmulatedShardCount, min(1, f.EmulatedSiteCount), f.EmulatedSiteCount),
@@ -120,7 +136,11 @@ func (s FleetStep) validateStep() error {
 			faultKillNode: false, "kill-leader": true, "kill-leader-silently": true, "pause-leader": true,
 			"drop-connections": true, "outage": true, "split-lan": true,
 		}
-		err = cmp.Or(err, checkName("faults.action", fault.Action, isSiteFault), fault.buildFault(0).validateFault(step, 0, 0))
+		var largestRegistry RegistryLayout
+		if isNodeFault(fault) {
+			largestRegistry = RegistryLayout{NodeCount: maxNodeCount, EdgeCount: maxEdgeCount, ZoneCount: maxNodeCount}
+		}
+		err = cmp.Or(err, checkName("faults.action", fault.Action, isSiteFault), fault.buildFault(0).validateFault(step, 0, largestRegistry))
 		if isSiteFault[fault.Action] {
 			err = cmp.Or(err, checkRange("faults.site_percent", fault.SitePercent, 1, 100))
 		} else if fault.SitePercent != 0 || fault.DurationSeconds != 0 {
@@ -136,7 +156,21 @@ func (s FleetStep) buildStep() Step {
 }
 
 func (f FleetFault) buildFault(siteNumber int) Fault {
-	return Fault{Action: f.Action, Site: siteNumber, AfterSeconds: f.AfterSeconds, DurationSeconds: f.DurationSeconds}
+	return Fault{Action: f.Action, Site: siteNumber, Node: f.Node, Edge: f.Edge, Zone: f.Zone, AfterSeconds: f.AfterSeconds, DurationSeconds: f.DurationSeconds}
+}
+
+// formatTarget returns a name such as "edge2", or an empty string if the commands choose the node.
+func (f FleetFault) formatTarget() string {
+	switch {
+	case f.Node != 0:
+		return fmt.Sprint("node", f.Node)
+	case f.Edge != 0:
+		return fmt.Sprint("edge", f.Edge)
+	case f.Zone != 0:
+		return testbed.FormatZone(f.Zone)
+	default:
+		return ""
+	}
 }
 
 // isEvenlySelected reports whether index is one of selectedCount evenly spaced indexes in every totalCount.

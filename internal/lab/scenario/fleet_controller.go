@@ -27,7 +27,8 @@ const unpackConcurrency = 3
 
 // ControllerOptions are the inputs that only the controller has.
 type ControllerOptions struct {
-	// KillCommand and RestartCommand are the shell commands that inject and undo the kill-node fault.
+	// KillCommand and RestartCommand are the shell commands that inject and undo the kill-node fault. They get its
+	// target in the variable WISP_LAB_TARGET.
 	KillCommand, RestartCommand string
 	// ReportPath is the JSON file that is replaced after every step and after a failure.
 	ReportPath string
@@ -170,6 +171,7 @@ func (c *controller) runFleetStep(ctx context.Context, step FleetStep, report *F
 	if err != nil {
 		return err
 	}
+	clientConfig.Endpoints = slices.Concat(c.registry.Endpoints, c.registry.EdgeEndpoints)
 	initialCounters := scrapeNodes(ctx, clientConfig, nil)
 	moves, err := c.moveTags(ctx, step)
 	if err != nil {
@@ -199,7 +201,7 @@ func (c *controller) runFleetStep(ctx context.Context, step FleetStep, report *F
 	if err := errors.Join(err, c.writeReport(report)); err != nil || !slices.ContainsFunc(step.Faults, isNodeFault) {
 		return err
 	}
-	if err := runShellCommand(ctx, c.RestartCommand); err != nil {
+	if err := step.runFaultCommand(ctx, c.RestartCommand); err != nil {
 		return err
 	}
 	return c.testbed.WaitForRegistry(ctx)
@@ -218,7 +220,7 @@ func (c *controller) moveTags(ctx context.Context, step FleetStep) ([]tagMove, e
 		}
 	}
 	if fault, found := step.findNodeFault(); found && fault.AfterSeconds == 0 { // No site may learn of a promotion from that node.
-		if err := runShellCommand(ctx, c.KillCommand); err != nil {
+		if err := step.runFaultCommand(ctx, c.KillCommand); err != nil {
 			return nil, err
 		}
 	}
@@ -245,16 +247,17 @@ func (c *controller) waitForResults(ctx context.Context, step FleetStep) ([]shar
 		if err := notify.Sleep(ctx, convertSeconds(fault.AfterSeconds)); err != nil {
 			return nil, err
 		}
-		if err := runShellCommand(ctx, c.KillCommand); err != nil {
+		if err := step.runFaultCommand(ctx, c.KillCommand); err != nil {
 			return nil, err
 		}
 	}
 	return c.waitForShards(ctx)
 }
 
-func runShellCommand(ctx context.Context, script string) error {
+func (s FleetStep) runFaultCommand(ctx context.Context, script string) error {
+	fault, _ := s.findNodeFault()
 	command := exec.CommandContext(ctx, "sh", "-c", script)
-	command.Stderr = os.Stderr
+	command.Env, command.Stderr = append(os.Environ(), "WISP_LAB_TARGET="+fault.formatTarget()), os.Stderr
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("run %q: %w", script, err)
 	}

@@ -36,6 +36,9 @@ func (s *shard) startEmulatedSites(ctx context.Context) (err error) {
 	if config.Registry, err = s.options.Registry.LoadClientConfig(); err != nil {
 		return err
 	}
+	if host := s.testbed.Admin.Host; host != nil { // The registry is on the emulated network.
+		config.Registry.PrepareSocket = host.ReplaceSocket
+	}
 	if config.Directory, err = os.MkdirTemp(s.Directory, "emulated"); err != nil {
 		return err
 	}
@@ -58,7 +61,7 @@ func (s *shard) startEmulatedSites(ctx context.Context) (err error) {
 	}
 	s.Logger.Info("enrolling the emulated sites", "sites", len(s.sites))
 	err = testbed.RunForEach(ctx, enrollmentConcurrency, s.emulatedSites, func(ctx context.Context, target *emulatedSite) error {
-		return target.enrollRobots(ctx, config, images)
+		return target.enrollRobots(ctx, config, s.options.Registry.ListSiteEndpoints(), images)
 	})
 	if err != nil {
 		return err
@@ -91,7 +94,7 @@ func (s *shard) loadInitialImages(ctx context.Context, config emulation.Config) 
 }
 
 // enrollRobots completes config, which has the values that all sites share, and sets e.Site.
-func (e *emulatedSite) enrollRobots(ctx context.Context, config emulation.Config, images map[string]agentsite.Image) (err error) {
+func (e *emulatedSite) enrollRobots(ctx context.Context, config emulation.Config, siteEndpoints []string, images map[string]agentsite.Image) (err error) {
 	name := e.formatName()
 	config.Directory, config.Logger = filepath.Join(config.Directory, name), config.Logger.With("site", name)
 	for _, tag := range e.initialTags {
@@ -106,6 +109,7 @@ func (e *emulatedSite) enrollRobots(ctx context.Context, config emulation.Config
 	if config.Robots, err = emulation.EnrollSite(ctx, config.Registry, name, e.RobotCount, config.FollowedTag); err != nil {
 		return err
 	}
+	config.Registry.Endpoints = siteEndpoints
 	e.Site, err = emulation.NewSite(ctx, config)
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sort"
 )
 
 // fleetSite is one drawn site.
@@ -26,10 +27,12 @@ func (f *Fleet) drawSites(shardCount int) []fleetSite {
 	drawUniform := func(interval [2]float64) float64 { return interval[0] + random.Float64()*(interval[1]-interval[0]) }
 	sites := make([]fleetSite, f.SiteCount)
 	shardSizes := make([]int, shardCount-f.DedicatedSiteCount)
-	for index, size := range f.drawSiteSizes(random) {
+	sizes := f.drawSiteSizes(random)
+	oversizedCount := min(sort.Search(len(sizes), func(index int) bool { return sizes[index] <= f.MaxAgentSiteSize }), f.EmulatedSiteCount)
+	for index, size := range sizes {
 		s := fleetSite{index: index, shard: f.EmulatedShardCount, tagIndex: drawZipfIndex(random, f.TagCount)}
 		candidates := shardSizes[f.EmulatedShardCount:]
-		if isEvenlySelected(index, f.EmulatedSiteCount, f.SiteCount-f.DedicatedSiteCount) {
+		if index < oversizedCount || isEvenlySelected(index-oversizedCount, f.EmulatedSiteCount-oversizedCount, f.SiteCount-f.DedicatedSiteCount-oversizedCount) {
 			s.shard, candidates = 0, shardSizes[:f.EmulatedShardCount]
 		}
 		s.shard += slices.Index(candidates, slices.Min(candidates))
@@ -52,13 +55,13 @@ func (f *Fleet) drawSites(shardCount int) []fleetSite {
 	return sites
 }
 
-// drawSiteSizes returns sizes in descending order that sum to RobotCount. One site in 100 has the maximum size,
+// drawSiteSizes returns sizes in descending order that sum to RobotCount. LargestSiteCount sites have the maximum size,
 // if RobotCount allows it. Preferential attachment makes the other sizes geometric: many small and a few large.
 func (f *Fleet) drawSiteSizes(random *rand.Rand) []int {
 	sizes := slices.Repeat([]int{f.SiteSize[0]}, f.SiteCount)
 	candidates := random.Perm(f.SiteCount)
 	remaining := f.RobotCount - f.SiteCount*f.SiteSize[0]
-	for index := range f.SiteCount / 100 {
+	for index := range f.LargestSiteCount {
 		addedCount := min(remaining, f.SiteSize[1]-f.SiteSize[0])
 		sizes[index] += addedCount
 		remaining -= addedCount

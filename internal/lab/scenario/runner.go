@@ -80,7 +80,8 @@ func (r *runner) runScenario(ctx context.Context, report *Report) (err error) {
 	}
 	r.Logger.Info("starting the registry", "nodes", r.scenario.NodeCount, "directory", r.Directory)
 	r.testbed, err = testbed.Start(ctx, testbed.Config{
-		Executable: r.Executable, Directory: r.Directory, NodeCount: r.scenario.NodeCount, Seed: r.scenario.Seed,
+		Executable: r.Executable, Directory: r.Directory, Seed: r.scenario.Seed,
+		NodeCount: r.scenario.NodeCount, EdgeCount: r.scenario.EdgeCount, ZoneCount: r.scenario.ZoneCount,
 	})
 	if err != nil {
 		return err

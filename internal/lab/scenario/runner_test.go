@@ -21,21 +21,24 @@ import (
 
 // writeLayout writes build-0, which has one file, and incompressible, which adds one of 3 MB.
 func writeLayout(t *testing.T) string {
+	return writeBuilds(t, []string{"build-0", "incompressible"}, 1e6, 3e6)
+}
+
+// writeBuilds returns a layout in which each of tags adds a random file to the previous one.
+func writeBuilds(t testing.TB, tags []string, fileSizes ...int64) string {
 	t.Helper()
 	output, err := layout.Write(t.TempDir(), empty.Index)
 	require.NoError(t, err)
 	image, err := mutate.ConfigFile(empty.Image, &v1.ConfigFile{OS: "linux", Architecture: runtime.GOARCH, RootFS: v1.RootFS{Type: "layers"}})
 	require.NoError(t, err)
 	image = mutate.ConfigMediaType(mutate.MediaType(image, types.OCIManifestSchema1), types.OCIConfigJSON)
-	appendBuild := func(tag string, fileSize int64) {
-		layer, err := random.Layer(fileSize, types.OCILayer)
+	for index, tag := range tags {
+		layer, err := random.Layer(fileSizes[index], types.OCILayer)
 		require.NoError(t, err)
 		image, err = mutate.AppendLayers(image, layer)
 		require.NoError(t, err)
 		require.NoError(t, output.AppendImage(image, layout.WithAnnotations(map[string]string{ocispec.AnnotationRefName: tag})))
 	}
-	appendBuild("build-0", 1e6)
-	appendBuild("incompressible", 3e6)
 	return string(output)
 }
 

@@ -17,11 +17,11 @@ import (
 // formatVersion is the only supported value of a scenario file's version key.
 const formatVersion = 1
 
-// Scenario is the content of a scenario file. Sites and nodes are numbered from 1.
+// Scenario is the content of a scenario file. Sites, nodes, edges and zones are numbered from 1.
 type Scenario struct {
-	Version            int     `toml:"version"`
-	Seed               uint64  `toml:"seed"`
-	NodeCount          int     `toml:"registry_nodes"`
+	Version int    `toml:"version"`
+	Seed    uint64 `toml:"seed"`
+	RegistryLayout
 	StepTimeoutSeconds float64 `toml:"step_timeout_seconds"`
 	// InitialTag is the image that robots hold before the first step. Without it they start empty.
 	InitialTag string `toml:"initial_tag"`
@@ -29,6 +29,13 @@ type Scenario struct {
 	MountedRobotCount int         `toml:"mounted_robots"`
 	Sites             []SiteGroup `toml:"sites"`
 	Steps             []Step      `toml:"steps"`
+}
+
+// RegistryLayout has the fields of testbed.Config with the same names.
+type RegistryLayout struct {
+	NodeCount int `toml:"registry_nodes"`
+	EdgeCount int `toml:"registry_edges"`
+	ZoneCount int `toml:"registry_zones"`
 }
 
 // SiteGroup describes Count identical sites, or one if Count is zero.
@@ -99,8 +106,10 @@ type Fault struct {
 	Action string `toml:"action"`
 	// Site defaults to 1.
 	Site int `toml:"site"`
-	// Node defaults to the node that last sent data to Site.
+	// At most one of Node, Edge and Zone is set. The default is the node or edge that last sent data to Site.
 	Node         int     `toml:"node"`
+	Edge         int     `toml:"edge"`
+	Zone         int     `toml:"zone"`
 	AtFraction   float64 `toml:"at_fraction"`
 	AfterSeconds float64 `toml:"after_seconds"`
 	// DurationSeconds defaults to the rest of the step.
@@ -126,7 +135,7 @@ type Limits struct {
 
 // Parse decodes and validates a scenario file. It refuses unknown keys.
 func Parse(data []byte) (*Scenario, error) {
-	scenario := &Scenario{Seed: 1, NodeCount: 3, StepTimeoutSeconds: 900}
+	scenario := &Scenario{Seed: 1, RegistryLayout: RegistryLayout{NodeCount: 3}, StepTimeoutSeconds: 900}
 	if err := decodeTOML(data, scenario); err != nil {
 		return nil, err
 	}

@@ -15,7 +15,9 @@ import (
 
 const (
 	maxNodeCount = 9
-	maxSiteCount = 20_000
+	maxEdgeCount = 64
+	// maxSiteCount is below the number of /24 subnets in 10.0.0.0/8.
+	maxSiteCount = 65_000
 	maxSeconds   = 7 * 24 * 3600
 )
 
@@ -32,6 +34,8 @@ func (s *Scenario) validateScenario() error {
 	}
 	return cmp.Or(
 		checkRange("registry_nodes", s.NodeCount, 1, maxNodeCount),
+		checkRange("registry_edges", s.EdgeCount, 0, maxEdgeCount),
+		checkRange("registry_zones", s.ZoneCount, 0, s.NodeCount),
 		checkRange("step_timeout_seconds", s.StepTimeoutSeconds, 1, maxSeconds),
 		checkRange("mounted_robots", s.MountedRobotCount, 0, link.MaxHostsPerLAN),
 		checkRange("the number of sites", siteCount, 1, maxSiteCount),
@@ -64,7 +68,7 @@ func (s *Scenario) validateSteps(siteCount int) error {
 	for index, step := range s.Steps {
 		err := cmp.Or(step.validateStep(releaseCount), step.validateLimits(siteCount))
 		for _, fault := range step.Faults {
-			err = cmp.Or(err, fault.validateFault(step, siteCount, s.NodeCount))
+			err = cmp.Or(err, fault.validateFault(step, siteCount, s.RegistryLayout))
 		}
 		if err != nil {
 			return fmt.Errorf("step %d: %w", index+1, err)
@@ -128,17 +132,22 @@ func (s Step) validateLimits(siteCount int) error {
 	return checkRange("limits.control_site", s.Limits.ControlSite, 0, siteCount)
 }
 
-func (f Fault) validateFault(step Step, siteCount, nodeCount int) error {
+func (f Fault) validateFault(step Step, siteCount int, registry RegistryLayout) error {
 	if f.AtFraction != 0 && step.ChangeBytes == 0 {
 		return errors.New("faults.at_fraction requires change_bytes")
 	}
 	if faultActions[f.Action].requiresDuration && f.DurationSeconds == 0 {
 		return fmt.Errorf("fault %q requires duration_seconds", f.Action)
 	}
+	if targets := []int{f.Node, f.Edge, f.Zone}; len(slices.DeleteFunc(targets, func(number int) bool { return number == 0 })) > 1 {
+		return errors.New("a fault accepts only one of node, edge and zone")
+	}
 	return cmp.Or(
 		checkName("faults.action", f.Action, faultActions),
 		checkRange("faults.site", f.Site, 0, siteCount),
-		checkRange("faults.node", f.Node, 0, nodeCount),
+		checkRange("faults.node", f.Node, 0, registry.NodeCount),
+		checkRange("faults.edge", f.Edge, 0, registry.EdgeCount),
+		checkRange("faults.zone", f.Zone, 0, registry.ZoneCount),
 		checkRange("faults.at_fraction", f.AtFraction, 0, 1),
 		checkRange("faults.after_seconds", f.AfterSeconds, 0, maxSeconds),
 		checkRange("faults.duration_seconds", f.DurationSeconds, 0, maxSeconds),

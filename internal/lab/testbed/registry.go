@@ -53,7 +53,7 @@ func (t *Testbed) initializeCluster(ctx context.Context) error {
 		}
 		node := t.newNode(client, name)
 		if t.config.ZoneCount > 0 {
-			node.Zone = fmt.Sprintf("zone%d", index%t.config.ZoneCount+1)
+			node.Zone = FormatZone(index%t.config.ZoneCount + 1)
 		}
 		if node.IsEdge = isEdge; isEdge {
 			t.Edges = append(t.Edges, node)
@@ -67,6 +67,9 @@ func (t *Testbed) initializeCluster(ctx context.Context) error {
 	}
 	return t.createCredentials(ctx, client)
 }
+
+// FormatZone returns the name of the zone with the given number, counted from 1.
+func FormatZone(number int) string { return fmt.Sprintf("zone%d", number) }
 
 func (t *Testbed) newNode(client Client, name string) *Process {
 	return t.newProcess(client, name, "registry", "serve", "--config", t.getPath(credentialsDirectory, name, "config.toml"))

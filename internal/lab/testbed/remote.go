@@ -17,21 +17,35 @@ import (
 // RemoteRegistry describes a registry cluster on other machines.
 type RemoteRegistry struct {
 	// Endpoints have the form https://IPV4:PORT, because emulated hosts have no DNS.
-	Endpoints  []string
-	CAFile     string
-	AdminToken string
+	Endpoints []string
+	// EdgeEndpoints have the same form. If there are any, sites dial only them.
+	EdgeEndpoints []string
+	CAFile        string
+	AdminToken    string
 	// GatewayPort is where link.ServeGateway listens on the machine of each endpoint.
 	GatewayPort uint16
 }
 
-// Configure returns client with the registry's endpoints and trust root.
+// ListSiteEndpoints returns the endpoints that sites dial.
+func (r RemoteRegistry) ListSiteEndpoints() []string {
+	if len(r.EdgeEndpoints) > 0 {
+		return r.EdgeEndpoints
+	}
+	return r.Endpoints
+}
+
+// Configure returns the client of a robot with the registry's endpoints and trust root.
 func (r RemoteRegistry) Configure(client Client) Client {
-	return client.WithEnvironment("WISP_REGISTRY="+strings.Join(r.Endpoints, ","), "WISP_CA_FILE="+r.CAFile)
+	return r.configureEndpoints(client, r.ListSiteEndpoints())
+}
+
+func (r RemoteRegistry) configureEndpoints(client Client, endpoints []string) Client {
+	return client.WithEnvironment("WISP_REGISTRY="+strings.Join(endpoints, ","), "WISP_CA_FILE="+r.CAFile)
 }
 
 // NewAdminClient returns a client with the admin token on this machine's own network.
 func (r RemoteRegistry) NewAdminClient(executable string) Client {
-	return r.Configure(NewLocalClient(executable)).WithEnvironment("WISP_TOKEN=" + r.AdminToken)
+	return r.configureEndpoints(NewLocalClient(executable), r.Endpoints).WithEnvironment("WISP_TOKEN=" + r.AdminToken)
 }
 
 // LoadClientConfig returns the configuration of a client in this process, with the admin token.
@@ -56,9 +70,14 @@ func Attach(ctx context.Context, config Config, registry RemoteRegistry) (*Testb
 	return t, nil
 }
 
-// ConnectGateways calls network.ConnectGateway for the machine of each endpoint.
+// DescribeRegistry returns the cluster of Start. Only the hosts of t.Network reach it.
+func (t *Testbed) DescribeRegistry() RemoteRegistry {
+	return RemoteRegistry{Endpoints: ListEndpoints(t.Nodes), EdgeEndpoints: ListEndpoints(t.Edges), CAFile: t.getPath(credentialsDirectory, "ca.pem"), AdminToken: t.AdminToken}
+}
+
+// ConnectGateways calls network.ConnectGateway for the machine of each endpoint that sites dial.
 func (r RemoteRegistry) ConnectGateways(ctx context.Context, network *link.Network) error {
-	for _, endpoint := range r.Endpoints {
+	for _, endpoint := range r.ListSiteEndpoints() {
 		address, err := netip.ParseAddrPort(strings.TrimPrefix(endpoint, "https://"))
 		if err == nil {
 			err = network.ConnectGateway(ctx, netip.AddrPortFrom(address.Addr(), r.GatewayPort))
