@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/wisp-registry/wisp/internal/base/detach"
 )
 
 // A request is aborted once its handler has waited ProgressTimeout for the next readQuantum bytes of the request
@@ -21,7 +23,7 @@ const (
 func RequireProgress(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		monitor := &progressMonitor{ResponseWriter: writer}
-		defer monitor.stopMonitoring()
+		defer detach.CleanUp(request.Context(), monitor.stopMonitoring)
 
 		monitored := *request
 		monitored.Body = &monitoredBody{ReadCloser: request.Body, monitor: monitor}

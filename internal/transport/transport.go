@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/base/detach"
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // Over TCP, an idle site receives three heartbeats and one ping in every ServerPingInterval, which costs 8 KB an hour and
@@ -65,7 +68,7 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 			return withSocket(connections.startLifetime(ctx, connection), connection)
 		},
 		ConnState:         connections.observeState,
-		Handler:           withRequestedHeartbeats(withParallelHeader(handler)),
+		Handler:           detachIdleStreams(withRequestedHeartbeats(withParallelHeader(handler))),
 		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: time.Minute,
 		MaxHeaderBytes:    64 << 10,
@@ -77,6 +80,18 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 			MaxReceiveBufferPerStream:     receiveWindow,
 		},
 	}
+}
+
+// detachIdleStreams applies detach.NewHandler to the streams that each site keeps open.
+func detachIdleStreams(next http.Handler) http.Handler {
+	detached := detach.NewHandler(next)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if path := request.URL.Path; path == protocol.OpenSession.Path || path == protocol.WatchNodes.Path {
+			detached.ServeHTTP(writer, request)
+		} else {
+			next.ServeHTTP(writer, request)
+		}
+	})
 }
 
 // NewTransport returns an HTTP/2 transport with Wisp's settings. It ignores proxy variables, as traffic between

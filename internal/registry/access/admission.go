@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/base/detach"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
@@ -42,7 +43,7 @@ func limitAnonymousRequests(handler http.Handler) http.Handler {
 
 func (a *admission) serveWithinLimits(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
 	runningCount := a.runningCount.Add(1)
-	defer a.runningCount.Add(-1)
+	defer detach.CleanUp(request.Context(), func() { a.runningCount.Add(-1) })
 	refusal := &protocol.Error{Code: protocol.CodeOverloaded, RetryAfter: overloadRetryDelay}
 	switch socket := transport.GetSocket(request.Context()); {
 	case socket != nil && socket.IsOverLimit:

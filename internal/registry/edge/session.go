@@ -11,15 +11,13 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/wisp-registry/wisp/internal/base/detach"
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
-
-// frameBufferSize is small because each idle session holds two such buffers. A larger frame bypasses them.
-const frameBufferSize = 256
 
 // session relays one protocol.OpenSession stream to a core node, and does the work that needs the site's socket. If the
 // core node fails, only the stream ends: the leader opens its next session on the same connection.
@@ -39,8 +37,8 @@ type coreStream struct {
 
 func (s *Service) serveSession(writer http.ResponseWriter, request *http.Request) {
 	protocol.NewRawHandler(func(ctx context.Context, body io.Reader, output *protocol.ResponseStream) error {
-		current, input := &session{output: protocol.NewFrameSender(output)}, bufio.NewReaderSize(body, frameBufferSize)
-		defer current.output.Close()
+		current, input := &session{output: protocol.NewFrameSender(output)}, bufio.NewReaderSize(body, lease.FrameBufferSize)
+		defer detach.CleanUp(ctx, current.output.Close)
 		first, err := current.readLeaderMessage(input)
 		if err != nil {
 			return err
@@ -52,8 +50,8 @@ func (s *Service) serveSession(writer http.ResponseWriter, request *http.Request
 		}); err != nil {
 			return err
 		}
-		defer stream.close()
-		defer s.traffic.addSession(access.GetPrincipal(ctx), stream.core)()
+		defer detach.CleanUp(ctx, stream.close)
+		defer detach.CleanUp(ctx, s.traffic.addSession(access.GetPrincipal(ctx), stream.core))
 		return current.relayMessages(ctx, input, stream)
 	}).ServeHTTP(writer, request)
 }
@@ -81,7 +79,7 @@ func openCoreStream(request *http.Request, core *upstream, first cbor.RawMessage
 		cancel()
 		return coreStream{}, err
 	}
-	return coreStream{core: core, input: bufio.NewReaderSize(body, frameBufferSize), output: pipeOutput, close: func() {
+	return coreStream{core: core, input: bufio.NewReaderSize(body, lease.FrameBufferSize), output: pipeOutput, close: func() {
 		cancel()
 		_ = body.Close() // The stream has ended.
 	}}, nil
@@ -96,13 +94,15 @@ func (s *session) relayMessages(ctx context.Context, input *bufio.Reader, stream
 	go func() { stream.output.CloseWithError(s.relayLeaderMessages(input, stream.output)) }()
 
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 	notify.StartWatcher(ctx, cancel, s.heartbeats.NewCheck(func() error { return s.sendMessage(ctx, protocol.RegistryMessage{}) }))
-	for {
-		if s.relayRegistryMessage(ctx, stream.input) != nil {
-			return nil
+	return detach.Continue(ctx, func() error {
+		defer cancel(nil)
+		for {
+			if s.relayRegistryMessage(ctx, stream.input) != nil {
+				return nil
+			}
 		}
-	}
+	})
 }
 
 // relayLeaderMessages always returns an error, which is io.EOF if the leader has ended its stream.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/wisp-registry/wisp/internal/base/detach"
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -16,6 +17,9 @@ import (
 )
 
 const maxWatchCount = 1024
+
+// FrameBufferSize is small because each idle session holds such a buffer. A larger frame bypasses it.
+const FrameBufferSize = 256
 
 var errNotEnrolled = protocol.Errorf(protocol.CodeForbidden, "a site session needs the token of an enrolled robot")
 
@@ -34,7 +38,7 @@ type session struct {
 	leaseKey   string
 	// outgoing is read by the handler's goroutine, the only one that writes the response.
 	outgoing chan protocol.RegistryMessage
-	// end cancels the context of runSession.
+	// end cancels the result of startSession.
 	end         context.CancelCauseFunc
 	isWatched   map[protocol.Reference]bool
 	lastProbeID atomic.Uint64
@@ -45,7 +49,7 @@ type session struct {
 }
 
 func (s *Service) serveSession(ctx context.Context, body io.Reader, output *protocol.ResponseStream) error {
-	caller, input := access.GetPrincipal(ctx), bufio.NewReader(body)
+	caller, input := access.GetPrincipal(ctx), bufio.NewReaderSize(body, FrameBufferSize)
 	if caller.Robot == "" {
 		return errNotEnrolled
 	}
@@ -66,7 +70,7 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	// The session is visible before the grant, so that a probe right after the grant finds it.
 	id := robotID{caller.Site, caller.Robot}
 	s.sessions.Store(id, current)
-	defer s.sessions.CompareAndDelete(id, current)
+	defer detach.CleanUp(ctx, func() { s.sessions.CompareAndDelete(id, current) })
 	acquired, err := s.acquireLease(ctx, caller, *first.Lease)
 	if err != nil {
 		return err
@@ -75,7 +79,7 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	if current.leaseKey = acquired.key; decision.IsGranted {
 		grant := fleet.Grant{Key: acquired.key, Epoch: record.Epoch, SessionCount: record.SessionCount}
 		current.reporter = s.config.Fleet.OpenReporter(ctx, caller, grant, *first.Lease)
-		defer current.reporter.Close()
+		defer detach.CleanUp(ctx, current.reporter.Close)
 	} else {
 		s.config.Fleet.ReportRefusal(caller, *first.Lease)
 	}
@@ -103,20 +107,30 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	}
 	current.granted = record
 	s.config.Logger.Info("site session started", "site", caller.Site, "robot", caller.Robot, "epoch", record.Epoch)
-	if err := current.runSession(ctx, first, input, output); !errors.Is(err, errSessionEnded) {
-		return err
-	}
-	return nil
+	sessionContext := current.startSession(ctx, first, input)
+	return detach.Continue(ctx, func() error { return current.writeMessages(sessionContext, output) })
 }
 
-func (s *session) runSession(ctx context.Context, first protocol.LeaderMessage, input *bufio.Reader, output *protocol.ResponseStream) error {
+// startSession starts the watchers and the reader, and returns the context that ends them.
+func (s *session) startSession(ctx context.Context, first protocol.LeaderMessage, input *bufio.Reader) context.Context {
 	ctx, s.end = context.WithCancelCause(ctx)
-	defer s.end(nil)
 	for _, check := range s.listChecks(ctx) {
 		notify.StartWatcher(ctx, s.end, check)
 	}
-	// This goroutine may be blocked in a read that only the handler's return ends.
-	go func() { s.end(s.handleMessages(ctx, first, input)) }()
+	// The first message grows the stack, so another goroutine waits for the later ones. Only the handler's return may end its read.
+	go func() {
+		if err := s.handleMessage(ctx, first); err != nil {
+			s.end(err)
+			return
+		}
+		go func() { s.end(s.handleMessages(ctx, input)) }()
+	}()
+	return ctx
+}
+
+// writeMessages returns nil if the session has ended in an orderly way.
+func (s *session) writeMessages(ctx context.Context, output *protocol.ResponseStream) error {
+	defer s.end(nil)
 	for {
 		select {
 		case message := <-s.outgoing:
@@ -125,7 +139,10 @@ func (s *session) runSession(ctx context.Context, first protocol.LeaderMessage, 
 			}
 			s.heartbeats.WatchDelivery(ctx)
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			if err := context.Cause(ctx); !errors.Is(err, errSessionEnded) {
+				return err
+			}
+			return nil
 		}
 	}
 }
@@ -144,14 +161,14 @@ func (s *session) listChecks(ctx context.Context) []notify.Check {
 	return checks
 }
 
-// handleMessages handles message and then those of input. It always returns an error.
-func (s *session) handleMessages(ctx context.Context, message protocol.LeaderMessage, input *bufio.Reader) error {
+// handleMessages always returns an error.
+func (s *session) handleMessages(ctx context.Context, input *bufio.Reader) error {
 	for {
-		if err := s.handleMessage(ctx, message); err != nil {
+		var message protocol.LeaderMessage
+		if err := protocol.ReadFrame(input, &message); err != nil {
 			return err
 		}
-		message = protocol.LeaderMessage{}
-		if err := protocol.ReadFrame(input, &message); err != nil {
+		if err := s.handleMessage(ctx, message); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/base/detach"
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -76,13 +77,13 @@ func (n *Node) closeServices(keepCount int) error {
 	return n.runClosers(keepCount)
 }
 
-// holdServices keeps the services open until use returns, and calls abort if they are to close meanwhile.
+// holdServices keeps the services open until use returns, or the stream that it detaches ends, and calls abort if they are to close meanwhile.
 // It fails with errNotServing unless they are open.
-func (n *Node) holdServices(use func(*access.Router) error, abort func()) error {
+func (n *Node) holdServices(ctx context.Context, use func(*access.Router) error, abort func()) error {
 	if !n.requestLock.TryRLock() {
 		return errNotServing
 	}
-	defer n.requestLock.RUnlock()
+	defer detach.CleanUp(ctx, n.requestLock.RUnlock)
 	services := n.services.Load()
 	if services == nil {
 		return errNotServing
@@ -90,11 +91,11 @@ func (n *Node) holdServices(use func(*access.Router) error, abort func()) error 
 
 	abort = sync.OnceFunc(abort)
 	unregister := context.AfterFunc(services.lifetime, abort)
-	defer func() {
+	defer detach.CleanUp(ctx, func() {
 		if !unregister() {
 			abort() // It must not run after the request's handler has returned.
 		}
-	}()
+	})
 	return use(services.router)
 }
 
@@ -102,15 +103,15 @@ func (n *Node) holdServices(use func(*access.Router) error, abort func()) error 
 func (n *Node) useServices(ctx context.Context, use func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return n.holdServices(func(*access.Router) error { return use(ctx) }, cancel)
+	return n.holdServices(ctx, func(*access.Router) error { return use(ctx) }, cancel)
 }
 
 func (n *Node) dispatchToServices(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithCancel(request.Context())
-	defer cancel()
-	err := n.holdServices(func(router *access.Router) error {
+	defer detach.CleanUp(ctx, cancel)
+	err := n.holdServices(ctx, func(router *access.Router) error {
 		ctx, cancel := n.cancelOnRevocation(ctx, request)
-		defer cancel()
+		defer detach.CleanUp(ctx, cancel)
 		ctx, endBarrier := n.withReadBarrier(ctx, request)
 		defer endBarrier()
 		handler := func(writer http.ResponseWriter, request *http.Request) {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/wisp-registry/wisp/internal/base/detach"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/planner"
 )
@@ -26,7 +27,7 @@ func serveUnlessSlow(speed context.Context, handler http.Handler, writer http.Re
 
 	if speed.Err() == nil {
 		ctx, cancel := context.WithCancelCause(request.Context())
-		defer cancel(nil)
+		defer detach.CleanUp(ctx, func() { cancel(nil) })
 		beginResponse := sync.OnceValue(context.AfterFunc(speed, func() { cancel(errSlowNode) }))
 		defer beginResponse()
 

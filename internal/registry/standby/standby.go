@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/base/detach"
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -69,7 +70,11 @@ func (s *Service) NewHandler() http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		announced := s.describeNode(writer.Header(), request)
 		protocol.WatchNodes.NewStreamHandler(func(ctx context.Context, request protocol.WatchNodesRequest, output *protocol.ResponseStream) error {
-			return s.sendAlerts(ctx, request, announced, output)
+			_, sentCount := s.failures.listAlerts(0)
+			if err := output.Flush(); err != nil {
+				return err
+			}
+			return detach.Continue(ctx, func() error { return s.sendAlerts(ctx, request, announced, sentCount, output) })
 		}).ServeHTTP(writer, request)
 	})
 }
@@ -80,7 +85,7 @@ func (s *Service) WrapSession(next http.Handler) http.Handler {
 		s.describeNode(writer.Header(), request)
 		if !access.GetPrincipal(request.Context()).HasEdge() { // The edge chooses the core node of its sessions.
 			s.balancer.sessionCount.Add(1)
-			defer s.balancer.sessionCount.Add(-1)
+			defer detach.CleanUp(request.Context(), func() { s.balancer.sessionCount.Add(-1) })
 		}
 		next.ServeHTTP(writer, request)
 	})
@@ -113,17 +118,12 @@ func (s *Service) getPlacement() placement {
 	return placement{standbyCount: min(max(minorityCount, 1), protocol.MaxStandbyCount)}
 }
 
-// sendAlerts returns nil once announced is outdated.
-func (s *Service) sendAlerts(ctx context.Context, request protocol.WatchNodesRequest, announced placement, output *protocol.ResponseStream) error {
+// sendAlerts sends the alerts after the first sentCount. It returns nil once announced is outdated.
+func (s *Service) sendAlerts(ctx context.Context, request protocol.WatchNodesRequest, announced placement, sentCount uint64, output *protocol.ResponseStream) error {
 	var moves <-chan string
 	if request.AcceptsMove {
 		moves = s.balancer.moves
 	}
-	_, sentCount := s.failures.listAlerts(0)
-	if err := output.Flush(); err != nil {
-		return err
-	}
-
 	for {
 		changed := s.changed.Wait()
 		if s.getPlacement() != announced {
