@@ -28,6 +28,8 @@ var (
 	errUDPBlocked   = errors.New("UDP gets no answer from the node")
 	errUDPSlow      = errors.New("UDP is slower than TCP")
 	errChannelMoved = errors.New("the connection of the datagram channel has been replaced")
+	// errDownloadsForbidden is no failure of UDP: TCP is refused too, as until a restore is confirmed.
+	errDownloadsForbidden = errors.New("the token may not download")
 )
 
 // channel is a datagram channel to the node of connection. It outlives that connection for as long as it delivers segments,
@@ -119,10 +121,8 @@ func (c *channel) establish(request protocol.ChannelRequest) {
 	for !c.datagrams.GetStatus().IsEstablished && notify.Sleep(lifetime, silencePollInterval) == nil {
 		select {
 		case err := <-results:
-			if _, isRefusal := findRefusal(err); isRefusal {
-				c.datagrams.Close(fmt.Errorf("%w: %s", errNoChannel, err.Error()))
-			} else if err != nil {
-				c.datagrams.Close(errChannelMoved)
+			if err != nil {
+				c.datagrams.Close(classifyOpenError(err))
 			}
 			remainingTime = c.connection.getRoundTrip() + answerMargin
 		default:
@@ -131,6 +131,21 @@ func (c *channel) establish(request protocol.ChannelRequest) {
 		if remainingTime < 0 && !c.datagrams.GetStatus().IsEstablished {
 			c.datagrams.Close(errUDPBlocked)
 		}
+	}
+}
+
+// classifyOpenError returns the cause that closes a channel whose protocol.OpenChannel has failed with err.
+func classifyOpenError(err error) error {
+	refusal, isRefusal := findRefusal(err)
+	switch {
+	case !isRefusal:
+		return errChannelMoved
+	case refusal.Code == protocol.CodeNotFound || errors.Is(err, protocol.ErrUnknownRoute):
+		return fmt.Errorf("%w: %s", errNoChannel, err.Error())
+	case refusal.Code == protocol.CodeForbidden:
+		return errDownloadsForbidden
+	default:
+		return fmt.Errorf("the node has refused a datagram channel: %s", err.Error())
 	}
 }
 

@@ -38,6 +38,8 @@ type channelTestbed struct {
 	heartbeatInterval time.Duration
 	// isRevoked refuses the client's token.
 	isUDPBlocked, isRevoked atomic.Bool
+	// channelRefusal, unless nil, is the response to protocol.OpenChannel.
+	channelRefusal atomic.Pointer[protocol.Error]
 }
 
 func (b *channelTestbed) copyWithDelay(output io.Writer, input io.Reader) {
@@ -95,7 +97,10 @@ func listenOnBothProtocols(t *testing.T, listenTCP func() (endpoint string), lis
 // newChannelTestbed returns a node that has a UDP listener if hasDatagrams. Its sessions push its content as two parts.
 func newChannelTestbed(t *testing.T, segmentCount int, hasDatagrams bool) *channelTestbed {
 	bed := &channelTestbed{partServer: partServer{content: testenv.GenerateContent(1, segmentCount*protocol.SegmentSize-100)}}
-	router := access.NewRouter(func(*http.Request) (access.Principal, error) {
+	router := access.NewRouter(func(request *http.Request) (access.Principal, error) {
+		if refusal := bed.channelRefusal.Load(); refusal != nil && request.URL.Path == protocol.OpenChannel.Path {
+			return access.Principal{}, refusal
+		}
 		if bed.isRevoked.Load() {
 			return access.Principal{}, protocol.Errorf(protocol.CodeUnauthenticated, "the token is revoked")
 		}
@@ -212,6 +217,30 @@ func TestDownloadUsesTCPWithoutAChannel(t *testing.T) {
 			bed.requireDownload(t, func(int) {})
 			require.Equal(t, Transport{Name: "tcp", Reason: reason.Error()}, bed.client.GetTransport())
 			require.EqualValues(t, 4, bed.sentCount.Load())
+		})
+	}
+}
+
+func TestConnectionUsesUDPAfterATemporaryRefusalOfItsChannel(t *testing.T) {
+	t.Parallel()
+	for code, hasRetryDelay := range map[protocol.Code]bool{protocol.CodeForbidden: false, protocol.CodeOverloaded: true} {
+		t.Run(string(code), func(t *testing.T) {
+			t.Parallel()
+			bed := newChannelTestbed(t, 4, true)
+			primary, selector := bed.client.getCurrentConnection(), &bed.client.channels
+			bed.channelRefusal.Store(&protocol.Error{Code: code, Message: "refused"})
+			bed.client.prepareChannel(primary)
+			<-primary.channel.Load().lifetime.Done()
+
+			bed.channelRefusal.Store(nil)
+			selector.mutex.Lock()
+			retryTime := selector.retryTime
+			selector.retryTime = time.Time{}
+			selector.mutex.Unlock()
+			require.Equal(t, hasRetryDelay, !retryTime.IsZero())
+			require.Eventually(t, func() bool { return bed.client.prepareChannel(primary) != nil }, time.Minute, silencePollInterval)
+			bed.requireDownload(t, func(int) {})
+			require.Less(t, bed.streamBytes.Load(), int64(protocol.SegmentSize))
 		})
 	}
 }

@@ -173,7 +173,7 @@ func (s *channelSelector) recordEndLocked(ended *channel, cause error) {
 	primary := ended.connection
 	_, isUnreachable := errors.AsType[*unreachableError](cause)
 	switch {
-	case errors.Is(cause, errChannelMoved) || isUnreachable || !primary.isOpen():
+	case errors.Is(cause, errChannelMoved) || errors.Is(cause, errDownloadsForbidden) || isUnreachable || !primary.isOpen():
 	case errors.Is(cause, errNoChannel):
 		primary.channelRefusal.Store(&errNoChannel)
 	case datagram.IsClosedByPeer(cause):
