@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
@@ -48,4 +49,28 @@ func TestAgentsGetUpdatesThroughEdgesThatChange(t *testing.T) {
 	cluster.restartEachNode()
 	cluster.requireSuccess("keys", "retire", "--cluster-dir", string(directory))
 	waitForImage(cluster.pushFile("three", "app:stable"), robots...)
+}
+
+func TestRemovedEdgeStaysRefusedAfterARestoreListsItAgain(t *testing.T) {
+	t.Parallel()
+	root, backupDirectory := t.TempDir(), t.TempDir()
+	cluster := startCluster(t, root, "--nodes", "1", "--edges", "1")
+	cluster.waitUntilHealthy()
+	removed := cluster.Nodes[1]
+	cluster.Nodes = cluster.Nodes[:1]
+	cluster.requireSuccess("cluster", "remove", removed.Name)
+	cluster.createBackup(backupDirectory)
+
+	cluster.restoreOnEmptyDisk(backupDirectory)
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		output, err := cluster.runWisp("cluster", "status")
+		require.ErrorContains(collector, err, removed.Name+" has state no_quorum")
+		require.Contains(collector, output, "wisp cluster replace "+removed.Name)
+	}, waitTimeout, pollInterval)
+
+	cluster.requireSuccess("cluster", "replace", removed.Name, "--cluster-dir", filepath.Join(root, "config"))
+	cluster.Nodes = append(cluster.Nodes, removed)
+	cluster.stopNode(removed)
+	cluster.startNode(removed)
+	cluster.waitUntilHealthy()
 }

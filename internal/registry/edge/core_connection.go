@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -29,27 +30,38 @@ const (
 
 // Gate admits the listed edges to a core node. The zero value admits none. It is safe for concurrent use.
 type Gate struct {
-	nodes   atomic.Pointer[metadata.Topology]
-	changed notify.Signal
+	membership atomic.Pointer[membership]
+	changed    notify.Signal
 }
 
-// SetNodes replaces the list of nodes, and closes the connections of the edges that were removed or replaced.
-func (g *Gate) SetNodes(nodes metadata.Topology) {
-	g.nodes.Store(&nodes)
+// membership is immutable. A restore or a forced quorum can leave a listed edge with one of revokedKeyNumbers.
+type membership struct {
+	edges             metadata.Topology
+	revokedKeyNumbers []int
+}
+
+// SetNodes replaces the list of nodes, and closes the connections of the edges that were removed, replaced or revoked.
+func (g *Gate) SetNodes(nodes metadata.Topology, revokedKeyNumbers []int) {
+	g.membership.Store(&membership{edges: nodes.ListEdgeNodes(), revokedKeyNumbers: revokedKeyNumbers})
 	g.changed.Broadcast()
 }
 
 // checkEdge fails with protocol.CodeUnavailable, because the edge's clients must try another endpoint.
 func (g *Gate) checkEdge(state *tls.ConnectionState) error {
-	nodes := g.nodes.Load()
+	current := g.membership.Load()
 	switch {
 	case state.NegotiatedProtocol != applicationProtocol || len(state.VerifiedChains) == 0:
 		return protocol.Errorf(protocol.CodeForbidden, "an edge needs its certificate and the application protocol %s", applicationProtocol)
-	case nodes == nil:
+	case current == nil:
 		return protocol.Errorf(protocol.CodeUnavailable, "this core node has not yet read the list of nodes")
 	}
-	if err := CheckCertificate(state.PeerCertificates[0], nodes.ListEdgeNodes()); err != nil {
+	certificate := state.PeerCertificates[0]
+	if err := CheckCertificate(certificate, current.edges); err != nil {
 		return protocol.Errorf(protocol.CodeUnavailable, "%s", err.Error())
+	}
+	if keyNumber := protocol.ParseKeyNumber(certificate); slices.Contains(current.revokedKeyNumbers, keyNumber) {
+		return protocol.Errorf(protocol.CodeUnavailable, `key number %d is revoked: run "wisp cluster remove %s", or "wisp cluster replace %[2]s" and restart the edge with its new directory`,
+			keyNumber, certificate.Subject.CommonName)
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ func (n *Node) registerNode(ctx context.Context) error {
 
 	return n.Metadata.Nodes.FollowMembership(ctx, func(nodes metadata.Topology, revokedNumbers []int) {
 		n.nodes.Store(&nodes)
-		n.edges.SetNodes(nodes)
+		n.edges.SetNodes(nodes, revokedNumbers)
 		n.member.SetNodes(nodes.ListVoters(), revokedNumbers...)
 	})
 }
