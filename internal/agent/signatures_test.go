@@ -159,6 +159,15 @@ func TestAdoptedImageStartsOnlyAfterItsSignature(t *testing.T) {
 	s.runAdmin(export...)
 }
 
+func TestAdoptionIntoANewStoreAppliesTheKeysOfTheConfigFile(t *testing.T) {
+	s := startSite(t)
+	configPath, dataDirectory := filepath.Join(t.TempDir(), "wisp.toml"), s.newDirectRobot().directory
+	require.NoError(t, os.WriteFile(configPath, []byte("[agent]\npublisher_key = ['"+s.newPublisher().publicKeyPath+"']\n"), 0o600))
+	output := s.runAdmin("adopt", "rootfs:"+t.TempDir(), "--json", "--config-file", configPath, "--data-dir", dataDirectory)
+	digest := decodeJSON[struct{ Digest object.Digest }](s, output).Digest
+	s.requireAdminError(unsignedReason, "export", "app@"+digest.String(), filepath.Join(t.TempDir(), "rootfs"), "--data-dir", dataDirectory)
+}
+
 func TestImageFromBeforeTheKeysIsAFallbackOnceSigned(t *testing.T) {
 	s := startSite(t)
 	trusted := s.newPublisher()

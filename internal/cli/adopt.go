@@ -32,6 +32,8 @@ It needs no registry and no enrollment. SOURCE is any source of "wisp push", suc
 		RunE:    runAdopt,
 	}
 	command.Flags().String("platform", "", "platform to select from a multi-platform image (default: the agent's in the config file, or this machine's)")
+	command.Flags().StringArray(publisherKeyFlag, nil, "the agent's keys in the config file")
+	command.Flag(publisherKeyFlag).Hidden = true
 	return addJSONFlag(addPlainHTTPFlag(command))
 }
 
@@ -40,7 +42,7 @@ func runAdopt(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	imageStore, err := store.Open(dataDirectory)
+	imageStore, err := openAdoptionStore(command, dataDirectory)
 	if err != nil {
 		return err
 	}
@@ -66,6 +68,21 @@ func runAdopt(command *cobra.Command, arguments []string) error {
 		return fmt.Errorf("adopt %s: %w", arguments[0], err)
 	}
 	return printResult(command, result, []any{"digest", result.Digest}, []any{"added", humanize.Bytes(uint64(result.AddedBytes))})
+}
+
+// openAdoptionStore gives a new store the publisher keys of the config file, without which the adopted image would start by
+// its digest. An existing store keeps its keys, because an agent may be running with them.
+func openAdoptionStore(command *cobra.Command, dataDirectory string) (*store.Store, error) {
+	keys, err := loadPublisherKeys(command)
+	if err != nil {
+		return nil, err
+	}
+	_, existingErr := store.OpenExisting(dataDirectory)
+	imageStore, err := store.Open(dataDirectory)
+	if err == nil && existingErr != nil && len(keys) > 0 {
+		err = imageStore.SetPublisherKeys(keys)
+	}
+	return imageStore, err
 }
 
 // openAdoptedSource keeps every platform of location unless --platform is set, because the robot may run a compatible one.
