@@ -61,6 +61,7 @@ func (c Config) readGauges(ctx context.Context, gauges *telemetry.Gauges) {
 			gauges.Add("wisp_agent_image_sequence", "Tag sequence of a ready image.", int64(image.Sequence), labels)
 		}
 		gauges.AddFlag("wisp_agent_image_active", "Whether starts use a ready image.", image.ActiveDigest.IsZero(), labels)
+		gauges.AddFlag("wisp_agent_image_waiting", "Whether a ready image waits for the update lock, the activation policy or the activation check.", image.IsWaiting(), labels)
 		hasFailed := image.HealthFailure != "" || image.ActiveFailure != ""
 		gauges.AddFlag("wisp_agent_image_failed", "Whether a ready image, or the one that is active instead, has failed.", hasFailed, labels)
 	}

@@ -113,9 +113,9 @@ func convertRelease3Status(status protocol.FleetStatus, query protocol.FleetQuer
 }
 
 func formatFleetSummary(status protocol.FleetStatus) [][]any {
-	rows := [][]any{{"TAG", "ROBOTS", "UP TO DATE", "INACTIVE", "FAILED", "WITHDRAWN"}}
+	rows := [][]any{{"TAG", "ROBOTS", "UP TO DATE", "INACTIVE", "FAILED", "WITHDRAWN", "WAITING"}}
 	for _, tag := range status.Tags {
-		rows = append(rows, []any{tag.Tag, tag.FollowerCount, tag.UpToDateCount, tag.InactiveCount, tag.FailedFollowerCount, tag.WithdrawnCount})
+		rows = append(rows, []any{tag.Tag, tag.FollowerCount, tag.UpToDateCount, tag.InactiveCount, tag.FailedFollowerCount, tag.WithdrawnCount, tag.WaitingCount})
 	}
 	totals := status.Totals
 	return append(rows, nil,

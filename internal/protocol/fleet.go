@@ -36,8 +36,16 @@ type ImageStatus struct {
 	OmittedXattrs string `cbor:"10,keyasint,omitempty" json:"omitted_xattrs,omitempty"`
 	// HealthIntervalSeconds, unless zero, is the interval at which the robot repeats the health check of the active Digest.
 	HealthIntervalSeconds int64 `cbor:"90,keyasint,omitempty" json:"health_interval_seconds,omitempty"`
+	// IsDeferred reports that WaitReason is the site's activation policy or the robot's activation check.
+	IsDeferred bool `cbor:"40,keyasint,omitempty" json:"is_deferred,omitempty"`
 	// IsDamaged marks an entry of "wisp status" that is listed only for its ActiveDigest, because Digest awaits a repair.
 	IsDamaged bool `cbor:"-" json:"is_damaged,omitempty"`
+}
+
+// IsWaiting reports whether the robot holds Digest, and only lacks the permission to restart with it.
+func (s ImageStatus) IsWaiting() bool {
+	isPending := s.IsHealthCheckPending || !s.ActiveDigest.IsZero()
+	return isPending && s.HealthFailure == "" && (s.IsUpdateLocked || s.IsDeferred)
 }
 
 // RobotState is what a site leader reports about a robot.

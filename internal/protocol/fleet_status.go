@@ -106,6 +106,10 @@ type TagCounts struct {
 	InactiveCount       int `cbor:"19,keyasint,omitempty" json:"inactive_count"`
 	WithdrawnCount      int `cbor:"20,keyasint,omitempty" json:"withdrawn_count"`
 	FailedFollowerCount int `cbor:"21,keyasint,omitempty" json:"failed_follower_count"`
+	// WaitingCount counts the followers in StateWaiting. BehindCount counts those that are neither ready nor waiting, or
+	// that start a withdrawn version.
+	WaitingCount int `cbor:"40,keyasint,omitempty" json:"waiting_count"`
+	BehindCount  int `cbor:"41,keyasint,omitempty" json:"behind_count"`
 	// ReadyFollowerCount counts the followers in StateReady. It is set only within a node.
 	ReadyFollowerCount int `cbor:"-" json:"-"`
 }
@@ -119,6 +123,8 @@ const (
 	StateReady  ProgressState = "ready"
 	StateBehind ProgressState = "behind"
 	StateFailed ProgressState = "failed"
+	// StateWaiting is ImageStatus.IsWaiting. It says nothing about the health of the version.
+	StateWaiting ProgressState = "waiting"
 )
 
 // TagProgress is the state of one robot for one tag that it follows.
@@ -180,7 +186,7 @@ type RobotStatus struct {
 	// Warning describes a problem of the robot's identity or update formats, and the xattrs that its starts omit.
 	Warning string        `cbor:"110,keyasint,omitempty" json:"warning,omitempty"`
 	Tags    []TagProgress `cbor:"111,keyasint,omitempty" json:"tags"`
-	// BehindReason is the first TagProgress.Reason.
+	// BehindReason is the first TagProgress.Reason of a state other than StateWaiting.
 	BehindReason string `cbor:"112,keyasint,omitempty" json:"behind_reason,omitempty"`
 	Platform     string `cbor:"113,keyasint,omitempty" json:"platform,omitempty"`
 }

@@ -57,7 +57,10 @@ func (s RobotSummary) GetProgress(tag Reference) SiteProgress {
 
 func (s *SiteProgress) addRobot(progress TagProgress, hasWarning bool) {
 	isReady, hasFailed := progress.State == StateReady, progress.State == StateFailed
+	isWaiting := progress.State == StateWaiting
 	s.FollowerCount++
+	addOneIf(&s.WaitingCount, isWaiting)
+	addOneIf(&s.BehindCount, (!isReady && !isWaiting) || progress.IsActiveWithdrawn)
 	addOneIf(&s.UpToDateCount, isReady && !progress.IsActiveWithdrawn)
 	addOneIf(&s.ReadyFollowerCount, isReady)
 	addOneIf(&s.InactiveCount, isReady && progress.InactiveReason != "")
@@ -94,6 +97,8 @@ func (c *TagCounts) AddCounts(other TagCounts, factor int) {
 	c.FollowerCount += factor * other.FollowerCount
 	c.ReadyFollowerCount += factor * other.ReadyFollowerCount
 	c.UpToDateCount += factor * other.UpToDateCount
+	c.WaitingCount += factor * other.WaitingCount
+	c.BehindCount += factor * other.BehindCount
 	c.InactiveCount += factor * other.InactiveCount
 	c.WithdrawnCount += factor * other.WithdrawnCount
 	c.FailedFollowerCount += factor * other.FailedFollowerCount

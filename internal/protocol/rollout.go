@@ -54,6 +54,8 @@ type RolloutChange struct {
 	MinActivePercent int `cbor:"91,keyasint,omitempty"`
 	// IsForced is as in CommitRequest.
 	IsForced bool `cbor:"8,keyasint,omitempty"`
+	// IgnoresWindow makes a rollback set TagRecord.UrgentSequence.
+	IgnoresWindow bool `cbor:"40,keyasint,omitempty"`
 }
 
 // Rollout gives some sites a version other than their tag's.

@@ -80,6 +80,8 @@ type RegistryMessage struct {
 	Plan              *PushedPlan     `cbor:"9,keyasint,omitempty"`
 	// Uplink comes with a granted Decision, and again whenever it changes.
 	Uplink *UplinkPolicy `cbor:"16,keyasint,omitempty"`
+	// Activation is the site's policy whenever its revision is not LeaseRequest.PolicyRevision, or the one last sent.
+	Activation Signed[ActivationPolicy] `cbor:"40,keyasint,omitzero"`
 	// UnlistedKeys, unless nil, replaces the keys of the reported robots that must renew their identities to be listed.
 	UnlistedKeys *[]KeyID `cbor:"30,keyasint,omitempty"`
 	// Version is SessionVersion. It comes with the first Decision.
@@ -104,6 +106,8 @@ type LeaseRequest struct {
 	IsIsolated bool `cbor:"4,keyasint,omitempty"`
 	// TrustVersion states which rotations and revocations the robot knows.
 	TrustVersion TrustVersion `cbor:"20,keyasint,omitzero"`
+	// PolicyRevision is that of the robot's ActivationPolicy.
+	PolicyRevision uint64 `cbor:"40,keyasint,omitempty"`
 	// Status reports the robot and its Peers after a refusal, because no leader reports them.
 	Status []StatusGroup `cbor:"21,keyasint,omitempty"`
 	// Instance is random for each process. The request fails with CodeConflict if a later process with the same key

@@ -38,6 +38,12 @@ type TagRecord struct {
 	CounterFloor uint64 `cbor:"26,keyasint,omitempty" json:"-"`
 	// Soaking names the candidate of a running StagePlan. A robot returns from it if its repeated health check fails.
 	Soaking VersionPrefixes `cbor:"90,keyasint,omitempty" json:"-"`
+	// UrgentSequence is that of the latest rollback that ignores activation windows. It applies to the robots whose active
+	// version is withdrawn, and has a lower sequence.
+	UrgentSequence uint64 `cbor:"40,keyasint,omitempty" json:"-"`
+	// PolicyRevision is that of the site's ActivationPolicy, if it is restrictive. A robot that has an earlier one does not
+	// activate Version. It is never stored in the registry.
+	PolicyRevision uint64 `cbor:"41,keyasint,omitempty" json:"-"`
 	// Recipient is the site for which the registry read a record without Site. It proves that this site has no override.
 	// It is never stored in the registry.
 	Recipient string `cbor:"22,keyasint,omitempty" json:"-"`

@@ -21,7 +21,8 @@ func (s *Service) readGauges(ctx context.Context, gauges *telemetry.Gauges) {
 	for _, tag := range status.Tags {
 		labels := prometheus.Labels{"tag": tag.Tag.String()}
 		gauges.Add("wisp_tag_robots", "Robots that follow a tag.", int64(tag.FollowerCount), labels)
-		gauges.Add("wisp_tag_robots_behind", "Robots that are not ready with their site's version of a tag, or start a withdrawn one.", int64(tag.FollowerCount-tag.UpToDateCount), labels)
+		gauges.Add("wisp_tag_robots_behind", "Robots that are neither ready nor waiting with their site's version of a tag, or start a withdrawn one.", int64(tag.BehindCount), labels)
+		gauges.Add("wisp_tag_robots_waiting", "Robots that hold their site's version of a tag, and may not yet restart with it.", int64(tag.WaitingCount), labels)
 		gauges.Add("wisp_tag_robots_inactive", "Robots that are ready with their site's version of a tag, but start another.", int64(tag.InactiveCount), labels)
 		gauges.Add("wisp_tag_robots_withdrawn", "Robots that start a withdrawn version of a tag.", int64(tag.WithdrawnCount), labels)
 		gauges.Add("wisp_tag_robots_failed", "Robots on which their site's version of a tag has failed.", int64(tag.FailedFollowerCount), labels)

@@ -76,7 +76,9 @@ func (t *tagAssessor) assessRobot(robot *protocol.RobotStatus, member member, fo
 			progress.Reason = "the robot's site allows only the repositories " + patterns.String()
 		}
 		progress.WithheldFailure = t.describeWithheldFailure(robot.Site, member, tag.Event.Rollout)
-		robot.Tags, robot.BehindReason = append(robot.Tags, progress), cmp.Or(robot.BehindReason, progress.Reason)
+		if robot.Tags = append(robot.Tags, progress); progress.State != protocol.StateWaiting {
+			robot.BehindReason = cmp.Or(robot.BehindReason, progress.Reason)
+		}
 	}
 }
 
@@ -110,14 +112,14 @@ func (t *tagAssessor) assessProgress(robot *protocol.RobotStatus, record robotRe
 		progress.Reason = explainDelay(robot, record, target.Sequence, t.isUnanswered(robot, tag.Event))
 	case image.HealthFailure != "":
 		progress.State, progress.Reason = protocol.StateFailed, image.HealthFailure
-	case image.IsHealthCheckPending:
-		progress.Reason = cmp.Or(explainAbsence(robot, record), explainLock(image), image.WaitReason, "the health check has not finished") + formatActiveFailure(image)
+	case image.IsWaiting() && !record.State.IsOffline && !record.IsOutdated:
+		progress.State = protocol.StateWaiting
+		progress.Reason = cmp.Or(explainAbsence(robot, record), explainLock(image), image.WaitReason) + formatActiveFailure(image) + formatWithdrawal(progress)
+	case image.IsHealthCheckPending || image.IsWaiting():
+		progress.Reason = cmp.Or(explainAbsence(robot, record), explainLock(image), image.WaitReason, "the health check has not finished") + formatActiveFailure(image) + formatWithdrawal(progress)
 	default:
 		if progress.State = protocol.StateReady; !image.ActiveDigest.IsZero() {
-			progress.InactiveReason = cmp.Or(explainLock(image), image.WaitReason, "the version awaits activation") + formatActiveFailure(image)
-			if progress.IsActiveWithdrawn {
-				progress.InactiveReason += "; the active version is withdrawn"
-			}
+			progress.InactiveReason = cmp.Or(image.WaitReason, "the version awaits activation") + formatActiveFailure(image) + formatWithdrawal(progress)
 		}
 	}
 	return progress
@@ -168,6 +170,14 @@ func explainAbsence(robot *protocol.RobotStatus, record robotRecord) string {
 func explainLock(image protocol.ImageStatus) string {
 	if image.IsUpdateLocked {
 		return "an application holds the update lock"
+	}
+	return ""
+}
+
+// formatWithdrawal returns a suffix for the reason why the version of progress is not active.
+func formatWithdrawal(progress protocol.TagProgress) string {
+	if progress.IsActiveWithdrawn {
+		return "; the active version is withdrawn"
 	}
 	return ""
 }
