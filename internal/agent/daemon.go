@@ -15,6 +15,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/activation"
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/agent/permit"
 	"github.com/wisp-registry/wisp/internal/agent/selfupdate"
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -105,6 +106,9 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 	}
 	supervisor := activation.Supervisor{Options: config.Activation, Store: d.robot.store, Followed: config.Followed, Logger: config.Logger}
 	supervisor.PublishHealth = d.robot.coordinator.PublishHealth
+	supervisor.Gate = permit.NewGate(permit.Config{
+		Robot: enrolled.Enrollment.Robot, Site: d.robot.coordinator, Store: d.robot.store, RestartDuration: config.Activation.ComputeRestartDuration(), Logger: config.Logger,
+	})
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if config.SelfUpdate != (protocol.Reference{}) {

@@ -56,6 +56,7 @@ func addActivationFlags(command *cobra.Command) func() (activation.Options, erro
 	flags.BoolVar(&options.IsManual, "manual-activation", false, "keep starting the previous image until 'wisp activate'")
 	flags.StringVar(&options.ReadyHook, "on-ready", "", "shell command to run when a followed image is downloaded and verified")
 	flags.StringVar(&options.ActivationHook, "on-activate", "", "shell command that restarts the application; never runs while the update lock is held")
+	flags.StringVar(&options.ActivationCheck, "activation-check", "", "shell command that must succeed before an update restarts the application, such as a test for being docked")
 	flags.StringVar(&options.HealthCheck, "health-check", "", "shell command that must succeed after an activation, or the previous image returns")
 	flags.DurationVar(&options.HealthInterval, "health-interval", 0,
 		fmt.Sprintf("repeat the health check at this interval after it has passed (default: every %s, and only during a soak)", activation.DefaultSoakInterval))

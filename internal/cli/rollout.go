@@ -17,7 +17,7 @@ func init() {
 		defineRolloutCommand("expand TAG_REF", "Add sites to the rollout; --percent 100 completes it and moves the tag", cobra.ExactArgs(1), "site", "percent", "max-failures", "force"),
 		defineRolloutCommand("pause TAG_REF", "Withhold the new version from every site where no robot has it yet", cobra.ExactArgs(1)),
 		defineRolloutCommand("resume TAG_REF", "Continue a paused rollout", cobra.ExactArgs(1), "max-failures"),
-		defineRolloutCommand("rollback TAG_REF", "Withdraw the rollout or, without one, return the tag to its previous version", cobra.ExactArgs(1), "force"),
+		defineRolloutCommand("rollback TAG_REF", "Withdraw the rollout or, without one, return the tag to its previous version", cobra.ExactArgs(1), "force", "ignore-window"),
 		defineRolloutCommand("pin [SOURCE_REF] TAG_REF", "Keep sites at the version of SOURCE_REF, or at their current one", cobra.RangeArgs(1, 2), "site", "force"),
 		defineRolloutCommand("unpin TAG_REF", "Let pinned sites follow the tag again", cobra.ExactArgs(1), "site"),
 		newRolloutStatusCommand, newRolloutWaitCommand)
@@ -36,6 +36,9 @@ func defineRolloutCommand(usage, summary string, checkArguments cobra.Positional
 		}
 		if slices.Contains(flagNames, "force") {
 			command.Flags().BoolVar(&change.IsForced, "force", false, "release the version even if it lacks a platform or a signature that the tag's followers need")
+		}
+		if slices.Contains(flagNames, "ignore-window") {
+			command.Flags().BoolVar(&change.IgnoresWindow, "ignore-window", false, "let robots leave the withdrawn version outside their site's activation window")
 		}
 		var maxFailureCount int
 		if slices.Contains(flagNames, "max-failures") {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/agent/permit"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -32,6 +33,8 @@ type Options struct {
 	IsManual       bool
 	ReadyHook      string
 	ActivationHook string
+	// ActivationCheck must succeed immediately before each change of the active image, and before its hook.
+	ActivationCheck string
 	// HealthCheck is repeated until it succeeds or Timeout has passed.
 	HealthCheck string
 	// HealthInterval separates the repetitions of HealthCheck after its first success. Zero repeats it only during a soak,
@@ -56,6 +59,9 @@ type StepFunc func(ctx context.Context, step store.Activation) (failure, err err
 // Store is the part of store.Store that a Supervisor uses.
 type Store interface {
 	ConfigureActivation(isManual bool, checkedReferences []string) error
+	SetActivationCheck(isRequired bool) error
+	SetDeferralReason(reference, reason string) error
+	SetPermit(permit store.Permit)
 	ListReferences() (map[string]store.ReferenceStatus, error)
 	TryLockExclusive() (*store.ExclusiveLock, error)
 	LockExclusive() (*store.ExclusiveLock, error)
@@ -79,6 +85,8 @@ type Supervisor struct {
 	// StepFuncs replaces the hooks, the health check and RegisterImage for some of Followed.
 	StepFuncs map[string]StepFunc
 	Logger    *slog.Logger
+	// Gate is required at a site with an activation policy.
+	Gate *permit.Gate
 
 	// PublishHealth, unless nil, receives the results of the repeated health checks whenever they change.
 	PublishHealth func([]protocol.ImageHealth)
@@ -116,7 +124,7 @@ func (s *Supervisor) ConfigureStore() error {
 			checkedReferences = append(checkedReferences, reference.String())
 		}
 	}
-	return s.Store.ConfigureActivation(s.IsManual, checkedReferences)
+	return errors.Join(s.Store.SetActivationCheck(s.ActivationCheck != ""), s.Store.ConfigureActivation(s.IsManual, checkedReferences))
 }
 
 // Run supervises until ctx ends.
@@ -153,6 +161,7 @@ func (s *Supervisor) advanceAll(ctx context.Context) (hasAdvanced bool, err erro
 		return false, err
 	}
 
+	s.maintainSlot(ctx, statuses)
 	s.removeUnusedVerifications(statuses)
 	for _, step := range s.listSteps(statuses) {
 		stepErr := step(ctx)
@@ -221,7 +230,7 @@ func (s *Supervisor) activateSelected(ctx context.Context, status store.Referenc
 	if status.WaitReason == store.ErrUnverified.Error() {
 		s.recordWait(ctx, status.Activation, store.ErrUpdatesLocked) // Only the lock can delay the image now.
 	}
-	if err := s.acquireLock(); err != nil {
+	if err := s.admitRestart(ctx, status, status.Selected, status.ChangeConditions); err != nil {
 		return err
 	}
 	return s.Store.ActivatePending(ctx)
@@ -304,7 +313,7 @@ func (s *Supervisor) applyImage(ctx context.Context, step store.Activation) erro
 		return s.finishStep(ctx, step, nil)
 	}
 
-	if err := s.acquireLock(); err != nil {
+	if err := s.admitHook(ctx, step); err != nil {
 		return err
 	}
 	if err := s.Store.BeginStep(ctx, step); err != nil {

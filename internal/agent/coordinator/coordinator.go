@@ -65,6 +65,7 @@ type Coordinator struct {
 	changed     notify.Signal
 	resolver    *resolver
 	signatures  signatureCache
+	activation  activationExchange
 	tagReceived notify.Signal
 	pushed      pushedPlans
 	// recordMutex guards failedResets: the writes of loadTags that have failed, by tag.
@@ -109,7 +110,11 @@ func New(config Config) (*Coordinator, error) {
 	})
 	c.resolver, c.receivedTags = newResolver(config), maps.Clone(tags)
 	if config.Mesh != nil {
+		if err := c.loadActivationPolicy(); err != nil {
+			return nil, err
+		}
 		c.self.Name = config.Mesh.Name()
+		peer.Handle(config.Mesh, permitRoute, c.servePermit)
 		peer.Handle(config.Mesh, resolveRoute, c.serveResolve)
 		peer.Handle(config.Mesh, storedSignaturesRoute, c.serveStoredSignatures)
 		peer.Handle(config.Mesh, registrySignaturesRoute, c.serveRegistrySignatures)
@@ -127,6 +132,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	if c.config.Mesh != nil {
 		group.Go(func() { c.watchConnection(ctx) })
 		group.Go(func() { c.watchPeers(ctx) })
+		group.Go(func() { c.followActivationPolicy(ctx) })
 		group.Go(func() { c.recordQueuedTags(ctx) })
 		group.Go(func() { c.confirmOverrides(ctx) })
 		group.Go(func() { c.runSessions(ctx) })

@@ -120,11 +120,7 @@ func (c *Coordinator) applyLeaseDecision(decision protocol.LeaseDecision) {
 // connection remains for the lease request that may follow.
 func (c *Coordinator) CheckRegistry(ctx context.Context) error {
 	update, err := client.Call(ctx, c.config.Registry, protocol.CheckLeaseService, protocol.LeaseCheckRequest{TrustVersion: c.config.TrustStore.GetUpdate().Version()})
-	time.AfterFunc(checkConnectionTimeout, func() {
-		if !needsSession(c.Snapshot()) {
-			c.config.Registry.Close()
-		}
-	})
+	c.scheduleConnectionClose()
 	if protocol.HasCode(err, protocol.CodeUnauthenticated) {
 		c.config.TrustStore.ReportUnknownToken()
 	}
@@ -132,6 +128,15 @@ func (c *Coordinator) CheckRegistry(ctx context.Context) error {
 		return err
 	}
 	return c.config.TrustStore.ApplyUpdate(update)
+}
+
+// scheduleConnectionClose follows a follower's own call of the registry.
+func (c *Coordinator) scheduleConnectionClose() {
+	time.AfterFunc(checkConnectionTimeout, func() {
+		if !needsSession(c.Snapshot()) {
+			c.config.Registry.Close()
+		}
+	})
 }
 
 // watchConnection tells a leader's machine when its connection stops or resumes answering, until ctx ends.
@@ -200,6 +205,7 @@ func (c *Coordinator) receiveMessages(session *client.Session) error {
 		if message.Uplink != nil {
 			c.applyUplinkPolicy(*message.Uplink)
 		}
+		c.receiveActivationPolicy(message.Activation)
 		if message.TransfersSaved != 0 {
 			c.applyEvent(func() { c.machine.HandleTransfersSaved(message.TransfersSaved) })
 		}

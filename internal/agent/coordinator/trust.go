@@ -53,6 +53,7 @@ func (h *requestHistory) recordDecision(request protocol.LeaseRequest, decision 
 func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseRequest) (*client.Session, error) {
 	trustStore := c.config.TrustStore
 	request.TrustVersion = trustStore.GetUpdate().Version()
+	request.PolicyRevision = c.activation.getPolicy().Revision
 	snapshot := c.Snapshot()
 	request.Instance, request.IsDuplicate = peer.ProcessInstance, snapshot.View[0].Agent.IsDuplicate
 	if c.requests.hasKnownCopy {

@@ -51,6 +51,10 @@ type Activation struct {
 	RepeatedFailure string `json:"repeated_failure,omitempty"`
 	// WaitReason states why the step of Phase, or the activation of another image, has not begun, if that is known.
 	WaitReason string `json:"wait_reason,omitempty"`
+	// DeferralReason is the condition of checkRestart that another image, or the hook of Active, last lacked.
+	DeferralReason string `json:"deferral_reason,omitempty"`
+	// HookExemption is that of the change to Active, until its hook has succeeded.
+	HookExemption Exemption `json:"hook_exemption,omitempty"`
 	// WasDamaged means that Active has lacked an object since its steps began.
 	WasDamaged bool `json:"was_damaged,omitempty"`
 
@@ -141,7 +145,7 @@ func (s *state) finishStep(p *Pointer, failure error) {
 	case failure != nil:
 		s.failStep(p, failure)
 	case p.Phase == PhaseApplying:
-		p.Phase = PhaseChecking
+		p.Phase, p.HookExemption = PhaseChecking, ExemptFromNothing
 	default:
 		p.Phase, p.Failure = PhaseHealthy, ""
 		s.confirmActive(p)

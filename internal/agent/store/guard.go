@@ -13,6 +13,9 @@ import (
 //   - checkEligibility reads stored facts. An image that fails it does not become ready, and selectActive avoids it.
 //   - preconditions describe the present. An image that fails them stays selected, and waits.
 //
+// A change of the active image and an activation hook restart the application. checkRestart adds the preconditions of that: the
+// site's activation policy and the robot's activation check.
+//
 // An image that is already active stays so when it becomes ineligible, unless selectActive has another.
 
 var (
@@ -26,6 +29,10 @@ var (
 type preconditions struct {
 	// verified lists the images whose files have been hashed since the filesystem was mounted, without known damage since.
 	verified []HeldManifest
+	// permit is zero except in the agent's supervisor.
+	permit Permit
+	// isOperatorCommand lets "wisp activate" change the active image without a permit.
+	isOperatorCommand bool
 }
 
 // newInstallationPreconditions is for an image that setReady has just checked.
@@ -42,6 +49,17 @@ func (s *state) checkActivation(image Image, present preconditions) error {
 		return ErrUnverified
 	}
 	return nil
+}
+
+// checkRestart is checkActivation for an action that restarts the application.
+func (s *state) checkRestart(image Image, exemption Exemption, present preconditions) error {
+	if err := s.checkActivation(image, present); err != nil {
+		return err
+	}
+	if present.isOperatorCommand || present.permit.satisfies(s.listConditions(image.Reference, exemption)) {
+		return nil
+	}
+	return ErrDeferred
 }
 
 // checkEligibility returns an error that wraps ErrIncomplete or, for a complete image, ErrWithdrawn or ErrUnsigned.
@@ -69,6 +87,7 @@ func (s *Store) readPreconditions(ctx context.Context) (present preconditions, e
 	if err != nil {
 		return present, err
 	}
+	present.permit = s.getPermit()
 	for _, record := range current.Manifests {
 		if _, isVerified := s.verifiedImages.Load(record.HeldManifest); isVerified && record.isComplete() {
 			present.verified = append(present.verified, record.HeldManifest)

@@ -71,10 +71,12 @@ func (s *Store) BeginStep(ctx context.Context, step Activation) error {
 		return err
 	}
 	return s.updateStep(step, func(current *state, p *Pointer) error {
-		if err := current.checkActivation(p.Active, present); err != nil {
+		if err := current.checkRestart(p.Active, p.getStepExemption(), present); err != nil {
 			return err
 		}
-		p.AttemptCount, p.WaitReason = p.AttemptCount+1, ""
+		if p.AttemptCount, p.WaitReason = p.AttemptCount+1, ""; p.Phase == PhaseApplying {
+			p.DeferralReason = ""
+		}
 		return nil
 	})
 }

@@ -7,6 +7,8 @@ type ReferenceStatus struct {
 	Pointer
 	// Selected is the image that becomes active once it is verified and the update lock is free.
 	Selected Image
+	// ChangeConditions are those of the change to Selected, and StepConditions those of the step that is due for Active.
+	ChangeConditions, StepConditions Conditions
 	// CurrentRefusal and ActiveRefusal, unless nil, state why no hook runs for that image. They are from checkEligibility.
 	CurrentRefusal, ActiveRefusal error
 	// IsSoaking is set while the active image is the candidate of a rollout that advances by itself.
@@ -37,6 +39,8 @@ func (r ReferenceStatus) NeedsAnnouncement() bool {
 // DescribeWait returns the IsUpdateLocked and WaitReason of protocol.ImageStatus.
 func (r ReferenceStatus) DescribeWait() (isUpdateLocked bool, reason string) {
 	switch {
+	case r.IsDeferred():
+		return false, r.DeferralReason
 	case r.Selected != r.Active && r.WaitReason == ErrUnverified.Error():
 		return false, r.WaitReason
 	case r.Selected != r.Active:
@@ -64,6 +68,8 @@ func (s *state) describeReference(reference string) ReferenceStatus {
 	p := s.Pointers[reference]
 	status := ReferenceStatus{Pointer: p, Selected: s.selectActive(p), HealthFailure: p.findRejection(p.Current)}
 	status.CurrentRefusal, status.ActiveRefusal = s.checkEligibility(p.Current), s.checkEligibility(p.Active)
+	status.ChangeConditions = s.listConditions(reference, s.selectExemption(p, status.Selected))
+	status.StepConditions = s.listConditions(reference, p.getStepExemption())
 	status.IsDamaged = !s.isComplete(p.Current) || !s.isComplete(p.Active)
 	status.IsSoaking = s.isSoaking(p.Active)
 	isCurrentActive := p.IsCurrentActive()

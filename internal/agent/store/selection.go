@@ -69,9 +69,11 @@ func (s *state) setActive(p *Pointer, image Image, present preconditions) error 
 		return nil
 	}
 
-	if err := s.checkActivation(image, present); err != nil {
+	exemption := s.selectExemption(*p, image)
+	if err := s.checkRestart(image, exemption, present); err != nil {
 		return err
 	}
+	p.HookExemption, p.DeferralReason = exemption, ""
 	if p.Fallback == (Image{}) && p.findRejection(p.Active) == "" && s.isChecked(image.Reference) {
 		p.Fallback = p.Active
 	}
@@ -96,7 +98,11 @@ func (s *state) activateCurrent(p *Pointer, present preconditions) error {
 	if p.IsCurrentActive() && p.Failure != "" {
 		p.restartSteps()
 	}
-	return s.setActive(p, p.Current, present)
+	present.isOperatorCommand = true
+	if err = s.setActive(p, p.Current, present); err == nil && p.Phase == PhaseApplying {
+		p.HookExemption, p.DeferralReason = max(p.HookExemption, ExemptFromCheck), ""
+	}
+	return err
 }
 
 // activatePending activates the selected image of each reference. The error states why some must wait.
@@ -107,7 +113,10 @@ func (s *state) activatePending(present preconditions) (isModified bool, err err
 			continue
 		}
 		if refusal := s.setActive(&p, selected, present); refusal != nil {
-			err = errors.Join(err, refusal)
+			if err = errors.Join(err, refusal); errors.Is(refusal, ErrDeferred) && p.DeferralReason == "" {
+				p.DeferralReason = refusal.Error()
+				s.Pointers[reference] = p
+			}
 			continue
 		}
 		p.deleteRejections(selected)

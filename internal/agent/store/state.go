@@ -35,6 +35,10 @@ type state struct {
 	// UnreferencedAge counts the new images that became ready since UnreferencedBytes last grew.
 	UnreferencedAge    int  `json:"unreferenced_age"`
 	IsActivationManual bool `json:"is_activation_manual,omitempty"`
+	// HasActivationCheck, ActivationPolicy and RestartSlot are described in restart.go.
+	HasActivationCheck bool             `json:"has_activation_check,omitempty"`
+	ActivationPolicy   ActivationPolicy `json:"activation_policy,omitzero"`
+	RestartSlot        RestartSlot      `json:"restart_slot,omitzero"`
 	// CheckedReferences have an activation hook or a health check.
 	CheckedReferences []string `json:"checked_references,omitempty"`
 	Limits            Limits   `json:"limits,omitzero"`

@@ -78,6 +78,8 @@ type Store struct {
 	fingerprintWarning     sync.Once
 	// verifiedImages holds each HeldManifest that SetReady or VerifyImage has checked.
 	verifiedImages sync.Map
+	// permit is the argument of SetPermit.
+	permit atomic.Pointer[Permit]
 	// publisherKeys is the argument of SetPublisherKeys.
 	publisherKeys atomic.Pointer[[]publisher.Key]
 }

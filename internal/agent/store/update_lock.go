@@ -32,7 +32,7 @@ func (s *Store) UnlockUpdates(ctx context.Context, lock *os.File) error {
 		return err
 	}
 	err := runIfOnlyHolder(lock, func() error { return s.ActivatePending(ctx) })
-	if errors.Is(err, ErrUpdatesLocked) || errors.Is(err, ErrUnverified) { // The next holder or the agent activates the images.
+	if errors.Is(err, ErrUpdatesLocked) || errors.Is(err, ErrUnverified) || errors.Is(err, ErrDeferred) { // The next holder or the agent activates the images.
 		return nil
 	}
 	return err

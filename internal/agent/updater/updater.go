@@ -208,6 +208,7 @@ func DescribeImage(imageStore *store.Store, ready store.Image, pointer store.Ref
 	}
 	status.IsHealthCheckPending, status.HealthFailure = pointer.IsHealthCheckPending, pointer.HealthFailure
 	status.IsUpdateLocked, status.WaitReason = pointer.DescribeWait()
+	status.IsDeferred = pointer.IsDeferred()
 	status.ActiveFailure, status.OmittedXattrs = pointer.ActiveFailure, imageStore.DescribeXattrOmissions(pointer.Pointer)
 	return image, err
 }

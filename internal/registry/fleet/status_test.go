@@ -27,8 +27,14 @@ func TestEveryRobotThatIsNotReadyHasAReason(t *testing.T) {
 	for expected, modify := range map[string]func(*robotRecord, *protocol.ImageStatus){
 		"ready: ":                              func(*robotRecord, *protocol.ImageStatus) {},
 		"ready: the version awaits activation": func(_ *robotRecord, image *protocol.ImageStatus) { image.ActiveDigest = object.Digest{1} },
-		"ready: an application holds": func(_ *robotRecord, image *protocol.ImageStatus) {
+		"waiting: an application holds": func(_ *robotRecord, image *protocol.ImageStatus) {
 			image.ActiveDigest, image.IsUpdateLocked = object.Digest{1}, true
+		},
+		"waiting: outside the window": func(_ *robotRecord, image *protocol.ImageStatus) {
+			image.IsHealthCheckPending, image.IsDeferred, image.WaitReason = true, true, "outside the window"
+		},
+		"behind: offline: the site leader does": func(record *robotRecord, image *protocol.ImageStatus) {
+			record.State.IsOffline, image.ActiveDigest, image.IsDeferred = true, object.Digest{1}, true
 		},
 		"behind: the robot has not yet":    func(_ *robotRecord, image *protocol.ImageStatus) { image.Sequence = 3 },
 		"behind: the health check has not": func(_ *robotRecord, image *protocol.ImageStatus) { image.IsHealthCheckPending = true },
@@ -46,10 +52,13 @@ func TestEveryRobotThatIsNotReadyHasAReason(t *testing.T) {
 		modify(&record, &record.State.Images[0])
 		robot := protocol.RobotStatus{RobotState: record.State, ReadyTimes: []int64{1}}
 		tags.assessRobot(&robot, member{record: record}, record.State.ListFollowedTags())
-		require.Contains(t, fmt.Sprint(robot.Tags[0].State, ": ", robot.BehindReason, robot.Tags[0].InactiveReason), expected)
+		require.Contains(t, fmt.Sprint(robot.Tags[0].State, ": ", robot.Tags[0].Reason, robot.Tags[0].InactiveReason), expected)
+		require.Equal(t, robot.Tags[0].State != protocol.StateWaiting && robot.Tags[0].Reason != "", robot.BehindReason != "")
 		robots = append(robots, robot)
 	}
-	require.Equal(t, protocol.RolloutCounts{RobotCount: 9, ReadyCount: 3, ActiveCount: 1, FailedCount: 1}, protocol.SummarizeRobots(robots).GetProgress(stableTag).RolloutCounts)
+	counts := protocol.SummarizeRobots(robots).GetProgress(stableTag)
+	require.Equal(t, protocol.RolloutCounts{RobotCount: 11, ReadyCount: 2, ActiveCount: 1, FailedCount: 1}, counts.RolloutCounts)
+	require.Equal(t, []int{2, 2, 7}, []int{counts.UpToDateCount, counts.WaitingCount, counts.BehindCount})
 }
 
 func TestCountsCoverOnlyFollowersWithReportsSinceTheRestore(t *testing.T) {

@@ -6,22 +6,19 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
-	_ "time/tzdata" // Download windows must not depend on the packages of a node.
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/window"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
 	minBitsPerSecond    = 64_000
-	maxWindowCount      = 24
 	policyCheckInterval = time.Second
-	timeOfDayLayout     = "15:04"
 
 	minHeartbeatSeconds = int64(transport.MinHeartbeatInterval / time.Second)
 	maxHeartbeatSeconds = int64(transport.MaxSiteHeartbeatInterval / time.Second)
@@ -45,7 +42,8 @@ func (s *Service) changeUplinkSettings(ctx context.Context, change protocol.Upli
 	if err := validateSettings(applyChange(settings)); err != nil {
 		return settings, protocol.Errorf(protocol.CodeInvalid, "%w", err)
 	}
-	if applyChange(settings).HeartbeatSeconds != 0 { // Release 3 would ignore the setting, and erase it with the next change.
+	// Release 3 would ignore a heartbeat interval, and erase it with the next change. It would refuse every download outside daily windows.
+	if changed := applyChange(settings); changed.HeartbeatSeconds != 0 || slices.ContainsFunc(changed.Windows, window.NeedsRelease4) {
 		if err := s.config.Metadata.Format.RequireUpgradedNodes(ctx, metadata.Release4FormatVersion); err != nil {
 			return settings, err
 		}
@@ -70,8 +68,6 @@ func validateSettings(settings protocol.UplinkSettings) error {
 		return fmt.Errorf("invalid monthly budget of %d bytes: expected a positive size, or 0 for no limit", settings.MonthlyBytes)
 	case settings.HeartbeatSeconds != 0 && (settings.HeartbeatSeconds < minHeartbeatSeconds || settings.HeartbeatSeconds > maxHeartbeatSeconds):
 		return fmt.Errorf("invalid heartbeat interval of %d s: expected %d to %d, or 0 for the default", settings.HeartbeatSeconds, minHeartbeatSeconds, maxHeartbeatSeconds)
-	case len(settings.Windows) > maxWindowCount:
-		return fmt.Errorf("%d windows exceed the limit of %d", len(settings.Windows), maxWindowCount)
 	}
 	_, err := isInsideWindow(settings, time.Time{})
 	return err
@@ -79,46 +75,8 @@ func validateSettings(settings protocol.UplinkSettings) error {
 
 // isInsideWindow reports whether the windows of settings allow a download at now. It checks all of them.
 func isInsideWindow(settings protocol.UplinkSettings, now time.Time) (bool, error) {
-	location, err := loadLocation(settings.TimeZone)
-	if err != nil || settings.TimeZone == "Local" {
-		return false, fmt.Errorf("invalid time zone %q: expected an IANA name such as Europe/Berlin", settings.TimeZone)
-	}
-	timeOfDay, isInside := now.In(location).Format(timeOfDayLayout), len(settings.Windows) == 0
-	for _, window := range settings.Windows {
-		start, end, err := parseWindow(window)
-		if err != nil {
-			return false, err
-		}
-		// A window that spans midnight is the complement of the period between its end and its start.
-		isBetween := min(start, end) <= timeOfDay && timeOfDay < max(start, end)
-		isInside = isInside || isBetween == (start < end)
-	}
-	return isInside, nil
-}
-
-// locations caches the valid results of time.LoadLocation, which reads and parses a file for each download request.
-var locations sync.Map
-
-func loadLocation(name string) (*time.Location, error) {
-	if location, found := locations.Load(name); found {
-		return location.(*time.Location), nil
-	}
-	location, err := time.LoadLocation(name)
-	if err == nil {
-		locations.Store(name, location)
-	}
-	return location, err
-}
-
-// parseWindow returns the bounds of window in timeOfDayLayout, which sorts chronologically.
-func parseWindow(window string) (start, end string, err error) {
-	startText, endText, _ := strings.Cut(strings.ReplaceAll(window, "24:00", "00:00"), "-")
-	startTime, startErr := time.Parse(timeOfDayLayout, strings.TrimSpace(startText))
-	endTime, endErr := time.Parse(timeOfDayLayout, strings.TrimSpace(endText))
-	if startErr != nil || endErr != nil || startTime.Equal(endTime) {
-		return "", "", fmt.Errorf("invalid window %q: expected two different times of day, such as 22:00-06:00", window)
-	}
-	return startTime.Format(timeOfDayLayout), endTime.Format(timeOfDayLayout), nil
+	set, err := window.ParseSet(settings.Windows, settings.TimeZone)
+	return err == nil && set.HasTime(now), err
 }
 
 // SyncUplinkSettings makes GetUplinkPolicy reflect every change of settings that completed before the call.

@@ -114,7 +114,7 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 // startSession starts the watchers and the reader, and returns the context that ends them.
 func (s *session) startSession(ctx context.Context, first protocol.LeaderMessage, input *bufio.Reader) context.Context {
 	ctx, s.end = context.WithCancelCause(ctx)
-	for _, check := range s.listChecks(ctx) {
+	for _, check := range s.listChecks(ctx, *first.Lease) {
 		notify.StartWatcher(ctx, s.end, check)
 	}
 	// The first message grows the stack, so another goroutine waits for the later ones. Only the handler's return may end its read.
@@ -148,11 +148,12 @@ func (s *session) writeMessages(ctx context.Context, output *protocol.ResponseSt
 }
 
 // listChecks returns a check for each subject that every session follows.
-func (s *session) listChecks(ctx context.Context) []notify.Check {
+func (s *session) listChecks(ctx context.Context, request protocol.LeaseRequest) []notify.Check {
 	checks := []notify.Check{
 		s.newLeaseCheck(),
 		s.checkPolicy,
 		s.checkTrust,
+		s.newActivationCheck(request.PolicyRevision),
 		s.reporter.NewUnlistedKeysCheck(s.sendMessage),
 	}
 	if !s.caller.HasEdge() { // An edge sends the heartbeats of its connections.

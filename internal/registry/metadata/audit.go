@@ -32,8 +32,8 @@ const (
 // auditedKinds maps each audited table to its protocol.AuditChange.Kind.
 var auditedKinds = map[string]string{
 	"tags": "tag", "versions": "version", "tokens": "token", "robots": "robot", "revoked-robot-names": "robot", "site-uplinks": "uplink",
-	"site-access": "site",
-	"retention":   "retention", "collection-schedule": "schedule", "nodes": "node", "restore": "restore",
+	"site-access": "site", "site-activation": "activation",
+	"retention": "retention", "collection-schedule": "schedule", "nodes": "node", "restore": "restore",
 }
 
 // auditDescriber is a value that describes its own write. An empty result is not audited. Other values appear as JSON.
@@ -115,6 +115,9 @@ func formatAuditPrefix(change protocol.RolloutChange) string {
 	sites := strings.Join(change.Sites[:min(len(change.Sites), maxAuditSiteCount)], ",")
 	if len(change.Sites) > maxAuditSiteCount {
 		sites += fmt.Sprintf(" and %d more sites", len(change.Sites)-maxAuditSiteCount)
+	}
+	if change.IgnoresWindow {
+		sites += "--ignore-window"
 	}
 	return strings.TrimSpace(fmt.Sprint(change.Action, " ", sites)) + ": "
 }

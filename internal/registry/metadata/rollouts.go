@@ -77,6 +77,7 @@ func (s *TagStore) buildRolloutChange(ctx context.Context, transaction *kv.Trans
 	next := tagChange{tag: change.Tag, target: rollout.Target{Action: change.Action, Version: event.Version, Rollout: event.Rollout}, addedVersion: added.content}
 	next.addedSignatures = added.signatures
 	next.target.StagePlan = event.StagePlan
+	next.isUrgent = change.IgnoresWindow && change.Action == protocol.RolloutRollBack
 	if change.Action == protocol.RolloutPin && added.content != nil {
 		next.target.ReleasedPins = change.Sites
 	}

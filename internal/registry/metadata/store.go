@@ -27,6 +27,8 @@ type Store struct {
 	// KV holds the tables of all subjects, and those of other packages. Its commits pass through interceptCommit.
 	KV *kv.Store
 
+	Activation *ActivationStore
+
 	Audit    *AuditLog
 	Backups  *BackupStore
 	Clock    *Clock
@@ -56,6 +58,7 @@ func Open(ctx context.Context, backend kv.Backend, options Options) (*Store, err
 	shared := subject{store: s, db: db, signer: options.Signer, logger: options.Logger}
 
 	s.KV = db
+	s.Activation = &ActivationStore{subject: shared, policies: kv.NewTable[protocol.ActivationPolicy](db, "site-activation")}
 	s.Audit = &AuditLog{subject: shared}
 	s.Backups = &BackupStore{subject: shared, restores: kv.NewTable[restoreState](db, "restore")}
 	s.Clock = &Clock{subject: shared}
@@ -88,6 +91,9 @@ func (s *Store) openMirrors(ctx context.Context) (err error) {
 		return err
 	}
 	if s.Sites.accessMirror, err = kv.NewMirror(ctx, s.Sites.access); err != nil {
+		return err
+	}
+	if s.Activation.mirror, err = kv.NewMirror(ctx, s.Activation.policies); err != nil {
 		return err
 	}
 	s.Tokens.tokenMirror.Observe(s.Sites.siteTokens.observeToken)

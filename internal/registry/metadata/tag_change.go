@@ -19,6 +19,8 @@ type tagChange struct {
 	// version that target may name for the first time.
 	addedVersion    []byte
 	addedSignatures signatureList
+	// isUrgent marks a rollback that ignores activation windows.
+	isUrgent bool
 }
 
 // prepareTagChange adds the writes that replace current, which is from loadTagForUpdate, to transaction. It returns the new record.
@@ -54,6 +56,9 @@ func (t tagState) buildSuccessor(ctx context.Context, change tagChange) (tagStat
 	target, previous := change.target, t.Event
 	event := protocol.TagEvent{Rollout: target.Rollout, ReleaseSequence: previous.ReleaseSequence, ReleaseTime: previous.ReleaseTime}
 	event.TagRecord = protocol.TagRecord{Repository: change.tag.Repository, Tag: change.tag.Tag, Sequence: target.Sequence, Version: target.Version}
+	if event.UrgentSequence = previous.UrgentSequence; change.isUrgent {
+		event.UrgentSequence = event.Sequence
+	}
 	if event.GetNewestVersion() != previous.GetNewestVersion() || target.IsRecreation {
 		event.ReleaseSequence = event.Sequence
 	}

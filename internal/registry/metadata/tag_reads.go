@@ -62,6 +62,9 @@ func (s *TagStore) buildResolution(ctx context.Context, state tagState, site str
 	} else if plan := state.Event.StagePlan; plan.IsRunning() {
 		record.Soaking = protocol.FormatVersionPrefix(plan.Candidate)
 	}
+	if record.PolicyRevision, err = s.store.Activation.getRequiredRevision(ctx, site); err != nil {
+		return protocol.Resolution{}, err
+	}
 	content := state.findContent(record.Version)
 	if content == nil {
 		if content, err = s.readPinnedVersion(ctx, record); err != nil {

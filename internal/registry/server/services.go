@@ -21,6 +21,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 	"github.com/wisp-registry/wisp/internal/registry/planner"
+	"github.com/wisp-registry/wisp/internal/registry/restart"
 	"github.com/wisp-registry/wisp/internal/registry/standby"
 	"github.com/wisp-registry/wisp/internal/registry/visibility"
 )
@@ -89,6 +90,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	n.followerGuard.FindVerifyingFollower = fleetService.FindVerifyingFollower
 	n.Metadata.Audit.StartAuditPruning()
 	fleetService.RegisterRoutes(router)
+	restart.NewService(n.Metadata, fleetService, n.credentials.Signer).RegisterRoutes(router)
 	dashboard.RegisterRoutes(router, fleetService.GetStatus)
 	n.Collector.AddRootProvider(gc.ImageLister(fleetService.ListReportedVersions))
 

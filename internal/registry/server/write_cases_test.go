@@ -84,6 +84,11 @@ var writeCases = map[string]func(*writeFixture) testWrite{
 		f.CreateToken(protocol.ScopeSite, f.getName())
 		return bindPair(f, protocol.ChangeUplinkSettings, protocol.UplinkChange{Site: f.getName(), IsPaused: new(false)}, protocol.UplinkChange{Site: f.getName(), IsPaused: new(true)})
 	},
+	"activation/change": func(f *writeFixture) testWrite {
+		f.CreateToken(protocol.ScopeSite, f.getName())
+		return bindPair(f, protocol.ChangeActivationPolicy,
+			protocol.ActivationChange{Site: f.getName(), MaxConcurrent: new(2)}, protocol.ActivationChange{Site: f.getName(), MaxConcurrent: new(1)})
+	},
 	"site/access": func(f *writeFixture) testWrite {
 		f.CreateToken(protocol.ScopeSite, f.getName())
 		return bindPair(f, protocol.ChangeSiteAccess,

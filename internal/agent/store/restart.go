@@ -1,0 +1,206 @@
+package store
+
+import (
+	"errors"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// This file has the stored inputs of checkRestart. The agent's supervisor evaluates the Conditions, and states the result in a
+// Permit. Every other process has none, so it leaves such a restart to the agent, also after a boot.
+
+// ErrDeferred reports a restart that lacks one of its Conditions.
+var ErrDeferred = errors.New("the agent has not yet evaluated the conditions for a restart")
+
+// Exemption states which conditions a restart ignores. Each value includes the lower ones. The values are stored.
+type Exemption uint8
+
+const (
+	// ExemptFromNothing is for an update, and for a rollback by the registry.
+	ExemptFromNothing Exemption = iota
+	// ExemptFromWindow is for an urgent rollback, and for one from an image that has failed after it had passed its check.
+	ExemptFromWindow
+	// ExemptFromCheck needs only a slot. It is for "wisp activate", and for a rollback from an image that has just been started:
+	// the activation check may depend on the application that has failed.
+	ExemptFromCheck
+	// ExemptFromAll is for what restarts nothing, such as the first image of a reference.
+	ExemptFromAll
+)
+
+// Conditions are what one restart needs. The zero value needs nothing.
+type Conditions struct {
+	Reference string
+	Policy    protocol.ActivationPolicy
+	// NeedsPolicy means that the record of Reference names a later policy than Policy. No Permit replaces that.
+	NeedsPolicy                        bool
+	NeedsWindow, NeedsCheck, NeedsSlot bool
+	// IsLastRestart means that the slot need not also cover a rollback.
+	IsLastRestart bool
+}
+
+// IsEmpty reports whether the restart needs no Permit.
+func (c Conditions) IsEmpty() bool {
+	return !c.NeedsPolicy && !c.NeedsWindow && !c.NeedsCheck && !c.NeedsSlot
+}
+
+// Permit states that Conditions have held until a moment ago.
+type Permit struct {
+	Conditions Conditions
+	ExpiryTime time.Time
+}
+
+func (p Permit) satisfies(required Conditions) bool {
+	granted := p.Conditions
+	switch {
+	case required.IsEmpty():
+		return true
+	case required.NeedsPolicy, granted.Reference != required.Reference, granted.Policy.Revision != required.Policy.Revision:
+		return false
+	}
+	lacksWindow := required.NeedsWindow && !granted.NeedsWindow
+	lacksCheck := required.NeedsCheck && !granted.NeedsCheck
+	lacksSlot := required.NeedsSlot && !granted.NeedsSlot
+	return !lacksWindow && !lacksCheck && !lacksSlot
+}
+
+// SetPermit replaces the permit that ActivatePending and BeginStep of this Store use.
+func (s *Store) SetPermit(permit Permit) { s.permit.Store(&permit) }
+
+func (s *Store) getPermit() Permit {
+	if permit := s.permit.Load(); permit != nil && time.Now().Before(permit.ExpiryTime) {
+		return *permit
+	}
+	return Permit{}
+}
+
+// selectExemption returns that of the change from p.Active to image.
+func (s *state) selectExemption(p Pointer, image Image) Exemption {
+	isRejected := p.findRejection(p.Active) != ""
+	switch {
+	case p.Active.Version.IsZero(), image.hasContentOf(p.Active):
+		return ExemptFromAll
+	case isRejected && p.Phase != PhaseHealthy:
+		return ExemptFromCheck
+	case isRejected:
+		return ExemptFromWindow
+	case p.Active.Sequence < s.Tags[image.Reference].decodeSigned().UrgentSequence && s.isWithdrawn(p.Active):
+		return ExemptFromWindow
+	default:
+		return ExemptFromNothing
+	}
+}
+
+// getStepExemption returns that of the step of a.Phase. Only the activation hook restarts the application.
+func (a *Activation) getStepExemption() Exemption {
+	if a.Phase == PhaseApplying {
+		return a.HookExemption
+	}
+	return ExemptFromAll
+}
+
+func (s *state) listConditions(reference string, exemption Exemption) Conditions {
+	if exemption == ExemptFromAll {
+		return Conditions{}
+	}
+	policy, _ := s.ActivationPolicy.Signed.DecodeUnverified() // It is absent, or was verified before it was stored.
+	return Conditions{
+		Reference: reference, Policy: policy,
+		NeedsPolicy:   exemption < ExemptFromCheck && s.Tags[reference].decodeSigned().PolicyRevision > policy.Revision,
+		NeedsWindow:   exemption < ExemptFromWindow && len(policy.Windows) > 0,
+		NeedsCheck:    exemption < ExemptFromCheck && s.HasActivationCheck,
+		NeedsSlot:     policy.MaxConcurrent > 0,
+		IsLastRestart: exemption == ExemptFromCheck,
+	}
+}
+
+// IsDeferred reports whether the change to Selected, or else the hook of Active, waits for DeferralReason.
+func (r ReferenceStatus) IsDeferred() bool {
+	if r.Selected != r.Active {
+		return r.DeferralReason != "" && !r.ChangeConditions.IsEmpty()
+	}
+	return r.DeferralReason != "" && r.NeedsStep() && !r.StepConditions.IsEmpty()
+}
+
+// IsRestarting reports whether the application may be out of service because of an activation: from the change of the active
+// image until its first health check has passed, or a rollback has ended. A failure that has no rollback ends it too.
+func (r ReferenceStatus) IsRestarting() bool {
+	if isRollbackDue := r.Selected != r.Active && r.findRejection(r.Active) != ""; isRollbackDue {
+		return true
+	}
+	isHookWaiting := r.Phase == PhaseApplying && r.AttemptCount == 0 && r.HookExemption < ExemptFromCheck &&
+		(r.DeferralReason != "" || r.WaitReason == ErrUpdatesLocked.Error())
+	return r.NeedsStep() && r.Failure == "" && !isHookWaiting
+}
+
+// SetDeferralReason stores Activation.DeferralReason.
+func (s *Store) SetDeferralReason(reference, reason string) error {
+	return s.updatePointer(reference, func(_ *state, p *Pointer) error {
+		p.DeferralReason = reason
+		return nil
+	})
+}
+
+// SetActivationCheck durably selects whether restarts need the robot's activation check.
+func (s *Store) SetActivationCheck(isRequired bool) error {
+	return s.updateState(func(current *state) (isModified bool) {
+		isModified, current.HasActivationCheck = current.HasActivationCheck != isRequired, isRequired
+		return isModified
+	})
+}
+
+// ActivationPolicy is the latest policy of the robot's site, or zero.
+type ActivationPolicy struct {
+	ClusterID string                                     `json:"cluster_id"`
+	Signed    protocol.Signed[protocol.ActivationPolicy] `json:"signed"`
+}
+
+// GetActivationPolicy returns the argument of the last SetActivationPolicy.
+func (s *Store) GetActivationPolicy() (ActivationPolicy, error) {
+	current, err := s.readState()
+	if err != nil {
+		return ActivationPolicy{}, err
+	}
+	return current.ActivationPolicy, nil
+}
+
+// SetActivationPolicy durably stores policy, whose signature the caller has verified.
+func (s *Store) SetActivationPolicy(policy ActivationPolicy) error {
+	return s.updateState(func(current *state) bool {
+		current.ActivationPolicy = policy
+		return true
+	})
+}
+
+// RestartSlot is the robot's side of a restart slot. Package permit defines its rules.
+type RestartSlot struct {
+	// ID, unless zero, may have been granted. It is known to be until EndTime, by the clock of the boot BootID.
+	ID      uint64        `json:"id,omitempty"`
+	BootID  string        `json:"boot_id,omitempty"`
+	EndTime time.Duration `json:"end_time,omitempty"`
+	// ReleasedID, unless zero, is a slot that the robot no longer uses, and that the registry may still record.
+	ReleasedID uint64 `json:"released_id,omitempty"`
+}
+
+// GetRestartSlot returns the argument of the last SetRestartSlot, without an EndTime if that was before the boot.
+func (s *Store) GetRestartSlot() (RestartSlot, error) {
+	current, err := s.readState()
+	if err != nil {
+		return RestartSlot{}, err
+	}
+	if current.RestartSlot.BootID != readBootID() {
+		current.RestartSlot.EndTime = 0
+	}
+	return current.RestartSlot, nil
+}
+
+// SetRestartSlot durably stores slot, and sets its BootID. It needs no free disk space.
+func (s *Store) SetRestartSlot(slot RestartSlot) error {
+	if slot.BootID = ""; slot.EndTime != 0 {
+		slot.BootID = readBootID()
+	}
+	return s.updateState(func(current *state) bool {
+		current.RestartSlot = slot
+		return true
+	})
+}
