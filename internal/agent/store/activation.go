@@ -55,6 +55,8 @@ type Activation struct {
 	DeferralReason string `json:"deferral_reason,omitempty"`
 	// HookExemption is that of the change to Active, until its hook has succeeded.
 	HookExemption Exemption `json:"hook_exemption,omitempty"`
+	// IsOnTrial is set from the start of the first step of Active until PhaseHealthy.
+	IsOnTrial bool `json:"is_on_trial,omitempty"`
 	// WasDamaged means that Active has lacked an object since its steps began.
 	WasDamaged bool `json:"was_damaged,omitempty"`
 
@@ -152,6 +154,7 @@ func (s *state) finishStep(p *Pointer, failure error) {
 		s.updateFallback(p)
 	}
 	p.AttemptCount, p.WaitReason = 0, ""
+	p.IsOnTrial = p.IsOnTrial && p.Phase != PhaseHealthy
 }
 
 func (s *state) failStep(p *Pointer, failure error) {

@@ -74,7 +74,8 @@ func (s *Store) BeginStep(ctx context.Context, step Activation) error {
 		if err := current.checkRestart(p.Active, p.getStepExemption(), present); err != nil {
 			return err
 		}
-		if p.AttemptCount, p.WaitReason = p.AttemptCount+1, ""; p.Phase == PhaseApplying {
+		p.AttemptCount, p.WaitReason, p.IsOnTrial = p.AttemptCount+1, "", true
+		if p.Phase == PhaseApplying {
 			p.DeferralReason = ""
 		}
 		return nil

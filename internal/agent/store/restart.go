@@ -77,10 +77,12 @@ func (s *Store) getPermit() Permit {
 // selectExemption returns that of the change from p.Active to image.
 func (s *state) selectExemption(p Pointer, image Image) Exemption {
 	isRejected := p.findRejection(p.Active) != ""
+	// The check of such an image cannot finish, and so cannot reject it.
+	isTrialCancelled := p.IsOnTrial && p.Failure == "" && !s.isEligible(p.Active)
 	switch {
 	case p.Active.Version.IsZero(), image.hasContentOf(p.Active):
 		return ExemptFromAll
-	case isRejected && p.Phase != PhaseHealthy:
+	case isRejected && p.Phase != PhaseHealthy, isTrialCancelled:
 		return ExemptFromCheck
 	case isRejected:
 		return ExemptFromWindow
@@ -125,7 +127,7 @@ func (r ReferenceStatus) IsDeferred() bool {
 // IsRestarting reports whether the application may be out of service because of an activation: from the change of the active
 // image until its first health check has passed, or a rollback has ended. A failure that has no rollback ends it too.
 func (r ReferenceStatus) IsRestarting() bool {
-	if isRollbackDue := r.Selected != r.Active && r.findRejection(r.Active) != ""; isRollbackDue {
+	if isRollbackDue := r.ChangeConditions.IsLastRestart; isRollbackDue {
 		return true
 	}
 	isHookWaiting := r.Phase == PhaseApplying && r.AttemptCount == 0 && r.HookExemption < ExemptFromCheck &&

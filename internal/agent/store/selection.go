@@ -73,7 +73,7 @@ func (s *state) setActive(p *Pointer, image Image, present preconditions) error 
 	if err := s.checkRestart(image, exemption, present); err != nil {
 		return err
 	}
-	p.HookExemption, p.DeferralReason = exemption, ""
+	p.HookExemption, p.DeferralReason, p.IsOnTrial = exemption, "", false
 	if p.Fallback == (Image{}) && p.findRejection(p.Active) == "" && s.isChecked(image.Reference) {
 		p.Fallback = p.Active
 	}
