@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -222,4 +223,20 @@ func TestActivationCommandsValidateAndClearAPolicy(t *testing.T) {
 
 	s.runAdmin("activation", "clear", "depot")
 	require.JSONEq(t, "[]", s.runAdmin("activation", "list", "--json"))
+}
+
+func TestPolicyIsRefusedWhileARobotRunsRelease3(t *testing.T) {
+	s := startSite(t)
+	current := s.executable
+	s.executable = testenv.BuildRelease3(t)
+	robot := s.newRobot().startAgent("--name", "picker-7", "--follow", followedTag)
+	s.executable = current
+	s.requireAdminError(`robot "picker-7" of site "depot"`, "activation", "set", "depot", "--max-concurrent", "1")
+
+	robot.stopAgent(syscall.SIGTERM)
+	robot.startAgent("--follow", followedTag)
+	s.waitUntil("the policy is accepted", func() bool {
+		_, err := s.runCommand(s.registryEndpoint, s.cluster.AdminToken, "activation", "set", "depot", "--max-concurrent", "1")
+		return err == nil
+	})
 }
