@@ -27,6 +27,8 @@ type (
 		DroppedPlans []object.Digest
 		// ManifestBases follow Request.Bases in a PlanManifestOnly, without a check of their pages.
 		ManifestBases []object.Digest
+		// PartialBases follow Request.Bases in a PlanContentOnly, if the site has their pages.
+		PartialBases []object.Digest
 	}
 	// CreatePlan requests a plan from the registry and stores it. Its Result has Plan and InlineBytes.
 	CreatePlan struct{ Request protocol.PlanRequest }
@@ -38,10 +40,10 @@ type (
 	// DecodeInputs obtains the inputs of an open plan, from where all robots can copy them. Its Result has LostInputs.
 	DecodeInputs struct{ Plan object.Digest }
 	// ReviewPlan asks the registry whether another plan than Request.Current is worth its cost. Its Result has ShouldReplace.
-	// DeltaBases replace Request.Bases if the site must be searched.
+	// DeltaBases replace Request.Bases if the site must be searched, as it must before the plan is kept beside PartialBases.
 	ReviewPlan struct {
-		Request    protocol.PlanRequest
-		DeltaBases []object.Digest
+		Request                  protocol.PlanRequest
+		DeltaBases, PartialBases []object.Digest
 	}
 )
 

@@ -110,6 +110,9 @@ func (l *leader) stepAdmission(d *download) {
 		l.continuePlan(d, claims)
 	}
 
+	if !d.isReviewing && l.hasNewPartialBase(d) {
+		p.needsReview = true
+	}
 	hasNewImage := l.view.hasManifestBesides(d.knownManifests)
 	isOutdated := hasNewImage || p.sourceState == sourceStopped || l.hasNewClaim(d, claims) || l.hasWithdrawnClaim(d, claims)
 	switch {
@@ -209,7 +212,8 @@ func (l *leader) startReview(d *download, claims []protocol.Claim) {
 	request := l.buildPlanRequest(d)
 	d.addClaims(&request, claims)
 	request.Current, request.IsReview = d.planID, true
-	l.startDownloadAction(d, ReviewPlan{Request: request, DeltaBases: l.listDeltaBases(d)})
+	d.knownPartialBases = l.listReviewedPartialBases(d)
+	l.startDownloadAction(d, ReviewPlan{Request: request, DeltaBases: l.listDeltaBases(d), PartialBases: d.knownPartialBases})
 }
 
 // finishReview replaces the plan of d if the registry has a better one. A plan whose review is refused continues.

@@ -32,9 +32,9 @@ type currentPlan struct {
 // planning is the state by which a download selects its plans.
 type planning struct {
 	currentPlan
-	// knownManifests and knownClaims are those against which the registry has computed or reviewed the plan.
-	knownManifests []object.Digest
-	knownClaims    claimSet
+	// knownManifests, knownPartialBases and knownClaims are those against which the registry has computed or reviewed the plan.
+	knownManifests, knownPartialBases []object.Digest
+	knownClaims                       claimSet
 	// isResumed reports that the plan was found on a robot, so that its request is unknown.
 	isResumed bool
 	// earlierPlans are those that robots stored for the manifest when the plan was requested.
@@ -135,7 +135,7 @@ func (l *leader) startJob(d *download) {
 		if planID := l.selectStoredPlan(d); !d.isStarted() && !planID.IsZero() {
 			l.setPlan(d, planID)
 		}
-		d.knownManifests, d.knownClaims = l.view.listManifests(), nil
+		d.knownManifests, d.knownPartialBases, d.knownClaims = l.view.listManifests(), nil, nil
 		d.isResumed, d.earlierPlans = !d.planID.IsZero(), l.view.ListPlans(d.target.Manifest)
 	}
 
@@ -252,7 +252,8 @@ func (l *leader) buildPlanOperation(d *download) any {
 	}
 
 	request.Mode, request.Bases = protocol.PlanContentOnly, l.listDeltaBases(d)
-	search := SearchSite{Request: request, IsDamaged: view.isDamaged(target.Manifest)}
+	d.knownPartialBases = view.listPartialBases(target.Manifest)
+	search := SearchSite{Request: request, IsDamaged: view.isDamaged(target.Manifest), PartialBases: d.knownPartialBases}
 	for _, plan := range view[:1].ListPlans(target.Manifest) {
 		if !plan.IsComplete && d.planCount > 0 {
 			search.DroppedPlans = append(search.DroppedPlans, plan.ID)

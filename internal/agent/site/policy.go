@@ -131,7 +131,7 @@ func (v View) ListBases(repository string) (bases []object.Digest, isExhaustive 
 			}
 		}
 	}
-	isExhaustive = true
+	isExhaustive = len(v.listPartialBases(object.Digest{})) == 0
 	for _, member := range v {
 		isExhaustive = isExhaustive && !member.HasUnreferencedContent
 		set.addDigests(member.Manifests...)

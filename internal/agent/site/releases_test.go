@@ -171,8 +171,8 @@ func TestSimulatedStoppedPlansRepeatNoPartOfAFile(t *testing.T) {
 	}
 }
 
-// A robot has copied a file for an unfinished update. Only an image of an absent robot names that file, so it is no delta base.
-func TestKnownIssueCopiedFileOfAnAbsentRobotsImageIsNoBase(t *testing.T) {
+// A robot has copied a file for an unfinished update. Only an image of an absent robot names that file.
+func TestSimulatedCopiedFileOfAnAbsentRobotsImageIsABase(t *testing.T) {
 	t.Parallel()
 	t.Run("file of an unfinished image", func(t *testing.T) {
 		w := newWorkload(0, 2)
@@ -189,16 +189,14 @@ func TestKnownIssueCopiedFileOfAnAbsentRobotsImageIsNoBase(t *testing.T) {
 
 		w.switchOff(holder, time.Minute)
 		w.pushFiles(maps, w.editFiles(copied, 1))
-		err := w.finishUpdates()
-		testenv.ExpectFailure(t, err == nil, err)
+		require.NoError(t, w.finishUpdates())
 	})
 	for name, seed := range map[string]uint64{
 		"base that the leader has staged": 681558, "file that a successor has copied": 702685,
 		"base from another repository": 801402, "base on a former leader": 811163,
 	} {
 		t.Run(name, func(t *testing.T) {
-			err := newWorkload(seed, 1+int(seed%4)).runRandomReleases()
-			testenv.ExpectFailure(t, err == nil, err)
+			require.NoError(t, newWorkload(seed, 1+int(seed%4)).runRandomReleases())
 		})
 	}
 }

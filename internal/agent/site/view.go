@@ -39,6 +39,8 @@ type Member struct {
 	Manifests []object.Digest `cbor:"6,keyasint,omitempty"`
 	// DamagedManifests lists the manifests of which the robot has lost a file or page, newest first.
 	DamagedManifests []object.Digest `cbor:"17,keyasint,omitempty"`
+	// PartialManifests lists other manifests of which the robot has the pages and may have some files, newest first.
+	PartialManifests []object.Digest `cbor:"26,keyasint,omitempty"`
 	// HasUnreferencedContent reports that the robot may hold files outside of Manifests.
 	HasUnreferencedContent bool      `cbor:"7,keyasint,omitempty"`
 	Requests               []Request `cbor:"8,keyasint,omitempty"`
@@ -235,7 +237,7 @@ func NewView(self Member, peers []Member) View {
 	for index := range view {
 		if member := &view[index]; member.IsDistrusted {
 			view[0].DistrustedPeers = append(view[0].DistrustedPeers, member.Name)
-			member.Manifests, member.DamagedManifests, member.Plans = nil, nil, nil
+			member.Manifests, member.DamagedManifests, member.PartialManifests, member.Plans = nil, nil, nil, nil
 		}
 	}
 	return view

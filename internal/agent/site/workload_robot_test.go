@@ -19,6 +19,7 @@ type workloadRobot struct {
 	images               []object.Digest
 	files                map[buildFile]bool
 	hasUnreferencedFiles bool
+	partialImages        []object.Digest
 	storedPlans          []site.Plan
 	// segments has one bit for each stored segment of a bundle whose descriptor is stored.
 	segments map[*encodedBundle]uint64
@@ -226,7 +227,7 @@ func (w *workload) collectFiles(r *workloadRobot) {
 	if slices.ContainsFunc(r.view, func(member site.Member) bool { return slices.ContainsFunc(member.Requests, isMissing) }) {
 		return
 	}
-	r.files, r.hasUnreferencedFiles = map[buildFile]bool{}, false
+	r.files, r.hasUnreferencedFiles, r.partialImages = map[buildFile]bool{}, false, nil
 	clear(r.prefixLengths)
 	for _, manifest := range r.images {
 		for _, file := range w.builds[manifest].files {
@@ -251,6 +252,7 @@ func (w *workload) installBuild(r *workloadRobot, target *build) (isReady bool) 
 	for _, file := range target.files {
 		if !r.files[file] && w.isAtSite(file) {
 			r.files[file] = true
+			r.addPartialImages(w.findCopiedImage(r, target, file))
 		}
 		isReady = isReady && r.files[file]
 	}
@@ -258,6 +260,7 @@ func (w *workload) installBuild(r *workloadRobot, target *build) (isReady bool) 
 	if isReady && !slices.Contains(r.images, target.Manifest) {
 		w.tracef("%s has %.4s", r.name, target.Manifest.Hex())
 		r.images = slices.Concat([]object.Digest{target.Manifest}, r.images)
+		r.addPartialImages()
 	} else if !isReady && !slices.ContainsFunc(planIDs, func(planID object.Digest) bool { return !r.view[0].HasCompletePlan(planID) }) {
 		planIDs = slices.DeleteFunc(planIDs, func(planID object.Digest) bool { return r.view.MayRegainBases(w.plans[planID].Plan) })
 		r.machine.HandleResult(w.now-r.startTime, site.Result{ID: attempt.ID, Outcome: site.ContentMissing, ExhaustedPlans: planIDs})
@@ -265,8 +268,28 @@ func (w *workload) installBuild(r *workloadRobot, target *build) (isReady bool) 
 	return isReady
 }
 
+// findCopiedImage returns the manifest from which r learns that target has file: a base of a PlanComplete, or else target itself.
+func (w *workload) findCopiedImage(r *workloadRobot, target *build, file buildFile) object.Digest {
+	bases, isExhaustive := r.view.ListBases(target.Repository)
+	index := slices.IndexFunc(bases, func(base object.Digest) bool { return slices.Contains(w.builds[base].files, file) })
+	if index < 0 || !isExhaustive || r.view.HasManifest(target.Manifest) {
+		return target.Manifest
+	}
+	return bases[index]
+}
+
+// addPartialImages also removes the images that r holds.
+func (r *workloadRobot) addPartialImages(manifests ...object.Digest) {
+	added := slices.DeleteFunc(slices.Clone(manifests), func(manifest object.Digest) bool { return slices.Contains(r.partialImages, manifest) })
+	partial := slices.DeleteFunc(slices.Concat(added, r.partialImages), func(manifest object.Digest) bool { return slices.Contains(r.images, manifest) })
+	r.partialImages = partial[:min(len(partial), site.MaxPartialManifestCount)]
+}
+
 func (w *workload) buildMemberView(r *workloadRobot) site.View {
-	self := site.Member{Name: r.name, Manifests: r.images, HasUnreferencedContent: r.hasUnreferencedFiles, Agent: protocol.AgentInfo{Platform: r.platform}}
+	self := site.Member{
+		Name: r.name, Manifests: r.images, PartialManifests: r.partialImages, HasUnreferencedContent: r.hasUnreferencedFiles,
+		Agent: protocol.AgentInfo{Platform: r.platform},
+	}
 	for _, tag := range r.tags {
 		self.FollowedTags, self.Images = append(self.FollowedTags, tag.reference), append(self.Images, r.describeImage(tag, tag.ready))
 		if tag.successor != (site.Successor{}) {
@@ -350,7 +373,11 @@ func (w *workload) performMemberAction(r *workloadRobot, action site.Action) {
 		})
 	case site.ReviewPlan:
 		callRegistry(func(result *site.Result) {
-			result.ShouldReplace = w.createPlan(operation.Request, nil).ID != operation.Request.Current
+			request := operation.Request
+			if result.ShouldReplace = w.createPlan(request, nil).ID != request.Current; !result.ShouldReplace && len(operation.PartialBases) > 0 {
+				request.Mode, request.Bases = protocol.PlanContentOnly, slices.Concat(request.Bases, operation.PartialBases)
+				result.ShouldReplace = w.createPlan(request, w.listSiteFiles()).ID != request.Current
+			}
 		})
 	case site.CopyPlan:
 		w.storePlan(r, w.plans[operation.Plan])
@@ -370,18 +397,25 @@ func (w *workload) performMemberAction(r *workloadRobot, action site.Action) {
 	}
 }
 
+func (w *workload) listSiteFiles() map[buildFile]bool {
+	files := map[buildFile]bool{}
+	for _, member := range w.listRunningMembers() {
+		maps.Copy(files, member.files)
+	}
+	return files
+}
+
 func (w *workload) searchFiles(r *workloadRobot, operation site.SearchSite, result site.Result) {
 	for _, planID := range operation.DroppedPlans {
 		w.decodePlan(r, w.plans[planID])
 	}
-	found := map[buildFile]bool{}
+	found := w.listSiteFiles()
 	for _, other := range w.listRunningMembers() {
-		maps.Copy(found, other.files)
 		result.SearchedPeers = append(result.SearchedPeers, other.name)
 	}
 
 	result.Request, r.searchResults[operation.Request.Manifest] = operation.Request, found
-	result.Request.Bases = slices.Concat(operation.Request.Bases, operation.ManifestBases)
+	result.Request.Bases = slices.Concat(operation.Request.Bases, operation.ManifestBases, operation.PartialBases)
 	if !slices.ContainsFunc(w.builds[operation.Request.Manifest].files, func(file buildFile) bool { return !found[file] }) {
 		result.Outcome = site.NothingMissing
 	}
@@ -390,6 +424,7 @@ func (w *workload) searchFiles(r *workloadRobot, operation site.SearchSite, resu
 
 func (w *workload) openStoredPlan(r *workloadRobot, opened *buildPlan, result site.Result) {
 	w.storePlan(r, opened)
+	r.addPartialImages(slices.DeleteFunc(slices.Clone(opened.Bases), func(base object.Digest) bool { return w.builds[base] == nil })...) // The list of inputs is no image.
 	for _, base := range opened.bases {
 		if w.isAtSite(base) {
 			r.files[base] = true

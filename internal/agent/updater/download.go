@@ -104,6 +104,7 @@ func (e *executor) endDownload(manifest object.Digest) {
 		defer d.jobMutex.Unlock()
 		if d.bases != nil {
 			_ = d.bases.Close() // The next collection deletes what is left.
+			d.updatePartialImages()
 		}
 	})
 }

@@ -200,6 +200,7 @@ func (i *installation) installFromSite(ctx context.Context, output *workspace) e
 		}
 	}
 	if err := output.obtainImageWith(ctx, i.target.Manifest, obtainFiles); err != nil {
+		i.updatePartialImages(i.target.Manifest)
 		return err
 	}
 	return i.setReady(ctx, output)

@@ -104,6 +104,7 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 	if err != nil {
 		return err
 	}
+	i.updatePartialImages(source.Plan().ListImageBases()...)
 	// If a base is lost, the other bundles are decoded once, so that the next plan omits their files.
 	if err := bases.obtainObjects(ctx, update.BaseObjects()); err != nil && (!errors.Is(err, errNotAtSite) || slices.Contains(i.partialPlans, source.ID())) {
 		return err
@@ -122,6 +123,9 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 		return err
 	}
 	err = i.decodeUpdate(ctx, update, usage, missing, bases, output)
+	if err != nil && len(missing) > 0 {
+		i.keepBasePages(context.WithoutCancel(ctx), source.Plan(), output)
+	}
 	if err != nil && isDiskFull(errors.Join(err, context.Cause(ctx))) {
 		i.decoders.Release(source.ID())
 		i.shortage = newSpaceShortage(estimate.computeLeastUsage(ctx), update, bases, output)

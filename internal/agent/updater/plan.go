@@ -114,6 +114,7 @@ func (d *download) obtainBases(ctx context.Context, current *transfer.Transfer) 
 		return err
 	}
 
+	d.updatePartialImages(plan.ListImageBases()...)
 	isInput := newDigestSet(object.ListDigests(plan.Inputs.ListObjects()))
 	err = d.bases.obtainObjects(ctx, slices.DeleteFunc(update.BaseObjects(), func(base object.Info) bool { return isInput[base.Digest] }))
 	if err != nil || plan.Mode != protocol.PlanManifestOnly {

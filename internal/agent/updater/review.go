@@ -15,14 +15,15 @@ func (d *download) reviewPlan(ctx context.Context, operation site.ReviewPlan, re
 		return err
 	}
 	plain, err := response.Plan.Verify(d.config.Trust)
-	if err == nil && plain.Mode == protocol.PlanManifestOnly && response.Verdict != protocol.VerdictNone {
+	hasUnnamedFiles := plain.Mode == protocol.PlanManifestOnly || (len(operation.PartialBases) > 0 && response.Verdict == protocol.VerdictKeep)
+	if err == nil && hasUnnamedFiles && response.Verdict != protocol.VerdictNone {
 		response, err = d.requestPlanBySearch(ctx, operation)
 	}
 	result.ShouldReplace = response.Verdict == protocol.VerdictReplace
 	return err
 }
 
-// requestPlanBySearch requests a plan for a site with an image that the registry does not hold.
+// requestPlanBySearch requests a plan for a site with a partial image, or one that the registry does not hold.
 func (d *download) requestPlanBySearch(ctx context.Context, operation site.ReviewPlan) (protocol.PlanResponse, error) {
 	request := operation.Request
 	if _, err := (&search{download: d, bases: d.bases, epoch: request.Epoch}).downloadManifest(ctx, d.manifest); err != nil {
@@ -30,7 +31,7 @@ func (d *download) requestPlanBySearch(ctx context.Context, operation site.Revie
 	}
 
 	request.Mode, request.Bases = protocol.PlanContentOnly, operation.DeltaBases
-	request, _, err := d.completeRequest(ctx, site.SearchSite{Request: request})
+	request, _, err := d.completeRequest(ctx, site.SearchSite{Request: request, PartialBases: operation.PartialBases})
 	if err != nil {
 		return protocol.PlanResponse{}, err
 	}

@@ -54,7 +54,12 @@ func (d *download) completeRequest(ctx context.Context, operation site.SearchSit
 		request.Excluded, err = s.findSiteContent(ctx, objects)
 	}
 
+	var partialBases []object.Digest
+	if err == nil && request.Mode == protocol.PlanContentOnly {
+		partialBases, err = s.listUsablePartialBases(ctx, operation.PartialBases)
+	}
 	if err == nil {
+		request.Bases = slices.Concat(request.Bases, partialBases)
 		err = s.checkBases(ctx, &request, objects)
 	}
 	if request.Mode == protocol.PlanManifestOnly {

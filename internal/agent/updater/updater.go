@@ -77,6 +77,7 @@ type Updater struct {
 
 	// inventoryMutex orders the reads of the store with their publication.
 	inventoryMutex sync.Mutex
+	partialImages  partialImages
 
 	// downloadedBytes counts the stored segments from the registry, and repeatedBytes a subset of them.
 	downloadedBytes, repeatedBytes atomic.Int64
@@ -101,6 +102,7 @@ func New(ctx context.Context, config Config) (*Updater, error) {
 	err := u.publishInventory(ctx, true)
 	if err == nil {
 		u.recordUnknownRequests()
+		u.loadPartialImages()
 	}
 	return u, err
 }
@@ -177,6 +179,7 @@ func (u *Updater) publishInventory(ctx context.Context, includeUnreferenced bool
 			self.HasUnreferencedContent = inventory.HasUnreferencedContent
 		}
 	})
+	u.updatePartialImages()
 	return nil
 }
 
