@@ -27,7 +27,8 @@ const (
 	stateAdmitted
 )
 
-// sourceState says whether an admitted plan has been reviewed since a plan stopped that was to yield some of its inputs.
+// sourceState says whether an admitted plan has been reviewed since a plan stopped that was to yield some of its inputs,
+// and since the site has gained content that may replace those inputs.
 type sourceState uint8
 
 const (
@@ -65,10 +66,35 @@ func (d *download) isRunning() bool {
 // stepAdmissions admits, reviews or replaces the plan of each download.
 func (l *leader) stepAdmissions() {
 	for _, d := range l.downloads {
-		if p := d.progress; p != nil && d.isWhollyNeeded() && !p.isProvisional() && l.canProceed(d) {
+		if l.needsAdmissionStep(d) && d.isAdmitted() && d.progress.sourceState == sourcesChecked && l.mayDropSharedInputs(d) {
+			d.progress.sourceState = sourceStopped
+		}
+	}
+	for _, d := range l.downloads {
+		if l.needsAdmissionStep(d) {
 			l.stepAdmission(d)
 		}
 	}
+}
+
+func (l *leader) needsAdmissionStep(d *download) bool {
+	return d.progress != nil && d.isWhollyNeeded() && !d.progress.isProvisional() && l.canProceed(d)
+}
+
+// mayDropSharedInputs reports whether the plan of d is due for a review against new content, and waits for segments of a stopped
+// plan together with another download. Each review would otherwise take those segments for the other's claim, and so for free.
+func (l *leader) mayDropSharedInputs(d *download) bool {
+	p := d.progress
+	isShared := func(source protocol.InputSource) bool {
+		owner := l.findOwner(source.Plan)
+		return (owner == nil || !owner.isAdmitted()) && slices.ContainsFunc(l.downloads, func(other *download) bool {
+			return other != d && !other.listInputSegments(source.Plan).Intersection(source.Segments).Difference(recipeSegments).IsEmpty()
+		})
+	}
+	if !slices.ContainsFunc(l.listPendingInputs(d), isShared) || !l.isWorthReviewing(d) {
+		return false
+	}
+	return l.view.hasManifestBesides(d.knownManifests) || l.hasNewPartialBase(d) || (p.needsReview && l.isDue(p.nextReviewTime))
 }
 
 // stopPlan ends the claim of d on unrequested segments. What its plan has delivered since the other plans were computed may

@@ -117,6 +117,17 @@ var releaseSequences = map[string]func(w *workload, stable, canary, maps *worklo
 		}
 		w.pushFiles(stable, w.generateFiles(1, 900))
 	},
+	"bases arrive for the inputs that two updates take from a stopped plan": func(w *workload, stable, canary, maps *workloadTag) {
+		shared := w.generateFiles(600, smallFileSize)
+		w.pushFiles(canary, shared)
+		w.runFor(4 * time.Second)
+		w.pushFiles(stable, shared, w.generateFiles(1, 1))
+		w.pushFiles(maps, shared)
+		w.runFor(4 * time.Second)
+		w.revertTag(canary)
+		w.runFor(4 * time.Second)
+		w.pushFiles(canary, w.editFiles(shared[450:], 1))
+	},
 	"peers return with most files": func(w *workload, stable, _, _ *workloadTag) {
 		w.switchOff(w.members[2], 70*time.Second)
 		w.pushFiles(stable, w.generateFiles(1, 300), w.generateFiles(50, 7))
