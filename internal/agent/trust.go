@@ -197,7 +197,12 @@ func (k *trustStore) followPeers(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := k.mesh.Changed(trustTopic)
 		var retry <-chan time.Time
+		isRead := map[string]bool{} // Members normally publish equal bytes.
 		for _, member := range k.mesh.Members() {
+			if isRead[string(member.States[trustTopic])] {
+				continue
+			}
+			isRead[string(member.States[trustTopic])] = true
 			var update protocol.TrustUpdate
 			if protocol.Unmarshal(member.States[trustTopic], &update) != nil || isIncluded(update, k.GetUpdate()) {
 				continue

@@ -287,6 +287,7 @@ func (c *Coordinator) publishDecision(previous site.Decision) {
 
 	if mesh := c.config.Mesh; mesh != nil {
 		mesh.SetLeader(lease.Role == site.RoleLeader)
+		mesh.SetSuccessor(!mesh.IsLargeSite() || view.IsAmongSuccessors(peer.SuccessorCount))
 		mesh.SetState(stateTopic, protocol.Marshal(publishedState{Member: view[0], Tags: c.snapshot.listRelayedTags()}))
 	}
 }

@@ -151,7 +151,7 @@ func TestPeerLeadsOnlyWithAGrantFromTheRegistry(t *testing.T) {
 	t.Parallel()
 	signer, trust := newSigner(t)
 	otherSigner, _ := newSigner(t)
-	c, states := &Coordinator{config: Config{Trust: trust, Site: "depot"}}, map[string]peerState{}
+	c, states := &Coordinator{config: Config{Trust: trust, Site: "depot"}}, map[string]*peerState{}
 	valid := protocol.LeaseGrant{Site: "depot", Leader: "peer", Epoch: 7}
 
 	for _, test := range []struct {

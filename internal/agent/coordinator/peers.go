@@ -14,6 +14,8 @@ import (
 type peerState struct {
 	encoded []byte
 	decoded publishedState
+	// encodedTags is equal for the peers that relay the same records, which most do.
+	encodedTags string
 	// grant is the content of verifiedGrant, the latest valid proof of the peer's lease.
 	grant         protocol.LeaseGrant
 	verifiedGrant protocol.Signed[protocol.LeaseGrant]
@@ -21,11 +23,11 @@ type peerState struct {
 
 // watchPeers passes the peers' states to the machine until ctx ends.
 func (c *Coordinator) watchPeers(ctx context.Context) {
-	states := map[string]peerState{}
+	states, members := map[string]*peerState{}, []peer.Member(nil)
 	for wasUnlisted := false; ctx.Err() == nil; {
 		// A relayed record may arrive before the key that verifies it.
 		changed, trustChanged := c.config.Mesh.Changed(stateTopic), c.config.TrustStore.Changed()
-		members := c.config.Mesh.Members()
+		members = c.config.Mesh.AppendMembers(members[:0])
 		if expectsTakeover(c.Snapshot().View, members) {
 			c.config.Registry.PrepareFailover()
 		}
@@ -50,28 +52,36 @@ func (c *Coordinator) watchPeers(ctx context.Context) {
 func (c *Coordinator) SetPeers(peers []site.Member) { c.applyEvent(func() { c.peers = peers }) }
 
 // readPeers returns the members that have published a valid state, and updates the cache states.
-func (c *Coordinator) readPeers(members []peer.Member, states map[string]peerState) (peers []site.Member, tags []protocol.Resolution) {
+func (c *Coordinator) readPeers(members []peer.Member, states map[string]*peerState) (peers []site.Member, tags []protocol.Resolution) {
+	peers = make([]site.Member, 0, len(members))
+	isListed := map[string]bool{}
 	for _, member := range members {
 		encoded, state := member.States[stateTopic], states[member.Name]
 		if len(encoded) == 0 {
 			continue
 		}
+		if state == nil {
+			state = &peerState{}
+			states[member.Name] = state
+		}
 		if !bytes.Equal(encoded, state.encoded) {
-			state.encoded, state.decoded = encoded, publishedState{}
-			if err := protocol.Unmarshal(encoded, &state.decoded); err != nil {
+			var decoded publishedState
+			if err := protocol.Unmarshal(encoded, &decoded); err != nil {
 				c.config.Logger.Debug("ignore peer with invalid state", "peer", member.Name, "error", err)
 				continue
 			}
-			state.decoded.Member.Name = member.Name
+			state.encoded, state.decoded = encoded, decoded
+			state.decoded.Member.Name, state.encodedTags = member.Name, string(protocol.Marshal(state.decoded.Tags))
 		}
 
 		current := state.decoded.Member
 		current.IsDistrusted, current.IsSuspect = member.IsDistrusted(), member.IsSuspect
-		if current.Lease.Role == site.RoleLeader && !c.verifyLease(&state, current) {
+		if current.Lease.Role == site.RoleLeader && !c.verifyLease(state, current) {
 			current.Lease = site.LeaseState{}
 		}
-		states[member.Name] = state
-		peers, tags = append(peers, current), append(tags, state.decoded.Tags...)
+		if peers = append(peers, current); !isListed[state.encodedTags] {
+			isListed[state.encodedTags], tags = true, append(tags, state.decoded.Tags...)
+		}
 	}
 	return peers, tags
 }

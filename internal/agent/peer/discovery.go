@@ -96,7 +96,6 @@ func (m *Mesh) dialCandidate(ctx context.Context, target *candidate) {
 	delays := backoff.NewExponentialBackOff()
 	delays.InitialInterval, delays.MaxInterval = 100*time.Millisecond, maxRedialInterval
 	for failureCount := 0; !m.discardCandidate(target, failureCount) && ctx.Err() == nil; failureCount++ {
-		ownAddresses := m.listLocalAddresses()
 		wasConnected, err := m.runSubscription(ctx, target.address)
 		m.logger.Debug("peer subscription ended", "address", target.address, "error", err)
 		if wasConnected {
@@ -114,6 +113,7 @@ func (m *Mesh) dialCandidate(ctx context.Context, target *candidate) {
 			continue
 		}
 		// DHCP can give this agent's address to a peer.
+		ownAddresses := m.listLocalAddresses()
 		for target.waitForRedial(ctx, maxRedialInterval) && slices.Equal(ownAddresses, m.listLocalAddresses()) {
 			failureCount = 0
 		}
@@ -153,8 +153,6 @@ type localAddress struct {
 
 // listLocalAddresses returns the non-loopback addresses that the listen address covers.
 func (m *Mesh) listLocalAddresses() (locals []localAddress) {
-	m.interfaceMutex.Lock()
-	defer m.interfaceMutex.Unlock()
 	interfaces, err := net.Interfaces()
 	if err != nil {
 		m.logger.Warn("list network interfaces", "error", err)

@@ -32,7 +32,7 @@ func (m *Mesh) DemoteMembers() {
 var AppendRawFrame = appendRawFrame
 
 // LimitWatchers makes every mesh of this process treat its site as large, and as idle from the start.
-func LimitWatchers(count int) { maxFullyWatchedCount, watcherCount, activePeriod = count, count, 0 }
+func LimitWatchers(count int) { maxSmallSiteMemberCount, watcherCount, activePeriod = count, count, 0 }
 
 // HasUnwatchedLeader reports whether a leader sends m rare heartbeats.
 func (m *Mesh) HasUnwatchedLeader() bool {

@@ -18,12 +18,15 @@ const (
 	followerSpacing = 250 * time.Millisecond
 	// In a site of more than maxPromptSiteSize robots that has a leader, SetState is lazy between followers.
 	maxPromptSiteSize = 8
-	// probeTimeout is how long a member may take to answer a request for a heartbeat.
-	probeTimeout = 2 * time.Second
+	// probeTimeout is how long a member may take to answer a request for a heartbeat, and again as long for each
+	// probedMemberCount members, whose answers share the LAN.
+	probeTimeout, probedMemberCount = 2 * time.Second, 128
 	// A timeout grows by retransmissionAllowance times the round trip beyond idleRoundTrip, because a congested
 	// LAN loses several packets in a row.
 	retransmissionAllowance, idleRoundTrip = 12, 50 * time.Millisecond
-	maxTimeout                             = 2 * time.Minute
+	// maxFollowerInterval is reached at 512 robots. Release 3 limits each timeout to three times maxRelease3Interval.
+	maxFollowerInterval, maxRelease3Interval = 256 * time.Second, 40 * time.Second
+	maxTimeout                               = 3 * maxFollowerInterval
 )
 
 // heartbeat is the longest interval between two updates, and the silence after which their sender leaves.
@@ -42,9 +45,13 @@ func selectHeartbeat(siteSize int, isActive, isEitherLeader bool) heartbeat {
 		rate, spacing = activeHeartbeat, followerSpacing
 	}
 	if interval := time.Duration(siteSize) * spacing; interval > rate.interval && !isEitherLeader {
-		return heartbeat{interval, 3 * interval}
+		return heartbeat{interval, 3 * interval}.limitInterval(maxFollowerInterval)
 	}
 	return rate
+}
+
+func (h heartbeat) limitInterval(maxInterval time.Duration) heartbeat {
+	return heartbeat{min(h.interval, maxInterval), min(h.timeout, 3*maxInterval)}
 }
 
 // extendTimeout adapts a timeout for an idle LAN to one with the given round trip.
@@ -88,14 +95,17 @@ func (e *lossEstimator) updateDelay(now time.Time, retransmissionCount uint32) t
 	return time.Duration(max(e.lossCount-1, 0) * float64(lossDelay))
 }
 
-// probeMembersLocked asks every member for a heartbeat, and removes those that do not answer. An election follows
+// probeMembersLocked asks the selected members for a heartbeat, and removes those that do not answer. An election follows
 // the loss of a leader, and must not wait for robots that failed together with it.
-func (m *Mesh) probeMembersLocked(roundTrip time.Duration) {
+func (m *Mesh) probeMembersLocked(roundTrip time.Duration, isSelected func(*liveMember) bool) {
+	timeout := probeTimeout * time.Duration(1+len(m.members)/probedMemberCount)
 	for target := range m.subscribers {
-		target.needsReply = true
-		sendWakeup(target.wake)
-		if member := m.members[target.name]; member != nil {
-			member.detector.limitTimeout(extendTimeout(probeTimeout, max(roundTrip, member.RoundTrip)))
+		if member := m.members[target.name]; member == nil || isSelected(member) {
+			target.needsReply = true
+			sendWakeup(target.wake)
+			if member != nil {
+				member.detector.limitTimeout(extendTimeout(timeout, max(roundTrip, member.RoundTrip)))
+			}
 		}
 	}
 }

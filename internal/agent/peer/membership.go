@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -43,11 +42,13 @@ type Member struct {
 // replaced and never modified, IsSuspect, RoundTrip, Health and the fields after evict.
 type liveMember struct {
 	Member
-	instance  string          // differs for each process
-	lifetime  context.Context // ends when the member leaves
-	transport *robotTransport
-	evict     context.CancelCauseFunc
-	isLeader  bool
+	instance              string          // differs for each process
+	lifetime              context.Context // ends when the member leaves
+	transport             *robotTransport
+	evict                 context.CancelCauseFunc
+	isLeader, isSuccessor bool
+	// isWatched reports that the member is a leader, and this agent one of its watchers.
+	isWatched bool
 	// isUnwatchedLeader is the latest update.IsUnwatched, until the member is probed.
 	isUnwatchedLeader bool
 	joinNumber        int // the Mesh.joinCount that includes this member
@@ -55,24 +56,32 @@ type liveMember struct {
 }
 
 // Members returns the live members, sorted by name, without this agent.
-func (m *Mesh) Members() []Member {
+func (m *Mesh) Members() []Member { return m.AppendMembers([]Member{}) }
+
+// AppendMembers appends the result of Members to members.
+func (m *Mesh) AppendMembers(members []Member) []Member {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	members := make([]Member, 0, len(m.members))
-	for _, member := range m.members {
+	members = slices.Grow(members, len(m.members))
+	for _, member := range m.sortedMembers {
 		members = append(members, member.Member)
 	}
-	slices.SortFunc(members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
 	return members
 }
 
+// findMemberIndexLocked returns the index that name has, or would have, in m.sortedMembers.
+func (m *Mesh) findMemberIndexLocked(name string) int {
+	index, _ := slices.BinarySearchFunc(m.sortedMembers, name, func(member *liveMember, name string) int { return strings.Compare(member.Name, name) })
+	return index
+}
+
 // Changed returns a channel that is closed when a member next joins, leaves, becomes suspect or changes
-// its state for topic. Call it before Members.
+// its state for topic, or up to a second later in a large site. Call it before Members.
 func (m *Mesh) Changed(topic string) <-chan struct{} {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.signals[topic] == nil {
-		m.signals[topic] = new(notify.Signal)
+		m.signals[topic] = new(topicSignal)
 	}
 	return m.signals[topic].Wait()
 }
@@ -131,6 +140,7 @@ func (m *Mesh) runSubscription(ctx context.Context, address string) (wasConnecte
 		return false, errOwnAddress
 	}
 	member := &liveMember{Member: Member{Name: name, Address: address, States: next.States}, instance: next.Instance, lifetime: ctx, transport: transport, evict: cancel}
+	next.States = nil // addMember reports them.
 	member.detector = failureDetector{
 		lock:          &m.mutex,
 		setSuspect:    func(isSuspect bool) { m.setSuspectLocked(member, isSuspect) },
@@ -174,6 +184,7 @@ func (m *Mesh) addMember(member *liveMember) (existing *liveMember) {
 	if existing = m.members[member.Name]; existing == nil {
 		m.joinCount++
 		m.members[member.Name], member.joinNumber = member, m.joinCount
+		m.sortedMembers = slices.Insert(m.sortedMembers, m.findMemberIndexLocked(member.Name), member)
 		m.logger.Debug("peer joined", "peer", member.Name, "address", member.Address)
 		m.notifyMembershipLocked()
 	}
@@ -184,28 +195,39 @@ func (m *Mesh) removeMember(member *liveMember, cause error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.members, member.Name)
+	index := m.findMemberIndexLocked(member.Name)
+	m.sortedMembers = slices.Delete(m.sortedMembers, index, index+1)
 	m.logger.Debug("peer left", "peer", member.Name, "cause", cause)
+	m.reportDepartureLocked(member.Name)
+	m.notifyMembershipLocked()
 	if member.isLeader {
 		m.leaderCount--
-		m.probeMembersLocked(member.RoundTrip)
+		m.handleLeaderLossLocked(member)
+		m.notifyTopicsLocked(0)
 	}
-	m.notifyMembershipLocked()
 }
 
 func (m *Mesh) notifyMembershipLocked() {
 	m.recordActivityLocked()
-	m.notifyTopicsLocked()
+	m.notifyTopicsLocked(lazySignalSpacing)
 }
 
 func (m *Mesh) setSuspectLocked(member *liveMember, isSuspect bool) {
 	if member.IsSuspect = isSuspect; isSuspect && m.members[member.Name] == member {
-		m.notifyTopicsLocked()
+		m.notifyTopicsLocked(member.selectSignalSpacing())
 	}
 }
 
-func (m *Mesh) notifyTopicsLocked() {
+func (m *liveMember) selectSignalSpacing() time.Duration {
+	if m.isLeader {
+		return 0
+	}
+	return stateSignalSpacing
+}
+
+func (m *Mesh) notifyTopicsLocked(spacing time.Duration) {
 	for _, signal := range m.signals {
-		signal.Broadcast()
+		m.signalTopicLocked(signal, spacing)
 	}
 }
 
@@ -216,29 +238,39 @@ func (m *Mesh) applyUpdate(member *liveMember, next update) {
 	if next.NeedsReply { // The member may have lost the leader.
 		m.probeUnwatchedLeadersLocked()
 	}
-	member.isUnwatchedLeader = next.IsUnwatched
+	member.isUnwatchedLeader, member.isWatched, member.isSuccessor = next.IsUnwatched, next.IsLeader && !next.IsUnwatched, !next.IsNoSuccessor
+	if len(next.DepartedNames) > 0 {
+		m.probeMembersLocked(next.RoundTrip, func(other *liveMember) bool { return slices.Contains(next.DepartedNames, other.Name) })
+	}
 	member.detector.recordHeartbeat(min(next.Timeout, maxTimeout))
 
 	// A new leader needs current states, and the faster heartbeats that it is due.
 	if next.NeedsReply || next.IsLeader && !member.isLeader {
-		m.wakeSubscriberLocked(member.Name)
+		m.wakeSelectedSubscribersLocked(func(name string) bool { return name == member.Name })
 	}
 	if next.IsLeader != member.isLeader {
 		if member.isLeader = next.IsLeader; next.IsLeader {
 			m.leaderCount++
 		} else {
 			m.leaderCount--
-			m.wakeSubscribersLocked() // An election follows.
+			m.wakeSelectedSubscribersLocked(m.isSuccessionPairLocked) // An election follows.
+		}
+		if m.isLargeSiteLocked() {
+			m.notifyTopicsLocked(0)
 		}
 	}
 
+	spacing := member.selectSignalSpacing()
+	if next.IsLazy && !member.isLeader && !m.isLeader {
+		spacing = lazySignalSpacing
+	}
 	for topic, value := range next.States {
 		states := map[string][]byte{}
 		maps.Copy(states, member.States)
 		states[topic] = value
 		member.States = states
 		if signal := m.signals[topic]; signal != nil {
-			signal.Broadcast()
+			m.signalTopicLocked(signal, spacing)
 		}
 	}
 }

@@ -23,7 +23,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -70,21 +69,21 @@ type Mesh struct {
 	handlers      sync.RWMutex // read-locked by each running handler
 	newCandidates chan *candidate
 	credentials   atomic.Pointer[credentials]
-	// interfaceMutex keeps the dialers of a large site from each blocking a thread on the kernel's lock for netlink requests.
-	interfaceMutex sync.Mutex
 
-	mutex         sync.Mutex
-	candidates    map[string]*candidate  // by address
-	members       map[string]*liveMember // by name
-	joinCount     int
-	signals       map[string]*notify.Signal
-	states        map[string][]byte
-	subscribers   map[*subscriber]bool
-	watchers      map[string]bool          // by name
-	minRoundTrips map[string]time.Duration // by name
-	isLeader      bool
-	leaderCount   int // of members
-	lastActivity  time.Time
+	mutex                        sync.Mutex
+	candidates                   map[string]*candidate  // by address
+	members                      map[string]*liveMember // by name
+	sortedMembers                []*liveMember          // the values of members, by name
+	joinCount                    int
+	signals                      map[string]*topicSignal
+	states                       map[string][]byte
+	subscribers                  map[*subscriber]bool
+	watchers                     map[string]bool          // by name
+	minRoundTrips                map[string]time.Duration // by name
+	isLeader                     bool
+	leaderCount                  int // of members
+	isSuccessor                  bool
+	lastActivity, leaderLossTime time.Time
 }
 
 // Listen binds the listen address. Register routes and set the initial state, then call Run.
@@ -104,7 +103,7 @@ func Listen(config Config) (*Mesh, error) {
 		logger: logger, debugLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		listener: listener, listenAddress: netip.MustParseAddrPort(listener.Addr().String()), routes: http.NewServeMux(),
 		newCandidates: make(chan *candidate, maxCandidateCount), candidates: map[string]*candidate{},
-		members: map[string]*liveMember{}, signals: map[string]*notify.Signal{},
+		members: map[string]*liveMember{}, signals: map[string]*topicSignal{}, isSuccessor: true,
 		states: map[string][]byte{}, minRoundTrips: map[string]time.Duration{}, subscribers: map[*subscriber]bool{}, watchers: map[string]bool{},
 	}
 	m.SetCredentials(config.Certificate, config.Roots, nil, nil)

@@ -17,12 +17,12 @@ var subscribeRoute = protocol.NewRoute[subscribeRequest, protocol.Stream]("peer/
 type subscribeRequest struct {
 	Instance      string `cbor:"1,keyasint"`
 	ListenAddress string `cbor:"2,keyasint"`
-	// CanProbeLeader means that the caller understands update.IsUnwatched. Release 3 does not.
+	// CanProbeLeader means that the caller understands update.IsUnwatched, and timeouts above 2 minutes. Release 3 does not.
 	CanProbeLeader bool `cbor:"3,keyasint,omitempty"`
 }
 
 // update is one message of a subscription. Fields that have not changed are omitted, except Timeout, RoundTrip,
-// IsLeader and IsUnwatched.
+// IsLeader, IsUnwatched and IsNoSuccessor.
 type update struct {
 	Timeout   time.Duration     `cbor:"1,keyasint"`
 	Instance  string            `cbor:"2,keyasint,omitempty"`
@@ -34,6 +34,12 @@ type update struct {
 	NeedsReply bool `cbor:"7,keyasint,omitempty"`
 	// IsUnwatched means that the publisher is a leader, and the subscriber none of its watchers.
 	IsUnwatched bool `cbor:"8,keyasint,omitempty"`
+	// IsNoSuccessor is the opposite of the publisher's SetSuccessor, so that a robot of release 3 counts as one.
+	IsNoSuccessor bool `cbor:"9,keyasint,omitempty"`
+	// DepartedNames are members that the publisher has removed. The subscriber probes them.
+	DepartedNames []string `cbor:"10,keyasint,omitempty"`
+	// IsLazy means that only the heartbeat interval has caused this update, so that its States are not urgent.
+	IsLazy bool `cbor:"11,keyasint,omitempty"`
 	// IsDuplicate is the result of Config.IsDuplicate. It comes with Instance.
 	IsDuplicate bool `cbor:"20,keyasint,omitempty"`
 }
@@ -45,6 +51,7 @@ type subscriber struct {
 	sentStates map[string][]byte
 	// sentJoinCount is the Mesh.joinCount up to which the subscriber has the addresses of members.
 	sentJoinCount  int
+	departedNames  []string
 	needsReply     bool
 	canProbeLeader bool
 }
@@ -56,7 +63,8 @@ func (m *Mesh) SetState(topic string, value []byte) {
 }
 
 func (m *Mesh) needsPromptStateLocked(receiver string) bool {
-	return m.isLeader || len(m.members) < maxPromptSiteSize || m.leaderCount == 0 || m.isLeaderLocked(receiver)
+	isElection := m.leaderCount == 0 && m.isSuccessionPairLocked(receiver)
+	return m.isLeader || len(m.members) < maxPromptSiteSize || isElection || m.isLeaderLocked(receiver)
 }
 
 func (m *Mesh) isLeaderLocked(name string) bool {
@@ -73,11 +81,7 @@ func (m *Mesh) SetStateLazily(topic string, value []byte, isUrgent func(member s
 	}
 	m.states[topic] = value
 	m.recordActivityLocked()
-	for target := range m.subscribers {
-		if isUrgent(target.name) {
-			sendWakeup(target.wake)
-		}
-	}
+	m.wakeSelectedSubscribersLocked(isUrgent)
 }
 
 // SetLeader selects the heartbeat rate of the site leader, whose failure members detect within 1.5 s on an
@@ -93,20 +97,18 @@ func (m *Mesh) SetLeader(isLeader bool) {
 
 func (m *Mesh) recordActivityLocked() {
 	if !m.isLeader && time.Since(m.lastActivity) >= activePeriod {
-		m.wakeSubscribersLocked()
+		m.wakeSelectedSubscribersLocked(func(name string) bool { return !m.isLargeSiteLocked() || m.isLeaderLocked(name) })
 	}
 	m.lastActivity = time.Now()
 }
 
 func (m *Mesh) wakeSubscribersLocked() {
-	for target := range m.subscribers {
-		sendWakeup(target.wake)
-	}
+	m.wakeSelectedSubscribersLocked(func(string) bool { return true })
 }
 
-func (m *Mesh) wakeSubscriberLocked(name string) {
+func (m *Mesh) wakeSelectedSubscribersLocked(isSelected func(name string) bool) {
 	for target := range m.subscribers {
-		if target.name == name {
+		if isSelected(target.name) {
 			sendWakeup(target.wake)
 		}
 	}
@@ -135,15 +137,18 @@ func (m *Mesh) serveSubscription(ctx context.Context, request subscribeRequest, 
 	}()
 
 	readRoundTrip := m.newRoundTripReader(ctx)
-	for instance := m.instance; ; instance = "" {
+	for instance, isLazy := m.instance, false; ; instance = "" {
 		next, interval := m.buildUpdate(target, readRoundTrip())
+		next.IsLazy = isLazy && len(next.States) > 0
 		next.Instance, next.IsDuplicate = instance, instance != "" && m.config.IsDuplicate != nil && m.config.IsDuplicate()
 		if err := output.SendFrame(next); err != nil {
 			return err
 		}
 		select {
 		case <-target.wake:
+			isLazy = false
 		case <-time.After(interval):
+			isLazy = true
 		case <-ctx.Done():
 			return nil
 		}
@@ -158,11 +163,15 @@ func (m *Mesh) buildUpdate(target *subscriber, roundTrip time.Duration) (update,
 	if !m.isLeader || isUnwatched {
 		rate = selectHeartbeat(len(m.members)+1, time.Since(m.lastActivity) < activePeriod, m.isLeader || m.isLeaderLocked(target.name))
 	}
+	if !target.canProbeLeader {
+		rate = rate.limitInterval(maxRelease3Interval)
+	}
 	next := update{
 		Timeout: extendTimeout(rate.timeout, roundTrip), RoundTrip: roundTrip,
 		IsLeader: m.isLeader, IsUnwatched: isUnwatched, NeedsReply: target.needsReply, States: map[string][]byte{},
+		IsNoSuccessor: !m.isSuccessor, DepartedNames: target.departedNames,
 	}
-	target.needsReply = false
+	target.needsReply, target.departedNames = false, nil
 
 	for topic, value := range m.states {
 		if !bytes.Equal(target.sentStates[topic], value) {

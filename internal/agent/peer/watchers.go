@@ -6,16 +6,12 @@ import "maps"
 // to the site. A watcher that loses the leader asks all members for a reply, and each of them then probes the leader itself.
 // No member is ever removed because of another's report.
 
-// Only tests change these values.
-var (
-	// maxFullyWatchedCount is the number of members up to which all are watchers.
-	maxFullyWatchedCount = 32
-	watcherCount         = 12
-)
+// Only tests change watcherCount.
+var watcherCount = 12
 
 // isWatcherLocked reports whether this leader owes target the leaderHeartbeat. It fills the vacancies among the watchers.
 func (m *Mesh) isWatcherLocked(target *subscriber) bool {
-	if len(m.members) <= maxFullyWatchedCount || !target.canProbeLeader {
+	if !m.isLargeSiteLocked() || !target.canProbeLeader {
 		return true
 	}
 	maps.DeleteFunc(m.watchers, func(name string, _ bool) bool { return m.members[name] == nil })
@@ -27,6 +23,9 @@ func (m *Mesh) isWatcherLocked(target *subscriber) bool {
 
 // probeUnwatchedLeadersLocked asks each leader that sends this agent rare heartbeats for one, and removes it unless it answers.
 func (m *Mesh) probeUnwatchedLeadersLocked() {
+	if m.leaderCount == 0 {
+		return
+	}
 	for _, member := range m.members {
 		if !member.isUnwatchedLeader {
 			continue

@@ -279,17 +279,30 @@ func (v View) omitPeer(name string) View {
 
 // computeRank returns the number of peers that request the lease before view[0]. Download progress is no
 // criterion: a leader uses the segments of all its peers.
-func computeRank(view View) int {
-	self := view[0]
-	return len(view[1:].selectNames(func(peer Member) bool {
-		return peer.TagFailure == "" && cmp.Or(
-			compareTrueFirst(peer.Lease.Role == RoleChallenger, false),
-			compareTrueFirst(view.canSupplySite(peer), view.canSupplySite(self)),
-			compareTrueFirst(peer.Lease.RegistryDelay != 0, self.Lease.RegistryDelay != 0),
-			cmp.Compare(peer.Lease.FailureCount, self.Lease.FailureCount),
-			compareTrueFirst(!peer.IsTransient, !self.IsTransient),
-			compareTrueFirst(len(peer.Manifests) > 0, len(self.Manifests) > 0),
-			cmp.Compare(peer.Name, self.Name),
-		) < 0
-	}))
+func computeRank(view View) (rank int) {
+	self, canSupply := &view[0], view.newSupplyCheck()
+	for index := 1; index < len(view); index++ {
+		if peer := &view[index]; precedesInElection(peer, self, canSupply) {
+			rank++
+		}
+	}
+	return rank
+}
+
+func precedesInElection(peer, self *Member, canSupply func(*Member) bool) bool {
+	return peer.TagFailure == "" && cmp.Or(
+		compareTrueFirst(peer.Lease.Role == RoleChallenger, false),
+		compareTrueFirst(canSupply(peer), canSupply(self)),
+		compareTrueFirst(peer.Lease.RegistryDelay != 0, self.Lease.RegistryDelay != 0),
+		cmp.Compare(peer.Lease.FailureCount, self.Lease.FailureCount),
+		compareTrueFirst(!peer.IsTransient, !self.IsTransient),
+		compareTrueFirst(len(peer.Manifests) > 0, len(self.Manifests) > 0),
+		cmp.Compare(peer.Name, self.Name),
+	) < 0
+}
+
+// IsAmongSuccessors reports whether this robot leads, requests the lease or has reached the registry in place of the leader, or
+// whether fewer than count robots rank before it.
+func (v View) IsAmongSuccessors(count int) bool {
+	return v[0].Lease.Role != RoleFollower || v[0].Lease.RegistryDelay != 0 || computeRank(v) < count
 }

@@ -233,7 +233,7 @@ type View []Member
 
 // NewView returns the view of self, in which a distrusted peer holds nothing.
 func NewView(self Member, peers []Member) View {
-	view := append(View{self}, peers...)
+	view := append(append(make(View, 0, 1+len(peers)), self), peers...)
 	for index := range view {
 		if member := &view[index]; member.IsDistrusted {
 			view[0].DistrustedPeers = append(view[0].DistrustedPeers, member.Name)
@@ -253,6 +253,16 @@ func (v View) canSupplySite(member Member) bool {
 		}
 	}
 	return !member.IsStalled() && (isTrusted || !isDistrusted)
+}
+
+// newSupplyCheck returns canSupplySite as a function that reads only its argument unless a member distrusts a peer.
+func (v View) newSupplyCheck() func(*Member) bool {
+	for index := range v {
+		if len(v[index].DistrustedPeers) > 0 {
+			return func(member *Member) bool { return v.canSupplySite(*member) }
+		}
+	}
+	return func(member *Member) bool { return !member.IsStalled() }
 }
 
 // ListPeerNames returns the names of the members after the first.

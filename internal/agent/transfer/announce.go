@@ -16,6 +16,9 @@ const (
 	stateTopic = "transfers.v2"
 	// treeFanout is the number of robots to which one robot forwards each segment.
 	treeFanout = site.ReplicaCount
+	// In a large site, only the robots up to maxPromptRank, among which the holders normally are, exchange each announcement with the
+	// origin at once. The others do so with their heartbeats.
+	maxPromptRank = treeFanout + treeFanout*treeFanout
 )
 
 // announcement states what a robot holds of one transfer.
@@ -30,10 +33,11 @@ type announcement struct {
 // memberState caches the decoded state of a live member.
 type memberState struct {
 	peer.Member
+	encoded       []byte
 	announcements []announcement
 }
 
-func (m memberState) findAnnouncement(planID object.Digest) *announcement {
+func (m *memberState) findAnnouncement(planID object.Digest) *announcement {
 	for index := range m.announcements {
 		if m.announcements[index].Plan == planID {
 			return &m.announcements[index]
@@ -42,7 +46,7 @@ func (m memberState) findAnnouncement(planID object.Digest) *announcement {
 	return nil
 }
 
-// replica is a live member that stores a transfer.
+// replica is a live member that stores a transfer. It is valid until the next refreshMembersLocked.
 type replica struct {
 	*peer.Member
 	*announcement
@@ -53,19 +57,18 @@ func (s *Store) refreshMembersLocked() {
 	if s.mesh == nil {
 		return
 	}
-	previous := s.members
-	s.members = nil
-	members := s.mesh.Members()
-	hasChanged := len(members) != len(previous)
-	for index, member := range members {
-		state := memberState{Member: member}
-		hasChanged = hasChanged || previous[index].IgnoredUntil != member.IgnoredUntil
-		if index < len(previous) && previous[index].Name == member.Name && bytes.Equal(previous[index].States[stateTopic], member.States[stateTopic]) {
-			state.announcements = previous[index].announcements
-		} else if hasChanged = true; protocol.Unmarshal(member.States[stateTopic], &state.announcements) != nil {
-			state.announcements = nil // A member without a valid state holds nothing.
+	s.memberBuffer = s.mesh.AppendMembers(s.memberBuffer[:0])
+	hasChanged := len(s.memberBuffer) != len(s.members)
+	s.members = slices.Grow(s.members, max(len(s.memberBuffer)-len(s.members), 0))[:len(s.memberBuffer)]
+	for index, member := range s.memberBuffer {
+		state, encoded := &s.members[index], member.States[stateTopic]
+		hasChanged = hasChanged || state.IgnoredUntil != member.IgnoredUntil
+		if state.Name != member.Name || !bytes.Equal(state.encoded, encoded) {
+			if hasChanged, state.announcements = true, nil; protocol.Unmarshal(encoded, &state.announcements) != nil {
+				state.announcements = nil // A member without a valid state holds nothing.
+			}
 		}
-		s.members = append(s.members, state)
+		state.Member, state.encoded = member, encoded
 	}
 	if hasChanged {
 		s.changed.Broadcast()
@@ -75,7 +78,7 @@ func (s *Store) refreshMembersLocked() {
 // listReplicasLocked returns the members that announce t, sorted by name, except those that are ignored
 // because they failed to supply what they announced.
 func (t *Transfer) listReplicasLocked() []replica {
-	var replicas []replica
+	replicas := make([]replica, 0, len(t.store.members))
 	now := time.Now()
 	for index := range t.store.members {
 		member := &t.store.members[index]
@@ -93,15 +96,20 @@ type treePosition struct {
 	rank     int // in breadth-first order
 	parent   string
 	children []string
+	// topNames are the robots of the first maxPromptRank ranks. Only the origin has them.
+	topNames []string
 }
 
-// computeTreePosition arranges the origin and then the other robots, by name, as a complete tree.
+// computeTreePosition arranges the origin and then the other robots, by name, as a complete tree. It modifies others, which is sorted.
 func computeTreePosition(self, origin string, others []string) treePosition {
-	order := slices.Sorted(slices.Values(append(others, self)))
+	selfIndex, _ := slices.BinarySearch(others, self)
+	order := slices.Insert(others, selfIndex, self)
 	order = slices.Insert(slices.DeleteFunc(order, func(name string) bool { return name == origin }), 0, origin)
 	position := treePosition{origin: origin, rank: slices.Index(order, self)}
 	if position.rank > 0 {
 		position.parent = order[(position.rank-1)/treeFanout]
+	} else {
+		position.topNames = order[:min(len(order), maxPromptRank+1)]
 	}
 	firstChild := min(position.rank*treeFanout+1, len(order))
 	position.children = order[firstChild:min(firstChild+treeFanout, len(order))]
@@ -113,7 +121,9 @@ func (t *Transfer) updateTreeLocked() {
 	self, origin := t.store.mesh.Name(), ""
 	hasWriteFailure := map[string]bool{}
 	for _, other := range t.listReplicasLocked() {
-		hasWriteFailure[other.Name] = other.HasWriteFailure
+		if other.HasWriteFailure {
+			hasWriteFailure[other.Name] = true
+		}
 		if other.Origin == other.Name {
 			origin = other.Name
 		}
@@ -124,10 +134,10 @@ func (t *Transfer) updateTreeLocked() {
 	if t.tree = (treePosition{}); origin == "" {
 		return
 	}
-	var others []string
-	for _, member := range t.store.members {
-		if !hasWriteFailure[member.Name] {
-			others = append(others, member.Name)
+	others := make([]string, 0, len(t.store.members)+2)
+	for index := range t.store.members {
+		if name := t.store.members[index].Name; !hasWriteFailure[name] {
+			others = append(others, name)
 		}
 	}
 	t.tree = computeTreePosition(self, origin, others)
@@ -139,20 +149,22 @@ func (t *Transfer) updateTreeLocked() {
 func (s *Store) announceLocked() {
 	var announcements []announcement
 	var urgentMembers []string
-	isOrigin := false
+	isLargeSite, isUrgentForAll := s.mesh.IsLargeSite(), false
+	hasOrigin := false
 	for _, t := range s.listLocked() {
 		t.updateTreeLocked()
-		if isOrigin = isOrigin || t.isOrigin; t.tree.origin != "" {
-			urgentMembers = append(append(urgentMembers, t.tree.origin), t.tree.children...)
+		hasOrigin, isUrgentForAll = hasOrigin || t.tree.origin != "", isUrgentForAll || (t.isOrigin && !isLargeSite)
+		if urgentMembers = slices.Concat(urgentMembers, t.tree.children, t.tree.topNames); !isLargeSite || t.tree.rank <= maxPromptRank {
+			urgentMembers = append(urgentMembers, t.tree.origin)
 		}
 		announcements = append(announcements, announcement{
 			Plan: t.ID(), Origin: t.tree.origin, HasWriteFailure: !t.writeFailure.IsZero() || s.readFailure != "", inventory: t.buildInventoryLocked(),
 		})
 	}
 
-	if encoded := protocol.Marshal(announcements); len(urgentMembers) == 0 {
+	if encoded := protocol.Marshal(announcements); !hasOrigin {
 		s.mesh.SetState(stateTopic, encoded)
 	} else {
-		s.mesh.SetStateLazily(stateTopic, encoded, func(member string) bool { return isOrigin || slices.Contains(urgentMembers, member) })
+		s.mesh.SetStateLazily(stateTopic, encoded, func(member string) bool { return isUrgentForAll || slices.Contains(urgentMembers, member) })
 	}
 }

@@ -81,6 +81,8 @@ type Store struct {
 	syncedSegmentCount int
 	// members has the decoded announcements of the live members, sorted by name.
 	members []memberState
+	// memberBuffer saves refreshMembersLocked an allocation.
+	memberBuffer []peer.Member
 }
 
 // Open loads and verifies the transfers in config.Directory, and registers its routes with config.Mesh.
