@@ -11,8 +11,11 @@ import (
 
 const (
 	// maxReviewPause limits how long an admitted plan gets no credits while the registry computes its alternative.
-	maxReviewPause   = 30 * time.Second
-	reviewRetryDelay = time.Minute
+	maxReviewPause = 30 * time.Second
+	// maxBaseReviewPause replaces it if another plan has only delivered possible bases. The credits in flight keep a slow
+	// uplink busy for that long.
+	maxBaseReviewPause = 2 * time.Second
+	reviewRetryDelay   = time.Minute
 )
 
 // admissionState says whether the leader may request the bundles of a plan for its own target.
@@ -50,9 +53,12 @@ type admission struct {
 	// needsReview requests a ReviewPlan from nextReviewTime on, although no image or claim is new.
 	needsReview    bool
 	nextReviewTime time.Duration
-	// pauseEndTime, unless zero, postpones the credits of an admitted plan that may be outdated.
-	pauseEndTime time.Duration
+	// pauseEndTime, unless zero, postpones the credits of an admitted plan that may be outdated, and basePauseEndTime those
+	// of one that may have new bases.
+	pauseEndTime, basePauseEndTime time.Duration
 }
+
+func (a *admission) getPauseEndTime() time.Duration { return max(a.pauseEndTime, a.basePauseEndTime) }
 
 func (d *download) isAdmitted() bool {
 	return d.progress != nil && d.progress.admissionState == stateAdmitted
@@ -98,7 +104,7 @@ func (l *leader) mayDropSharedInputs(d *download) bool {
 }
 
 // stopPlan ends the claim of d on unrequested segments. What its plan has delivered since the other plans were computed may
-// have bases for them, so those get a review without a pause.
+// have bases for them, so those get a review with a short pause.
 func (l *leader) stopPlan(d *download) {
 	if !d.isAdmitted() {
 		return
@@ -116,6 +122,7 @@ func (l *leader) stopPlan(d *download) {
 		}
 		if p.state.mayYieldBases() {
 			other.progress.needsReview, other.progress.nextReviewTime = true, l.now
+			other.progress.basePauseEndTime = l.now + maxBaseReviewPause
 		}
 		for _, source := range l.listPendingInputs(other) {
 			owner := l.findOwner(source.Plan)
@@ -143,7 +150,7 @@ func (l *leader) stepAdmission(d *download) {
 	isOutdated := hasNewImage || p.sourceState == sourceStopped || l.hasNewClaim(d, claims) || l.hasWithdrawnClaim(d, claims)
 	switch {
 	case !l.isWorthReviewing(d):
-		p.needsReview, p.pauseEndTime, p.sourceState = false, 0, sourcesChecked
+		p.needsReview, p.pauseEndTime, p.basePauseEndTime, p.sourceState = false, 0, 0, sourcesChecked
 		l.admitPlan(d)
 	case (hasNewImage || d.isResumed) && l.isReplaceable(d):
 		l.replacePlan(d)
@@ -159,7 +166,7 @@ func (l *leader) stepAdmission(d *download) {
 	case d.isReviewing:
 	case p.needsReview && !d.isAdmitted(): // The review is about to be retried.
 	case d.isAdmitted() || !slices.ContainsFunc(l.downloads, l.isLoadingRecordedPlan):
-		p.pauseEndTime = 0
+		p.pauseEndTime, p.basePauseEndTime = 0, 0
 		l.admitPlan(d)
 	}
 }

@@ -128,6 +128,12 @@ var releaseSequences = map[string]func(w *workload, stable, canary, maps *worklo
 		w.runFor(4 * time.Second)
 		w.pushFiles(canary, w.editFiles(shared[450:], 1))
 	},
+	"a concurrent update finishes with other revisions of small files": func(w *workload, stable, canary, _ *workloadTag) {
+		w.maxPlanningDelay = 2 * time.Second
+		files := w.generateFiles(100, smallFileSize)
+		w.pushFiles(stable, files)
+		w.pushFiles(canary, w.editFiles(files, 1), w.generateFiles(1, 100))
+	},
 	"peers return with most files": func(w *workload, stable, _, _ *workloadTag) {
 		w.switchOff(w.members[2], 70*time.Second)
 		w.pushFiles(stable, w.generateFiles(1, 300), w.generateFiles(50, 7))

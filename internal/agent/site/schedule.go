@@ -35,7 +35,7 @@ func (l *leader) listDemands() (demands []demand) {
 			}
 		}
 		addDemand(l.listRequiredSegments(d), true)
-		if d.isWhollyNeeded() && l.isDue(p.pauseEndTime) {
+		if d.isWhollyNeeded() && l.isDue(p.getPauseEndTime()) {
 			addDemand(p.state.getAllSegments(), false)
 		}
 	}

@@ -246,13 +246,14 @@ func (w *workload) installBuild(r *workloadRobot, target *build) (isReady bool) 
 	planIDs := r.view.ListUsablePlans(target.Manifest)
 	for _, planID := range planIDs {
 		w.storePlan(r, w.plans[planID])
+		w.addPartialBases(r, w.plans[planID])
 		w.decodePlan(r, w.plans[planID])
 	}
 	isReady = true
 	for _, file := range target.files {
 		if !r.files[file] && w.isAtSite(file) {
 			r.files[file] = true
-			r.addPartialImages(w.findCopiedImage(r, target, file))
+			r.addPartialImages(w.listCopiedImages(r, target, file)...)
 		}
 		isReady = isReady && r.files[file]
 	}
@@ -268,14 +269,26 @@ func (w *workload) installBuild(r *workloadRobot, target *build) (isReady bool) 
 	return isReady
 }
 
-// findCopiedImage returns the manifest from which r learns that target has file: a base of a PlanComplete, or else target itself.
-func (w *workload) findCopiedImage(r *workloadRobot, target *build, file buildFile) object.Digest {
-	bases, isExhaustive := r.view.ListBases(target.Repository)
-	index := slices.IndexFunc(bases, func(base object.Digest) bool { return slices.Contains(w.builds[base].files, file) })
-	if index < 0 || !isExhaustive || r.view.HasManifest(target.Manifest) {
-		return target.Manifest
+// listCopiedImages returns the manifest from which r learns that target has file: target itself if the site has its pages, or else
+// a base of a PlanComplete. It returns none for a file that only a plan yields.
+func (w *workload) listCopiedImages(r *workloadRobot, target *build, file buildFile) []object.Digest {
+	isContentOnly := func(plan site.Plan) bool { return plan.Mode == protocol.PlanContentOnly }
+	if r.view.HasManifest(target.Manifest) || slices.ContainsFunc(r.view.ListPlans(target.Manifest), isContentOnly) {
+		return []object.Digest{target.Manifest}
 	}
-	return bases[index]
+	bases, _ := r.view.ListBases(target.Repository)
+	if index := slices.IndexFunc(bases, func(base object.Digest) bool { return slices.Contains(w.builds[base].files, file) }); index >= 0 {
+		return bases[index : index+1]
+	}
+	return nil
+}
+
+// addPartialBases adds the images among the bases of opened. The target of a PlanContentOnly is one of them.
+func (w *workload) addPartialBases(r *workloadRobot, opened *buildPlan) {
+	r.addPartialImages(slices.DeleteFunc(slices.Clone(opened.Bases), func(base object.Digest) bool { return w.builds[base] == nil })...)
+	if opened.Mode == protocol.PlanContentOnly {
+		r.addPartialImages(opened.Manifest)
+	}
 }
 
 // addPartialImages also removes the images that r holds.
@@ -424,7 +437,7 @@ func (w *workload) searchFiles(r *workloadRobot, operation site.SearchSite, resu
 
 func (w *workload) openStoredPlan(r *workloadRobot, opened *buildPlan, result site.Result) {
 	w.storePlan(r, opened)
-	r.addPartialImages(slices.DeleteFunc(slices.Clone(opened.Bases), func(base object.Digest) bool { return w.builds[base] == nil })...) // The list of inputs is no image.
+	w.addPartialBases(r, opened)
 	for _, base := range opened.bases {
 		if w.isAtSite(base) {
 			r.files[base] = true
