@@ -42,3 +42,6 @@ joined from three bases, and files whose base is a new file. One 1 MB file or on
 
 The 0.33 MB beyond a lost base is the other deltas of its bundle, which share compression state with it. A reused file that was
 overwritten in place on the updating robot is detected by the first export, which fails until the agent has repaired it.
+
+That remainder needs no change of a format. A robot could first request the damaged base image like any other, which repairs it through the window, and then decode the stored plan
+again. It was not built: it needs a rule for a base whose version is deleted, and for an image that has lost much more than the base.

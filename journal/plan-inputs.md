@@ -89,14 +89,14 @@ a plan although an adopted image had one of its files, and the rest of a large e
 
 ## The rare schedules
 
-The eight violations had four causes. Three are fixed, each with a test in `sources_test.go` that needs no seed and fails without the fix.
+The eight violations had four causes. Three were fixed first, each with a test in `sources_test.go` that needs no seed and fails without the fix.
 
 | Seeds | Cause | Rule now |
 |---|---|---|
 | Faults: 649226, 655510, 660719, 666472 | A plan took inputs from a source, whose image was then finished on one robot, which left. The record of a finished download names no plan, so the successor took its outdated copy of the source for all that had been sent, and downloaded the rest again | The missing segments of such a source are withheld, with the holder timeout of the finished record. A repair does not wait |
 | 690919 | A plan with only inputs counted as small. When its image appeared, with bases for 189 segments of a running plan, nothing was reviewed | A plan with inputs may yield bases |
 | 687338 | A cancelled plan without segments was deleted while a running request claimed it. The new plan had deltas against files that never arrived, others took those as inputs, and the site found the loss one plan at a time | A plan stays while a running request claims it |
-| 630434, 681558 | A robot has copied a file from an image of another repository or platform, for an unfinished update or as a base. Once the only robot with that image has left, no manifest names the file | **Open** |
+| 630434, 681558 | A robot has copied a file from an image of another repository or platform, for an unfinished update or as a base. Once the only robot with that image has left, no manifest names the file | [Partial images](#partial-images) |
 
 All four violations with faults were thus a defect of this engine, as suspected: it is in the sources, which are new. It was also worse than the counts suggested. The checker stops at its
 limit, and the successor was repeating all that it lacked of the source's files.
@@ -104,7 +104,7 @@ limit, and the successor was repeating all that it lacked of the source's files.
 The other fix for that cause was to treat the inputs as lost. The next plan then waits for the finished record, but so do the segments that have never been sent. It was not built.
 My first version copied the start of the holder timeout when the source was added. That was lost, because the source has no record yet, so the two waits could add up. It is now copied with the record.
 
-**The open cause** is `TestKnownIssueCopiedFileOfAnAbsentRobotsImageIsNoBase`. The former engine had that gap too. The request would have to name the bases of the robot's stored plans, with the files
+**The fourth cause** stayed open at first. The former engine had that gap too. The request would have to name the bases of the robot's stored plans, with the files
 that the site lacks of them. Seed 630434 passes since the fixes only because an earlier event changed its schedule, so the test now states the events, and has four seeds too.
 
 Seed 701481 was a defect of the simulated robot. If a tag returned to a manifest that another tag had requested, it kept publishing the cancelled successor, which the leader downloaded.
@@ -115,13 +115,43 @@ After the fixes, from seed 800000:
 | Simulation | Violations |
 |---|---|
 | Faults | 0 of 41,000. The former rate predicts 1.6, so this count alone proves little |
-| Plain use | **2 of 31,000** (801402 and 811163). Both fail without the fixes too, and their traces show a base that the leader had copied, which is the open cause |
+| Plain use | **2 of 31,000** (801402 and 811163). Both fail without the fixes too, and their traces show a base that the leader had copied, which is the fourth cause |
 
 An earlier run of a few thousand workloads from seed 700000, which was stopped, found 701481 and 702685. Plain use thus still misses the target, at no measurably lower rate.
 The overlapping schedules with real processes were not run again.
 
 A review of the replaced tests found one that no longer tested its subject: its recipe got no credit, so it passed without the rule that a pending plan has no record. Four cases had lost their test when their
 decision moved to the registry or changed: the stopped plan with most of a file, a file that has not begun, a copy with many insertions, and a started plan beside an image with one of its files. All have tests again, which passed at once.
+
+## Partial images
+
+A robot copies files from a peer's image, and only that image's manifest names them. The options for naming them after that peer has left:
+
+| Option | Result |
+|---|---|
+| Infer them from the bases of stored plans | Not built. A cancelled plan without segments is deleted, a file can be copied without any plan, and followers' plans do not show their bases to the leader |
+| Name each copied file in the request | Not built. The registry selects bases by manifest and path, so it would need another search |
+| **The robot publishes the manifests from which it has copied** | Chosen. A request can already name a base with lost files, as for a damaged image, so the registry is unchanged and one of release 3 serves it |
+
+The robot keeps the manifest's pages for as long as the files: staged during the update, and committed with them if it fails. So "the root page is here" is the whole lifetime of an entry,
+and the search never downloads such a manifest, which can be larger than the files that it would save. While any robot holds the image, nothing changes.
+
+Uplink bytes for an edited copy of a 3 MiB file on real processes, from `partial_images_test.go`:
+
+| The update that copied the file | Before | After |
+|---|--:|--:|
+| Was cancelled, and the agent restarted | 3,170,189 | 4,923 |
+| Still runs, and needs 16,777,216 bytes itself | 20,048,203 | 16,887,222 |
+
+The cost: while a site has a partial image that no robot holds, each update needs a search and two plans, as at a site with unreferenced content.
+
+My first model of the robot marked its target as partial whenever it copied a file that a peer had just decoded. Real robots do not, and the extra searches could have hidden
+violations, so the 77,000 workloads that ran with it do not count. They still found two more causes. Each has a sequence in `releases_test.go` that fails without its fix.
+
+| Seed | Cause | Rule now |
+|---|---|---|
+| 1116538, 160 segments | Two downloads took inputs from a replaced plan. A third delivered bases for those files, and each review again saw the other's demand as free. The rule against that applied only when the source stopped | It applies to every review against new content |
+| 1239314, 40 segments | Concurrent updates had different revisions of many small files. When the first finished, the other kept requesting whole files during its review | That review pauses the plan for up to 2 s, which the credits in flight cover on a slow uplink |
 
 ## Unfinished downloads as a cache
 

@@ -287,8 +287,9 @@ func (c *Coordinator) publishDecision(previous site.Decision) {
 
 	if mesh := c.config.Mesh; mesh != nil {
 		mesh.SetLeader(lease.Role == site.RoleLeader)
-		mesh.SetSuccessor(!mesh.IsLargeSite() || view.IsAmongSuccessors(peer.SuccessorCount))
 		mesh.SetState(stateTopic, protocol.Marshal(publishedState{Member: view[0], Tags: c.snapshot.listRelayedTags()}))
+		// This follows SetState, so that all members get the last state of a successor at once.
+		mesh.SetSuccessor(!mesh.IsLargeSite() || view.IsAmongSuccessors(peer.SuccessorCount))
 	}
 }
 

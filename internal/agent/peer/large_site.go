@@ -78,8 +78,8 @@ func (m *Mesh) handleLeaderLossLocked(leader *liveMember) {
 // reportDepartureLocked names a former member in the next update to each subscriber, which then probes it. Followers would
 // otherwise keep it for minutes, and disagree about the tree along which segments spread.
 func (m *Mesh) reportDepartureLocked(name string) {
-	isSuccessorWithoutLeader := m.isSuccessor && m.leaderCount == 0
-	if !m.isLargeSiteLocked() || !(m.isLeader || isSuccessorWithoutLeader) {
+	mayLeadNext := m.isSuccessor && m.leaderCount == 0
+	if !m.isLargeSiteLocked() || (!m.isLeader && !mayLeadNext) {
 		return
 	}
 	for target := range m.subscribers {
