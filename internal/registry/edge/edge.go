@@ -86,7 +86,7 @@ func Start(config Config) (*Service, error) {
 	s.router = access.NewRouter(s.authenticateRequest)
 	s.router.ObserveRequests(s.traffic.meter.ObserveRequest)
 	sender.RegisterRoutes(s.router)
-	s.router.Handle(protocol.WatchNodes.Pattern(), protocol.WatchNodes.Scope, alerts.NewHandler())
+	s.router.Handle(protocol.WatchNodes.Pattern(), protocol.WatchNodes.Scope, s.checks.cancelOnRevocation(protocol.WatchNodes.Scope, alerts.NewHandler()))
 	s.router.Handle(protocol.OpenSession.Pattern(), protocol.OpenSession.Scope, alerts.WrapSession(http.HandlerFunc(s.serveSession)))
 	s.router.Handle("/", protocol.ScopePublic, transport.RequireProgress(newForwarder(s.cores, &s.traffic.meter)))
 	source := &segmentSource{lifetime: ctx, cores: s.cores, checks: s.checks, sender: sender, parts: parts}

@@ -91,6 +91,19 @@ func TestRevocationEndsACreditThatAClientReadsSlowly(t *testing.T) {
 	require.Equal(t, protocol.CodeUnauthenticated, code)
 }
 
+func TestRevocationEndsAStandbyStream(t *testing.T) {
+	f := startFixture(t, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	alerts, err := protocol.WatchNodes.Open(ctx, tokenTransport{f.newTransport(), f.EnrollRobot(siteName, "robot").Token}, f.edge.Endpoint, protocol.WatchNodesRequest{})
+	require.NoError(t, err)
+	defer alerts.Close()
+
+	servertest.CallRoute(t, f.admin, protocol.RevokeRobot, protocol.RobotRequest{Site: siteName, Robot: "robot"})
+	_, _ = io.Copy(io.Discard, alerts) // The stream ends with a reset.
+	require.NoError(t, ctx.Err())
+}
+
 func TestTrafficOfAnEdgeCountsTowardTheBudget(t *testing.T) {
 	f := startFixture(t, 1)
 	robot := f.startLeader("robot")

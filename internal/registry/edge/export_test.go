@@ -1,3 +1,7 @@
 package edge
 
+import "time"
+
 const MaxCheckAge = maxCheckAge
+
+func init() { idleCheckInterval = 100 * time.Millisecond }
