@@ -86,8 +86,10 @@ type robot struct {
 	// siteRegistry is as in coordinator.Config.
 	siteRegistry *client.Client
 	// mesh and trustStore are nil, and enrollment has only its Trust and Site, in a standalone robot.
-	mesh        *peer.Mesh
-	enrollment  protocol.Enrollment
+	mesh       *peer.Mesh
+	enrollment protocol.Enrollment
+	// key is zero without enrollment.Site.
+	key         protocol.RobotKey
 	trustStore  *trustStore
 	directTrust *directTrust // nil in a site
 	transfers   *transfer.Store
@@ -138,7 +140,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	r.coordinator, err = coordinator.New(coordinator.Config{
 		Transfers: r.transfers,
 		Mesh:      r.mesh, Registry: r.registry, Store: imageStore, Trust: trust, HolderTimeout: config.HolderTimeout, Logger: config.Logger,
-		TrustStore: r.trustStore, SiteRegistry: r.siteRegistry,
+		TrustStore: r.trustStore, SiteRegistry: r.siteRegistry, RobotKey: r.key,
 		Site: r.enrollment.Site, IsIsolated: config.IsIsolated, FormerNames: r.enrollment.FormerNames,
 	})
 	if err != nil {
@@ -180,12 +182,14 @@ func (r *robot) connectDirectly(ctx context.Context, config Config) (err error) 
 		return err
 	}
 	r.enrollment.Site, config.Registry.Token = stored.Enrollment.Site, stored.Enrollment.Token
+	r.key = stored.getRobotKey()
 	r.siteRegistry, err = client.New(config.Registry)
 	return err
 }
 
 func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Objects) error {
 	r.enrollment, config.Registry.RetryTimeout = enrolled.Enrollment, LeaderRetryTimeout
+	r.key = enrolled.getRobotKey()
 	roots, err := transport.ParseAuthorities(r.enrollment.Trust.Authorities)
 	if err != nil {
 		return err

@@ -76,6 +76,11 @@ func generateKeySeed() []byte {
 
 func (i *identity) getKey() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(i.KeySeed) }
 
+func (i *identity) getRobotKey() protocol.RobotKey {
+	publicKey, _ := x509.MarshalPKIXPublicKey(i.getKey().Public()) // It supports every Ed25519 key.
+	return protocol.ComputeRobotKey(publicKey)
+}
+
 func (i *identity) isRevoked(key object.Digest) bool { return slices.Contains(i.RevokedKeys, key) }
 
 func (i *identity) isEnrolled() bool { return i.Enrollment.Robot != "" }

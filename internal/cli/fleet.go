@@ -36,6 +36,7 @@ func newFleetStatusCommand() *cobra.Command {
 	})
 	var query protocol.FleetQuery
 	command.Flags().StringSliceVar(&query.Sites, "site", nil, "show only these sites")
+	command.Flags().StringVar(&query.Selector, "selector", "", selectorUsage)
 	isSummary := command.Flags().Bool("summary", false, "show only the totals of the fleet and of each tag")
 	command.Flags().IntVar(&query.PageSize, "limit", 0, "show one page, which ends with the site at which it has this many robots (default: all pages)")
 	command.Flags().StringVar(&query.AfterSite, "after", "", "list only the sites whose names follow this one")
@@ -44,6 +45,9 @@ func newFleetStatusCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *isSummary {
 			query.Detail = protocol.DetailTotals
+		}
+		if err := requireSelector(command, query.Selector); err != nil {
+			return err
 		}
 		status, err := readFleetStatus(command, query)
 		if err != nil {
@@ -82,6 +86,9 @@ func readFleetStatus(command *cobra.Command, query protocol.FleetQuery) (status 
 		page, err := client.Call(command.Context(), registry, protocol.GetFleetStatus, query)
 		if err != nil {
 			return status, err
+		}
+		if page.Selector != query.Selector {
+			return status, errors.New("a node of release 3 has ignored --selector: repeat the command after the upgrade")
 		}
 		if page.Totals.SiteCount == 0 {
 			page = convertRelease3Status(page, query)

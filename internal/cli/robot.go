@@ -17,7 +17,7 @@ const (
 )
 
 func init() {
-	registerGroup("robot", "Manage enrolled robots", newRobotRemoveCommand, newRobotRevokeCommand)
+	registerGroup("robot", "Manage enrolled robots", newRobotLabelCommand, newRobotRemoveCommand, newRobotRevokeCommand)
 }
 
 // newRobotCommand returns a command whose argument and --site flag name a robot.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -13,13 +12,13 @@ import (
 
 func init() {
 	registerGroup("rollout", "Release a tag to some sites first; pause, roll back and pin",
-		defineRolloutCommand("start SOURCE_REF TAG_REF", "Give the version of SOURCE_REF to some sites that follow TAG_REF", cobra.ExactArgs(2), "site", "percent", "max-failures", "force"),
-		defineRolloutCommand("expand TAG_REF", "Add sites to the rollout; --percent 100 completes it and moves the tag", cobra.ExactArgs(1), "site", "percent", "max-failures", "force"),
+		defineRolloutCommand("start SOURCE_REF TAG_REF", "Give the version of SOURCE_REF to some sites or robots that follow TAG_REF", cobra.ExactArgs(2), "site", "percent", "max-failures", "force"),
+		defineRolloutCommand("expand TAG_REF", "Add sites or robots to the rollout; --percent 100 completes it and moves the tag", cobra.ExactArgs(1), "site", "percent", "max-failures", "force"),
 		defineRolloutCommand("pause TAG_REF", "Withhold the new version from every site where no robot has it yet", cobra.ExactArgs(1)),
 		defineRolloutCommand("resume TAG_REF", "Continue a paused rollout", cobra.ExactArgs(1), "max-failures"),
 		defineRolloutCommand("rollback TAG_REF", "Withdraw the rollout or, without one, return the tag to its previous version", cobra.ExactArgs(1), "force", "ignore-window"),
-		defineRolloutCommand("pin [SOURCE_REF] TAG_REF", "Keep sites at the version of SOURCE_REF, or at their current one", cobra.RangeArgs(1, 2), "site", "force"),
-		defineRolloutCommand("unpin TAG_REF", "Let pinned sites follow the tag again", cobra.ExactArgs(1), "site"),
+		defineRolloutCommand("pin [SOURCE_REF] TAG_REF", "Keep sites or robots at the version of SOURCE_REF, or at their current one", cobra.RangeArgs(1, 2), "site", "force"),
+		defineRolloutCommand("unpin TAG_REF", "Let pinned sites or robots follow the tag again", cobra.ExactArgs(1), "site"),
 		newRolloutStatusCommand, newRolloutWaitCommand)
 }
 
@@ -40,6 +39,7 @@ func defineRolloutCommand(usage, summary string, checkArguments cobra.Positional
 		if slices.Contains(flagNames, "ignore-window") {
 			command.Flags().BoolVar(&change.IgnoresWindow, "ignore-window", false, "let robots leave the withdrawn version outside their site's activation window")
 		}
+		applySelectionFlags := addSelectionFlags(command, change.Action)
 		var maxFailureCount int
 		if slices.Contains(flagNames, "max-failures") {
 			command.Flags().IntVar(&maxFailureCount, "max-failures", 0, "robots that may fail the health check before the rollout pauses by itself")
@@ -47,6 +47,9 @@ func defineRolloutCommand(usage, summary string, checkArguments cobra.Positional
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			if command.Flags().Changed("max-failures") {
 				change.MaxFailureCount = &maxFailureCount
+			}
+			if err := applySelectionFlags(&change); err != nil {
+				return err
 			}
 			return runRolloutChange(command, change, arguments)
 		}
@@ -91,15 +94,16 @@ func printRolloutStatus(command *cobra.Command, status protocol.RolloutStatus) e
 	if !rollout.Candidate.IsZero() {
 		rows = append(rows, []any{"Rolling out:", rollout.Candidate}, []any{"To sites:", strings.Join(rollout.Sites, ", ")}, []any{"Paused:", rollout.IsPaused})
 	}
+	if len(rollout.Robots) > 0 {
+		rows = append(rows, []any{"To robots:", formatSelectedRobots(status)})
+	}
 	if rollout.PauseReason != "" {
 		rows = append(rows, []any{"Reason:", rollout.PauseReason})
 	}
 	if status.PauseFailure != "" {
 		rows = append(rows, []any{"Pause failed:", status.PauseFailure})
 	}
-	for _, site := range slices.Sorted(maps.Keys(rollout.Pins)) {
-		rows = append(rows, []any{"Pinned:", fmt.Sprint(site, " at ", rollout.Pins[site])})
-	}
+	rows = append(rows, formatPins(status)...)
 	for _, robot := range status.Behind {
 		rows = append(rows, []any{"Not active:", formatBehindRobot(robot)})
 	}

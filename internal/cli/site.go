@@ -10,7 +10,7 @@ import (
 )
 
 func init() {
-	registerGroup("site", "Manage what sites may read", newSiteAccessCommand)
+	registerGroup("site", "Manage what sites may read, and their labels", newSiteAccessCommand, newSiteLabelCommand)
 }
 
 func newSiteAccessCommand() *cobra.Command {

@@ -21,6 +21,8 @@ type FleetQuery struct {
 	// PageSize robots, unless that is 0. A site without robots counts as one.
 	AfterSite string `cbor:"3,keyasint,omitempty"`
 	PageSize  int    `cbor:"4,keyasint,omitempty"`
+	// Selector, unless empty, limits the lists and the totals to the robots whose labels match it, and to their sites.
+	Selector string `cbor:"60,keyasint,omitempty"`
 }
 
 // FleetDetail selects the lists of a FleetStatus.
@@ -46,6 +48,8 @@ type FleetStatus struct {
 	Totals FleetTotals `cbor:"51,keyasint,omitzero" json:"totals"`
 	// LastSite is the FleetQuery.AfterSite of the next page, or empty in the last one.
 	LastSite string `cbor:"52,keyasint,omitempty" json:"next_page_after,omitempty"`
+	// Selector repeats that of the query, unless a node of release 3 has ignored it.
+	Selector string `cbor:"60,keyasint,omitempty" json:"selector,omitempty"`
 }
 
 // FleetTotals sums SiteStatus values.
@@ -130,7 +134,7 @@ const (
 // TagProgress is the state of one robot for one tag that it follows.
 type TagProgress struct {
 	Tag Reference `cbor:"1,keyasint" json:"tag"`
-	// TargetDigest is the version that the robot's site gets, ReadyDigest the latest that the robot holds, and
+	// TargetDigest is the version that the robot gets, ReadyDigest the latest that the robot holds, and
 	// ActiveDigest the one that its starts use.
 	TargetDigest object.Digest `cbor:"2,keyasint,omitzero" json:"target_digest,omitzero"`
 	ReadyDigest  object.Digest `cbor:"3,keyasint,omitzero" json:"ready_digest,omitzero"`
@@ -189,6 +193,8 @@ type RobotStatus struct {
 	// BehindReason is the first TagProgress.Reason of a state other than StateWaiting.
 	BehindReason string `cbor:"112,keyasint,omitempty" json:"behind_reason,omitempty"`
 	Platform     string `cbor:"113,keyasint,omitempty" json:"platform,omitempty"`
+	// Labels include those of the robot's site.
+	Labels Labels `cbor:"160,keyasint,omitempty" json:"labels,omitempty"`
 }
 
 // FindTag returns the robot's progress with tag, if it follows that.
@@ -214,6 +220,8 @@ type SiteStatus struct {
 	UplinkBytes      int64 `cbor:"7,keyasint" json:"uplink_bytes"`
 	MonthUplinkBytes int64 `cbor:"8,keyasint" json:"month_uplink_bytes"`
 	LayerPullBytes   int64 `cbor:"9,keyasint" json:"layer_pull_bytes"`
+	// Labels are the site's own.
+	Labels Labels `cbor:"60,keyasint,omitempty" json:"labels,omitempty"`
 	// RobotSummary is set only within a node.
 	RobotSummary `cbor:"-" json:"-"`
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -56,9 +57,14 @@ type RolloutChange struct {
 	IsForced bool `cbor:"8,keyasint,omitempty"`
 	// IgnoresWindow makes a rollback set TagRecord.UrgentSequence.
 	IgnoresWindow bool `cbor:"40,keyasint,omitempty"`
+	// Selection replaces Sites and Percent, and so does Robots for a pin or unpin. A node of release 3 therefore refuses both.
+	Selection *Selection     `cbor:"60,keyasint,omitempty"`
+	Robots    []RobotRequest `cbor:"61,keyasint,omitempty"`
+	// PinDuration, unless zero, is the uptime of the cluster after which the registry unpins Robots.
+	PinDuration time.Duration `cbor:"62,keyasint,omitempty"`
 }
 
-// Rollout gives some sites a version other than their tag's.
+// Rollout gives some sites and single robots a version other than their tag's.
 type Rollout struct {
 	// Candidate, unless zero, goes to Sites. Both lists of sites are sorted.
 	Candidate object.Digest `cbor:"1,keyasint,omitzero" json:"candidate,omitzero"`
@@ -66,7 +72,10 @@ type Rollout struct {
 	// While IsPaused, Candidate goes only to ReachedSites, where a robot had it at the time of the pause.
 	IsPaused     bool     `cbor:"3,keyasint,omitempty" json:"is_paused,omitempty"`
 	ReachedSites []string `cbor:"4,keyasint,omitempty" json:"reached_sites,omitempty"`
-	// Pins maps sites to versions that neither Candidate nor a move of the tag replaces.
+	// Robots and ReachedRobots are as Sites and ReachedSites, with the IDs of single robots.
+	Robots        []string `cbor:"60,keyasint,omitempty" json:"robots,omitempty"`
+	ReachedRobots []string `cbor:"61,keyasint,omitempty" json:"reached_robots,omitempty"`
+	// Pins maps scopes to versions that neither Candidate nor a move of the tag replaces. A robot's pin outranks that of its site.
 	Pins map[string]object.Digest `cbor:"5,keyasint,omitempty" json:"pins,omitempty"`
 	// IsProtected is set once an admin token has changed the rollout. A push token can then only pause it.
 	IsProtected bool `cbor:"6,keyasint,omitempty" json:"is_protected,omitempty"`
@@ -74,28 +83,64 @@ type Rollout struct {
 	// PauseReason then describes them.
 	MaxFailureCount int    `cbor:"7,keyasint,omitempty" json:"max_failure_count,omitempty"`
 	PauseReason     string `cbor:"8,keyasint,omitempty" json:"pause_reason,omitempty"`
-	// FailedKeys has, by site, the robots on which Candidate had failed at a pause or resume. A robot whose site has
+	// FailedKeys has, by selected scope, the robots on which Candidate had failed at a pause or resume. A robot whose site has
 	// returned to the tag's version does not report that failure, and may never report again.
 	FailedKeys map[string][]KeyID `cbor:"10,keyasint,omitempty" json:"-"`
 	// FailedReleaseSequence is the TagEvent.ReleaseSequence that FailedKeys describes. Only the format of release 3 has it.
 	FailedReleaseSequence uint64 `cbor:"11,keyasint,omitempty" json:"-"`
 }
 
-// CountWithheldFailures returns the number of FailedKeys at those of sites from which a pause withholds the candidate.
-func (r Rollout) CountWithheldFailures(sites ...string) (sum int) {
-	for _, site := range sites {
-		if r.IsWithheld(site) {
-			sum += len(r.FailedKeys[site])
+// CountWithheldFailures returns the number of FailedKeys in those of scopes from which a pause withholds the candidate.
+func (r Rollout) CountWithheldFailures(scopes ...string) (sum int) {
+	for _, scope := range scopes {
+		if len(r.FailedKeys[scope]) > 0 && r.IsWithheld(scope) {
+			sum += len(r.FailedKeys[scope])
 		}
 	}
 	return sum
 }
 
-// IsWithheld reports whether site would get the candidate without the pause.
-func (r Rollout) IsWithheld(site string) bool {
-	_, isSelected := slices.BinarySearch(r.Sites, site)
-	_, hasOverride := r.FindOverride(site)
-	return isSelected && !hasOverride
+// IsWithheld reports whether scope would get the candidate without the pause.
+func (r Rollout) IsWithheld(scope string) bool {
+	_, hasOverride := r.FindOverride(scope)
+	return !hasOverride && r.IsSelected(scope)
+}
+
+// IsSelected reports whether scope, or its whole site, is selected for the candidate, even if a pin or a pause withholds that.
+func (r Rollout) IsSelected(scope string) bool { return includesScope(r.Sites, r.Robots, scope) }
+
+func includesScope(sites, robots []string, scope string) bool {
+	_, hasSite := slices.BinarySearch(sites, GetScopeSite(scope))
+	_, hasRobot := slices.BinarySearch(robots, scope)
+	return hasSite || hasRobot
+}
+
+// HasSelection reports whether site or one of its robots is selected.
+func (r Rollout) HasSelection(site string) bool {
+	index, _ := slices.BinarySearch(r.Robots, site+"/")
+	return r.IsSelected(site) || (index < len(r.Robots) && GetScopeSite(r.Robots[index]) == site)
+}
+
+// ListSelectedScopes returns Sites, followed by Robots.
+func (r Rollout) ListSelectedScopes() []string { return slices.Concat(r.Sites, r.Robots) }
+
+// ListSelectedSites returns the sorted sites for which HasSelection holds.
+func (r Rollout) ListSelectedSites() []string {
+	if len(r.Robots) == 0 {
+		return r.Sites
+	}
+	sites := r.ListSelectedScopes()
+	for index, scope := range sites {
+		sites[index] = GetScopeSite(scope)
+	}
+	slices.Sort(sites)
+	return slices.Compact(sites)
+}
+
+// FindPin returns the pin of scope, or else that of its site.
+func (r Rollout) FindPin(scope string) (version object.Digest, found bool) {
+	version = cmp.Or(r.Pins[scope], r.Pins[GetScopeSite(scope)])
+	return version, !version.IsZero()
 }
 
 // CountReceivingSites returns the number of Sites that get the candidate despite pins and a pause.
@@ -108,17 +153,15 @@ func (r Rollout) CountReceivingSites() (count int) {
 	return count
 }
 
-// FindOverride returns the version that site gets instead of the tag's.
-func (r Rollout) FindOverride(site string) (object.Digest, bool) {
-	if version, isPinned := r.Pins[site]; isPinned {
+// FindOverride returns the version that scope gets instead of the tag's.
+func (r Rollout) FindOverride(scope string) (object.Digest, bool) {
+	if version, isPinned := r.FindPin(scope); isPinned {
 		return version, true
 	}
-	selected := r.Sites
 	if r.IsPaused {
-		selected = r.ReachedSites
+		return r.Candidate, includesScope(r.ReachedSites, r.ReachedRobots, scope)
 	}
-	_, isSelected := slices.BinarySearch(selected, site)
-	return r.Candidate, isSelected
+	return r.Candidate, r.IsSelected(scope)
 }
 
 // ListVersions returns the candidate and the pinned versions.
@@ -130,16 +173,21 @@ func (r Rollout) ListVersions() []object.Digest {
 	return versions
 }
 
-// IsZero reports whether all sites get the tag's version.
+// IsZero reports whether all robots get the tag's version.
 func (r Rollout) IsZero() bool { return r.Candidate.IsZero() && len(r.Pins) == 0 }
 
-// GetSiteRecord returns the record that site sees, without its withdrawals. An override takes the sequence after e's, which no later
-// event uses, so every site sees increasing sequences and the tag's own record cannot displace the override.
-func (e TagEvent) GetSiteRecord(site string) TagRecord {
-	record, sequences := e.TagRecord, e.GetSiteSequences(site)
+// GetSiteRecord returns the record that scope sees, without its withdrawals. An override takes the sequence after e's, which no later
+// event uses, so every site sees increasing sequences and the tag's own record cannot displace the override. A site has one
+// signed record, so the override of one robot gives that sequence to all of them.
+func (e TagEvent) GetSiteRecord(scope string) TagRecord {
+	record, sequences, site := e.TagRecord, e.GetSiteSequences(scope), GetScopeSite(scope)
 	record.RollbackSequence, record.RetrySequence = max(sequences.Rollback, e.CounterFloor), sequences.Retry
-	if version, found := e.Rollout.FindOverride(site); found {
-		record.Sequence, record.Version, record.Site, record.RetrySequence = e.GetLastSequence(), version, site, sequences.OverrideRetry
+	version, hasOverride := e.Rollout.FindOverride(scope)
+	if hasOverride {
+		record.Version, record.RetrySequence = version, sequences.OverrideRetry
+	}
+	if hasOverride || (e.SiteRecords != nil && !e.Rollout.IsZero() && e.SiteRecords.HasRobotOverride(site)) {
+		record.Sequence, record.Site = e.GetLastSequence(), site
 	}
 	return record
 }
@@ -175,9 +223,11 @@ type RolloutStatus struct {
 	Soak *SoakStatus `cbor:"90,keyasint,omitempty" json:"soak,omitempty"`
 	// PauseFailure states why the rollout must pause by itself, and why the answering node could not write that.
 	PauseFailure string `cbor:"11,keyasint,omitempty" json:"pause_failure,omitempty"`
+	// NamedRobots describes the first of the robots that Tag pins, and the first of those that it selects.
+	NamedRobots []NamedRobot `cbor:"60,keyasint,omitempty" json:"named_robots,omitempty"`
 }
 
-// RolloutCounts counts the enrolled robots, online or not, that follow a tag at the sites that get its newest version.
+// RolloutCounts counts the enrolled robots, online or not, that follow a tag and get its newest version.
 type RolloutCounts struct {
 	RobotCount int `cbor:"2,keyasint" json:"robot_count"`
 	// ReadyCount counts the robots that hold the version, and ActiveCount those of them whose starts use it.

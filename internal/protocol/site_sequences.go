@@ -14,11 +14,13 @@ type SiteSequences struct {
 }
 
 // SiteRecordSource has what the earlier changes of a tag contribute to each site's record. The empty site stands for
-// those that were never selected or pinned.
+// those that were never selected or pinned. A robot's ID can take the place of a site.
 type SiteRecordSource interface {
 	GetSiteSequences(site string) SiteSequences
 	ListWithdrawals(site string) WithdrawalList
 	IsWithdrawn(site string, version object.Digest) bool
+	// HasRobotOverride reports whether a single robot of site gets a candidate or pin.
+	HasRobotOverride(site string) bool
 }
 
 // GetSiteSequences returns the sequences of site, which are zero without e.SiteRecords.

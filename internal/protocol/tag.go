@@ -20,7 +20,7 @@ type TagRecord struct {
 	Tag        string        `cbor:"2,keyasint" json:"tag"`
 	Sequence   uint64        `cbor:"3,keyasint" json:"sequence"`
 	Version    object.Digest `cbor:"4,keyasint" json:"digest"`
-	// Site is set if a rollout or pin gives that site its own version. Robots of other sites refuse the record.
+	// Site is set if a rollout or pin gives that site, or one of its robots, its own version. Robots of other sites refuse the record.
 	Site string `cbor:"5,keyasint,omitempty" json:"site,omitempty"`
 	// RollbackSequence is the latest sequence that withdrew a version from the site. Robots cancel updates to earlier sequences.
 	RollbackSequence uint64 `cbor:"6,keyasint,omitempty" json:"-"`
@@ -47,6 +47,9 @@ type TagRecord struct {
 	// Recipient is the site for which the registry read a record without Site. It proves that this site has no override.
 	// It is never stored in the registry.
 	Recipient string `cbor:"22,keyasint,omitempty" json:"-"`
+	// Robots, unless nil, describes single robots of the site: see ApplyOverride. The other fields describe all other robots,
+	// so an agent of release 3 is right to ignore it. It is never stored in the registry.
+	Robots *RobotOverrides `cbor:"60,keyasint,omitempty" json:"-"`
 }
 
 // GetEventSequence returns the sequence of the change that produced r, which is comparable between sites.

@@ -18,6 +18,8 @@ var ReturnWithdrawals = NewRoute[Signed[TagRecord], Empty]("tags/return-withdraw
 type WithdrawalQuery struct {
 	Tag      Reference       `cbor:"1,keyasint"`
 	Versions []object.Digest `cbor:"2,keyasint"`
+	// RobotKey, unless zero, asks for one robot of the site.
+	RobotKey RobotKey `cbor:"60,keyasint,omitempty"`
 }
 
 // WithdrawalResult has those versions of a query that are withdrawn from Site, whose record has Sequence.

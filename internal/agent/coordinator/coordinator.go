@@ -40,6 +40,8 @@ type Config struct {
 	HolderTimeout time.Duration
 	// Site is the name of the robot's site, or empty.
 	Site string
+	// RobotKey selects the robot's part of its site's tag records. It is zero without Site.
+	RobotKey protocol.RobotKey
 	// SiteRegistry has the token of an enrolled robot if Registry has another one, and is nil otherwise.
 	SiteRegistry *client.Client
 	// FormerNames is as in protocol.Enrollment.

@@ -47,7 +47,8 @@ func (c *Coordinator) RecordOverride(ctx context.Context, imported protocol.TagR
 	tag := imported.Reference()
 	known := c.Snapshot().Tags[tag]
 	resolution := c.resolveByAnyRoute(ctx, tag)
-	if record, _ := resolution.Record.DecodeUnverified(); record.Site == "" && !record.MayWithdraw(imported) { // It is zero without an answer.
+	record, _ := resolution.Record.DecodeUnverified() // It is zero without an answer.
+	if record, _ = record.ApplyOverride(c.config.RobotKey); record.Site == "" && !record.MayWithdraw(imported) {
 		return nil
 	}
 	_, err := c.recordResolution(tag, resolution, known)

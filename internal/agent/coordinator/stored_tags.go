@@ -31,10 +31,22 @@ func (c *Coordinator) loadTags() (map[protocol.Reference]Release, error) {
 			if proof, err := c.decodeStoredRecord(name, stored.SignedProof); err == nil {
 				release.proof = &proof
 			}
-			tags[release.Reference] = release
+			if tags[release.Reference] = release; stored.Version != release.Digest {
+				c.resetStoredTag(name, func() error { return c.replaceOwnVersion(release) })
+			}
 		}
 	}
 	return tags, nil
+}
+
+// replaceOwnVersion stores release in place of what another key got from the same record, as on a copy of a selected robot's disk.
+func (c *Coordinator) replaceOwnVersion(release Release) error {
+	name := release.Reference.String()
+	if err := c.config.Store.ClearSequencesAbove(name, release.Record.GetEventSequence()); err != nil {
+		return err
+	}
+	_, err := c.config.Store.RecordTag(name, c.buildStoredRecord(release, release.proof))
+	return err
 }
 
 // resetStoredTag leaves a failed reset to PersistRelease, so that an agent starts with a full disk.
@@ -50,5 +62,6 @@ func (c *Coordinator) decodeStoredRecord(name string, signed []byte) (Release, e
 	if err = errors.Join(err, protocol.Unmarshal(signed, &resolution)); err != nil {
 		return Release{}, err
 	}
-	return VerifyResolution(reference, resolution, c.config.Trust.GetTrust().WithRetiredKeys())
+	release, err := VerifyResolution(reference, resolution, c.config.Trust.GetTrust().WithRetiredKeys())
+	return c.ApplyOverride(release), err
 }

@@ -22,8 +22,10 @@ const tagRetryInterval = 5 * time.Second
 type Release struct {
 	protocol.ImageStatus
 	Resolution protocol.Resolution
-	// Record is the content of Resolution.Record.
+	// Record is the content of Resolution.Record, after Coordinator.ApplyOverride for this robot.
 	Record protocol.TagRecord
+	// ownVersion, unless nil, is the encoded version that this robot gets in place of Resolution.Version.
+	ownVersion []byte
 	// trustChangeCount identifies the protocol.Trust that verified Resolution.
 	trustChangeCount int
 	// isForSite reports that the registry has applied the pins and rollouts of this robot's site to Record. A record
@@ -31,6 +33,26 @@ type Release struct {
 	isForSite bool
 	// proof is the latest earlier release that names this site as its recipient, if Record does not. It ends earlier overrides.
 	proof *Release
+}
+
+// GetEncodedVersion returns the version object of r.Digest.
+func (r Release) GetEncodedVersion() []byte {
+	if r.ownVersion != nil {
+		return r.ownVersion
+	}
+	return r.Resolution.Version
+}
+
+// ApplyOverride returns what this robot gets from release, which describes the unselected robots of its site.
+func (c *Coordinator) ApplyOverride(release Release) Release {
+	if release.Record.Robots == nil {
+		return release
+	}
+	release.Record, release.ownVersion = release.Record.ApplyOverride(c.config.RobotKey)
+	if release.ownVersion != nil {
+		release.Digest = release.Record.Version
+	}
+	return release
 }
 
 // PersistRelease durably stores the tag record of release, unless the store has a higher one.
@@ -46,19 +68,24 @@ func (c *Coordinator) PersistRelease(release Release) error {
 		delete(c.failedResets, name)
 	}
 
-	var signedProof []byte
-	if proof := c.selectProof(c.Snapshot().Tags[release.Reference], release); proof != nil {
-		signedProof = protocol.Marshal(proof.Resolution)
-	}
-	_, err := c.config.Store.RecordTag(name, store.TagRecord{
-		Site: c.config.Site, Sequence: release.Sequence, Version: release.Digest, RetrySequence: release.Record.RetrySequence,
-		Signed: protocol.Marshal(release.Resolution), SignedProof: signedProof,
-	})
+	_, err := c.config.Store.RecordTag(name, c.buildStoredRecord(release, c.selectProof(c.Snapshot().Tags[release.Reference], release)))
 	return err
 }
 
+// buildStoredRecord takes the proof of release, or nil.
+func (c *Coordinator) buildStoredRecord(release Release, proof *Release) store.TagRecord {
+	record := store.TagRecord{
+		Site: c.config.Site, RobotKey: c.config.RobotKey, Sequence: release.Sequence, Version: release.Digest,
+		RetrySequence: release.Record.RetrySequence, Signed: protocol.Marshal(release.Resolution),
+	}
+	if proof != nil {
+		record.SignedProof = protocol.Marshal(proof.Resolution)
+	}
+	return record
+}
+
 // VerifyResolution checks that the registry signed resolution for reference, and that its version object
-// has the expected digest.
+// has the expected digest. The result is that of a robot without an override.
 func VerifyResolution(reference protocol.Reference, resolution protocol.Resolution, source protocol.TrustSource) (Release, error) {
 	trust := source.GetTrust()
 	status := protocol.ImageStatus{Reference: reference, Digest: reference.Digest}
@@ -79,14 +106,14 @@ func VerifyResolution(reference protocol.Reference, resolution protocol.Resoluti
 	return Release{ImageStatus: status, Resolution: resolution, Record: record, trustChangeCount: trust.CountChanges()}, nil
 }
 
-// verifyRelease is VerifyResolution for a record that must apply to this robot's site.
+// verifyRelease is VerifyResolution for this robot, and for a record that must apply to its site.
 func (c *Coordinator) verifyRelease(reference protocol.Reference, resolution protocol.Resolution, trust protocol.TrustSource) (Release, error) {
 	release, err := VerifyResolution(reference, resolution, trust)
 	if actual := release.Record.Site; actual != "" && actual != c.config.Site {
 		return Release{}, fmt.Errorf("verify the record of %s: expected site %q, actual site %q", reference, c.config.Site, actual)
 	}
 	release.isForSite = c.isSignedForSite(release.Record)
-	return release, err
+	return c.ApplyOverride(release), err
 }
 
 func (c *Coordinator) isSignedForSite(record protocol.TagRecord) bool {
@@ -192,7 +219,7 @@ func (c *Coordinator) queueRelease(candidate Release) {
 	defer c.mutex.Unlock()
 	reference := candidate.Record.Reference()
 	known := c.receivedTags[reference]
-	isAccepted := c.isSuperseded(known, candidate)
+	isAccepted := c.isSuperseded(known, c.ApplyOverride(candidate))
 	if !isAccepted && candidate.Record.Sequence <= max(known.Sequence, c.refusedSequences[reference]) {
 		return
 	}

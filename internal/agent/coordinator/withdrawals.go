@@ -59,7 +59,7 @@ func (c *Coordinator) queryWithdrawals(ctx context.Context) error {
 	for name, record := range records {
 		if len(record.UnconfirmedWithdrawals) > 0 {
 			tag, parseErr := protocol.ParseReference(name)
-			err = errors.Join(err, cmp.Or(parseErr, c.queryTagWithdrawals(ctx, protocol.WithdrawalQuery{Tag: tag, Versions: record.UnlistedWithdrawals})))
+			err = errors.Join(err, cmp.Or(parseErr, c.queryTagWithdrawals(ctx, protocol.WithdrawalQuery{Tag: tag, Versions: record.UnlistedWithdrawals, RobotKey: c.config.RobotKey})))
 		}
 	}
 	return err

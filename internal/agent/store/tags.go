@@ -4,14 +4,17 @@ import (
 	"fmt"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // TagRecord is a value of a tag. The caller verifies the signature; the store reads only the withdrawn versions from Signed.
 type TagRecord struct {
 	// Site is the site for which the record was read, or empty.
-	Site     string        `json:"site,omitempty"`
-	Sequence uint64        `json:"sequence"`
-	Version  object.Digest `json:"version"`
+	Site string `json:"site,omitempty"`
+	// RobotKey selects the robot's part of Signed.
+	RobotKey protocol.RobotKey `json:"robot_key,omitempty"`
+	Sequence uint64            `json:"sequence"`
+	Version  object.Digest     `json:"version"`
 	// RetrySequence is as in protocol.TagRecord.
 	RetrySequence uint64 `json:"retry_sequence,omitempty"`
 	// Signed is the encoding of the registry's signed record, which the agent relays to peers.

@@ -16,6 +16,7 @@ import (
 // decodeSigned returns the zero record if the reference has none.
 func (r TagRecord) decodeSigned() protocol.TagRecord {
 	_, record := decodeTagRecord(r.Signed)
+	record, _ = record.ApplyOverride(r.RobotKey)
 	return record
 }
 
@@ -142,7 +143,7 @@ func (s *Store) ListLostWithdrawals(counterFloor uint64) (lost []protocol.Signed
 	records, err := s.ListTags()
 	for _, stored := range records {
 		for _, encoded := range [][]byte{stored.SignedBeforeLoss, stored.Signed} {
-			if signed, record := decodeTagRecord(encoded); record.Withdrawn != "" && record.Sequence <= counterFloor {
+			if signed, record := decodeTagRecord(encoded); record.ListAllWithdrawals() != "" && record.Sequence <= counterFloor {
 				lost = append(lost, signed)
 			}
 		}

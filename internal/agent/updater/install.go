@@ -28,7 +28,7 @@ type target struct {
 }
 
 func (u *Updater) selectTarget(release coordinator.Release) (target, error) {
-	selected := target{Image: site.Image{Status: release.ImageStatus}, encodedVersion: release.Resolution.Version}
+	selected := target{Image: site.Image{Status: release.ImageStatus}, encodedVersion: release.GetEncodedVersion()}
 	version, err := manifest.DecodeVersion(selected.encodedVersion)
 	if err == nil {
 		selected.Manifest, err = version.SelectPlatform(u.config.Platform)

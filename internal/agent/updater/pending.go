@@ -36,6 +36,7 @@ func (u *Updater) loadPendingRelease(reference protocol.Reference) (coordinator.
 		return coordinator.Release{}, false
 	}
 	release, err := coordinator.VerifyResolution(reference, resolution, u.config.Trust)
+	release = u.coordinator.ApplyOverride(release)
 	_, isReady := findReadyImage(u.coordinator.Snapshot(), release.ImageStatus)
 	return release, err == nil && !isReady && (!reference.IsTag() || u.isAfterReadyImage(release))
 }

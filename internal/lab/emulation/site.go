@@ -171,7 +171,7 @@ func (s *Site) followTag(ctx context.Context) error {
 
 // installRelease requests a version that the site lacks, and reports it as ready once a plan for it is complete.
 func (s *Site) installRelease(ctx context.Context, release coordinator.Release) error {
-	version, err := manifest.DecodeVersion(release.Resolution.Version)
+	version, err := manifest.DecodeVersion(release.GetEncodedVersion())
 	if err != nil {
 		return err
 	}

@@ -111,6 +111,7 @@ func (s *Service) Start() (stop func()) {
 	running.Go(func() { s.recordBaselines(ctx, waitForUpdate) })
 	repeat(reportInterval, func(ctx context.Context) { s.saveReports(ctx) })
 	repeat(pollInterval, s.pauseFailingRollouts)
+	repeat(pollInterval, s.removeExpiredPins)
 	repeat(pollInterval, s.pollSockets)
 	repeat(pollInterval, func(ctx context.Context) { s.pollNodes(ctx, &running) })
 	repeat(pollInterval, s.saveActivity)

@@ -64,7 +64,7 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 	if err != nil {
 		return err
 	}
-	fleet = preloadRobots(fleet, checked.Rollout.Sites)
+	fleet = preloadRobots(fleet, checked.Rollout.ListSelectedSites())
 	reason := fleet.FindPauseReason(checked)
 	if reason == "" {
 		s.pauseFailures.Delete(tag)

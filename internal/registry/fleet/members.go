@@ -83,6 +83,14 @@ func (s *Service) FindAwaitedRobot(ctx context.Context, nodes []protocol.NodeSta
 	return "", nil
 }
 
+// getID returns the robot's scope in rollouts, which is site if the robot has no enrollment.
+func (m member) getID(site string) string {
+	if m.enrollment.PublicKey == nil {
+		return site
+	}
+	return m.enrollment.GetID()
+}
+
 // getImage returns the reported image of tag, or zero.
 func (m member) getImage(tag protocol.Reference) protocol.ImageStatus {
 	if index, found := m.record.State.FindImage(tag); found && !m.record.IsOutdated {

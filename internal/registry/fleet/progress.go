@@ -66,34 +66,35 @@ func (t *tagAssessor) getError() error {
 // assessRobot sets the Tags and BehindReason of robot.
 func (t *tagAssessor) assessRobot(robot *protocol.RobotStatus, member member, followed []protocol.Reference) {
 	robot.Tags = slices.Grow(robot.Tags, min(len(followed), protocol.MaxRobotImageCount))
+	robotID := member.getID(robot.Site)
 	for _, reference := range followed {
 		if _, isRepeated := robot.FindTag(reference); isRepeated {
 			continue
 		}
 		tag := t.getTag(reference)
-		progress := t.assessProgress(robot, member.record, tag)
+		progress := t.assessProgress(robot, robotID, member.record, tag)
 		if patterns := member.enrollment.Repositories; progress.State == protocol.StateBehind && !patterns.Allows(reference.Repository) {
 			progress.Reason = "the robot's site allows only the repositories " + patterns.String()
 		}
-		progress.WithheldFailure = t.describeWithheldFailure(robot.Site, member, tag.Event.Rollout)
+		progress.WithheldFailure = t.describeWithheldFailure(robotID, member, tag.Event.Rollout)
 		if robot.Tags = append(robot.Tags, progress); progress.State != protocol.StateWaiting {
 			robot.BehindReason = cmp.Or(robot.BehindReason, progress.Reason)
 		}
 	}
 }
 
-func (t *tagAssessor) assessProgress(robot *protocol.RobotStatus, record robotRecord, tag *protocol.TagStatus) protocol.TagProgress {
-	target := tag.Event.GetSiteRecord(robot.Site)
+func (t *tagAssessor) assessProgress(robot *protocol.RobotStatus, robotID string, record robotRecord, tag *protocol.TagStatus) protocol.TagProgress {
+	target := tag.Event.GetSiteRecord(robotID)
 	progress := protocol.TagProgress{Tag: tag.Tag, TargetDigest: target.Version, IsCounted: !tag.IsMissing && target.Version == tag.NewestDigest, State: protocol.StateBehind}
 	var image protocol.ImageStatus
 	if index, found := robot.FindImage(tag.Tag); found {
 		image, progress.ReadyTime = robot.Images[index], robot.ReadyTimes[index]
 		progress.ReadyDigest, progress.ActiveDigest = image.Digest, cmp.Or(image.ActiveDigest, image.Digest)
-		progress.IsActiveWithdrawn = tag.Event.IsWithdrawn(robot.Site, progress.ActiveDigest)
+		progress.IsActiveWithdrawn = tag.Event.IsWithdrawn(robotID, progress.ActiveDigest)
 	}
 
 	// A report from before a rollback or restore may name the target although the robot has since left it.
-	minSequence := tag.Event.GetSiteSequences(robot.Site).Change
+	minSequence := tag.Event.GetSiteSequences(robotID).Change
 	if progress.IsCounted {
 		minSequence = max(minSequence, tag.Event.ReleaseSequence)
 	}

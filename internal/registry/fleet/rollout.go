@@ -20,6 +20,10 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 		}
 	}
 
+	if request, err = s.resolveRobots(ctx, request); err != nil {
+		return record, err
+	}
+
 	guard := ingest.FollowerGuard{Metadata: s.store, ListFollowerPlatforms: s.ListFollowerPlatforms, Pages: s.config.Pages}
 	guard.FindVerifyingFollower = s.FindVerifyingFollower
 	if request.Action == protocol.RolloutPin {
@@ -46,6 +50,12 @@ func (s *Service) describeFleetForCommand(ctx context.Context, request protocol.
 	if err != nil || request.Action == protocol.RolloutUnpin { // A site that no longer exists can be unpinned.
 		return fleet, err
 	}
+	if request.Selection != nil {
+		return s.describeFleetForSelection(ctx, fleet, request)
+	}
+	if len(request.Robots) > 0 { // resolveRobots has found them.
+		return fleet, nil
+	}
 	selectsByPercent := request.Percent > 0 && request.Percent < 100
 	if selectsByPercent || len(request.Sites) > 0 {
 		if fleet.Sites, err = s.listSites(ctx, request.Sites...); err != nil {
@@ -58,7 +68,7 @@ func (s *Service) describeFleetForCommand(ctx context.Context, request protocol.
 	case request.Action == protocol.RolloutRollBack, request.Action == protocol.RolloutPin:
 		return fleet, nil
 	default:
-		return preloadRobots(fleet, current.Sites), nil
+		return preloadRobots(fleet, current.ListSelectedSites()), nil
 	}
 }
 
@@ -87,18 +97,23 @@ func preloadRobots(fleet rollout.Fleet, sites []string) rollout.Fleet {
 // describeFleet returns the state of the reports at the call, or a later one. It leaves Sites empty.
 func (s *Service) describeFleet(ctx context.Context, tag protocol.Reference) (rollout.Fleet, error) {
 	listMembers, err := s.syncMembers(ctx)
-	listRobots := func(site string) (robots []rollout.Robot) {
-		members := listMembers(site)
-		robots = make([]rollout.Robot, 0, len(members))
-		for _, robot := range members {
-			robots = append(robots, rollout.Robot{
-				Name: robot.enrollment.Name, KeyID: cmp.Or(robot.enrollment.KeyID, robot.record.KeyID),
-				FollowsTag: slices.Contains(robot.listFollowedTags(members), tag), Image: robot.getImage(tag),
-			})
-		}
-		return robots
+	listRobots := func(site string) []rollout.Robot { return describeMembers(site, listMembers(site), tag) }
+	return rollout.Fleet{
+		ListRobots: listRobots, GetLatestKeyID: s.store.Robots.GetLatestKeyID, GetSiteLabels: s.store.Labels.GetSiteLabels,
+		FindRelease3Robot: func(site string) string { return findRelease3Member(listMembers(site)) },
+	}, err
+}
+
+// describeMembers returns an element for each of members, which are those of site.
+func describeMembers(site string, members []member, tag protocol.Reference) []rollout.Robot {
+	robots := make([]rollout.Robot, 0, len(members))
+	for _, robot := range members {
+		robots = append(robots, rollout.Robot{
+			ID: robot.getID(site), Name: robot.enrollment.Name, KeyID: cmp.Or(robot.enrollment.KeyID, robot.record.KeyID),
+			FollowsTag: slices.Contains(robot.listFollowedTags(members), tag), Image: robot.getImage(tag),
+		})
 	}
-	return rollout.Fleet{ListRobots: listRobots, GetLatestKeyID: s.store.Robots.GetLatestKeyID}, err
+	return robots
 }
 
 // listSites returns the sorted names of all sites, and fails unless they include required.

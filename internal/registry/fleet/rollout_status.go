@@ -33,7 +33,8 @@ func (s *Service) getRolloutStatus(ctx context.Context, reference protocol.Refer
 		})
 	}
 	status.PauseFailure = s.getPauseFailure(status.Tag)
-	return status, fleet.assessor.getError()
+	status.NamedRobots, err = s.listNamedRobots(ctx, status.Tag)
+	return status, cmp.Or(err, fleet.assessor.getError())
 }
 
 // selectBehindSites returns enough sites for selectBehindRobots.

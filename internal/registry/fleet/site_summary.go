@@ -10,6 +10,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
 // refusalTimeout is how long robots that were refused a lease count as online. They repeat the request every minute.
@@ -25,6 +26,8 @@ type siteSummary struct {
 	// contacts has the distinct values of the site's robots, in the order of their names.
 	contacts   []robotContact
 	isVolatile bool
+	// selector, unless nil, limits the summary to the robots that match it.
+	selector *rollout.Selector
 }
 
 type contactSource uint8
@@ -69,21 +72,26 @@ func (c robotContact) evaluateContact(site string, activity siteActivity, now ti
 	}
 }
 
-// describeSite returns the summary of a site, and appends its robots to robots.
-func (s *Service) describeSite(name string, assessor *tagAssessor, robots []protocol.RobotStatus) (*siteSummary, []protocol.RobotStatus) {
+// describeSite returns the summary of a site, and appends its robots to robots. selector is as in siteSummary.
+func (s *Service) describeSite(name string, selector *rollout.Selector, assessor *tagAssessor, robots []protocol.RobotStatus) (*siteSummary, []protocol.RobotStatus) {
 	record, activity := s.sites.mirror.Get(name).Value.adjustToFloor(assessor.counterFloor), s.activity.sumActivity(name, assessor.now)
 	members, hasUnmatchedRecord := s.matchMembers(name, record.Robots)
-	summary := &siteSummary{name: name, robotCount: len(members), layerPullBytes: record.sumLayerPullBytes(), isVolatile: hasUnmatchedRecord}
+	summary := &siteSummary{name: name, selector: selector, layerPullBytes: record.sumLayerPullBytes(), isVolatile: hasUnmatchedRecord}
 
-	firstIndex := len(robots)
+	firstIndex, siteLabels := len(robots), s.store.Labels.GetSiteLabels(name)
 	for _, member := range members {
+		labels := s.store.Labels.GetRobotLabels(member.enrollment, siteLabels)
+		if selector != nil && !selector.MatchesLabels(labels) {
+			continue
+		}
 		robots = append(robots, describeRobot(name, member, activity, assessor.now))
+		robots[len(robots)-1].Labels = labels
 		assessor.assessRobot(&robots[len(robots)-1], member, member.listFollowedTags(members))
 		if contact := member.record.getContact(); !slices.Contains(summary.contacts, contact) {
 			summary.contacts = append(summary.contacts, contact)
 		}
 	}
-	summary.RobotSummary = protocol.SummarizeRobots(robots[firstIndex:])
+	summary.robotCount, summary.RobotSummary = len(robots)-firstIndex, protocol.SummarizeRobots(robots[firstIndex:])
 	return summary, robots
 }
 

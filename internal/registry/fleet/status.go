@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -17,8 +18,12 @@ func (s *Service) GetStatus(ctx context.Context, query protocol.FleetQuery) (sta
 		return status, protocol.Errorf(protocol.CodeInvalid, "invalid page size %d or detail %d", query.PageSize, query.Detail)
 	}
 	fleet, err := s.summarizeFleet(ctx)
+	err = cmp.Or(err, s.store.Labels.SyncLabels(ctx))
 	if err == nil && len(query.Sites) > 0 {
 		fleet, err = fleet.selectSites(query.Sites)
+	}
+	if status.Selector = query.Selector; err == nil && query.Selector != "" {
+		fleet, err = s.selectRobots(fleet, query.Selector)
 	}
 	if err != nil {
 		return status, err
@@ -67,7 +72,7 @@ func selectPage(sites []*siteSummary, query protocol.FleetQuery) (start, end int
 	return start, end
 }
 
-// describeSites describes the current state of sites, of which it uses only the names and expected robot counts.
+// describeSites describes the current state of sites, of which it uses only the names, selectors and expected robot counts.
 func (s *Service) describeSites(sites []*siteSummary, assessor *tagAssessor, listsRobots bool) ([]*siteSummary, []protocol.RobotStatus) {
 	type description struct {
 		summaries []*siteSummary
@@ -83,7 +88,7 @@ func (s *Service) describeSites(sites []*siteSummary, assessor *tagAssessor, lis
 		}
 		described.summaries = make([]*siteSummary, len(chunk))
 		for index, site := range chunk {
-			if described.summaries[index], described.robots = s.describeSite(site.name, assessor, described.robots); !listsRobots {
+			if described.summaries[index], described.robots = s.describeSite(site.name, site.selector, assessor, described.robots); !listsRobots {
 				described.robots = described.robots[:0]
 			}
 		}
@@ -101,6 +106,7 @@ func (s *Service) buildSiteStatuses(fleet fleetSummary) []protocol.SiteStatus {
 	statuses, now := make([]protocol.SiteStatus, len(fleet.sites)), fleet.assessor.now
 	for index, site := range fleet.sites {
 		statuses[index] = site.buildStatus(s.activity.sumActivity(site.name, now), now)
+		statuses[index].Labels = s.store.Labels.GetSiteLabels(site.name)
 	}
 	return statuses
 }

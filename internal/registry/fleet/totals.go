@@ -35,6 +35,8 @@ type fleetSummary struct {
 	sites    []*siteSummary
 	totals   tagTotals
 	assessor *tagAssessor
+	// hasSelector is set if sites may lack some of their robots.
+	hasSelector bool
 }
 
 func findSite(sites []*siteSummary, name string) (index int, found bool) {
@@ -73,9 +75,15 @@ func (f fleetSummary) replaceSite(index int, summary *siteSummary) {
 func (f fleetSummary) describeTag(tag protocol.Reference) protocol.TagStatus {
 	status := *f.assessor.getTag(tag)
 	status.TagCounts = f.totals[tag]
-	for site := range status.Event.Rollout.FailedKeys {
-		if _, found := findSite(f.sites, site); found {
-			status.FailedCount += status.Event.Rollout.CountWithheldFailures(site)
+	if f.hasSelector {
+		for _, site := range f.sites {
+			status.FailedCount += site.GetProgress(tag).WithheldFailureCount
+		}
+		return status
+	}
+	for scope := range status.Event.Rollout.FailedKeys {
+		if _, found := findSite(f.sites, protocol.GetScopeSite(scope)); found {
+			status.FailedCount += status.Event.Rollout.CountWithheldFailures(scope)
 		}
 	}
 	return status

@@ -12,14 +12,17 @@ func (s *Service) FindVerifyingFollower(tag protocol.Reference) string {
 	return s.findVerifyingFollowerAtSites(tag, s.store.Robots.ListSites())
 }
 
-func (s *Service) findVerifyingFollowerAtSites(tag protocol.Reference, sites []string) string {
-	for _, site := range sites {
+func (s *Service) findVerifyingFollowerAtSites(tag protocol.Reference, scopes []string) string {
+	for _, scope := range scopes {
+		site := protocol.GetScopeSite(scope)
 		for name, record := range s.sites.mirror.Get(site).Value.Robots {
 			if !record.Agent.RequiresSignatures || !slices.Contains(record.State.ListFollowedTags(), tag) {
 				continue
 			}
 			if enrollment, found := findRobot(s.store.Robots.ListRobots(site), name); found && enrollment.IsActive() && record.matchesRobot(enrollment) {
-				return site + "/" + name
+				if scope == site || scope == enrollment.GetID() {
+					return site + "/" + name
+				}
 			}
 		}
 	}

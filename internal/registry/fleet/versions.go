@@ -59,11 +59,15 @@ func (s *Service) ListFollowerPlatforms(ctx context.Context, tag protocol.Refere
 	return s.listPlatformsAtSites(ctx, tag, s.store.Robots.ListSites)
 }
 
-func (s *Service) listPlatformsAtSites(ctx context.Context, tag protocol.Reference, listSites func() []string) ([]string, error) {
+func (s *Service) listPlatformsAtSites(ctx context.Context, tag protocol.Reference, listScopes func() []string) ([]string, error) {
 	err := errors.Join(s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
 	platforms := map[string]bool{}
-	for _, site := range listSites() {
+	for _, scope := range listScopes() {
+		site := protocol.GetScopeSite(scope)
 		for _, member := range s.listMembers(site, 0) {
+			if scope != site && scope != member.getID(site) {
+				continue
+			}
 			if platform := member.record.Agent.Platform; platform != "" && !platforms[platform] && slices.Contains(member.record.State.ListFollowedTags(), tag) {
 				platforms[platform] = true
 			}

@@ -9,11 +9,12 @@ import (
 
 // describeWithheldFailure returns protocol.TagProgress.WithheldFailure. The robot no longer reports that failure, so it
 // comes from the keys that the pause has stored.
-func (t *tagAssessor) describeWithheldFailure(site string, robot member, rollout protocol.Rollout) string {
+func (t *tagAssessor) describeWithheldFailure(robotID string, robot member, rollout protocol.Rollout) string {
 	isRobot := func(key protocol.KeyID) bool {
 		return key == robot.record.KeyID || t.getLatestKeyID(key) == robot.enrollment.KeyID
 	}
-	if failedKeys := rollout.FailedKeys[site]; !slices.ContainsFunc(failedKeys, isRobot) || !rollout.IsWithheld(site) {
+	hasFailed := slices.ContainsFunc(rollout.FailedKeys[protocol.GetScopeSite(robotID)], isRobot) || slices.ContainsFunc(rollout.FailedKeys[robotID], isRobot)
+	if !hasFailed || !rollout.IsWithheld(robotID) {
 		return ""
 	}
 	return fmt.Sprintf("version %.12s failed its health check here before the rollout was paused", rollout.Candidate.Hex())

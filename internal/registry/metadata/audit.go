@@ -32,7 +32,7 @@ const (
 // auditedKinds maps each audited table to its protocol.AuditChange.Kind.
 var auditedKinds = map[string]string{
 	"tags": "tag", "versions": "version", "tokens": "token", "robots": "robot", "revoked-robot-names": "robot", "site-uplinks": "uplink",
-	"site-access": "site", "site-activation": "activation",
+	"site-access": "site", "site-activation": "activation", siteLabelTable: "site", robotLabelTable: "robot",
 	"retention": "retention", "collection-schedule": "schedule", "nodes": "node", "restore": "restore",
 }
 
@@ -97,6 +97,9 @@ func (s *AuditLog) describeOperation(operation kv.Operation) protocol.AuditChang
 	if robot, isRobot := operation.Value().(Robot); isRobot { // It is stored under its key.
 		change.Name = formatRobotName(robot.Site, robot.Name)
 	}
+	if table == robotLabelTable {
+		change.Name = s.store.Labels.describeRobotKey(name)
+	}
 	describer, isDescriber := operation.Value().(auditDescriber)
 	switch {
 	case change.Kind == "" || operation.IsRaw():
@@ -112,6 +115,16 @@ func (s *AuditLog) describeOperation(operation kv.Operation) protocol.AuditChang
 }
 
 func formatAuditPrefix(change protocol.RolloutChange) string {
+	if selection := change.Selection; selection != nil {
+		change.Sites = selection.Sites
+		change.Action += protocol.RolloutAction(fmt.Sprintf(" selector=%q robots-per-site=%d percent=%d", selection.Selector, selection.RobotsPerSite, selection.Percent))
+	}
+	if len(change.Robots) > 0 {
+		change.Sites = nil
+		for _, robot := range change.Robots {
+			change.Sites = append(change.Sites, formatRobotName(robot.Site, robot.Robot))
+		}
+	}
 	sites := strings.Join(change.Sites[:min(len(change.Sites), maxAuditSiteCount)], ",")
 	if len(change.Sites) > maxAuditSiteCount {
 		sites += fmt.Sprintf(" and %d more sites", len(change.Sites)-maxAuditSiteCount)
@@ -131,6 +144,9 @@ func describeTagEvent(event protocol.TagEvent) string {
 	detail := fmt.Sprintf("sequence %d names %s", event.Sequence, event.Version)
 	if !rollout.Candidate.IsZero() {
 		detail += fmt.Sprintf("; %s goes to %d sites", rollout.Candidate, len(rollout.Sites))
+	}
+	if len(rollout.Robots) > 0 {
+		detail += fmt.Sprintf(" and %d robots", len(rollout.Robots))
 	}
 	if rollout.IsPaused {
 		detail += "; " + cmp.Or(rollout.PauseReason, "paused")

@@ -27,7 +27,7 @@ func (s *TagStore) RecoverWithdrawals(ctx context.Context, record protocol.TagRe
 		var transaction kv.Transaction
 		name := record.Reference().String()
 		stored, err := kv.GetForUpdate(ctx, &transaction, s.lostWithdrawals, name)
-		merged := stored.Value.AppendMissing(record.Withdrawn).KeepLast(maxLostWithdrawalCount)
+		merged := stored.Value.AppendMissing(record.ListAllWithdrawals()).KeepLast(maxLostWithdrawalCount)
 		if err != nil || merged == stored.Value {
 			return 0, err
 		}

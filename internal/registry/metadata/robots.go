@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -75,6 +76,11 @@ func NewRobot(site string, request protocol.EnrollRequest) Robot {
 // KeyDigest identifies the robot in revocations and in the records of other subjects.
 func (r Robot) KeyDigest() object.Digest { return object.ComputeDigest(r.PublicKey) }
 
+// GetID returns the robot's scope in rollouts.
+func (r Robot) GetID() string {
+	return protocol.FormatRobotID(r.Site, protocol.ComputeRobotKey(r.PublicKey))
+}
+
 // IsActive reports whether a result of ListRobots is a member of the fleet.
 func (r Robot) IsActive() bool { return !r.IsRemoved && !r.IsRevoked && !r.IsSuperseded }
 
@@ -121,6 +127,7 @@ func (s *RobotStore) setRobotRemoved(ctx context.Context, request protocol.Robot
 		}
 		if isRemoved {
 			_, err = s.retireToken(ctx, transaction, robot.Value.TokenID)
+			err = cmp.Or(err, s.store.Labels.prepareRobotRemoval(ctx, transaction, robot.Value))
 		}
 
 		robot.Value.IsRemoved, robot.Value.release3Links = isRemoved, release3Links{}

@@ -81,5 +81,9 @@ func (s *TagStore) buildRolloutChange(ctx context.Context, transaction *kv.Trans
 	if change.Action == protocol.RolloutPin && added.content != nil {
 		next.target.ReleasedPins = change.Sites
 	}
+	if change.Action == protocol.RolloutPin && len(change.Robots) > 0 && err == nil {
+		next.target.RenewedPins = change.Sites
+		next.target.PinExpiry, err = s.computePinExpiry(ctx, change.PinDuration)
+	}
 	return next, err
 }

@@ -34,6 +34,7 @@ type Store struct {
 	Clock    *Clock
 	Counters *CounterStore
 	Format   *FormatStore
+	Labels   *LabelStore
 	Nodes    *NodeStore
 	Robots   *RobotStore
 	Sites    *SiteStore
@@ -64,6 +65,7 @@ func Open(ctx context.Context, backend kv.Backend, options Options) (*Store, err
 	s.Clock = &Clock{subject: shared}
 	s.Counters = &CounterStore{subject: shared, counters: kv.NewTable[uint64](db, "counters")}
 	s.Format = &FormatStore{subject: shared, finishedConversions: kv.NewTable[bool](db, "conversions")}
+	s.Labels = newLabelStore(shared)
 	s.Nodes = &NodeStore{subject: shared, nodes: kv.NewTable[Node](db, "nodes"), formerKeys: kv.NewTable[formerKey](db, formerKeyTableName)}
 	s.Robots = &RobotStore{subject: shared, tokenKey: options.RobotTokenKey, robots: kv.NewTable[Robot](db, "robots")}
 	s.Sites = &SiteStore{subject: shared, access: kv.NewTable[siteAccess](db, "site-access"), siteTokens: newSiteTokenIndex()}
@@ -96,6 +98,10 @@ func (s *Store) openMirrors(ctx context.Context) (err error) {
 	if s.Activation.mirror, err = kv.NewMirror(ctx, s.Activation.policies); err != nil {
 		return err
 	}
+	if err := s.Labels.openMirrors(ctx); err != nil {
+		return err
+	}
+	s.Tags.tagMirror.Observe(s.Tags.observePinExpiry)
 	s.Tokens.tokenMirror.Observe(s.Sites.siteTokens.observeToken)
 	if err := s.Robots.openIdentityIndex(ctx); err != nil {
 		return err

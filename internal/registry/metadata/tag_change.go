@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -29,6 +30,9 @@ func (s *TagStore) prepareTagChange(ctx context.Context, transaction *kv.Transac
 	if err != nil {
 		return protocol.TagRecord{}, err
 	}
+	if current.keepsRelease3Format && namesRobots(change.target.Rollout) {
+		return protocol.TagRecord{}, cmp.Or(s.store.Format.RequireUpgradedNodes(ctx, Release4FormatVersion), kv.ErrConflict)
+	}
 	change.target.Sequence, change.target.IsRecreation = max(current.Event.GetLastSequence(), floor.Value)+1, !current.isLive()
 	next, err := current.buildSuccessor(ctx, change)
 	if err != nil {
@@ -45,7 +49,7 @@ func (s *TagStore) prepareTagChange(ctx context.Context, transaction *kv.Transac
 
 	sequences := next.rollouts.GetSiteSequences("")
 	next.Event.RollbackSequence, next.Event.RetrySequence = sequences.Rollback, sequences.Retry
-	next.Event.CounterFloor = floor.Value
+	next.Event.CounterFloor, next.PinExpiry = floor.Value, next.rollouts.FindEarliestPinExpiry()
 	next.Resolution.Record = protocol.Sign(s.signer, next.Event.TagRecord)
 	s.appendTagWrites(ctx, transaction, next, change.target.Action)
 	return next.Event.TagRecord, nil

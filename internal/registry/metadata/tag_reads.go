@@ -9,6 +9,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
+	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
 // watchCheckInterval is how often a node with tag watches confirms that it still has quorum.
@@ -55,21 +56,26 @@ func (s *TagStore) readResolution(ctx context.Context, reference protocol.Refere
 }
 
 // buildResolution takes a live, loaded tag. It does not use the stored signature, whose key may be retired.
-func (s *TagStore) buildResolution(ctx context.Context, state tagState, site string) (_ protocol.Resolution, err error) {
-	record := state.Event.GetSiteRecord(site).WithWithdrawals(state.Event.SiteRecords.ListWithdrawals(site))
-	if record.Site == "" {
-		record.Recipient = site
-	} else if plan := state.Event.StagePlan; plan.IsRunning() {
+func (s *TagStore) buildResolution(ctx context.Context, state tagState, site string) (protocol.Resolution, error) {
+	getContent := func(record protocol.TagRecord) ([]byte, error) {
+		if content := state.findContent(record.Version); content != nil {
+			return content, nil
+		}
+		return s.readPinnedVersion(ctx, record)
+	}
+	record, err := rollout.BuildSiteRecord(state.Event, site, getContent)
+	if err != nil {
+		return protocol.Resolution{}, err
+	}
+	if plan := state.Event.StagePlan; record.Site != "" && plan.IsRunning() {
 		record.Soaking = protocol.FormatVersionPrefix(plan.Candidate)
 	}
 	if record.PolicyRevision, err = s.store.Activation.getRequiredRevision(ctx, site); err != nil {
 		return protocol.Resolution{}, err
 	}
-	content := state.findContent(record.Version)
-	if content == nil {
-		if content, err = s.readPinnedVersion(ctx, record); err != nil {
-			return protocol.Resolution{}, err
-		}
+	content, err := getContent(record)
+	if err != nil {
+		return protocol.Resolution{}, err
 	}
 	return protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: content, Signatures: state.Signatures[record.Version.Hex()]}, nil
 }
@@ -114,11 +120,12 @@ func (s *TagStore) FindWithdrawals(ctx context.Context, query protocol.Withdrawa
 	if err != nil {
 		return result, err
 	}
-	record := state.Event.GetSiteRecord(site)
+	scope := protocol.FormatRobotID(site, query.RobotKey)
+	record := state.Event.GetSiteRecord(scope)
 	result = protocol.WithdrawalResult{Site: site, Sequence: record.Sequence}
 	for _, version := range query.Versions {
 		wasWithdrawnBeforeLoss := lost.Value.HasVersion(version) && version != record.Version
-		if wasWithdrawnBeforeLoss || state.rollouts.IsWithdrawn(site, version) {
+		if wasWithdrawnBeforeLoss || state.rollouts.IsWithdrawn(scope, version) {
 			result.Withdrawn = append(result.Withdrawn, version)
 		}
 	}

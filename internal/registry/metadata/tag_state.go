@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -26,6 +27,8 @@ type tagState struct {
 	HasPins          bool   `cbor:"24,keyasint,omitempty"`
 	// Signatures has, by the hexadecimal digest, those that the version and the candidate had when the tag got them.
 	Signatures map[string][]publisher.Signature `cbor:"71,keyasint,omitempty"`
+	// PinExpiry is the earliest rollout.Pin.ExpiryUptime of the tag's pins, or zero.
+	PinExpiry time.Duration `cbor:"60,keyasint,omitempty"`
 	release3Fields
 
 	// rollouts is set by loadTagForUpdate, and by loadTag if there is a log.

@@ -42,6 +42,7 @@ var emptyLoadedState = newLoadedState(tagPosition{}, rollout.NewState(&rollout.D
 func (l *loadedState) expandEvent(event protocol.TagEvent) protocol.TagEvent {
 	lists, expanded := l.getLists(), &event.Rollout
 	expanded.Sites, expanded.ReachedSites, expanded.Pins, expanded.FailedKeys = lists.Sites, lists.ReachedSites, lists.Pins, lists.FailedKeys
+	expanded.Robots, expanded.ReachedRobots = lists.Robots, lists.ReachedRobots
 	return event
 }
 

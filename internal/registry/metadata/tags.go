@@ -30,6 +30,9 @@ type TagStore struct {
 	tagMirror       *kv.Mirror[tagState]
 	resolutions     *batch.Reader[protocol.Reference, tagState]
 
+	// pinExpiries maps the name of each tag with an expiring pin to its tagState.PinExpiry.
+	pinExpiries sync.Map
+
 	startQuorumChecks sync.Once
 	quorumLost        notify.Signal
 	quorumLossCount   atomic.Uint64

@@ -48,17 +48,19 @@ func (t *transition) updateSites() (releases map[VersionIndex]IndexSet[SiteIndex
 		if effect.changesVersion() && s.withdrawnVersions.hasIndex(effect.after.version) {
 			addToGroup(releases, effect.after.version, site)
 		}
-		if effect.before.source == sourcePin {
+		sequences, updated := t.advanceSequences(s.getSequences(site), effect), s.updateSite(site)
+		updated.ranks, updated.sequences, updated.updateSequence = t.extendRanks(updated.ranks, effect), sequences, t.change.Sequence
+	}
+
+	// The effect on a robot depends on the earlier pin of its site.
+	for site, pin := range t.pins {
+		updated := s.updateSite(site)
+		if updated.pin != 0 {
 			s.pinCount--
 		}
-		if effect.after.source == sourcePin {
+		if updated.pin, updated.pinExpiry = pin.Version, pin.ExpiryUptime; updated.pin != 0 {
 			s.pinCount++
 		}
-		updated := siteState{
-			pin: effect.after.getPin(), ranks: t.extendRanks(s.getSite(site).ranks, effect),
-			sequences: t.advanceSequences(s.getSequences(site), effect), updateSequence: t.change.Sequence,
-		}
-		*s.updateSite(site) = updated
 	}
 	return releases
 }
@@ -75,14 +77,15 @@ func (v *versionState) setWithdrawn(sites IndexSet[SiteIndex], isWithdrawn bool)
 // applyWithdrawal follows the update of the stage and the pins.
 func (s *State) applyWithdrawal(withdrawal Withdrawal, sequence uint64) {
 	s.withdrawnVersions = s.withdrawnVersions.computeUnion(withdrawal.Versions)
-	sites, holders := withdrawal.Scope.Sites, map[VersionIndex]IndexSet[SiteIndex]{}
+	sites, holders := s.includeRobots(withdrawal.Scope.Sites), map[VersionIndex]IndexSet[SiteIndex]{}
 	if withdrawal.Scope.IsZero() {
 		for index := range s.sites {
-			site := SiteIndex(index)
-			sites.addIndex(site)
-			if version := s.getAssignment(site).version; withdrawal.Versions.hasIndex(version) {
-				addToGroup(holders, version, site)
-			}
+			sites.addIndex(SiteIndex(index))
+		}
+	}
+	for site := range sites.listIndexes() {
+		if version := s.getAssignment(site).version; withdrawal.Versions.hasIndex(version) {
+			addToGroup(holders, version, site)
 		}
 	}
 
@@ -92,7 +95,7 @@ func (s *State) applyWithdrawal(withdrawal Withdrawal, sequence uint64) {
 		if withdrawal.Scope.IsZero() {
 			version.isWithdrawn, version.exceptions = true, holders[index]
 		} else {
-			version.setWithdrawn(sites, true)
+			version.setWithdrawn(sites.computeDifference(holders[index]), true)
 		}
 	}
 	s.removeRanks(sites, withdrawal.Versions)

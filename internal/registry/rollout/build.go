@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -21,6 +22,9 @@ type Target struct {
 	IsRecreation bool
 	// ReleasedPins are the sites that a pin with a source names. See Pin.IsRelease.
 	ReleasedPins []string
+	// RenewedPins are the robots that a pin names. PinExpiry replaces their Pin.ExpiryUptime, even if the version stays.
+	RenewedPins []string
+	PinExpiry   time.Duration
 }
 
 // BuildChange returns the change from s to target, and the state after it. The directory of that state descends from
@@ -58,12 +62,12 @@ func (s *State) addVersion(digest object.Digest) VersionIndex {
 }
 
 func (s *State) compareSelections(change *Change, rollout protocol.Rollout) {
-	change.Selected.Sites = s.directory.findSites(rollout.Sites)
+	change.Selected.Sites = s.directory.findSites(rollout.ListSelectedScopes())
 	change.ClearsSelection = !s.stage.selected.computeDifference(change.Selected.Sites).IsZero()
 	if !change.ClearsSelection {
 		change.Selected.Sites = change.Selected.Sites.computeDifference(s.stage.selected)
 	}
-	if reached := s.directory.findSites(rollout.ReachedSites); !reached.isEqual(s.stage.reached) {
+	if reached := s.directory.findSites(slices.Concat(rollout.ReachedSites, rollout.ReachedRobots)); !reached.isEqual(s.stage.reached) {
 		change.Reached = &Scope{Sites: reached}
 	}
 
@@ -80,18 +84,18 @@ func (s *State) compareSelections(change *Change, rollout protocol.Rollout) {
 }
 
 func (s *State) comparePins(change *Change, target Target) {
-	released := s.directory.findSites(target.ReleasedPins)
+	released, renewed := s.directory.findSites(target.ReleasedPins), s.directory.findSites(target.RenewedPins)
 	changed := map[object.Digest]IndexSet[SiteIndex]{}
 	var pinned IndexSet[SiteIndex]
 	for name, version := range target.Rollout.Pins {
 		site := s.findSite(name)
 		pinned.addIndex(site)
-		if released.hasIndex(site) || version != s.versions[s.getSite(site).pin].digest {
+		if released.hasIndex(site) || renewed.hasIndex(site) || version != s.versions[s.getSite(site).pin].digest {
 			addToGroup(changed, version, site)
 		}
 	}
 	for _, version := range slices.SortedFunc(maps.Keys(changed), object.Digest.Compare) {
-		change.Pins = append(change.Pins, Pin{Version: s.addVersion(version), Scope: Scope{Sites: changed[version]}, IsRelease: !released.IsZero()})
+		change.Pins = append(change.Pins, Pin{Version: s.addVersion(version), Scope: Scope{Sites: changed[version]}, IsRelease: !released.IsZero(), ExpiryUptime: target.PinExpiry})
 	}
 	slices.SortFunc(change.Pins, func(left, right Pin) int { return cmp.Compare(left.Version, right.Version) })
 

@@ -20,21 +20,12 @@ type VersionIndex uint32
 
 // Scope is a set of sites and single robots.
 type Scope struct {
+	// Sites has the indexes of robots too.
 	Sites IndexSet[SiteIndex] `cbor:"1,keyasint,omitzero"`
-	// Robots is reserved: no command selects or pins a single robot yet. A robot's own assignment outranks that of its site,
-	// and never changes the Version of the site's record.
-	Robots []RobotScope `cbor:"2,keyasint,omitempty"`
 }
 
 // IsZero reports whether s is empty.
-func (s Scope) IsZero() bool { return s.Sites.IsZero() && len(s.Robots) == 0 }
-
-// RobotScope has the robots of a Scope that are at one site. It applies to a robot only while that is enrolled there, under any name.
-type RobotScope struct {
-	Site SiteIndex `cbor:"1,keyasint"`
-	// Keys has the SHA-256 of each robot's public key, in ascending order.
-	Keys []object.Digest `cbor:"2,keyasint"`
-}
+func (s Scope) IsZero() bool { return s.Sites.IsZero() }
 
 // Change is one stored entry of a tag's log.
 type Change struct {
@@ -81,7 +72,7 @@ type Pin struct {
 	Scope   Scope        `cbor:"2,keyasint"`
 	// IsRelease makes robots on which Version has failed try it again.
 	IsRelease bool `cbor:"3,keyasint,omitempty"`
-	// ExpiryUptime is reserved. Unless it is zero, the registry writes an unpin once the cluster's uptime reaches it. The pin
+	// Unless ExpiryUptime is zero, the registry writes an unpin once the cluster's uptime reaches it. The pin
 	// applies until that Change, so no read depends on a clock.
 	ExpiryUptime time.Duration `cbor:"4,keyasint,omitempty"`
 }
@@ -90,6 +81,7 @@ type Pin struct {
 type Withdrawal struct {
 	Versions IndexSet[VersionIndex] `cbor:"1,keyasint"`
 	// Scope is zero for the whole tag: every site, also a future one, except those that are to have the version after the change.
+	// A site includes its robots, with the same exception.
 	Scope Scope `cbor:"2,keyasint,omitzero"`
 }
 

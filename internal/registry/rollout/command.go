@@ -11,32 +11,53 @@ import (
 
 // Robot is what the rules need to know about one robot and one tag.
 type Robot struct {
+	// ID is the robot's scope. It is that of its site if the registry lacks its enrollment.
+	ID         string
 	Name       string
 	KeyID      protocol.KeyID
 	FollowsTag bool
 	// Image is the latest reported image of the tag, or zero.
 	Image protocol.ImageStatus
+	// Labels include those of the site. Labels and IsOffline are set only for a protocol.Selection.
+	Labels    protocol.Labels
+	IsOffline bool
 }
 
 // Fleet describes the robots for one tag.
 type Fleet struct {
-	// Sites has the sorted names of all sites. Only a selection by percent reads it.
+	// Sites has the sorted names of all sites. Only a percentage and a protocol.Selection read it.
 	Sites      []string
 	ListRobots func(site string) []Robot
 	// GetLatestKeyID returns the ID of the key that has replaced a robot's key, or its argument.
 	GetLatestKeyID func(protocol.KeyID) protocol.KeyID
+	GetSiteLabels  func(site string) protocol.Labels
+	// FindRelease3Robot returns the name of a robot of site that ignores protocol.TagRecord.Robots, or "".
+	FindRelease3Robot func(site string) string
 }
 
-func (f Fleet) selectSites(sites []string, matches func(Robot) bool) (selected []string) {
-	for _, site := range sites {
-		if slices.ContainsFunc(f.ListRobots(site), matches) {
-			selected = append(selected, site)
+// listRobotsIn returns the robots of a site, or the one with an ID.
+func (f Fleet) listRobotsIn(scope string) []Robot {
+	robots := f.ListRobots(protocol.GetScopeSite(scope))
+	if !protocol.IsRobotID(scope) {
+		return robots
+	}
+	if index := slices.IndexFunc(robots, func(robot Robot) bool { return robot.ID == scope }); index >= 0 {
+		return robots[index : index+1]
+	}
+	return nil
+}
+
+// selectScopes returns those of scopes that have a robot which matches.
+func (f Fleet) selectScopes(scopes []string, matches func(Robot) bool) (selected []string) {
+	for _, scope := range scopes {
+		if slices.ContainsFunc(f.listRobotsIn(scope), matches) {
+			selected = append(selected, scope)
 		}
 	}
 	return selected
 }
 
-// Command is a rollout subcommand, with the facts that deciding it needs.
+// Command is a rollout subcommand, with the facts that deciding it needs. The Sites of a pin or unpin include the IDs of its Robots.
 type Command struct {
 	protocol.RolloutChange
 	Fleet Fleet
@@ -72,81 +93,72 @@ func (c Command) ModifyEvent(event *protocol.TagEvent, state *State, source obje
 	case protocol.RolloutStart, protocol.RolloutExpand:
 		return c.expandRollout(event)
 	case protocol.RolloutPause:
-		rollout.ReachedSites, rollout.FailedKeys = c.listReachedSites(*rollout), c.Fleet.collectFailures(*event).keys
+		rollout.ReachedSites, rollout.ReachedRobots = c.listReachedScopes(*rollout)
+		rollout.FailedKeys = c.Fleet.collectFailures(*event).keys
 		rollout.IsPaused = true
 	case protocol.RolloutResume:
 		// The failures that the operator has seen must not pause the rollout again.
 		failures := c.Fleet.collectFailures(*event)
 		rollout.FailedKeys, rollout.MaxFailureCount = failures.keys, max(rollout.MaxFailureCount, failures.count)
-		rollout.ReachedSites, rollout.IsPaused, rollout.PauseReason = nil, false, ""
+		rollout.ReachedSites, rollout.ReachedRobots, rollout.IsPaused, rollout.PauseReason = nil, nil, false, ""
 	default:
 		return protocol.Errorf(protocol.CodeInvalid, "unknown rollout action %q", c.Action)
 	}
 	return nil
 }
 
-// expandRollout adds the named sites, and then others until c.Percent is reached.
+// expandRollout adds c.Selection, or else the named sites, and then others until c.Percent is reached.
 func (c Command) expandRollout(event *protocol.TagEvent) error {
 	rollout := &event.Rollout
-	selectsNothing := c.Percent == 0 && len(c.Sites) == 0
+	selectsNothing := c.Percent == 0 && len(c.Sites) == 0 && c.Selection == nil
 	switch {
 	case c.Percent < 0, c.Percent > 100, selectsNothing:
-		return protocol.Errorf(protocol.CodeInvalid, "invalid percent %d: expected 1 to 100, or named sites", c.Percent)
+		return protocol.Errorf(protocol.CodeInvalid, "invalid percent %d: expected 1 to 100, or named sites, a selector or a number of robots per site", c.Percent)
 	case rollout.IsPaused:
 		return protocol.Errorf(protocol.CodeConflict, "the rollout of %s is paused: resume it first", c.Tag)
 	case c.Action == protocol.RolloutExpand && c.Fleet.FindPauseReason(*event) != "": // The pause may not be written yet.
 		return protocol.Errorf(protocol.CodeConflict, "the rollout of %s has failed its health check: see 'wisp rollout status', or raise --max-failures", c.Tag)
+	case c.Selection != nil:
+		return c.applySelection(rollout)
 	case c.Percent == 100:
 		event.Version, *rollout = rollout.Candidate, protocol.Rollout{Pins: rollout.Pins}
 		return nil
 	}
-	addSites := func(sites []string) {
-		rollout.Sites = slices.Compact(slices.Sorted(slices.Values(slices.Concat(rollout.Sites, sites))))
-	}
-	addSites(c.Sites)
+	rollout.Sites = uniteScopes(rollout.Sites, c.Sites)
 	if c.Percent > 0 {
-		addSites(c.selectByPercent(*rollout))
+		rollout.Sites = uniteScopes(rollout.Sites, c.selectByPercent(*rollout))
 	}
 	return nil
 }
 
-// selectByPercent returns the further sites with which c.Percent of the following ones get the candidate. Their order
-// depends on the candidate, so that not always the same sites go first.
-func (c Command) selectByPercent(rollout protocol.Rollout) (sites []string) {
-	population := c.Fleet.selectSites(c.Fleet.Sites, func(robot Robot) bool { return robot.FollowsTag })
+// selectByPercent returns the further sites with which c.Percent of the following ones get the candidate.
+func (c Command) selectByPercent(rollout protocol.Rollout) []string {
+	population := c.Fleet.selectScopes(c.Fleet.Sites, func(robot Robot) bool { return robot.FollowsTag })
 	if len(population) == 0 {
 		population = c.Fleet.Sites
 	}
 
-	type rankedSite struct {
-		name string
-		rank object.Digest
-	}
-	var others []rankedSite
-	missingCount, candidate := (len(population)*c.Percent+99)/100, rollout.Candidate.Hex()
+	var others []string
+	missingCount := computeShare(len(population), c.Percent)
 	for _, site := range population {
 		if version, hasOverride := rollout.FindOverride(site); !hasOverride {
-			others = append(others, rankedSite{site, object.ComputeDigest([]byte(candidate + site))})
+			others = append(others, site)
 		} else if version == rollout.Candidate {
 			missingCount--
 		}
 	}
-	slices.SortFunc(others, func(left, right rankedSite) int { return left.rank.Compare(right.rank) })
-	for _, site := range others[:max(0, min(missingCount, len(others)))] {
-		sites = append(sites, site.name)
-	}
-	return sites
+	return selectFirstRanks(others, missingCount, rollout.Candidate)
 }
 
-// listReachedSites adds no site to a rollout that is already paused.
-func (c Command) listReachedSites(rollout protocol.Rollout) []string {
-	sites := rollout.Sites
-	if rollout.IsPaused {
-		sites = rollout.ReachedSites
+// listReachedScopes adds nothing to a rollout that is already paused.
+func (c Command) listReachedScopes(rollout protocol.Rollout) (sites, robots []string) {
+	if sites, robots = rollout.Sites, rollout.Robots; rollout.IsPaused {
+		sites, robots = rollout.ReachedSites, rollout.ReachedRobots
 	}
-	return c.Fleet.selectSites(sites, func(robot Robot) bool {
+	isReached := func(robot Robot) bool {
 		return robot.Image.Digest == rollout.Candidate && robot.Image.HealthFailure == "" && !robot.Image.IsHealthCheckPending
-	})
+	}
+	return c.Fleet.selectScopes(sites, isReached), c.Fleet.selectScopes(robots, isReached)
 }
 
 func (c Command) changePins(event *protocol.TagEvent, source object.Digest) error {
@@ -158,6 +170,11 @@ func (c Command) changePins(event *protocol.TagEvent, source object.Digest) erro
 			return err
 		}
 	}
+	if c.Action == protocol.RolloutPin {
+		if err := c.Fleet.checkAgents(c.Sites); err != nil {
+			return err
+		}
+	}
 	pins := map[string]object.Digest{}
 	maps.Copy(pins, event.Rollout.Pins)
 	for _, site := range c.Sites {
@@ -165,7 +182,7 @@ func (c Command) changePins(event *protocol.TagEvent, source object.Digest) erro
 		case c.Action == protocol.RolloutPin:
 			pins[site] = cmp.Or(source, event.GetSiteRecord(site).Version)
 		case event.Rollout.Pins[site].IsZero():
-			return protocol.Errorf(protocol.CodeNotFound, "site %q is not pinned for %s", site, c.Tag)
+			return protocol.Errorf(protocol.CodeNotFound, "%s is not pinned for %s", c.Fleet.describeScope(site), c.Tag)
 		default:
 			delete(pins, site)
 		}
@@ -178,14 +195,14 @@ func (c Command) changePins(event *protocol.TagEvent, source object.Digest) erro
 func (c Command) CheckSitesAreCurrent(event protocol.TagEvent) error {
 	for _, site := range c.Sites {
 		var reported []object.Digest
-		for _, robot := range c.Fleet.ListRobots(site) {
+		for _, robot := range c.Fleet.listRobotsIn(site) {
 			if !robot.Image.Digest.IsZero() {
 				reported = append(reported, robot.Image.Digest)
 			}
 		}
 		if expected := event.GetSiteRecord(site).Version; len(reported) > 0 && !slices.Contains(reported, expected) {
-			return protocol.Errorf(protocol.CodeConflict, "site %q was not pinned, because it has reported %s@%s and is to get %[2]s@%[4]s: name one of them as the source",
-				site, c.Tag.Repository, reported[0], expected)
+			return protocol.Errorf(protocol.CodeConflict, "%s was not pinned, because it has reported %s@%s and is to get %[2]s@%[4]s: name one of them as the source",
+				c.Fleet.describeScope(site), c.Tag.Repository, reported[0], expected)
 		}
 	}
 	return nil

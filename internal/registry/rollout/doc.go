@@ -1,4 +1,4 @@
-// Package rollout has the rules that decide which site gets which version of a tag. It performs no I/O.
+// Package rollout has the rules that decide which site and robot gets which version of a tag. It performs no I/O.
 // See docs/rollouts.md.
 //
 // A tag is a log of Change values, and its State is the result of applying them in order. A write has three steps:
@@ -7,7 +7,7 @@
 //  2. State.BuildChange compares the Target with the State, and decides what the difference withdraws.
 //  3. The caller stores the Change, and every node passes it to State.ApplyChange.
 //
-// The invariants:
+// The invariants, in which a robot that has been selected or pinned counts as a site:
 //
 //   - A site's record is a function of one State.
 //   - Only a Withdrawal in a Change withdraws a version, and it lasts until the site gets that version again.

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,7 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// candidateFailures are the robots on which the candidate of a rollout has failed since their site was selected for it.
+// candidateFailures are the robots on which the candidate of a rollout has failed since they were selected for it.
 type candidateFailures struct {
 	// keys is the union of protocol.Rollout.FailedKeys and reported, and count its size.
 	keys  map[string][]protocol.KeyID
@@ -32,25 +33,31 @@ func (f Fleet) FindPauseReason(event protocol.TagEvent) string {
 
 func (f Fleet) collectFailures(event protocol.TagEvent) candidateFailures {
 	failures := candidateFailures{keys: map[string][]protocol.KeyID{}}
-	siteByKey := map[protocol.KeyID]string{} // A robot counts once, also after a wipe or a move.
-	for _, site := range event.Rollout.Sites {
-		for _, key := range event.Rollout.FailedKeys[site] {
-			siteByKey[f.GetLatestKeyID(key)] = site
+	scopeByKey := map[protocol.KeyID]string{} // A robot counts once, also after a wipe or a move.
+	scopes := event.Rollout.ListSelectedScopes()
+	for _, scope := range scopes {
+		for _, key := range event.Rollout.FailedKeys[scope] {
+			scopeByKey[f.GetLatestKeyID(key)] = scope
 		}
 	}
-	for _, site := range event.Rollout.Sites {
-		minSequence := event.GetSiteSequences(site).OverrideRetry
-		for _, robot := range f.ListRobots(site) {
-			if image := robot.Image; image.Digest == event.Rollout.Candidate && image.HealthFailure != "" && image.Sequence >= minSequence {
+	for _, scope := range scopes {
+		site := protocol.GetScopeSite(scope)
+		if scope != site && event.Rollout.IsSelected(site) {
+			continue // The site includes the robot.
+		}
+		for _, robot := range f.listRobotsIn(scope) {
+			image := robot.Image
+			hasFailed := image.Digest == event.Rollout.Candidate && image.HealthFailure != ""
+			if hasFailed && image.Sequence >= event.GetSiteSequences(cmp.Or(robot.ID, site)).OverrideRetry {
 				failures.reported = append(failures.reported, protocol.BehindRobot{Name: robot.Name, Site: site, Reason: image.HealthFailure})
-				siteByKey[robot.KeyID] = site
+				scopeByKey[robot.KeyID] = scope
 			}
 		}
 	}
 
-	for _, key := range slices.Sorted(maps.Keys(siteByKey)) {
-		failures.keys[siteByKey[key]] = append(failures.keys[siteByKey[key]], key)
+	for _, key := range slices.Sorted(maps.Keys(scopeByKey)) {
+		failures.keys[scopeByKey[key]] = append(failures.keys[scopeByKey[key]], key)
 	}
-	failures.count = len(siteByKey)
+	failures.count = len(scopeByKey)
 	return failures
 }

@@ -26,6 +26,9 @@ func makeSiteNames(count int) (names []string) {
 	return names
 }
 
+// encodeVersion stands for the encoded form of a result of makeVersion.
+func encodeVersion(record protocol.TagRecord) ([]byte, error) { return record.Version[:], nil }
+
 // testTag writes a tag as the registry does, but in memory.
 type testTag struct {
 	testing.TB
@@ -40,6 +43,7 @@ type testTag struct {
 // newTestTag returns an absent tag. Each of sites has no robot.
 func newTestTag(t testing.TB, sites ...string) *testTag {
 	fleet := Fleet{Sites: sites, ListRobots: func(string) []Robot { return nil }, GetLatestKeyID: func(key protocol.KeyID) protocol.KeyID { return key }}
+	fleet.GetSiteLabels, fleet.FindRelease3Robot = func(string) protocol.Labels { return nil }, func(string) string { return "" }
 	tag := &testTag{TB: t, fleet: fleet, state: NewState(&Directory{})}
 	tag.event.Repository, tag.event.Tag, tag.event.IsDeletion = stableTag.Repository, stableTag.Tag, true
 	return tag
@@ -67,7 +71,12 @@ func (g *testTag) deleteTag() {
 
 // tryCommand takes the number of the source, or zero.
 func (g *testTag) tryCommand(action protocol.RolloutAction, source, percent int, sites ...string) error {
-	command, event := Command{protocol.RolloutChange{Action: action, Tag: stableTag, Sites: sites, Percent: percent}, g.fleet}, g.event
+	return g.tryChange(protocol.RolloutChange{Action: action, Sites: sites, Percent: percent}, source)
+}
+
+func (g *testTag) tryChange(change protocol.RolloutChange, source int) error {
+	change.Tag = stableTag
+	command, event, action, sites := Command{RolloutChange: change, Fleet: g.fleet}, g.event, change.Action, change.Sites
 	if err := command.ModifyEvent(&event, g.state, makeVersion(source)); err != nil {
 		return err
 	}

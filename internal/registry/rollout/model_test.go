@@ -27,7 +27,7 @@ type modelRelease struct {
 	kind    releaseKind
 }
 
-// siteModel applies the rules to the complete log of one site, at every change of the tag.
+// siteModel applies the rules to the complete log of one site or robot, at every change of the tag.
 type siteModel struct {
 	name        string
 	releases    []modelRelease
@@ -49,7 +49,13 @@ func (m *siteModel) findRank(version object.Digest, prefersTagRank bool) int {
 }
 
 func (m *siteModel) hasCandidate(event protocol.TagEvent) bool {
-	return event.GetSiteRecord(m.name).Site != "" && event.Rollout.Pins[m.name].IsZero()
+	_, hasOverride := event.Rollout.FindOverride(m.name)
+	return hasOverride && m.getPin(event).IsZero()
+}
+
+func (m *siteModel) getPin(event protocol.TagEvent) object.Digest {
+	pin, _ := event.Rollout.FindPin(m.name)
+	return pin
 }
 
 func (m *siteModel) repeatRelease(version object.Digest) {
@@ -64,7 +70,7 @@ func (m *siteModel) applyMove(action protocol.RolloutAction, previous, next prot
 	if m.hasCandidate(previous) && before != after && m.findTagRank(before) >= 0 {
 		m.repeatRelease(before)
 	}
-	if pin := next.Rollout.Pins[m.name]; pin != previous.Rollout.Pins[m.name] && wasWithdrawnFromTag(pin) {
+	if pin := m.getPin(next); pin != m.getPin(previous) && wasWithdrawnFromTag(pin) {
 		m.repeatRelease(pin)
 	}
 	m.releases = append(m.releases, modelRelease{next.Version, releaseByTag}, modelRelease{after, releaseToSite})
@@ -112,7 +118,9 @@ func (m *siteModel) applyMove(action protocol.RolloutAction, previous, next prot
 type tagModel struct {
 	*testTag
 	random *rand.Rand
-	sites  []*siteModel
+	// sites has a site before its robots, which are robotIDs.
+	sites    []*siteModel
+	robotIDs []string
 	// versions has the tag's versions without those that a return has passed. A rollback may select only the last but one.
 	versions []object.Digest
 	trace    []string
@@ -153,6 +161,8 @@ func (m *tagModel) runRandomChange(source int) protocol.RolloutAction {
 
 	if action == ActionSet {
 		m.pushVersion(source)
+	} else if len(m.robotIDs) > 0 && m.random.IntN(2) == 0 {
+		return m.runRobotChange(action, source, sites)
 	} else if m.tryCommand(action, source, percent, sites...) != nil {
 		return ""
 	}
@@ -164,7 +174,7 @@ func (m *tagModel) applyChange(action protocol.RolloutAction, previous protocol.
 	if action == protocol.RolloutRollBack && previous.Rollout.Candidate.IsZero() {
 		require.Equal(m, m.versions[len(m.versions)-2], m.event.Version, "the rollback skipped a version: %q", m.trace)
 		for _, site := range m.sites {
-			isReleased := site.isWithdrawn[m.event.Version] && m.event.Rollout.Pins[site.name].IsZero()
+			isReleased := site.isWithdrawn[m.event.Version] && site.getPin(m.event).IsZero()
 			require.False(m, isReleased, "the rollback released a withdrawn version to site %q: %q", site.name, m.trace)
 		}
 	}
@@ -176,8 +186,10 @@ func (m *tagModel) applyChange(action protocol.RolloutAction, previous protocol.
 	withdrawnFromTag := maps.Clone(m.sites[0].isWithdrawn)
 	wasWithdrawnFromTag := func(version object.Digest) bool { return withdrawnFromTag[version] }
 	tagVersions := m.sites[0].applyMove(action, previous, m.event, nil, wasWithdrawnFromTag)
+	withdrawn := map[string][]object.Digest{} // A robot loses what its site does.
 	for _, site := range m.sites[1:] {
-		site.applyMove(action, previous, m.event, tagVersions, wasWithdrawnFromTag)
+		inherited := slices.Concat(tagVersions, withdrawn[protocol.GetScopeSite(site.name)])
+		withdrawn[site.name] = site.applyMove(action, previous, m.event, inherited, wasWithdrawnFromTag)
 	}
 }
 
@@ -189,7 +201,8 @@ func (m *tagModel) checkState(name string, state *State, versionCount int) {
 		listed := state.ListWithdrawals(site.name).Versions
 		for number := 1; number <= versionCount; number++ {
 			version := makeVersion(number)
-			if actual := state.IsWithdrawn(site.name, version); actual != site.isWithdrawn[version] || actual != listed.HasVersion(version) {
+			isListed := site.isWithdrawn[version] || m.isSharedWithdrawal(site, version)
+			if actual := state.IsWithdrawn(site.name, version); actual != site.isWithdrawn[version] || isListed != listed.HasVersion(version) {
 				require.FailNow(m, "wrong withdrawal", "%s, site %q, version %d: actual %t after %q", name, site.name, number, actual, m.trace)
 			}
 		}
@@ -202,23 +215,29 @@ func (m *tagModel) checkState(name string, state *State, versionCount int) {
 
 func TestStateAgreesWithTheModelForRandomHistories(t *testing.T) {
 	t.Parallel()
-	const stepCount = 40
 	for seed := range uint64(600) {
-		m := newTagModel(t, seed)
-		for step := range stepCount {
-			if m.event.Rollout.IsZero() && !m.event.IsDeletion && m.random.IntN(10) == 0 {
-				m.deleteTag()
-				m.trace = append(m.trace, "delete")
-			}
-			previous, versionCount := m.event, 4+step/3
-			action := m.runRandomChange(versionCount - m.random.IntN(4))
-			if action == "" {
-				continue
-			}
-			m.applyChange(action, previous)
-			m.checkState("writer", m.state, versionCount)
-			if m.random.IntN(8) == 0 {
-				m.checkState("replay", replayChanges(t, m.state.GetDirectory(), m.log), versionCount)
+		newTagModel(t, seed).runHistory()
+	}
+}
+
+func (m *tagModel) runHistory() {
+	const stepCount = 40
+	for step := range stepCount {
+		if m.event.Rollout.IsZero() && !m.event.IsDeletion && m.random.IntN(10) == 0 {
+			m.deleteTag()
+			m.trace = append(m.trace, "delete")
+		}
+		previous, versionCount := m.event, 4+step/3
+		action := m.runRandomChange(versionCount - m.random.IntN(4))
+		if action == "" {
+			continue
+		}
+		m.applyChange(action, previous)
+		m.checkState("writer", m.state, versionCount)
+		m.checkRobotRecords(previous, versionCount)
+		if m.random.IntN(8) == 0 {
+			m.checkState("replay", replayChanges(m, m.state.GetDirectory(), m.log), versionCount)
+			if len(m.robotIDs) == 0 { // Release 3 selects only whole sites.
 				m.checkState("import", m.importHistory(m.state.BuildRelease3Table(m.event.Sequence)), versionCount)
 			}
 		}

@@ -53,7 +53,7 @@ func (t *Release3Table) findSite(site string) release3Site {
 			}
 		}
 	})
-	if index, found := t.groupIndexes[site]; found {
+	if index, found := t.groupIndexes[protocol.GetScopeSite(site)]; found {
 		return t.Groups[index].State
 	}
 	return t.Default
@@ -74,6 +74,9 @@ func (t *Release3Table) ListWithdrawals(site string) protocol.WithdrawalList {
 func (t *Release3Table) IsWithdrawn(site string, version object.Digest) bool {
 	return t.findSite(site).Withdrawn.HasVersion(version)
 }
+
+// HasRobotOverride implements protocol.SiteRecordSource. Release 3 selects only whole sites.
+func (*Release3Table) HasRobotOverride(string) bool { return false }
 
 // Importer turns the history of a tag into changes. The history has every move, so this recovers the withdrawals that a
 // Release3Table had no room for.

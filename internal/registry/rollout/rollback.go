@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -55,7 +54,7 @@ func (s *State) findRollbackTarget(tag protocol.Reference) (object.Digest, error
 	case target.isWithdrawn, target.isRolledBackCandidate:
 		reason = "was rolled back"
 	case isWithdrawnFromSite:
-		reason = fmt.Sprintf("was withdrawn from site %q", site)
+		reason = "was withdrawn from " + describeScope(site)
 	case wasReturn:
 		reason = "is later than its current one"
 	default:
@@ -66,10 +65,10 @@ func (s *State) findRollbackTarget(tag protocol.Reference) (object.Digest, error
 		tag, reason, protocol.Reference{Repository: tag.Repository, Digest: target.digest})
 }
 
-// findWithdrawnFollower returns a site without a pin from which version is withdrawn.
+// findWithdrawnFollower returns a site or robot without a pin from which version is withdrawn.
 func (s *State) findWithdrawnFollower(version versionState) (name string, found bool) {
 	for site := range version.exceptions.listIndexes() {
-		if version.isWithdrawnFrom(site) && s.getSite(site).pin == 0 {
+		if version.isWithdrawnFrom(site) && s.hasOwnState(site) && s.getAssignment(site).source != sourcePin {
 			return s.directory.names[site], true
 		}
 	}

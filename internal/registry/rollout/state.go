@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -29,7 +30,7 @@ type State struct {
 
 	// sequences are those of a site that was never selected or pinned.
 	sequences protocol.SiteSequences
-	// sites is indexed by SiteIndex. A site beyond its end has the zero siteState.
+	// sites is indexed by SiteIndex. A site beyond its end has the zero siteState. The element of a robot counts only if it isForked.
 	sites []siteState
 }
 
@@ -57,12 +58,18 @@ func (v versionState) isWithdrawnFrom(site SiteIndex) bool {
 	return v.isWithdrawn != v.exceptions.hasIndex(site)
 }
 
+// siteState describes a site or a robot.
 type siteState struct {
-	pin VersionIndex
+	// pin is its own, and pinExpiry the Pin.ExpiryUptime of that.
+	pin       VersionIndex
+	pinExpiry time.Duration
 	// sequences were current at updateSequence. See State.getSequences.
 	sequences      protocol.SiteSequences
 	updateSequence uint64
 	ranks          *siteRanks
+	// isForked is set for a robot that the tag has ever selected or pinned. robots lists those of a site, and is immutable.
+	isForked bool
+	robots   []SiteIndex
 }
 
 // noSite stands for a site that the Directory lacks.
@@ -85,6 +92,7 @@ func (s *State) Clone(directory *Directory) *State {
 // GetDirectory returns the directory that names the sites of s.
 func (s *State) GetDirectory() *Directory { return s.directory }
 
+// findSite returns the index of a scope in the directory.
 func (s *State) findSite(name string) SiteIndex {
 	if site, found := s.directory.indexes[name]; found {
 		return site
@@ -131,12 +139,16 @@ func (a assignment) getPin() VersionIndex {
 	return 0
 }
 
-func (s stage) assignVersion(site SiteIndex, pin VersionIndex) assignment {
-	isSelected := s.selected.hasIndex(site)
+// assignVersion takes the parent of site, and the pin that applies to site.
+func (s stage) assignVersion(site, parent SiteIndex, pin VersionIndex) assignment {
+	isIn := func(scopes IndexSet[SiteIndex]) bool {
+		return scopes.hasIndex(site) || (parent != noSite && scopes.hasIndex(parent))
+	}
+	isSelected := isIn(s.selected)
 	switch {
 	case pin != 0:
 		return assignment{pin, sourcePin, isSelected}
-	case isSelected && (!s.isPaused || s.reached.hasIndex(site)):
+	case isSelected && (!s.isPaused || isIn(s.reached)):
 		return assignment{s.candidate, sourceCandidate, isSelected}
 	default:
 		return assignment{s.version, sourceTag, isSelected}
@@ -144,7 +156,8 @@ func (s stage) assignVersion(site SiteIndex, pin VersionIndex) assignment {
 }
 
 func (s *State) getAssignment(site SiteIndex) assignment {
-	return s.stage.assignVersion(site, s.getSite(site).pin)
+	parent := s.directory.getParent(site)
+	return s.stage.assignVersion(site, parent, cmp.Or(s.getSite(site).pin, s.getSite(parent).pin))
 }
 
 // getSequences adds the tag's later moves to the stored sequences of site, so that a move need not update every site.
@@ -167,20 +180,24 @@ func (s *State) getSequences(site SiteIndex) protocol.SiteSequences {
 
 // GetSiteSequences implements protocol.SiteRecordSource.
 func (s *State) GetSiteSequences(site string) protocol.SiteSequences {
-	return s.getSequences(s.findSite(site))
+	return s.getSequences(s.findScope(site))
 }
 
 // IsWithdrawn reports whether version is withdrawn from site, however long ago that happened.
 func (s *State) IsWithdrawn(site string, version object.Digest) bool {
-	return s.versions[s.versionIndexes[version]].isWithdrawnFrom(s.findSite(site))
+	return s.versions[s.versionIndexes[version]].isWithdrawnFrom(s.findScope(site))
 }
 
 // ListWithdrawals implements protocol.SiteRecordSource.
 func (s *State) ListWithdrawals(site string) protocol.WithdrawalList {
+	return s.listWithdrawals(s.findScope(site), s.findSharedWithdrawals(s.findSite(protocol.GetScopeSite(site))))
+}
+
+// listWithdrawals adds shared to the versions that are withdrawn from siteIndex.
+func (s *State) listWithdrawals(siteIndex SiteIndex, shared IndexSet[VersionIndex]) protocol.WithdrawalList {
 	var withdrawn []protocol.WithdrawnVersion
-	siteIndex := s.findSite(site)
 	for index := range s.withdrawnVersions.listIndexes() {
-		if version := &s.versions[index]; version.isWithdrawnFrom(siteIndex) {
+		if version := &s.versions[index]; version.isWithdrawnFrom(siteIndex) || shared.hasIndex(index) {
 			withdrawn = append(withdrawn, protocol.WithdrawnVersion{Version: version.digest, Sequence: version.withdrawalSequence})
 		}
 	}
@@ -191,7 +208,8 @@ func (s *State) ListWithdrawals(site string) protocol.WithdrawalList {
 // ExpandRollout returns summary with the sites, pins and failures of s.
 func (s *State) ExpandRollout(summary protocol.Rollout) protocol.Rollout {
 	expanded := SummarizeRollout(summary)
-	expanded.Sites, expanded.ReachedSites = s.directory.listNames(s.stage.selected), s.directory.listNames(s.stage.reached)
+	expanded.Sites, expanded.Robots = s.directory.listNames(s.stage.selected)
+	expanded.ReachedSites, expanded.ReachedRobots = s.directory.listNames(s.stage.reached)
 	if s.pinCount > 0 {
 		expanded.Pins = make(map[string]object.Digest, s.pinCount)
 		for site, state := range s.sites {
@@ -212,5 +230,6 @@ func (s *State) ExpandRollout(summary protocol.Rollout) protocol.Rollout {
 // SummarizeRollout returns the part of rollout that has a bounded size.
 func SummarizeRollout(rollout protocol.Rollout) protocol.Rollout {
 	rollout.Sites, rollout.ReachedSites, rollout.Pins, rollout.FailedKeys = nil, nil, nil, nil
+	rollout.Robots, rollout.ReachedRobots = nil, nil
 	return rollout
 }

@@ -18,7 +18,13 @@ type transition struct {
 	extendedRanks map[rankExtension]*siteRanks
 }
 
+// newTransition forks the robots that change selects or pins for the first time, which alters no record.
 func (s *State) newTransition(change Change) *transition {
+	s.forkRobots(change.Selected.Sites)
+	for _, pin := range change.Pins {
+		s.forkRobots(pin.Scope.Sites)
+	}
+
 	next := stage{version: change.Version, candidate: change.Candidate, isPaused: change.IsPaused, selected: s.stage.selected, reached: s.stage.reached}
 	if change.ClearsSelection {
 		next.selected = change.Selected.Sites
@@ -38,8 +44,12 @@ func (s *State) newTransition(change Change) *transition {
 	return t
 }
 
-// listAffectedSites returns the sites whose assignment may change other than by following the tag's version.
-func (t *transition) listAffectedSites() (sites IndexSet[SiteIndex]) {
+// listAffectedSites returns the sites and forked robots whose assignment may change other than by following the tag's version.
+func (t *transition) listAffectedSites() IndexSet[SiteIndex] {
+	return t.state.includeRobots(t.listChangedScopes())
+}
+
+func (t *transition) listChangedScopes() (sites IndexSet[SiteIndex]) {
 	for site := range t.pins {
 		sites.addIndex(site)
 	}
@@ -66,11 +76,19 @@ func (t siteTransition) changesVersion() bool { return t.before.version != t.aft
 func (t siteTransition) changesPin() bool { return t.before.getPin() != t.after.getPin() }
 
 func (t *transition) describeSite(site SiteIndex) siteTransition {
-	pin, isChanged := t.pins[site]
-	if !isChanged {
-		pin.Version = t.state.getSite(site).pin
+	parent, pin := t.state.directory.getParent(site), t.getNextPin(site)
+	if pin.Version == 0 && parent != noSite {
+		pin = t.getNextPin(parent)
 	}
-	return siteTransition{before: t.state.getAssignment(site), after: t.next.assignVersion(site, pin.Version), isPinRelease: pin.IsRelease}
+	return siteTransition{before: t.state.getAssignment(site), after: t.next.assignVersion(site, parent, pin.Version), isPinRelease: pin.IsRelease}
+}
+
+// getNextPin returns the own pin of site after the change.
+func (t *transition) getNextPin(site SiteIndex) Pin {
+	if pin, isChanged := t.pins[site]; isChanged {
+		return pin
+	}
+	return Pin{Version: t.state.getSite(site).pin}
 }
 
 func (t *transition) movesTag() bool { return t.next.version != t.state.stage.version }

@@ -36,6 +36,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.ListTokens, func(ctx context.Context, _ protocol.Empty) ([]protocol.TokenInfo, error) {
 		return store.Tokens.ListTokens(ctx)
 	})
+	access.Register(router, protocol.ChangeLabels, store.Labels.ChangeLabels)
 	access.Register(router, protocol.ChangeSiteAccess, store.Sites.ChangeAccess)
 	access.Register(router, protocol.ListAuditEntries, store.Audit.ListAuditEntries)
 	access.Register(router, protocol.GetTrust, n.getTrust)

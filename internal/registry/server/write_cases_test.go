@@ -94,6 +94,11 @@ var writeCases = map[string]func(*writeFixture) testWrite{
 		return bindPair(f, protocol.ChangeSiteAccess,
 			protocol.SiteAccessChange{Site: f.getName(), Repositories: []string{"*"}}, protocol.SiteAccessChange{Site: f.getName(), Repositories: []string{"app"}})
 	},
+	"labels/change": func(f *writeFixture) testWrite {
+		f.CreateToken(protocol.ScopeSite, f.getName())
+		return bindPair(f, protocol.ChangeLabels,
+			protocol.LabelChange{Site: f.getName(), Added: protocol.Labels{"region": "eu"}}, protocol.LabelChange{Site: f.getName(), Added: protocol.Labels{"region": "us"}})
+	},
 	"tokens/create": func(f *writeFixture) testWrite {
 		token := protocol.GenerateToken()
 		creation := protocol.CreateTokenRequest{Hash: protocol.HashToken(token), Scope: protocol.ScopeAdmin}

@@ -1,0 +1,141 @@
+package agent_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// maxCompletionBytes bounds the traffic of a site whose canary already has the version.
+const maxCompletionBytes = 10_000
+
+// changeRollout runs a rollout command, and returns the highest sequence that a site sees after it.
+func (s *testSite) changeRollout(arguments ...string) uint64 {
+	s.Helper()
+	output := s.runAdmin(slices.Concat([]string{"rollout"}, arguments, []string{"--json"})...)
+	return decodeJSON[protocol.RolloutStatus](s, output).Tag.GetLastSequence()
+}
+
+// requireVersionAt waits until each robot has applied sequence, and checks the version that it has then.
+func (s *testSite) requireVersionAt(sequence uint64, expected object.Digest, robots ...*testRobot) {
+	s.Helper()
+	for _, r := range robots {
+		var image protocol.ImageStatus
+		s.waitUntil("a robot has the sequence", func() bool {
+			if images := r.getStatus().Images; len(images) > 0 {
+				image = images[0]
+			}
+			return image.Sequence >= sequence
+		})
+		require.Equal(s, expected, image.Digest, r.getStatus().Name)
+	}
+}
+
+func TestLeaderDownloadsACandidateThatOnlyTheSelectedRobotGets(t *testing.T) {
+	s := startSite(t)
+	robots := s.startAgents(3)
+	leader, canary, other := robots[0], robots[1], robots[2]
+	first, second := s.pushImage(followedTag, firstBuild), s.pushImage("app:candidate", secondBuild)
+	s.requireImage(followedTag, first, firstBuild, robots...)
+	s.runAdmin("robot", "label", canary.getStatus().Name, "--site", "depot", "ring=canary")
+	s.uplinkBytes.Store(0)
+
+	sequence := s.changeRollout("start", "app:candidate", followedTag, "--selector", "ring=canary")
+	s.requireImage(followedTag, second, secondBuild, canary)
+	s.requireVersionAt(sequence, first, leader, other)
+	require.Contains(t, s.runAdmin("rollout", "wait", followedTag, "--active"), "1 of 1")
+	require.True(t, leader.getStatus().IsSiteLeader)
+	s.requireUplinkBytes(mebibyte)
+
+	// Neither other labels, nor a pull, a new robot, a new leader or a new name changes the selection.
+	s.runAdmin("robot", "label", canary.getStatus().Name, "--site", "depot", "ring-")
+	s.runAdmin("site", "label", "depot", "ring=canary")
+	require.Equal(t, first, other.pullImage(followedTag).Digest)
+	require.Equal(t, second, canary.pullImage(followedTag).Digest)
+	added := s.newRobot().startAgent("--follow", followedTag, canary.formatPeersFlag())
+	s.requireVersionAt(sequence, first, added)
+	leader.stopAgent(syscall.SIGKILL)
+	canary.stopAgent(syscall.SIGTERM)
+	require.Equal(t, second, canary.pullImage(followedTag).Digest, "a pull without the agent")
+	canary.startAgent("--follow", followedTag, "--name", "renamed", other.formatPeersFlag())
+	leader.startAgent("--follow", followedTag, other.formatPeersFlag())
+	sequence = s.changeRollout("expand", followedTag, "--robots-per-site", "1")
+	s.requireVersionAt(sequence, second, canary)
+	s.requireVersionAt(sequence, first, leader, other, added)
+	require.Contains(t, s.runAdmin("rollout", "wait", followedTag), "depot/renamed")
+
+	robots = append(robots, added)
+	s.waitUntil("the site has reported", func() bool {
+		status := decodeJSON[struct{ Tags []protocol.TagCounts }](t, s.runAdmin("fleet", "status", "--json"))
+		return status.Tags[0].UpToDateCount == len(robots)
+	})
+	s.uplinkBytes.Store(0)
+	s.changeRollout("expand", followedTag, "--percent", "100")
+	s.requireImage(followedTag, second, secondBuild, robots...)
+	require.Contains(t, s.runAdmin("rollout", "wait", followedTag), "4 of 4")
+	t.Logf("completion: %d bytes", s.uplinkBytes.Load())
+	require.Less(t, s.uplinkBytes.Load(), int64(maxCompletionBytes))
+}
+
+func TestPinOfOneRobotOutlastsMovesAndIsNotCopiedWithItsRecord(t *testing.T) {
+	s := startSite(t)
+	robots := s.startAgents(2)
+	first, fix := s.pushImage(followedTag, firstBuild), s.pushImage("app:fix", fileSizes{"fix": 1000})
+	s.requireImage(followedTag, first, firstBuild, robots...)
+	pinned, name := robots[0], robots[0].getStatus().Name
+
+	s.requireVersionAt(s.changeRollout("pin", "app:fix", followedTag, "--site", "depot", "--robot", name), fix, pinned)
+	second := s.pushImage(followedTag, secondBuild)
+	s.requireImage(followedTag, second, secondBuild, robots[1])
+	s.requireVersionAt(robots[1].getStatus().Images[0].Sequence, fix, pinned)
+	_, err := s.runCommand(s.registryEndpoint, s.cluster.AdminToken, "image", "delete", "app@"+fix.String())
+	require.ErrorContains(t, err, "stable")
+
+	// A copy of the disk that enrolls with another key has the same signed record, and must not keep the pinned version.
+	pinned.stopAgent(syscall.SIGTERM)
+	copied := s.newRobot()
+	require.NoError(t, exec.Command("cp", "--archive", pinned.directory+"/.", copied.directory).Run())
+	identityPaths, err := filepath.Glob(filepath.Join(copied.directory, "agent", "identity*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, identityPaths)
+	for _, path := range identityPaths {
+		require.NoError(t, os.Remove(path))
+	}
+	copied.startAgent("--follow", followedTag, "--name", "copy", robots[1].formatPeersFlag())
+	s.requireImage(followedTag, second, secondBuild, copied)
+
+	pinned.startAgent("--follow", followedTag, robots[1].formatPeersFlag())
+	require.Equal(t, fix, pinned.pullImage(followedTag).Digest)
+	s.requireVersionAt(s.changeRollout("unpin", followedTag, "--site", "depot", "--robot", name), second, pinned)
+}
+
+func TestFailedCanaryPausesTheRolloutAndReturnsToTheTagsVersion(t *testing.T) {
+	s := startSite(t)
+	first, second := s.pushImage(followedTag, firstBuild), s.pushImage("app:candidate", secondBuild)
+	hookLog := filepath.Join(t.TempDir(), "hooks")
+	flags := []string{"--follow", followedTag, "--on-activate", "echo $WISP_DIGEST >> " + hookLog, "--hook-timeout", "1s", "--health-check", "test $WISP_DIGEST != " + second.String()}
+	robots := []*testRobot{s.newRobot().startAgent(flags...)}
+	robots = append(robots, s.newRobot().startAgent(append(flags, robots[0].formatPeersFlag())...))
+	require.Contains(t, s.runAdmin("rollout", "wait", followedTag, "--active"), "2 of 2")
+
+	s.changeRollout("start", "app:candidate", followedTag, "--robots-per-site", "1")
+	s.waitUntil("the rollout has paused", func() bool {
+		return decodeJSON[protocol.RolloutStatus](t, s.runAdmin("rollout", "status", followedTag, "--json")).Tag.Rollout.IsPaused
+	})
+	_, err := s.runCommand(s.registryEndpoint, s.cluster.AdminToken, "rollout", "wait", followedTag)
+	require.ErrorContains(t, err, "failed on 1 robot")
+	s.requireVersionAt(s.changeRollout("rollback", followedTag), first, robots...)
+
+	hooks, err := os.ReadFile(hookLog)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(hooks), second.String()))
+}
