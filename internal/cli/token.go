@@ -21,7 +21,7 @@ func newTokenCreateCommand() *cobra.Command {
 	var request protocol.CreateTokenRequest
 	var lifetime string
 	command := &cobra.Command{
-		Use:   "create (--site NAME | --scope push|pull|admin)",
+		Use:   "create (--site NAME | --scope push|pull|status|admin)",
 		Short: "Create a token and print it; the registry keeps only its hash",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -38,8 +38,8 @@ func newTokenCreateCommand() *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().StringVar(&request.Site, "site", "", "create a token that enrolls the robots of this site")
-	command.Flags().StringVar((*string)(&request.Scope), "scope", "", "push, pull or admin")
+	command.Flags().StringVar(&request.Site, "site", "", "create a token that enrolls the robots of this site, or with --scope status shows only that site")
+	command.Flags().StringVar((*string)(&request.Scope), "scope", "", "push, pull, status or admin")
 	command.Flags().StringVar(&request.Description, "description", "", "text that 'wisp token list' shows")
 	command.Flags().StringSliceVar((*[]string)(&request.Repositories), "repository", nil,
 		"limit the token, or with --site the whole site, to a repository or a pattern such as acme/*; may be repeated")
@@ -52,6 +52,14 @@ func newTokenCreateCommand() *cobra.Command {
 func parseTokenLimits(command *cobra.Command, lifetime string, request *protocol.CreateTokenRequest) (err error) {
 	if err := requireRepositoryPatterns(command, request.Repositories); err != nil {
 		return err
+	}
+	if command.Flags().Changed("site") {
+		if err := protocol.ValidateName("site", request.Site); err != nil {
+			return err
+		}
+	}
+	if command.Flags().Changed("scope") && request.Scope == "" {
+		return errors.New("invalid empty --scope: expected push, pull, status or admin")
 	}
 	if !command.Flags().Changed("expires") {
 		return nil
@@ -136,7 +144,7 @@ func formatToken(token protocol.TokenInfo) []any {
 		revocation = "suspended"
 	}
 	return []any{
-		token.ID, token.Scope, cmp.Or(token.Site, "-"), cmp.Or(token.Robot, "-"), cmp.Or(strings.Join(token.Repositories, ","), "*"),
+		token.ID, token.Scope, cmp.Or(token.Site, token.VisibleSite, "-"), cmp.Or(token.Robot, "-"), cmp.Or(strings.Join(token.Repositories, ","), "*"),
 		formatUnixTime(token.UnixTime), expiry, revocation, token.Description,
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func init() {
-	registerGroup("uplink", "Limit a site's downloads", newUplinkShowCommand, newUplinkSetCommand,
+	registerGroup("uplink", "Limit a site's downloads, and list its usage", newUplinkUsageCommand, newUplinkShowCommand, newUplinkSetCommand,
 		defineUplinkPauseCommand("pause", "Stop a site's downloads; they continue later at the same byte", true),
 		defineUplinkPauseCommand("resume", "Continue a site's downloads", false))
 }

@@ -92,7 +92,7 @@ type ImageInfo struct {
 	Tags       []string      `cbor:"4,keyasint" json:"tags"`
 }
 
-// CreateTokenRequest registers a token that the client generated. Site is set exactly for ScopeSite.
+// CreateTokenRequest registers a token that the client generated. ScopeSite requires Site, and ScopeStatus allows it.
 type CreateTokenRequest struct {
 	Hash        object.Digest `cbor:"1,keyasint"`
 	Scope       Scope         `cbor:"2,keyasint"`
@@ -126,4 +126,6 @@ type TokenInfo struct {
 	IsSuspended bool `cbor:"15,keyasint,omitempty" json:"is_suspended,omitempty"`
 	// RobotKey is the digest of the robot's public key. Only RevokeRobot sets it.
 	RobotKey object.Digest `cbor:"16,keyasint,omitzero" json:"robot_key,omitzero"`
+	// VisibleSite limits a status token. Unlike Site, it does not make the caller a member of that site.
+	VisibleSite string `cbor:"30,keyasint,omitempty" json:"visible_site,omitempty"`
 }

@@ -1,7 +1,7 @@
 package protocol
 
 // GetClusterStatus answers also without quorum.
-var GetClusterStatus = NewRoute[Empty, ClusterStatus]("cluster/status", ScopeAdmin)
+var GetClusterStatus = NewRoute[Empty, ClusterStatus]("cluster/status", ScopeStatus)
 
 // Routes that change the nodes of a cluster.
 var (

@@ -11,7 +11,7 @@ import (
 
 // GetFleetStatus returns every enrolled robot with what its site last reported. All of its times are Unix times by the
 // median of the nodes' clocks, and 0 if they are unknown.
-var GetFleetStatus = NewRoute[FleetQuery, FleetStatus]("fleet/status", ScopeFleet)
+var GetFleetStatus = NewRoute[FleetQuery, FleetStatus]("fleet/status", ScopeSiteStatus)
 
 // FleetQuery selects the given sites, or all. A node of release 3 ignores the other fields, and lists everything.
 type FleetQuery struct {

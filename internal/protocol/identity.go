@@ -19,10 +19,16 @@ const (
 	ScopePush   Scope = "push"
 	ScopeAdmin  Scope = "admin"
 	ScopeSite   Scope = "site"
+	// ScopeStatus reads no image and changes nothing. As the scope of a route, only admin includes it.
+	ScopeStatus Scope = "status"
 	// ScopeInspect is not a token's scope. It marks routes that robots do not need: pull includes it, site does not.
 	ScopeInspect Scope = "pull, push or admin"
-	// ScopeFleet is ScopeInspect for routes that describe all repositories, which a token with patterns cannot call.
-	ScopeFleet Scope = "pull, push or admin for all repositories"
+	// ScopeProgress is ScopeInspect for routes that a status token can call too.
+	ScopeProgress Scope = "status, pull, push or admin"
+	// ScopeFleet is ScopeProgress for routes that describe all repositories, which a token with patterns cannot call.
+	ScopeFleet Scope = "status, pull, push or admin for all repositories"
+	// ScopeSiteStatus is ScopeFleet for routes whose handlers apply TokenInfo.VisibleSite. A token with one can call no other route.
+	ScopeSiteStatus Scope = "status, pull, push or admin for all repositories of a site"
 	// ScopeNode is proven by a registry node's TLS client certificate, never by a token.
 	ScopeNode Scope = "node"
 	// ScopeEdge is proven by the certificate of an edge, on a request that it does not forward for a client.
@@ -36,7 +42,11 @@ func (s Scope) Includes(required Scope) bool {
 		return true
 	case ScopePull:
 		return s == ScopeSite || s.Includes(ScopeInspect)
-	case ScopeInspect, ScopeFleet:
+	case ScopeProgress, ScopeFleet, ScopeSiteStatus:
+		return s == ScopeStatus || s.Includes(ScopeInspect)
+	case ScopeStatus:
+		return s == ScopeStatus || s == ScopeAdmin
+	case ScopeInspect:
 		return s == ScopePull || s.Includes(ScopePush)
 	case ScopePush:
 		return s == ScopePush || s == ScopeAdmin
@@ -44,6 +54,9 @@ func (s Scope) Includes(required Scope) bool {
 		return s != "" && s == required
 	}
 }
+
+// IsReadOnly reports whether a token with scope s neither belongs to a site nor changes anything.
+func (s Scope) IsReadOnly() bool { return s == ScopePull || s == ScopeStatus }
 
 // Routes that establish a robot's identity and trust.
 var (

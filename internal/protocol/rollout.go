@@ -14,7 +14,7 @@ var (
 	// ChangeRollout is linearizable with all other writes of the tag. Pins, and changes of a rollout that
 	// IsProtected, need ScopeAdmin.
 	ChangeRollout    = NewRoute[RolloutChange, TagRecord]("rollout/change", ScopePush).WithRequestLimit(maxRolloutChangeSize)
-	GetRolloutStatus = NewRoute[Reference, RolloutStatus]("rollout/status", ScopeInspect)
+	GetRolloutStatus = NewRoute[Reference, RolloutStatus]("rollout/status", ScopeProgress)
 )
 
 // maxRolloutChangeSize allows for 100,000 sites with the longest names.

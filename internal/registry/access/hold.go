@@ -9,10 +9,10 @@ import (
 )
 
 var (
-	// heldTokenScopes are those of robots and pull tokens. A restore suspends the tokens of the other scopes.
-	heldTokenScopes = []protocol.Scope{protocol.ScopeSite, protocol.ScopePull}
+	// heldTokenScopes are those of robots and read-only tokens. A restore suspends the tokens of the other scopes.
+	heldTokenScopes = []protocol.Scope{protocol.ScopeSite, protocol.ScopePull, protocol.ScopeStatus}
 	// heldRouteScopes are those of the routes that reveal tags or content.
-	heldRouteScopes = []protocol.Scope{protocol.ScopePull, protocol.ScopeInspect, protocol.ScopeFleet}
+	heldRouteScopes = []protocol.Scope{protocol.ScopePull, protocol.ScopeInspect, protocol.ScopeProgress, protocol.ScopeFleet, protocol.ScopeSiteStatus}
 	// trustPaths are exempt, because they return only public keys.
 	trustPaths = []string{protocol.GetTrust.Path, protocol.GetTrustChain.Path, protocol.GetRevokedNodes.Path}
 )

@@ -18,8 +18,9 @@ type Principal struct {
 	TokenID string
 	// Repositories are those of the token or, for a robot, of all robots of its site, because any of them may lead.
 	Repositories protocol.RepositoryPatterns
-	// IsSuspended is as in protocol.TokenInfo.
+	// IsSuspended and VisibleSite are as in protocol.TokenInfo.
 	IsSuspended bool
+	VisibleSite string
 	Edge        Edge
 }
 
@@ -58,7 +59,9 @@ func (p Principal) CheckScope(scope protocol.Scope) error {
 		return p.newSuspensionError(protocol.CodeUnavailable) // An agent repeats its enrollment after this code.
 	case p.IsSuspended:
 		return p.newSuspensionError(protocol.CodeForbidden)
-	case scope == protocol.ScopeFleet && p.IsLimited():
+	case p.VisibleSite != "" && scope != protocol.ScopeSiteStatus:
+		return protocol.Errorf(protocol.CodeForbidden, "this operation covers all sites, but the token allows only %s", p.VisibleSite)
+	case (scope == protocol.ScopeFleet || scope == protocol.ScopeSiteStatus) && p.IsLimited():
 		return protocol.Errorf(protocol.CodeForbidden, "this operation covers all repositories, but the token allows only %s", strings.Join(p.Repositories, ", "))
 	}
 	return nil

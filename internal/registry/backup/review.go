@@ -13,7 +13,7 @@ type Review struct {
 	ReportedCount int `json:"reported_count"`
 	// UnreportedRobots has SITE/NAME of the others. Their versions are unknown, and some may have been revoked.
 	UnreportedRobots []string `json:"unreported_robots"`
-	// PullTokens are those that are not revoked.
+	// PullTokens are the pull and status tokens that are not revoked.
 	PullTokens []protocol.TokenInfo `json:"pull_tokens"`
 }
 
@@ -43,7 +43,7 @@ func BuildReview(status protocol.FleetStatus, tokens []protocol.TokenInfo) Revie
 		}
 	}
 	for _, token := range tokens {
-		if token.Scope == protocol.ScopePull && !token.IsRevoked {
+		if token.Scope.IsReadOnly() && !token.IsRevoked {
 			review.PullTokens = append(review.PullTokens, token)
 		}
 	}

@@ -3,6 +3,7 @@ package dashboard
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	_ "embed"
@@ -88,15 +89,16 @@ func (h handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (h handler) loadPage(request *http.Request, selection query) (*page, error) {
-	_, err := h.router.Authorize(request, protocol.ScopeFleet)
+	caller, err := h.router.Authorize(request, protocol.ScopeSiteStatus)
 	if request.URL.Query().Has("logout") || protocol.HasCode(err, protocol.CodeUnauthenticated) || protocol.HasCode(err, protocol.CodeForbidden) {
 		// After status 403, a browser would send the same token for good.
-		return nil, protocol.Errorf(protocol.CodeUnauthenticated, "Log in with any user name, and a pull, push or admin token as the password (%v)", err)
+		return nil, protocol.Errorf(protocol.CodeUnauthenticated, "Log in with any user name, and a status, pull, push or admin token as the password (%v)", err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return loadPage(request.Context(), h.getStatus, selection)
+	selection.Site = cmp.Or(selection.Site, caller.VisibleSite)
+	return loadPage(access.WithPrincipal(request.Context(), caller), h.getStatus, selection)
 }
 
 func writePage(writer http.ResponseWriter, content *page, status int) {

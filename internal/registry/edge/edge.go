@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/wisp-registry/wisp/internal/base/telemetry"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/delivery"
@@ -126,8 +127,11 @@ func (s *Service) authenticateRequest(request *http.Request) (access.Principal, 
 
 	// The core node applies the restore hold by the scope. The router then checks that of the route itself.
 	scope := protocol.ScopePull
-	if request.URL.Path == protocol.OpenSession.Path || request.URL.Path == protocol.WatchNodes.Path {
+	switch request.Pattern {
+	case protocol.OpenSession.Pattern(), protocol.WatchNodes.Pattern():
 		scope = protocol.ScopeSite
+	case telemetry.MetricsPattern:
+		scope = protocol.ScopeFleet
 	}
 	result, err := s.checks.runCheck(request.Context(), current, check{Scope: scope})
 	return access.Principal{Scope: result.Scope, Site: result.Site, Robot: result.Robot, Repositories: result.Repositories}, err

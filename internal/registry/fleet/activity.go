@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	monthLayout = "2006-01"
 	// reconnectTimeout is how long a site counts as online after its session has ended.
 	reconnectTimeout = 15 * time.Second
 	// maxClockSkew is how far in the future a time may be. A later one comes from a wrong clock, and is unknown.
@@ -20,10 +19,9 @@ const (
 // siteActivity is what one node, or after addActivity all nodes, observed of a site.
 type siteActivity struct {
 	TotalBytes int64 `cbor:"1,keyasint"`
-	// MonthBytes is the part of TotalBytes that belongs to Month.
-	MonthBytes  int64  `cbor:"2,keyasint"`
-	Month       string `cbor:"3,keyasint"`
-	ContactTime int64  `cbor:"4,keyasint"`
+	// monthlyCounter has parts of TotalBytes.
+	monthlyCounter
+	ContactTime int64 `cbor:"4,keyasint"`
 	// Sessions has the latest session of each Grant.Key. The map is replaced, never modified.
 	Sessions map[string]sessionActivity `cbor:"7,keyasint,omitempty"`
 
@@ -59,26 +57,24 @@ func validateTime(unixTime int64, now time.Time) int64 {
 	return min(unixTime, now.Unix())
 }
 
-func formatMonth(now time.Time) string { return now.UTC().Format(monthLayout) }
-
 // addBytes counts traffic in month.
 func (a *siteActivity) addBytes(byteCount int64, month string) {
-	if a.Month != month {
-		a.Month, a.MonthBytes = month, 0
-	}
+	a.addToMonth(month, byteCount)
 	a.TotalBytes += byteCount
-	a.MonthBytes += byteCount
 	a.processBytes += byteCount
 }
 
 // recoverBytes adds what the node's previous process counted after its last checkpoint. It is idempotent.
 func (a *siteActivity) recoverBytes(previous siteActivity) {
 	lostBytes := max(previous.TotalBytes+a.processBytes-a.TotalBytes, 0)
-	if lostBytes > 0 && a.Month < previous.Month {
-		a.Month, a.MonthBytes = previous.Month, 0
+	if lostBytes == 0 {
+		return
 	}
-	if a.TotalBytes += lostBytes; a.Month == previous.Month {
-		a.MonthBytes += min(lostBytes, previous.MonthBytes)
+	a.TotalBytes += lostBytes
+	if lostMonthBytes := min(lostBytes, previous.MonthBytes); a.Month <= previous.Month {
+		a.addToMonth(previous.Month, lostMonthBytes)
+	} else if a.PreviousMonth == previous.Month {
+		a.PreviousMonthBytes += lostMonthBytes
 	}
 }
 
@@ -104,9 +100,7 @@ func (a siteActivity) closeSessions() siteActivity {
 // addActivity merges the activity of another node into a, whose Month it keeps.
 func (a *siteActivity) addActivity(other siteActivity, now time.Time) {
 	a.TotalBytes += other.TotalBytes
-	if other.Month == a.Month {
-		a.MonthBytes += other.MonthBytes
-	}
+	a.MonthBytes += other.getMonthBytes(a.Month)
 	a.ContactTime = max(a.ContactTime, validateTime(other.ContactTime, now))
 
 	if len(a.Sessions) == 0 {
@@ -178,7 +172,7 @@ func (t *activityTable) sumActivity(site string, now time.Time) siteActivity {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 
-	sum := siteActivity{Month: formatMonth(now)}
+	sum := siteActivity{monthlyCounter: monthlyCounter{Month: formatMonth(now)}}
 	for _, node := range t.nodes {
 		activity, found := node.sites[site]
 		if found && node != t.self && time.Since(node.pollTime) > nodeTimeout {

@@ -111,7 +111,7 @@ func (t *activityTable) finishPoll(node *nodeActivity, changes activityChanges, 
 	}
 	for site, activity := range changes.Sites {
 		node.sites[site] = activity
-		node.polledCounts[site] = siteActivity{TotalBytes: activity.TotalBytes, MonthBytes: activity.MonthBytes, Month: activity.Month}
+		node.polledCounts[site] = siteActivity{TotalBytes: activity.TotalBytes, monthlyCounter: activity.monthlyCounter}
 	}
 	node.incarnation, node.version = changes.Cursor.Incarnation, changes.Cursor.Version
 	node.nodeTime, node.pollTime = time.UnixMilli(changes.UnixMilli), time.Now()

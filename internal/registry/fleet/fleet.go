@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
-	"github.com/wisp-registry/wisp/internal/base/telemetry"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -85,14 +84,14 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 
 // RegisterRoutes serves status, rollouts, revocations of robots and uplink settings.
 func (s *Service) RegisterRoutes(router *access.Router) {
-	access.Register(router, protocol.GetFleetStatus, s.GetStatus)
+	access.Register(router, protocol.GetFleetStatus, s.GetVisibleStatus)
+	access.Register(router, protocol.ListUplinkUsage, s.listUplinkUsage)
 	access.Register(router, protocol.GetRolloutStatus, s.getRolloutStatus)
 	access.Register(router, protocol.ChangeRollout, s.changeRollout)
 	access.Register(router, protocol.ChangeUplinkSettings, s.changeUplinkSettings)
 	access.Register(router, protocol.RevokeRobot, s.revokeRobot)
 	access.Register(router, protocol.ListRelatedRobots, s.listRelatedRobots)
 	access.Register(router, activityRoute, s.activity.listChanges)
-	router.Handle(telemetry.MetricsPattern, protocol.ScopeFleet, telemetry.NewMetricsHandler(s.readGauges))
 	router.ObserveRequests(s.meter.ObserveRequest)
 }
 
@@ -115,6 +114,7 @@ func (s *Service) Start() (stop func()) {
 	repeat(pollInterval, s.pollSockets)
 	repeat(pollInterval, func(ctx context.Context) { s.pollNodes(ctx, &running) })
 	repeat(pollInterval, s.saveActivity)
+	repeat(usageArchiveInterval, s.archiveUsage)
 
 	return func() {
 		cancel()

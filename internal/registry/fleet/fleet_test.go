@@ -22,9 +22,9 @@ func TestWindowsUseTheSiteTimeZoneAndSpanMidnight(t *testing.T) {
 
 func TestMonthlyUsageExcludesEarlierMonths(t *testing.T) {
 	t.Parallel()
-	actual := siteActivity{Month: "2027-02", MonthBytes: 1, TotalBytes: 1}
-	actual.addActivity(siteActivity{Month: "2027-01", MonthBytes: 50, TotalBytes: 70}, time.Now())
-	require.Equal(t, siteActivity{Month: "2027-02", MonthBytes: 1, TotalBytes: 71}, actual)
+	actual := siteActivity{monthlyCounter: monthlyCounter{Month: "2027-02", MonthBytes: 1}, TotalBytes: 1}
+	actual.addActivity(siteActivity{monthlyCounter: monthlyCounter{Month: "2027-01", MonthBytes: 50}, TotalBytes: 70}, time.Now())
+	require.Equal(t, siteActivity{monthlyCounter: monthlyCounter{Month: "2027-02", MonthBytes: 1}, TotalBytes: 71}, actual)
 }
 
 func TestLayerPullCostExcludesHeldLayers(t *testing.T) {

@@ -14,8 +14,8 @@ var uplinkByteCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "wisp_site_uplink_bytes_total", Help: "IP bytes between this node and a site, in both directions.",
 }, []string{"site"})
 
-// readGauges reports the whole fleet, so every node gives the same values.
-func (s *Service) readGauges(ctx context.Context, gauges *telemetry.Gauges) {
+// ReadGauges reports the whole fleet, so every node gives the same values.
+func (s *Service) ReadGauges(ctx context.Context, gauges *telemetry.Gauges) {
 	// Without quorum the gauges are absent.
 	status, _ := s.GetStatus(ctx, protocol.FleetQuery{Detail: protocol.DetailSites})
 	for _, tag := range status.Tags {
@@ -26,6 +26,7 @@ func (s *Service) readGauges(ctx context.Context, gauges *telemetry.Gauges) {
 		gauges.Add("wisp_tag_robots_inactive", "Robots that are ready with their site's version of a tag, but start another.", int64(tag.InactiveCount), labels)
 		gauges.Add("wisp_tag_robots_withdrawn", "Robots that start a withdrawn version of a tag.", int64(tag.WithdrawnCount), labels)
 		gauges.Add("wisp_tag_robots_failed", "Robots on which their site's version of a tag has failed.", int64(tag.FailedFollowerCount), labels)
+		gauges.AddFlag("wisp_rollout_paused", "Whether the rollout of a tag is paused, by an operator or by failures.", tag.Event.Rollout.IsPaused, labels)
 		gauges.AddFlag("wisp_tag_rollout_failed", "Whether failures have paused the staged rollout of a tag.", tag.Event.Rollout.PauseReason != "", labels)
 	}
 
@@ -36,5 +37,9 @@ func (s *Service) readGauges(ctx context.Context, gauges *telemetry.Gauges) {
 		gauges.Add("wisp_site_last_contact_timestamp_seconds", "Time of the last packet from a site.", site.ContactTime, labels)
 		gauges.AddFlag("wisp_site_stalled", "Whether a robot of a site reports a stall.", site.StallReason != "", labels)
 		gauges.AddFlag("wisp_site_downloading", "Whether a site reports a running download.", site.Download != nil, labels)
+		gauges.Add("wisp_site_month_uplink_bytes", "IP bytes of a site in the current UTC month.", site.MonthUplinkBytes, labels)
+		if budget := s.settings.mirror.Get(site.Name).Value.MonthlyBytes; budget > 0 {
+			gauges.Add("wisp_site_budget_bytes", "Monthly uplink budget of a site that has one.", budget, labels)
+		}
 	}
 }

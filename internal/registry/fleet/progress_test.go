@@ -61,4 +61,7 @@ func TestLayerPullsOfASiteOutlastItsRobots(t *testing.T) {
 	require.EqualValues(t, 300, f.getStatus().Sites[0].LayerPullBytes)
 	session.HandleMessage(buildReport(buildState(2), f.addRobot("wiped")))
 	require.EqualValues(t, 300, f.getStatus().Sites[0].LayerPullBytes)
+	usage, err := f.listUplinkUsage(t.Context(), protocol.UsageQuery{})
+	require.NoError(t, err)
+	require.Equal(t, []protocol.SiteUsage{{Month: formatMonth(f.Now()), Site: "depot", LayerPullBytes: 300}}, usage)
 }

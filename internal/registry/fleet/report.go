@@ -27,6 +27,8 @@ type siteRecord struct {
 	CounterFloor uint64 `cbor:"3,keyasint,omitempty"`
 	// FormerLayerPullBytes sums the LayerPullBytes of the records that Robots no longer has.
 	FormerLayerPullBytes int64 `cbor:"4,keyasint,omitempty"`
+	// MonthlyLayerPulls counts the growth of sumLayerPullBytes.
+	MonthlyLayerPulls monthlyCounter `cbor:"30,keyasint,omitzero"`
 }
 
 // adjustToFloor returns r, or if the cluster has lost writes since r was written, a copy whose robots are outdated.
@@ -177,6 +179,10 @@ func (s *Service) applyReports(site string, stored siteRecord, reports siteRepor
 		if robot := record.Robots[name]; !robot.IsReported || robot.KeyID != cmp.Or(former.KeyID, robot.KeyID) {
 			record.FormerLayerPullBytes += former.LayerPullBytes
 		}
+	}
+	record.MonthlyLayerPulls = stored.MonthlyLayerPulls
+	if addedBytes := record.sumLayerPullBytes() - stored.sumLayerPullBytes(); addedBytes > 0 {
+		record.MonthlyLayerPulls.addToMonth(formatMonth(s.Now()), addedBytes)
 	}
 	return record
 }

@@ -12,7 +12,7 @@ import (
 // sitesPerChunk is the unit of concurrent work on sites.
 const sitesPerChunk = 256
 
-// GetStatus implements protocol.GetFleetStatus. It is the one computation behind the page, the table and the metrics.
+// GetStatus is the one computation behind the page, the table and the metrics.
 func (s *Service) GetStatus(ctx context.Context, query protocol.FleetQuery) (status protocol.FleetStatus, err error) {
 	if query.PageSize < 0 || query.Detail > protocol.DetailTotals {
 		return status, protocol.Errorf(protocol.CodeInvalid, "invalid page size %d or detail %d", query.PageSize, query.Detail)

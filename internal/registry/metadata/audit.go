@@ -173,7 +173,7 @@ func (t tokenState) describeWrite() string {
 	case info.Robot != "": // The robot's record describes the change.
 		return ""
 	default:
-		return strings.TrimSpace(fmt.Sprint("created with scope ", info.Scope, " ", info.Site)) + ", for the repositories " + cmp.Or(strings.Join(info.Repositories, ", "), "*")
+		return strings.TrimSpace(fmt.Sprint("created with scope ", info.Scope, " ", cmp.Or(info.Site, info.VisibleSite))) + ", for the repositories " + cmp.Or(strings.Join(info.Repositories, ", "), "*")
 	}
 }
 

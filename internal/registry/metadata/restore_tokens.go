@@ -49,7 +49,7 @@ func outlastsRestore(record protocol.MetadataRecord) bool {
 // adjustRestoredToken suspends a token that can write, unless the cluster has registered it too.
 func (s *BackupStore) adjustRestoredToken(token *tokenState) {
 	own := s.store.Tokens.tokenMirror.Get(token.Info.ID).Value
-	canWrite := token.Info.Scope != protocol.ScopePull && token.Info.Robot == ""
+	canWrite := !token.Info.Scope.IsReadOnly() && token.Info.Robot == ""
 	token.Info.IsRevoked = token.Info.IsRevoked || own.Info.IsRevoked
 	token.IsCreatedDuringRestore = own.IsCreatedDuringRestore
 	token.Info.IsSuspended = canWrite && !token.Info.IsRevoked && own.Hash != token.Hash

@@ -62,6 +62,11 @@ func (s *TokenStore) CreateToken(ctx context.Context, request protocol.CreateTok
 	if err := validateTokenRequest(request); err != nil {
 		return protocol.TokenInfo{}, err
 	}
+	if request.Scope == protocol.ScopeStatus { // A node of release 3 would refuse the token on every route.
+		if err := s.store.Format.RequireUpgradedNodes(ctx, Release4FormatVersion); err != nil {
+			return protocol.TokenInfo{}, err
+		}
+	}
 	return kv.ApplyRequest(ctx, s.db, func(transaction *kv.Transaction) (protocol.TokenInfo, error) {
 		transaction.IgnoresRestore = true
 		return s.prepareTokenCreation(ctx, transaction, request)
@@ -74,7 +79,10 @@ func (s *TokenStore) prepareTokenCreation(ctx context.Context, transaction *kv.T
 	}
 
 	state := newTokenState(request.Hash, protocol.TokenInfo{Scope: request.Scope, Site: request.Site, Description: request.Description, Repositories: request.Repositories})
-	if request.Site != "" {
+	switch request.Scope {
+	case protocol.ScopeStatus:
+		state.Info.Site, state.Info.VisibleSite = "", request.Site
+	case protocol.ScopeSite:
 		var err error
 		if state.Info.Repositories, err = s.store.Sites.prepareSiteToken(ctx, transaction, request.Site, request.Repositories); err != nil {
 			return protocol.TokenInfo{}, err
@@ -109,10 +117,14 @@ func validateTokenRequest(request protocol.CreateTokenRequest) error {
 		return protocol.Errorf(protocol.CodeInvalid, "token is empty")
 	case len(request.Description) > maxDescriptionLength:
 		return protocol.Errorf(protocol.CodeInvalid, "token description exceeds the limit of %d bytes", maxDescriptionLength)
-	case request.Scope == protocol.ScopeSite:
+	case request.Scope == protocol.ScopeStatus && len(request.Repositories) > 0:
+		return protocol.Errorf(protocol.CodeInvalid, "a status token cannot have repository patterns, because the fleet's status covers all repositories")
+	case request.Scope == protocol.ScopeStatus && request.Site == "":
+		return nil
+	case request.Scope == protocol.ScopeSite, request.Scope == protocol.ScopeStatus:
 		return protocol.ValidateName("site", request.Site)
 	case !slices.Contains([]protocol.Scope{protocol.ScopePull, protocol.ScopePush, protocol.ScopeAdmin}, request.Scope):
-		return protocol.Errorf(protocol.CodeInvalid, "invalid token scope %q: expected push, pull or admin", request.Scope)
+		return protocol.Errorf(protocol.CodeInvalid, "invalid token scope %q: expected push, pull, status or admin", request.Scope)
 	case request.Site != "":
 		return protocol.Errorf(protocol.CodeInvalid, "a token with scope %s cannot have a site", request.Scope)
 	}

@@ -70,7 +70,9 @@ func (n *Node) authenticateToken(request *http.Request) (access.Principal, error
 	if info.Site != "" {
 		n.cancelOnAccessChange(request.Context(), info, patterns)
 	}
-	return access.Principal{Scope: info.Scope, Site: info.Site, Robot: info.Robot, TokenID: info.ID, IsSuspended: info.IsSuspended, Repositories: patterns}, err
+	return access.Principal{
+		Scope: info.Scope, Site: info.Site, Robot: info.Robot, TokenID: info.ID, IsSuspended: info.IsSuspended, VisibleSite: info.VisibleSite, Repositories: patterns,
+	}, err
 }
 
 // authenticateStartupRequest is authenticateRequest for the routes that are served also while the services are closed.

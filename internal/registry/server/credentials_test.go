@@ -134,3 +134,24 @@ func TestRobotKeepsItsPatternsThroughARestore(t *testing.T) {
 	_, err := client.Call(t.Context(), cluster.NewClient(enrollment.Token), protocol.Resolve, protocol.Reference{Repository: "other", Tag: "stable"})
 	require.ErrorContains(t, err, "allows only the repositories acme/*")
 }
+
+func TestStatusTokensCallOnlyTheDocumentedRoutes(t *testing.T) {
+	t.Parallel()
+	cluster, documented := servertest.Start(t, 1), readCredentialTable(t)
+	cluster.EnrollRobot("depot", "robot")
+	content, err := os.ReadFile(credentialsDocument)
+	require.NoError(t, err)
+	_, table, _ := strings.Cut(string(content), "| Status token | Routes |\n")
+	rows := strings.Split(table, "\n")
+	patterns := slices.DeleteFunc(cluster.Nodes[0].ListRoutePatterns(), func(pattern string) bool { return pattern == "/" || pattern == "/v2/" })
+
+	for site, listed := range map[string]string{"depot": rows[1], "": rows[1] + rows[2]} {
+		token := cluster.CreateToken(protocol.ScopeStatus, site)
+		for _, pattern := range append(patterns, "GET /v2/_catalog", "GET /v2/app/manifests/tag") {
+			isPublic := documented[pattern] != nil && strings.TrimSpace(documented[pattern][0]) == "yes"
+			isListed := strings.Contains(listed, "`"+strings.TrimPrefix(pattern, http.MethodPost+" "+protocol.PathPrefix)+"`")
+			status := sendRequest(t, cluster, pattern, token, protocol.Marshal(protocol.Empty{}))
+			assert.Equal(t, isPublic || isListed, status != http.StatusUnauthorized && status != http.StatusForbidden, "%s with site %q: status %d", pattern, site, status)
+		}
+	}
+}

@@ -91,7 +91,8 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	n.Metadata.Audit.StartAuditPruning()
 	fleetService.RegisterRoutes(router)
 	restart.NewService(n.Metadata, fleetService, n.credentials.Signer).RegisterRoutes(router)
-	dashboard.RegisterRoutes(router, fleetService.GetStatus)
+	n.registerMetricsRoute(router)
+	dashboard.RegisterRoutes(router, fleetService.GetVisibleStatus)
 	n.Collector.AddRootProvider(gc.ImageLister(fleetService.ListReportedVersions))
 
 	standbyService, stopStandby := standby.NewService(standby.Config{NodeName: n.config.Name, ListNodes: n.Metadata.Nodes.ListNodes, Transport: n.transport})

@@ -1,0 +1,53 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+func TestMonthlyCounterContinuesAfterAWrongClock(t *testing.T) {
+	var counter monthlyCounter
+	counter.addToMonth("2026-01", 100)
+	counter.addToMonth("2031-07", 5)
+	counter.addToMonth("2026-01", 20)
+	require.Equal(t, monthlyCounter{Month: "2026-01", MonthBytes: 120, PreviousMonth: "2031-07", PreviousMonthBytes: 5}, counter)
+}
+
+func TestUsageOutlastsTheCountersAndTheNodes(t *testing.T) {
+	f := newTestFleet(t)
+	f.addRobot("robot")
+	other, currentMonth := openTestFleet(t, f.store, "other"), formatMonth(time.Now())
+	addTraffic := func(node *testFleet, month string, byteCount int64) {
+		node.activity.updateSite("depot", func(activity *siteActivity) { activity.addBytes(byteCount, month) })
+		node.saveCheckpoint(t.Context())
+		require.NoError(t, f.checkpoints.mirror.Sync(t.Context()))
+		f.archiveUsage(t.Context())
+	}
+	addTraffic(other, "2025-11", 7) // This node stays idle, and keeps a part of that month.
+	addTraffic(f, "2025-11", 100)
+	addTraffic(f, "2025-12", 200)
+	addTraffic(f, "2026-01", 300)
+	addTraffic(f, currentMonth, 400)
+
+	expected := []protocol.SiteUsage{
+		{Month: "2025-11", Site: "depot", UplinkBytes: 107}, {Month: "2025-12", Site: "depot", UplinkBytes: 200},
+		{Month: "2026-01", Site: "depot", UplinkBytes: 300}, {Month: currentMonth, Site: "depot", UplinkBytes: 400},
+	}
+	successor := openTestFleet(t, f.store, "successor")
+	for query, rows := range map[protocol.UsageQuery][]protocol.SiteUsage{
+		{}: expected, {Site: "depot", Month: "2025-12"}: expected[1:2], {Month: currentMonth}: expected[3:], {Site: "depot", Month: "2020-01"}: {},
+	} {
+		actual, err := successor.listUplinkUsage(t.Context(), query)
+		require.NoError(t, err)
+		require.Equal(t, rows, actual, "%+v", query)
+	}
+
+	_, err := f.listUplinkUsage(t.Context(), protocol.UsageQuery{Month: "2026-1"})
+	require.ErrorContains(t, err, "expected YYYY-MM")
+	_, err = f.listUplinkUsage(t.Context(), protocol.UsageQuery{Site: "absent"})
+	require.True(t, protocol.HasCode(err, protocol.CodeNotFound), err)
+}
