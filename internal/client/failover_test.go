@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/wisp-registry/wisp/internal/base/detach"
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -61,7 +62,7 @@ func openSessionWithStandby(t *testing.T) (*Session, map[string]*relay, *atomic.
 			return
 		}
 		watcherCount.Add(1)
-		defer watcherCount.Add(-1)
+		defer detach.CleanUp(request.Context(), func() { watcherCount.Add(-1) })
 		service.NewHandler().ServeHTTP(writer, request)
 	})
 

@@ -98,9 +98,15 @@ func TestRevocationEndsAStandbyStream(t *testing.T) {
 	alerts, err := protocol.WatchNodes.Open(ctx, tokenTransport{f.newTransport(), f.EnrollRobot(siteName, "robot").Token}, f.edge.Endpoint, protocol.WatchNodesRequest{})
 	require.NoError(t, err)
 	defer alerts.Close()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := io.Copy(io.Discard, alerts)
+		ended <- err
+	}()
+	require.Never(t, func() bool { return len(ended) > 0 }, 3*edge.IdleCheckInterval, pollInterval)
 
 	servertest.CallRoute(t, f.admin, protocol.RevokeRobot, protocol.RobotRequest{Site: siteName, Robot: "robot"})
-	_, _ = io.Copy(io.Discard, alerts) // The stream ends with a reset.
+	<-ended
 	require.NoError(t, ctx.Err())
 }
 

@@ -2,6 +2,6 @@ package edge
 
 import "time"
 
-const MaxCheckAge = maxCheckAge
+const MaxCheckAge, IdleCheckInterval = maxCheckAge, 100 * time.Millisecond
 
-func init() { idleCheckInterval = 100 * time.Millisecond }
+func init() { idleCheckInterval = IdleCheckInterval }

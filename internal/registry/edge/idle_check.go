@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/base/detach"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -15,7 +16,7 @@ var idleCheckInterval = 5 * time.Minute
 func (q *checkQueue) cancelOnRevocation(scope protocol.Scope, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithCancel(request.Context())
-		defer cancel()
+		defer detach.CleanUp(ctx, cancel)
 		q.scheduleIdleCheck(ctx, scope, cancel)
 		next.ServeHTTP(writer, request.WithContext(ctx))
 	})
