@@ -14,7 +14,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/updater"
-	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -49,7 +48,7 @@ type Status struct {
 	// RuntimeFailures states, by reference, why a container runtime cannot start its image.
 	RuntimeFailures map[string]string `cbor:"20,keyasint,omitempty" json:"runtime_failures,omitempty"`
 	// Transport is that of a site leader's downloads.
-	Transport client.Transport `cbor:"42,keyasint,omitzero" json:"transport,omitzero"`
+	Transport protocol.Transport `cbor:"42,keyasint,omitzero" json:"transport,omitzero"`
 }
 
 // GetStatus returns the state of dataDirectory, with or without an agent. It uses no network.
@@ -124,9 +123,9 @@ func (r *robot) getStatus() Status {
 	}
 }
 
-func (r *robot) getSiteTransport(lease site.LeaseState) client.Transport {
+func (r *robot) getSiteTransport(lease site.LeaseState) protocol.Transport {
 	if lease.Role != site.RoleLeader {
-		return client.Transport{}
+		return protocol.Transport{}
 	}
 	return r.registry.GetTransport()
 }

@@ -63,7 +63,7 @@ func describeAgent(status agent.Status) string {
 	}
 }
 
-func describeTransport(transport client.Transport) string {
+func describeTransport(transport protocol.Transport) string {
 	switch {
 	case transport.Name == "":
 		return ""

@@ -169,6 +169,9 @@ func (c *channel) beginWait() (endWait func()) {
 
 func (c *channel) readCredit(ctx context.Context, download *segmentDownload) error {
 	defer c.beginWait()()
+	if err := c.readFirstSegments(ctx, download); err != nil || download.isComplete() {
+		return err
+	}
 	frame := download.buildFrame()
 	frame.UnrequestedBytes = uint64(c.owner.remainingBytes.Load())
 	return c.segments.readCredit(ctx, download, frame)

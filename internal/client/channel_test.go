@@ -94,7 +94,8 @@ func listenOnBothProtocols(t *testing.T, listenTCP func() (endpoint string), lis
 	}
 }
 
-// newChannelTestbed returns a node that has a UDP listener if hasDatagrams. Its sessions push its content as two parts.
+// newChannelTestbed returns a node that has a UDP listener if hasDatagrams. Its sessions push its content as two parts, or the
+// first segments of a larger one.
 func newChannelTestbed(t *testing.T, segmentCount int, hasDatagrams bool) *channelTestbed {
 	bed := &channelTestbed{partServer: partServer{content: testenv.GenerateContent(1, segmentCount*protocol.SegmentSize-100)}}
 	router := access.NewRouter(func(request *http.Request) (access.Principal, error) {
@@ -146,7 +147,12 @@ func (b *channelTestbed) serveSession(ctx context.Context, input io.Reader, outp
 			return err
 		}
 		if message.Decision == nil {
-			message.Plan = &protocol.PushedPlan{Response: &protocol.PlanResponse{}, ChannelParts: transport.GetSocket(ctx).PushParts([][]byte{b.content[:10], b.content[10:]})}
+			message.Plan = &protocol.PushedPlan{Response: &protocol.PlanResponse{Parts: [][]byte{b.content[:10], b.content[10:]}}}
+			if len(b.content) > protocol.MaxInlineBytes {
+				message.Plan.Response.Parts = nil
+				message.Plan.FirstSegments = &protocol.FirstSegments{Part: object.ComputeDigest(b.content), Content: b.content[:protocol.MaxInlineBytes]}
+			}
+			transport.GetSocket(ctx).PushPlanParts(message.Plan)
 		}
 		if err := output.SendFrame(message); err != nil {
 			return err
@@ -176,7 +182,7 @@ func TestChannelCarriesSegmentsUnderTheRulesOfAStream(t *testing.T) {
 		return nil
 	}
 	bed.requireDownload(t, func(int) {})
-	require.Equal(t, Transport{Name: "udp"}, bed.client.GetTransport())
+	require.Equal(t, protocol.Transport{Name: "udp"}, bed.client.GetTransport())
 
 	failSegment := func(int, []byte) error { return io.ErrShortWrite }
 	require.True(t, protocol.HasCode(bed.client.ReadCredit(t.Context(), bed.buildCredit("taken over"), failSegment), protocol.CodeStaleEpoch))
@@ -215,7 +221,7 @@ func TestDownloadUsesTCPWithoutAChannel(t *testing.T) {
 			bed := newChannelTestbed(t, 4, hasDatagrams)
 			bed.isUDPBlocked.Store(true)
 			bed.requireDownload(t, func(int) {})
-			require.Equal(t, Transport{Name: "tcp", Reason: reason.Error()}, bed.client.GetTransport())
+			require.Equal(t, protocol.Transport{Name: "tcp", Reason: reason.Error()}, bed.client.GetTransport())
 			require.EqualValues(t, 4, bed.sentCount.Load())
 		})
 	}
@@ -262,13 +268,13 @@ func TestDownloadContinuesOverTCPWhenUDPIsBlocked(t *testing.T) {
 			close(resumed)
 		}
 	})
-	require.Equal(t, Transport{Name: "tcp", Reason: errUDPBlocked.Error()}, bed.client.GetTransport())
+	require.Equal(t, protocol.Transport{Name: "tcp", Reason: errUDPBlocked.Error()}, bed.client.GetTransport())
 	require.Less(t, bed.streamBytes.Load(), int64(segmentCount-blockedIndex)*protocol.SegmentSize)
 }
 
 func TestSessionReceivesPushedPartsOrGoesOnWithoutThem(t *testing.T) {
 	t.Parallel()
-	bed := newChannelTestbed(t, 3, true)
+	bed := newChannelTestbed(t, 2, true)
 	session, err := bed.client.OpenSession(t.Context(), protocol.LeaseRequest{})
 	require.NoError(t, err)
 	defer session.Close()
@@ -282,6 +288,27 @@ func TestSessionReceivesPushedPartsOrGoesOnWithoutThem(t *testing.T) {
 		require.True(t, slices.EqualFunc(expected, message.Plan.Response.Parts, bytes.Equal))
 	}
 	require.Less(t, bed.streamBytes.Load(), int64(protocol.SegmentSize))
+}
+
+func TestCreditUsesPushedFirstSegmentsOrRequestsThem(t *testing.T) {
+	t.Parallel()
+	const segmentCount, pushedCount = 5, protocol.MaxInlineBytes / protocol.SegmentSize
+	bed := newChannelTestbed(t, segmentCount, true)
+	session, err := bed.client.OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	defer session.Close()
+	bed.requireDownload(t, func(int) {})
+
+	for _, expectedCount := range []int{segmentCount - pushedCount, segmentCount} {
+		bed.isUDPBlocked.Store(expectedCount == segmentCount)
+		bed.sentCount.Store(0)
+		require.NoError(t, session.Send(protocol.LeaderMessage{}))
+		message, err := session.Receive()
+		require.NoError(t, err)
+		require.Equal(t, pushedCount, message.Plan.Response.PushedSegmentCount)
+		bed.requireDownload(t, func(int) {})
+		require.EqualValues(t, expectedCount, bed.sentCount.Load())
+	}
 }
 
 func TestIdleSessionEndsWhenItsConnectionIsDropped(t *testing.T) {

@@ -37,19 +37,11 @@ type channelSelector struct {
 	trial      transportTrial
 }
 
-// Transport states how a Client receives segments.
-type Transport struct {
-	// Name is "udp" or "tcp", or empty without a connection.
-	Name string `cbor:"1,keyasint" json:"name"`
-	// Reason states why it is not UDP.
-	Reason string `cbor:"2,keyasint,omitempty" json:"reason,omitempty"`
-}
-
 // GetTransport returns the transport of the next download.
-func (c *Client) GetTransport() Transport {
+func (c *Client) GetTransport() protocol.Transport {
 	primary := c.getCurrentConnection()
 	if primary == nil || !primary.isOpen() {
-		return Transport{}
+		return protocol.Transport{}
 	}
 	c.channels.mutex.Lock()
 	defer c.channels.mutex.Unlock()
@@ -58,9 +50,9 @@ func (c *Client) GetTransport() Transport {
 		reason = c.channels.failure
 	}
 	if reason != nil {
-		return Transport{Name: "tcp", Reason: reason.Error()}
+		return protocol.Transport{Name: protocol.TransportTCP, Reason: reason.Error()}
 	}
-	return Transport{Name: "udp"}
+	return protocol.Transport{Name: protocol.TransportUDP}
 }
 
 func (c *Client) getCurrentConnection() *connection {

@@ -20,6 +20,8 @@ type pushedParts struct {
 
 	mutex  sync.Mutex
 	pieces map[pieceID][]byte
+	// expectedSegments has the pieces of protocol.FirstSegments that no credit has taken.
+	expectedSegments map[segmentID]pieceID
 	// The pushes up to claimedID have been named. The IDs of one session ascend, unless it pushes several plans at once.
 	claimedID uint64
 }
@@ -76,7 +78,7 @@ func (c *channel) readPushedParts(ctx context.Context, pushed protocol.ChannelPa
 	for _, partSize := range pushed.Sizes {
 		size += int64(partSize)
 	}
-	if c == nil || size > protocol.MaxPushedBytes {
+	if c == nil || size > protocol.MaxInlineBytes {
 		return nil
 	}
 	defer c.beginWait()()
@@ -101,10 +103,18 @@ func (c *channel) readPushedParts(ctx context.Context, pushed protocol.ChannelPa
 // resolvePushedParts puts the parts that plan names where a node without a channel would have sent them. It returns nil for a
 // message that had nothing else.
 func (s *Session) resolvePushedParts(plan *protocol.PushedPlan) *protocol.PushedPlan {
-	if plan == nil || plan.ChannelParts == nil {
+	if plan == nil {
+		return nil
+	}
+	current := s.connection.channel.Load()
+	if first := plan.FirstSegments; first != nil && current != nil && plan.Response != nil {
+		current.pushed.expectFirstSegments(*first)
+		plan.Response.PushedSegmentCount = first.SegmentCount
+	}
+	if plan.ChannelParts == nil {
 		return plan
 	}
-	parts := s.connection.channel.Load().readPushedParts(s.lifetime, *plan.ChannelParts)
+	parts := current.readPushedParts(s.lifetime, *plan.ChannelParts)
 	if plan.ChannelParts = nil; plan.Response != nil {
 		plan.Response.Parts = parts
 	} else if plan.EarlyParts = parts; len(parts) == 0 {

@@ -1,5 +1,7 @@
 package protocol
 
+import "github.com/wisp-registry/wisp/internal/object"
+
 // OpenChannel replaces the datagram channel of the request's TLS connection. The channel carries what a StreamSegments request
 // does, between the IP addresses of that connection and at the node's own port. A node without channels fails with CodeNotFound.
 var OpenChannel = NewRoute[ChannelRequest, Empty]("channel", ScopePull).WithRequestLimit(1 << 10)
@@ -22,4 +24,27 @@ type ChannelRequest struct {
 type ChannelParts struct {
 	ID    uint64   `cbor:"1,keyasint"`
 	Sizes []uint32 `cbor:"2,keyasint"`
+}
+
+// FirstSegments is the start of part 1 of a plan that exceeds its offer's credit. The client uses those segments in place of
+// the first credits for Part, so they enter the site under the rules of any credit.
+type FirstSegments struct {
+	Part object.Digest `cbor:"1,keyasint"`
+	// PushID and SegmentCount describe the pieces on the channel, as in ChannelParts.
+	PushID       uint64 `cbor:"2,keyasint,omitempty"`
+	SegmentCount int    `cbor:"3,keyasint,omitempty"`
+	// Content replaces them between a core node and an edge. FollowingBytes then estimates the rest of the plan.
+	Content        []byte `cbor:"4,keyasint,omitempty"`
+	FollowingBytes int64  `cbor:"5,keyasint,omitempty"`
+}
+
+// The values of Transport.Name.
+const TransportUDP, TransportTCP = "udp", "tcp"
+
+// Transport states how a client receives segments.
+type Transport struct {
+	// Name is empty without a connection.
+	Name string `cbor:"1,keyasint" json:"name"`
+	// Reason states why it is not UDP.
+	Reason string `cbor:"2,keyasint,omitempty" json:"reason,omitempty"`
 }

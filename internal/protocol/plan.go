@@ -15,10 +15,9 @@ const (
 	MaxPlanBases = 32
 	// MinSharedDecodeTime is the Descriptor.DecodeTime from which copying content from a peer can be faster than decoding.
 	MinSharedDecodeTime = 100 * time.Millisecond
-	// MaxInlineBytes is what a leader allows in PlanRequest.InlineBytes. More would wait for the slow start of TCP.
+	// MaxInlineBytes is the limit on PlanOffer.InlineBytes and PlanRequest.InlineBytes. Such bytes are not compared with other
+	// plans, so two updates can have that much in common.
 	MaxInlineBytes = 64 << 10
-	// MaxPushedBytes is the limit on PlanOffer.InlineBytes and PlanRequest.InlineBytes.
-	MaxPushedBytes = 224 << 10
 	// MaxComparedPlans is the limit on ComparisonRequest.Others.
 	MaxComparedPlans = 32
 )
@@ -175,6 +174,8 @@ type PlanResponse struct {
 	Parts [][]byte `cbor:"5,keyasint,omitempty"`
 	// Verdict answers a request with IsReview. Its Plan is then the one without Claims.
 	Verdict ReviewVerdict `cbor:"40,keyasint,omitempty"`
+	// PushedSegmentCount is set by the client, from PushedPlan.FirstSegments.
+	PushedSegmentCount int `cbor:"-"`
 }
 
 // CountInlineBytes returns the size of r.Parts.

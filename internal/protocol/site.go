@@ -224,6 +224,8 @@ type PushedPlan struct {
 	EarlyParts [][]byte `cbor:"4,keyasint,omitempty"`
 	// ChannelParts, unless nil, replaces Response.Parts or, without a Response, EarlyParts.
 	ChannelParts *ChannelParts `cbor:"5,keyasint,omitempty"`
+	// FirstSegments may come with a Response that has no parts.
+	FirstSegments *FirstSegments `cbor:"6,keyasint,omitempty"`
 }
 
 // HashBases returns the value of PushedPlan.BasesHash, which does not depend on the order of bases.

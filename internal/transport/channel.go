@@ -68,53 +68,62 @@ func SendFrame(channel *datagram.Channel, frame protocol.SegmentFrame, data []by
 	return channel.SendMessage(header.Bytes(), data, followingBytes)
 }
 
-// GetPushLimit returns how many bytes of parts may accompany a notification. Over TCP, they bypass the pacer. s may be nil.
-func (s *Socket) GetPushLimit() int64 {
-	if s != nil {
-		if channel := s.channel.Load(); channel != nil && channel.GetReachability() != datagram.Unreachable {
-			return protocol.MaxPushedBytes
-		}
-	}
-	return protocol.MaxInlineBytes
+// HasReachableChannel reports whether a message would leave on the datagram channel of s at once. s may be nil.
+func (s *Socket) HasReachableChannel() bool {
+	return s.getReachableChannel() != nil
 }
 
-// PushPlanParts moves the parts of plan to the datagram channel of s if PushParts takes them. s may be nil.
+func (s *Socket) getReachableChannel() *datagram.Channel {
+	if s != nil {
+		if channel := s.channel.Load(); channel != nil && channel.IsReachable() {
+			return channel
+		}
+	}
+	return nil
+}
+
+// PushPlanParts moves the content of plan to the datagram channel of s, if that is reachable. Otherwise parts stay in plan,
+// because TCP delivers them sooner than a channel that waits for a report, and FirstSegments are omitted. s may be nil.
 func (s *Socket) PushPlanParts(plan *protocol.PushedPlan) {
+	first := plan.FirstSegments
+	plan.FirstSegments = nil
+	channel := s.getReachableChannel()
+	if channel == nil {
+		return
+	}
+
+	if first != nil {
+		if pushID, err := pushContent(channel, first.Content, first.FollowingBytes); err == nil {
+			plan.FirstSegments = &protocol.FirstSegments{Part: first.Part, PushID: pushID, SegmentCount: (len(first.Content) + protocol.SegmentSize - 1) / protocol.SegmentSize}
+		}
+	}
+
 	parts := &plan.EarlyParts
 	if plan.Response != nil {
 		parts = &plan.Response.Parts
 	}
-	if plan.ChannelParts = s.PushParts(*parts); plan.ChannelParts != nil {
+	if len(*parts) == 0 {
+		return
+	}
+	if pushID, err := pushContent(channel, slices.Concat(*parts...), 0); err == nil {
+		plan.ChannelParts = &protocol.ChannelParts{ID: pushID}
+		for _, part := range *parts {
+			plan.ChannelParts.Sizes = append(plan.ChannelParts.Sizes, uint32(len(part)))
+		}
 		*parts = nil
 	}
 }
 
-// PushParts sends parts on the datagram channel of s, and returns what the client needs to find them. It returns nil if the
-// caller should send them over TCP. s may be nil.
-func (s *Socket) PushParts(parts [][]byte) *protocol.ChannelParts {
-	if s == nil || len(parts) == 0 {
-		return nil
-	}
-	channel, content := s.channel.Load(), slices.Concat(parts...)
-	if channel == nil {
-		return nil
-	}
-	isSmall := len(content) <= protocol.MaxInlineBytes // TCP then delivers it sooner than a channel that waits for a report.
-	if reachability := channel.GetReachability(); reachability == datagram.Unreachable || (reachability == datagram.ReachableAfterReport && isSmall) {
-		return nil
-	}
-
-	pushed := &protocol.ChannelParts{ID: pushCount.Add(1)}
-	for _, part := range parts {
-		pushed.Sizes = append(pushed.Sizes, uint32(len(part)))
-	}
-	frame, followingBytes := protocol.SegmentFrame{ID: pushed.ID, IsPushed: true}, len(content)
+// pushContent sends content in pieces of protocol.SegmentSize. followingBytes estimates what the client will request next.
+func pushContent(channel *datagram.Channel, content []byte, followingBytes int64) (pushID uint64, _ error) {
+	frame := protocol.SegmentFrame{ID: pushCount.Add(1), IsPushed: true}
+	followingBytes += int64(len(content))
 	for piece := range slices.Chunk(content, protocol.SegmentSize) {
-		frame.Size, followingBytes = uint32(len(piece)), followingBytes-len(piece)
-		if SendFrame(channel, frame, piece, int64(followingBytes)) != nil {
-			return nil
+		frame.Size, followingBytes = uint32(len(piece)), followingBytes-int64(len(piece))
+		if err := SendFrame(channel, frame, piece, followingBytes); err != nil {
+			return 0, err
 		}
 		frame.Index++
 	}
-	return pushed
+	return frame.ID, nil
 }

@@ -3,6 +3,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -86,6 +87,8 @@ type Coordinator struct {
 	self      site.Member
 	peers     []site.Member
 	snapshot  Snapshot
+	// transportName is that of the latest open connection of this robot as leader.
+	transportName string
 	// receivedTags holds the highest relayed record of each tag, which may not be persisted yet.
 	receivedTags map[protocol.Reference]Release
 	// refusedSequences has the highest relayed sequence of each tag that an override has excluded.
@@ -260,6 +263,8 @@ func (c *Coordinator) applyEvent(event func()) {
 	input := site.Input{View: site.NewView(c.self, c.peers)}
 	if c.machine.IsLeader() {
 		input.Plans, input.PeerSegments = c.config.Transfers.DescribePlans(), c.config.Transfers.ListPeerSegments()
+		c.transportName = cmp.Or(c.config.Registry.GetTransport().Name, c.transportName)
+		input.UsesDatagrams = c.transportName == protocol.TransportUDP
 	}
 	if c.snapshot.Decision.IsDownloading {
 		input.RoundTrip = c.config.Registry.GetRoundTrip()

@@ -30,7 +30,7 @@ type (
 		// PartialBases follow Request.Bases in a PlanContentOnly, if the site has their pages.
 		PartialBases []object.Digest
 	}
-	// CreatePlan requests a plan from the registry and stores it. Its Result has Plan and InlineBytes.
+	// CreatePlan requests a plan from the registry and stores it. Its Result has Plan, InlineBytes and PushedSegmentCount.
 	CreatePlan struct{ Request protocol.PlanRequest }
 	// CopyPlan stores a plan of a peer or of the registry. This robot then copies the segments that its peers have of it.
 	CopyPlan struct{ Plan object.Digest }
@@ -109,6 +109,8 @@ type Result struct {
 	Request protocol.PlanRequest
 	// InlineBytes is the size of the parts that came with a plan.
 	InlineBytes int64
+	// PushedSegmentCount segments of part 1 are on the uplink, and wait for their credits at this robot.
+	PushedSegmentCount int
 	// SearchedPeers names the peers whose answers to a search are complete.
 	SearchedPeers []string
 	ShouldReplace bool

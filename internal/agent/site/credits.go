@@ -51,8 +51,10 @@ type credits struct {
 	// The current measurement of the rate began at measurementTime, when receivedBytes was measurementBytes.
 	measurementTime, arrivalTime time.Duration
 	measurementBytes             int64
-	// roundTrip is the latest Input.RoundTrip.
-	roundTrip time.Duration
+	// roundTrip and usesDatagrams are those of the latest Input.
+	roundTrip     time.Duration
+	usesDatagrams bool
+	path          pathWindow
 	// isSlow stops further credits, so that the change of leader repeats no byte.
 	isSlow bool
 }
@@ -238,17 +240,19 @@ func (l *leader) measureRate() {
 		}
 	}
 	arrivedBytes := l.inFlightBytes - inFlightBytes
-	if l.inFlightBytes = inFlightBytes; arrivedBytes <= 0 {
+	l.inFlightBytes = inFlightBytes
+	if l.measurePath(arrivedBytes); arrivedBytes <= 0 {
 		return
 	}
 
 	l.receivedBytes += arrivedBytes
 	usedBytes, maxDuration := inFlightBytes, max(slowWindowDuration, slowWindowRoundTripCount*l.roundTrip)
-	if inFlightBytes < WindowSize/2 && len(l.group) > 2 { // If several peers are all slow, the cause may be this robot's radio.
+	busyBytes := l.computeWindowSize() / 2
+	if inFlightBytes < busyBytes && len(l.group) > 2 { // If several peers are all slow, the cause may be this robot's radio.
 		usedBytes, maxDuration = l.countUsedBytes(), max(maxDuration, time.Duration(len(l.view))*sharedWindowDuration)
 	}
 
-	if usedBytes < WindowSize/2 || l.lease.IsDisconnected || l.now > l.arrivalTime+maxArrivalGap || l.receivedBytes > l.measurementBytes+WindowSize {
+	if usedBytes < busyBytes || l.lease.IsDisconnected || l.now > l.arrivalTime+maxArrivalGap || l.receivedBytes > l.measurementBytes+WindowSize {
 		l.measurementTime, l.measurementBytes = l.now, l.receivedBytes
 	}
 	l.arrivalTime = l.now

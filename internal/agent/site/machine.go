@@ -44,6 +44,8 @@ type Input struct {
 	PeerSegments map[object.Digest]protocol.SegmentSet
 	// RoundTrip is the current one to the registry, or zero. Only a leader that is downloading needs it.
 	RoundTrip time.Duration
+	// UsesDatagrams reports that segments arrive on a datagram channel. Only a leader needs it.
+	UsesDatagrams bool
 }
 
 // Decision is the result of a Step.
@@ -107,7 +109,7 @@ func (m *Machine) Step(now time.Duration, input Input) Decision {
 	m.stepRequests()
 	self := &m.view[0]
 	if self.Lease = m.lease; m.leader != nil {
-		m.leader.roundTrip = input.RoundTrip
+		m.leader.roundTrip, m.leader.usesDatagrams = input.RoundTrip, input.UsesDatagrams
 		m.leader.step(input)
 		self.Lease = m.lease
 		m.stepRequests() // A new download is a source.

@@ -27,6 +27,8 @@ type currentPlan struct {
 	isOpen, hasInputs bool
 	// inlineBytes is how much came with the plan.
 	inlineBytes int64
+	// pushedSegmentCount is Result.PushedSegmentCount.
+	pushedSegmentCount int
 }
 
 // planning is the state by which a download selects its plans.
@@ -272,7 +274,7 @@ func (l *leader) finishJob(d *download, operation any, result Result) {
 	case CreatePlan:
 		if d.reservedBytes = 0; result.Outcome == Succeeded {
 			l.setPlan(d, result.Plan)
-			d.inlineBytes = result.InlineBytes
+			d.inlineBytes, d.pushedSegmentCount = result.InlineBytes, result.PushedSegmentCount
 			l.chargePolicy(result.InlineBytes)
 		}
 	case OpenPlan:

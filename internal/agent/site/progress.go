@@ -19,7 +19,7 @@ type planProgress struct {
 	// credited has the segments that this leader has requested, and inFlight those whose Credit is running.
 	credited, inFlight    protocol.SegmentSet
 	isDescriptorRequested map[int]bool
-	// unlogged has the segments that were in flight at a reconnection, after which a takeover does not ask their senders.
+	// unlogged has the segments that were pushed, or in flight at a reconnection, after which a takeover does not ask their senders.
 	unlogged protocol.SegmentSet
 	// priorityBytes is the Credit.Priority of the latest credit.
 	priorityBytes int64
@@ -116,6 +116,9 @@ func (l *leader) newPlanProgress(d *download, state PlanState) *planProgress {
 
 	if d.inlineBytes > 0 {
 		p.credited = state.Copies[l.view[0].Name].Present
+	}
+	if d.pushedSegmentCount > 0 && len(state.PartSizes) > 1 {
+		p.unlogged = state.newSegmentSet(protocol.SegmentRange{Part: 1, SegmentCount: d.pushedSegmentCount})
 	}
 
 	record := findTransfer(l.transfers, d.target.Manifest)

@@ -60,7 +60,7 @@ func (l *leader) issueCredits() {
 		totalBytes += next.remainingBytes
 	}
 
-	for freeBytes := WindowSize - l.countUsedBytes(); l.isAllowedByPolicy(); {
+	for freeBytes := l.computeWindowSize() - l.countUsedBytes(); l.isAllowedByPolicy(); {
 		demands = slices.DeleteFunc(demands, func(next demand) bool { return !next.hasCreditableSegment() })
 		if len(demands) == 0 {
 			return

@@ -68,7 +68,7 @@ func (s *simulation) stepRobot(r *robot) {
 	}
 	s.installImages(r)
 
-	input := site.Input{View: s.buildView(r), RoundTrip: s.measuredRoundTrip}
+	input := site.Input{View: s.buildView(r), RoundTrip: s.measuredRoundTrip, UsesDatagrams: s.usesDatagrams}
 	if r.machine.IsLeader() {
 		input.Plans, input.PeerSegments = s.describePlans(r), s.listPeerSegments(r)
 	}

@@ -21,8 +21,9 @@ type simulation struct {
 	random        *rand.Rand
 	now           time.Duration
 	holderTimeout time.Duration
-	// measuredRoundTrip is that of site.Input.
+	// measuredRoundTrip and usesDatagrams are those of site.Input.
 	measuredRoundTrip time.Duration
+	usesDatagrams     bool
 	robots            []*robot
 	registry          registry
 	events            []event

@@ -40,7 +40,7 @@ func (d *download) createPlan(ctx context.Context, request protocol.PlanRequest,
 	if actual := created.Plan().Manifest; actual != d.manifest {
 		return fmt.Errorf("verify plan %s: expected manifest %s, actual manifest %s", created.ID(), d.manifest, actual)
 	}
-	result.Plan, result.InlineBytes = created.ID(), response.CountInlineBytes()
+	result.Plan, result.InlineBytes, result.PushedSegmentCount = created.ID(), response.CountInlineBytes(), response.PushedSegmentCount
 	return created.PutParts(slices.Insert(response.Bundles, 0, response.Recipe), response.Parts)
 }
 

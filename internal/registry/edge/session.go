@@ -157,13 +157,6 @@ func (s *session) relayRegistryMessage(ctx context.Context, input *bufio.Reader)
 		return s.sendMessage(ctx, encoded)
 	}
 
-	// The core node cannot know whether the site has a datagram channel. The leader requests the parts that it does not get.
-	if response := message.Plan.Response; response != nil && response.CountInlineBytes() > socket.GetPushLimit() {
-		response.Parts = nil
-	}
-	if (protocol.PlanResponse{Parts: message.Plan.EarlyParts}).CountInlineBytes() > socket.GetPushLimit() {
-		return nil
-	}
 	socket.PushPlanParts(message.Plan)
 	return s.sendMessage(ctx, message)
 }

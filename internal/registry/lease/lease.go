@@ -49,7 +49,7 @@ type Service struct {
 	sessions sync.Map
 	sender   *Sender
 
-	createPlan PlanFunc
+	planner Planner
 	// trustClaims maps a robotID to its latest trustClaim.
 	trustClaims sync.Map
 }

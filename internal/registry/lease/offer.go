@@ -15,14 +15,20 @@ import (
 type standingOffer struct {
 	mutex sync.Mutex
 	protocol.PlanOffer
+	// targetCount includes the targets that have been taken.
+	targetCount int
 }
 
-// PlanFunc answers an offer, and must check the request's epoch. It may pass parts to sendParts instead of returning them.
-type PlanFunc func(ctx context.Context, request protocol.PlanRequest, sendParts func([][]byte)) (protocol.PlanResponse, error)
+// Planner is what a session needs to answer an offer.
+type Planner interface {
+	// StreamPlan must check the request's epoch. It may pass parts to sendParts instead of returning them.
+	StreamPlan(ctx context.Context, request protocol.PlanRequest, sendParts func([][]byte)) (protocol.PlanResponse, error)
+	LoadPart(ctx context.Context, request protocol.PartRequest) ([]byte, error)
+}
 
 // SetPlanner must be called before serving.
-func (s *Service) SetPlanner(createPlan PlanFunc) {
-	s.createPlan = createPlan
+func (s *Service) SetPlanner(planner Planner) {
+	s.planner = planner
 }
 
 func (o *standingOffer) replaceOffer(offer *protocol.PlanOffer) error {
@@ -36,8 +42,14 @@ func (o *standingOffer) replaceOffer(offer *protocol.PlanOffer) error {
 
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.PlanOffer = *offer
+	o.PlanOffer, o.targetCount = *offer, len(offer.Targets)
 	return nil
+}
+
+func (o *standingOffer) hasSingleTarget() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.targetCount == 1
 }
 
 // takeRequests returns a request for each manifest of a tag that the site lacks, and removes those targets.
@@ -99,18 +111,12 @@ func (s *session) sendRelease(ctx context.Context, record protocol.TagRecord, re
 	return nil
 }
 
-// getPushLimit expects a datagram channel on each uplink that ends at an edge. Without one, that edge omits large parts.
-func (s *session) getPushLimit(ctx context.Context) int64 {
-	if s.caller.Edge.RoundTrip >= transport.MinUplinkRoundTrip {
-		return protocol.MaxPushedBytes
-	}
-	return transport.GetSocket(ctx).GetPushLimit()
-}
-
 func (s *session) pushPlan(ctx context.Context, request protocol.PlanRequest) {
-	request.Epoch, request.InlineBytes = s.granted.Epoch, min(request.InlineBytes, s.getPushLimit(ctx))
+	request.Epoch, request.InlineBytes = s.granted.Epoch, min(request.InlineBytes, protocol.MaxInlineBytes)
 	pushed := protocol.PushedPlan{Manifest: request.Manifest, BasesHash: protocol.HashBases(request.Bases)}
+	var hasEarlyParts bool
 	sendParts := func(parts [][]byte) {
+		hasEarlyParts = true
 		if s.offer.takeBytes(protocol.PlanResponse{Parts: parts}.CountInlineBytes()) {
 			early := protocol.PushedPlan{Manifest: request.Manifest, EarlyParts: parts}
 			transport.GetSocket(ctx).PushPlanParts(&early)
@@ -118,11 +124,13 @@ func (s *session) pushPlan(ctx context.Context, request protocol.PlanRequest) {
 		}
 	}
 
-	if response, err := s.service.createPlan(ctx, request, sendParts); err == nil { // The leader's own request gets the error.
+	if response, err := s.service.planner.StreamPlan(ctx, request, sendParts); err == nil { // The leader's own request gets the error.
 		if !s.offer.takeBytes(response.CountInlineBytes()) {
 			response.Parts = nil
 		}
-		pushed.Response = &response
+		if pushed.Response = &response; len(response.Parts) == 0 && !hasEarlyParts {
+			pushed.FirstSegments = s.loadFirstSegments(ctx, response)
+		}
 		transport.GetSocket(ctx).PushPlanParts(&pushed)
 	}
 	_ = s.sendMessage(ctx, protocol.RegistryMessage{Plan: &pushed}) // It fails only if the session has ended.

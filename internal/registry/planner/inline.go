@@ -9,7 +9,7 @@ import (
 
 const (
 	maxInlineBundleCount = 16
-	// inlineTimeout limits the wait for the encoders. That wait withholds at most protocol.MaxPushedBytes from the uplink,
+	// inlineTimeout limits the wait for the encoders. That wait withholds at most protocol.MaxInlineBytes from the uplink,
 	// and giving it up costs a small plan two round trips.
 	inlineTimeout = 15 * time.Second
 	// earlyPartDelay lets a plan that is encoded at once travel in one message.

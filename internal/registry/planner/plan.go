@@ -100,7 +100,7 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, 
 	if len(response.UnknownBases) > 0 { // The client may describe those, and request another plan.
 		request.InlineBytes = 0
 	}
-	response.Bundles, response.Parts = s.listInlineParts(ctx, stored, min(request.InlineBytes, protocol.MaxPushedBytes), sendParts)
+	response.Bundles, response.Parts = s.listInlineParts(ctx, stored, min(request.InlineBytes, protocol.MaxInlineBytes), sendParts)
 	return response, nil
 }
 

@@ -118,7 +118,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 		return err
 	}
 	n.deferStop(plannerService.Close)
-	leaseService.SetPlanner(plannerService.StreamPlan)
+	leaseService.SetPlanner(plannerService)
 	plannerService.RegisterRoutes(router, n.jobs)
 	delivery.NewService(delivery.Config{
 		BeginRead: func(ctx context.Context, epoch uint64) (delivery.SentLog, error) {

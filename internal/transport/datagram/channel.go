@@ -278,29 +278,11 @@ func (c *Channel) SendHeartbeatIfDue(interval time.Duration, isConnectionSuspect
 	return interval
 }
 
-// Reachability states how soon a message would leave.
-type Reachability int
-
-const (
-	// Unreachable means that the channel is closed, has never had a report, or holds messages that wait for one.
-	Unreachable Reachability = iota
-	// ReachableAfterReport means that the client's NAT may have dropped its mapping.
-	ReachableAfterReport
-	// Reachable means that a message leaves at once.
-	Reachable
-)
-
-// GetReachability returns the current Reachability.
-func (c *Channel) GetReachability() Reachability {
+// IsReachable reports whether a message would leave at once. It would not if the client's NAT may have dropped its mapping.
+func (c *Channel) IsReachable() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	switch {
-	case c.isHeld || c.lifetime.Err() != nil:
-		return Unreachable
-	case !c.isMappedLocked(readClock()):
-		return ReachableAfterReport
-	}
-	return Reachable
+	return !c.isHeld && c.lifetime.Err() == nil && c.isMappedLocked(readClock())
 }
 
 // GetReportTime returns when the latest report arrived, or the zero time.

@@ -162,15 +162,15 @@ func TestMessagesWaitForAReportOnceTheMappingMayHaveExpired(t *testing.T) {
 	require.False(t, channel.SetHeartbeats(true))
 	sendReport()
 	ageReport()
-	require.Equal(t, ReachableAfterReport, channel.GetReachability())
+	require.False(t, channel.IsReachable())
 	require.True(t, channel.SetHeartbeats(true))
-	require.Equal(t, Reachable, channel.GetReachability())
+	require.True(t, channel.IsReachable())
 
 	sendReport() // Its new port shows that the heartbeats did not keep the mapping.
 	ageReport()
 	require.False(t, channel.SetHeartbeats(true))
 	require.NoError(t, channel.SendMessage(nil, []byte{1}, 0))
-	require.Equal(t, Unreachable, channel.GetReachability())
+	require.False(t, channel.IsReachable())
 	sendReport()
-	require.Equal(t, Reachable, channel.GetReachability())
+	require.True(t, channel.IsReachable())
 }

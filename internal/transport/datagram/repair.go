@@ -14,8 +14,9 @@ const (
 	maxGroupSize, maxRepairCount = 200, 56
 	// A shard is the size of a fragment, the fragment with its header, and zeros. That of any other packet is empty.
 	shardPrefixSize = 2
-	// repairProbability is how often the repair packets of a group suffice.
-	repairProbability = 0.97
+	// repairProbability is how often the repair packets of a group suffice. In a group of at most smallGroupSize, each would
+	// add 2% or more to a small update, so smallRepairProbability applies.
+	repairProbability, smallRepairProbability, smallGroupSize = 0.97, 0.9, 50
 )
 
 type fieldTables struct {
@@ -100,6 +101,10 @@ func recoverShards(shards [][]byte, missingColumns []int, repairs []repair) {
 // computeRepairCount returns the least count for which packetCount+count packets have at most count losses with
 // repairProbability.
 func computeRepairCount(packetCount int, loss float64) (count int) {
+	probability := repairProbability
+	if packetCount <= smallGroupSize {
+		probability = smallRepairProbability
+	}
 	for ; count < maxRepairCount; count++ {
 		total := float64(packetCount + count)
 		term, sum := math.Pow(1-loss, total), 0.0
@@ -107,7 +112,7 @@ func computeRepairCount(packetCount int, loss float64) (count int) {
 			sum += term
 			term *= (total - lostCount) / (lostCount + 1) * loss / (1 - loss)
 		}
-		if sum >= repairProbability {
+		if sum >= probability {
 			break
 		}
 	}

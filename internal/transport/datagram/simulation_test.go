@@ -17,8 +17,8 @@ const (
 	syncDelay = 100 * time.Millisecond
 	// creditSize is about that of a credit for one segment.
 	creditSize = 24
-	// pushLimit is the largest update that needs no credit.
-	pushLimit = 224 << 10
+	// pushLimit is how much of an update needs no credit.
+	pushLimit = 64 << 10
 	// The receiver's clock is clockOffset ahead.
 	clockOffset = 1234 * time.Second
 )
@@ -164,9 +164,8 @@ func (s *simulation) runTransfer(size int, oneWayDelay time.Duration) (result tr
 	startTime, initialBytes := s.now, s.down.byteCount+s.up.byteCount
 	transfer := &simulatedTransfer{size: size, segmentCount: divideRoundingUp(size, segmentSize), notificationTime: s.now + oneWayDelay, sampleTime: s.now}
 	transfer.isReceived = make([]bool, transfer.segmentCount)
-	if size <= pushLimit {
-		transfer.creditedCount, transfer.allowedCount = transfer.segmentCount, transfer.segmentCount
-	}
+	transfer.creditedCount = min(transfer.segmentCount, pushLimit/segmentSize)
+	transfer.allowedCount = transfer.creditedCount
 
 	var delays []time.Duration
 	for transfer.receivedCount < transfer.segmentCount && s.err == nil && s.now < startTime+3*time.Hour {
