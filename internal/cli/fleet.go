@@ -168,7 +168,7 @@ func replaceNil[Element any](list []Element) []Element {
 }
 
 func formatSites(status protocol.FleetStatus) [][]any {
-	rows := [][]any{{"SITE", "ROBOTS", "LAST CONTACT", "THIS MONTH", "UPLINK USED", "LAYER PULLS", "ACTIVITY"}}
+	rows := [][]any{{"SITE", "ROBOTS", "LAST CONTACT", "THIS MONTH", "UPLINK USED", "LAYER PULLS", "TRANSPORT", "ACTIVITY"}}
 	for _, site := range status.Sites {
 		var activity []string
 		if site.IsOffline && site.RobotCount > 0 {
@@ -186,7 +186,8 @@ func formatSites(status protocol.FleetStatus) [][]any {
 
 		rows = append(rows, []any{
 			site.Name, site.RobotCount, protocol.FormatAge(site.ContactTime, status.UnixTime), humanize.Bytes(uint64(site.MonthUplinkBytes)),
-			humanize.Bytes(uint64(site.UplinkBytes)), humanize.Bytes(uint64(site.LayerPullBytes)), cmp.Or(strings.Join(activity, ", "), "-"),
+			humanize.Bytes(uint64(site.UplinkBytes)), humanize.Bytes(uint64(site.LayerPullBytes)), cmp.Or(site.Transport.Describe(), "-"),
+			cmp.Or(strings.Join(activity, ", "), "-"),
 		})
 	}
 	return rows

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wisp-registry/wisp/internal/agent"
-	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -64,13 +63,10 @@ func describeAgent(status agent.Status) string {
 }
 
 func describeTransport(transport protocol.Transport) string {
-	switch {
-	case transport.Name == "":
+	if transport.Name == "" {
 		return ""
-	case transport.Reason == "":
-		return ", downloads: " + transport.Name
 	}
-	return fmt.Sprintf(", downloads: %s (%s)", transport.Name, transport.Reason)
+	return ", downloads: " + transport.Describe()
 }
 
 func formatImageRows(images []protocol.ImageStatus) [][]any {

@@ -47,4 +47,25 @@ type Transport struct {
 	Name string `cbor:"1,keyasint" json:"name"`
 	// Reason states why it is not UDP.
 	Reason string `cbor:"2,keyasint,omitempty" json:"reason,omitempty"`
+	// IsUnmetered reports a connection through an interface that the robot's operator has marked.
+	IsUnmetered bool `cbor:"3,keyasint,omitempty" json:"is_unmetered,omitempty"`
+}
+
+// Truncate returns t within the limits of a report.
+func (t Transport) Truncate() Transport {
+	const maxNameLength, maxReasonLength = 8, 160
+	t.Name, t.Reason = TruncateText(t.Name, maxNameLength), TruncateText(t.Reason, maxReasonLength)
+	return t
+}
+
+// Describe returns t for a reader, or "" if it is zero.
+func (t Transport) Describe() string {
+	text := t.Name
+	if t.IsUnmetered {
+		text += ", unmetered"
+	}
+	if t.Reason != "" {
+		text += " (" + t.Reason + ")"
+	}
+	return text
 }

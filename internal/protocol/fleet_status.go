@@ -222,6 +222,8 @@ type SiteStatus struct {
 	LayerPullBytes   int64 `cbor:"9,keyasint" json:"layer_pull_bytes"`
 	// Labels are the site's own.
 	Labels Labels `cbor:"60,keyasint,omitempty" json:"labels,omitempty"`
+	// Transport is zero for a site that is offline, or whose leader or node runs release 3.
+	Transport Transport `cbor:"42,keyasint,omitzero" json:"transport,omitzero"`
 	// RobotSummary is set only within a node.
 	RobotSummary `cbor:"-" json:"-"`
 }

@@ -47,6 +47,8 @@ type LeaderMessage struct {
 	Version int `cbor:"23,keyasint,omitempty"`
 	// Heartbeats, unless zero, replaces the session's mode.
 	Heartbeats HeartbeatMode `cbor:"17,keyasint,omitempty"`
+	// Transport, unless zero, replaces that of the site's downloads.
+	Transport Transport `cbor:"42,keyasint,omitzero"`
 }
 
 // HeartbeatMode states which heartbeats a leader accepts. A leader that states none ignores UplinkPolicy.HeartbeatInterval.

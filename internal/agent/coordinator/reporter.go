@@ -13,6 +13,7 @@ type reporter struct {
 	offer     *protocol.PlanOffer
 	status    statusReporter
 	progress  progressReporter
+	transport protocol.Transport
 }
 
 func newReporter() *reporter {
@@ -43,4 +44,13 @@ func (r *reporter) buildMessage(snapshot Snapshot, includeStatus bool) (message 
 
 func (r *reporter) listStatusChanges(snapshot Snapshot) map[string]robotReport {
 	return r.status.listChanges(snapshot.View, r.progress.sent.IsRunning)
+}
+
+// takeTransportChange returns current and records it as sent, or returns the zero value if the registry has it.
+func (r *reporter) takeTransportChange(current protocol.Transport) protocol.Transport {
+	if current.Name == "" || current == r.transport {
+		return protocol.Transport{}
+	}
+	r.transport = current
+	return current.Truncate()
 }

@@ -234,7 +234,9 @@ func (c *Coordinator) sendReports(ctx context.Context, leaseEnded <-chan struct{
 		c.requestRetiredRecords(snapshot, message.Watch)
 		message.Yield = isYielding
 		message.Progress = reporter.progress.buildReport(listReportedPlans(snapshot), func() bool { return hasQueuedUpdate(snapshot) }, c.config.Transfers.EstimateSize)
-		if (hasChanges || message.Progress != nil || isYielding) && session.Send(message) != nil || isYielding {
+		message.Transport = reporter.takeTransportChange(c.config.Registry.GetTransport())
+		hasChanges = hasChanges || message.Progress != nil || message.Transport.Name != ""
+		if (hasChanges || isYielding) && session.Send(message) != nil || isYielding {
 			return
 		}
 		if isStatusDue = false; statusTimer == nil && len(reporter.listStatusChanges(snapshot)) > 0 {
@@ -242,7 +244,7 @@ func (c *Coordinator) sendReports(ctx context.Context, leaseEnded <-chan struct{
 		}
 		select {
 		case <-changed:
-		case <-time.After(firstProgressDelay): // Progress and absence change no snapshot.
+		case <-time.After(firstProgressDelay): // Progress, absence and the transport change no snapshot.
 		case <-statusTimer:
 			statusTimer, isStatusDue = nil, true
 		case <-leaseEnded:

@@ -75,6 +75,7 @@ var actions = map[string]action{
 	"slow-disk":        {inject: (*injection).delaySyncs, isSlowDisk: true},
 	"uplink-outage":    {Effects: partition, inject: (*injection).interruptUplink, targetCount: allPeers},
 	"drop-connections": {Effects: partition, inject: (*injection).dropConnections, targetCount: allPeers},
+	"block-udp":        {Effects: partition, inject: (*injection).blockUDP, targetCount: allPeers},
 	"clock-jump":       {inject: (*injection).shiftClock},
 	"flip-bits":        {Effects: diskDamage, inject: (*injection).corruptFile},
 	"truncate-file":    {Effects: diskDamage, inject: (*injection).corruptFile},
@@ -221,6 +222,10 @@ func (i *injection) interruptUplink(ctx context.Context) error {
 func (i *injection) dropConnections(context.Context) error {
 	i.uplink.DropConnections()
 	return nil
+}
+
+func (i *injection) blockUDP(ctx context.Context) error {
+	return i.holdCondition(ctx, i.uplink.SetUDPBlocked)
 }
 
 func drawClockOffset(random *rand.Rand) time.Duration {

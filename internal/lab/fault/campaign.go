@@ -22,7 +22,7 @@ var DefaultSchedules = []string{
 	"deltas", "delta-sites", "deltas", "delta-sites", "node-damage", "robot-damage", "backup-damage", "clock-jumps", "retention", "fleet",
 	"slow-nodes", "overlapping-releases", "overlapping-damage", "site-power-loss", "unsealed-power-loss", "corrupt-segments", "isolated-nodes",
 	"backup-object-damage", "failover", "slow-failover", "paused-rollouts", "membership",
-	"zones", "zone-loss", "edges", "edges-and-cores", "isolated-edges", "datagram-fencing", "slow-collections",
+	"zones", "zone-loss", "edges", "edges-and-cores", "isolated-edges", "datagram-fencing", "slow-collections", "blocked-udp",
 }
 
 const coresPerSlot = 4

@@ -101,6 +101,10 @@ var schedules = map[string]schedule{
 		registryActions: []string{"partition", "block-inbound", "block-outbound", "pause", "kill"},
 		edgeActions:     []string{"partition", "pause"}, siteActions: []string{"pause", "partition"},
 	},
+	"blocked-udp": {
+		siteCount: 3, satelliteCount: 3, minDuration: 3 * time.Second,
+		siteActions: []string{"block-udp", "block-udp", "block-udp", "drop-connections", "pause", "power-loss"},
+	},
 	// With three nodes in a zone, a placement that ignores zones loses packs.
 	"zone-loss":  {mix: workload.Mix{TagWriters: 1, Pushers: 6, Collectors: 1}, nodeCount: 9, zoneCount: 3, registryActions: []string{"zone-destruction"}},
 	"full-disks": {mix: workload.DefaultMix, siteCount: 2, registryActions: []string{"disk-full"}, siteActions: []string{"disk-full"}},

@@ -39,6 +39,8 @@ type sessionActivity struct {
 	CloseTime   int64      `cbor:"4,keyasint,omitempty"`
 	// Download is nil unless one runs.
 	Download *protocol.DownloadStatus `cbor:"5,keyasint,omitempty"`
+	// Transport is the latest that the leader has reported.
+	Transport protocol.Transport `cbor:"42,keyasint,omitzero"`
 }
 
 func (a sessionActivity) isOnline(now time.Time) bool {

@@ -120,11 +120,12 @@ func (s *Service) ReportRefusal(caller access.Principal, request protocol.LeaseR
 	}
 }
 
-// HandleMessage takes the status and the progress of message.
+// HandleMessage takes the status, the progress and the transport of message.
 func (r *Reporter) HandleMessage(message protocol.LeaderMessage) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isClosed || len(message.Status) == 0 && message.Progress == nil {
+	hasReport := len(message.Status) > 0 || message.Progress != nil || message.Transport.Name != ""
+	if r.isClosed || !hasReport {
 		return
 	}
 
@@ -140,6 +141,9 @@ func (r *Reporter) HandleMessage(message protocol.LeaderMessage) {
 		if slices.ContainsFunc(message.Status, func(group protocol.StatusGroup) bool { return len(group.KeyIDs) > 0 }) {
 			r.keysChanged.Broadcast()
 		}
+	}
+	if message.Transport.Name != "" {
+		r.session.Transport = message.Transport.Truncate()
 	}
 	if message.Progress != nil {
 		r.session.Download = convertProgress(*message.Progress, now.Unix())

@@ -106,6 +106,9 @@ func (s *siteSummary) buildStatus(activity siteActivity, now time.Time) protocol
 		site.ContactTime = max(site.ContactTime, contactTime)
 		if !isOffline {
 			site.IsOffline, site.StallReason = false, cmp.Or(site.StallReason, contact.stallReason)
+			if session.IsOpen {
+				site.Transport = cmp.Or(site.Transport, session.Transport)
+			}
 			site.Download = cmp.Or(site.Download, describeDownload(session, contact.stallReason, now))
 		}
 	}
