@@ -62,6 +62,8 @@ type Config struct {
 	HolderTimeout time.Duration
 	// IsIsolated makes the robot download for itself when it reaches no leader, whichever robot holds the lease of its site.
 	IsIsolated bool
+	// UnmeteredInterfaces are patterns for the names of network interfaces whose traffic is free.
+	UnmeteredInterfaces []string
 	// PrefersBytes is as in updater.Config.
 	PrefersBytes bool
 	// PublisherKeys, unless empty, limit the robot to the versions that one of them has signed.
@@ -141,7 +143,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 		Transfers: r.transfers,
 		Mesh:      r.mesh, Registry: r.registry, Store: imageStore, Trust: trust, HolderTimeout: config.HolderTimeout, Logger: config.Logger,
 		TrustStore: r.trustStore, SiteRegistry: r.siteRegistry, RobotKey: r.key,
-		Site: r.enrollment.Site, IsIsolated: config.IsIsolated, FormerNames: r.enrollment.FormerNames,
+		Site: r.enrollment.Site, IsIsolated: config.IsIsolated, FormerNames: r.enrollment.FormerNames, UnmeteredInterfaces: config.UnmeteredInterfaces,
 	})
 	if err != nil {
 		return nil, err

@@ -7,9 +7,11 @@ import (
 	"log/slog"
 	"net"
 	"os/exec"
+	"path"
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -32,6 +34,8 @@ func newAgentCommand() *cobra.Command {
 	followed := command.Flags().StringSlice("follow", nil, "reference to keep up to date; may be repeated")
 	selfUpdate := command.Flags().String("self-update", "", "follow `REF`, an image with the agent's binary at /wisp or /usr/bin/wisp, and run that binary")
 	metricsAddress := command.Flags().String("metrics-listen", "", "HOST:PORT for /metrics, /healthz and /readyz, without TLS or authentication")
+	unmeteredInterfaces := command.Flags().StringSlice("unmetered-interface", nil,
+		"`NAME` of a network interface whose traffic is free, such as wlan0 or 'wl*'; the site prefers it for downloads (repeatable)")
 	loadActivationOptions := addActivationFlags(command)
 	var diskLimits store.Limits
 	addDiskLimitFlags(command, &diskLimits)
@@ -61,6 +65,9 @@ func newAgentCommand() *cobra.Command {
 		if config.Activation, err = loadActivationOptions(); err != nil {
 			return err
 		}
+		if config.UnmeteredInterfaces, err = parseInterfacePatterns(*unmeteredInterfaces); err != nil {
+			return err
+		}
 		config.MetricsAddress, config.Runtimes, config.DiskLimits = *metricsAddress, runtimes, diskLimits
 		limitMemory(agentMemoryLimit)
 		if *selfUpdate != "" {
@@ -69,6 +76,17 @@ func newAgentCommand() *cobra.Command {
 		return agent.Run(command.Context(), config)
 	}
 	return command
+}
+
+func parseInterfacePatterns(values []string) (patterns []string, _ error) {
+	for _, value := range values {
+		pattern := strings.TrimSpace(value)
+		if _, err := path.Match(pattern, ""); err != nil || pattern == "" || strings.ContainsAny(pattern, "/ ") {
+			return nil, fmt.Errorf("invalid --unmetered-interface %q: expected the name of a network interface, or a pattern such as 'wl*'", value)
+		}
+		patterns = append(patterns, pattern)
+	}
+	return patterns, nil
 }
 
 // runSelfUpdatingAgent runs the launcher or, in a child of that, the agent.

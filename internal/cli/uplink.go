@@ -33,6 +33,7 @@ func newUplinkCommand(name, summary string, fill func(*cobra.Command, *protocol.
 			[]any{"Paused:", settings.IsPaused},
 			[]any{"Rate limit:", formatLimit(settings.BitsPerSecond, "bit/s")},
 			[]any{"Monthly budget:", formatLimit(settings.MonthlyBytes, "B")},
+			[]any{"Largest metered update:", formatLimit(settings.MaxMeteredBytes, "B")},
 			[]any{"Download windows:", cmp.Or(strings.Join(settings.Windows, ", "), "always")},
 			[]any{"Time zone:", cmp.Or(settings.TimeZone, "UTC")},
 			[]any{"Heartbeat interval:", formatHeartbeatInterval(settings.HeartbeatSeconds)})
@@ -69,12 +70,13 @@ func defineUplinkPauseCommand(name, summary string, isPaused bool) func() *cobra
 func newUplinkSetCommand() *cobra.Command {
 	var megabitRate float64
 	var windows []string
-	var timeZone, budget string
+	var timeZone, budget, maxMeteredUpdate string
 	var heartbeatInterval time.Duration
 	command := newUplinkCommand("set", "Change the given limits of a site", func(command *cobra.Command, change *protocol.UplinkChange) error {
-		monthlyBytes, err := humanize.ParseBytes(budget)
-		if err != nil || strings.Contains(budget, ",") {
-			return fmt.Errorf("invalid --monthly-budget %q: expected a size such as 1.5GB, or 0 for no limit", budget)
+		monthlyBytes, budgetErr := parseByteLimit("monthly-budget", budget)
+		maxMeteredBytes, meteredErr := parseByteLimit("max-metered-update", maxMeteredUpdate)
+		if err := cmp.Or(budgetErr, meteredErr); err != nil {
+			return err
 		}
 		if megabitRate != 0 && !(megabitRate >= 0.064 && megabitRate <= 1e6) {
 			return fmt.Errorf("invalid --mbps %v: expected 0.064 to 1000000, or 0 for no limit", megabitRate)
@@ -86,7 +88,8 @@ func newUplinkSetCommand() *cobra.Command {
 		change.BitsPerSecond = selectIfChanged(command, "mbps", int64(megabitRate*1e6))
 		change.Windows = selectIfChanged(command, "window", append([]string{}, windows...))
 		change.TimeZone = selectIfChanged(command, "time-zone", timeZone)
-		change.MonthlyBytes = selectIfChanged(command, "monthly-budget", int64(monthlyBytes))
+		change.MonthlyBytes = selectIfChanged(command, "monthly-budget", monthlyBytes)
+		change.MaxMeteredBytes = selectIfChanged(command, "max-metered-update", maxMeteredBytes)
 		return nil
 	})
 	flags := command.Flags()
@@ -94,9 +97,18 @@ func newUplinkSetCommand() *cobra.Command {
 	flags.StringSliceVar(&windows, "window", nil, `daily download periods such as 22:00-06:00; "" removes them`)
 	flags.StringVar(&timeZone, "time-zone", "UTC", "IANA time zone of the windows")
 	flags.StringVar(&budget, "monthly-budget", "0", "uplink bytes per UTC month, such as 20GB; 0 removes the limit")
+	flags.StringVar(&maxMeteredUpdate, "max-metered-update", "0", "larger updates wait for a robot with an --unmetered-interface, such as 50MB; 0 removes the limit")
 	flags.DurationVar(&heartbeatInterval, "heartbeat-interval", 0, "5s to 1h: a longer one saves idle bytes, and delays a release after a dropped connection by that long; 0 restores the default")
-	command.MarkFlagsOneRequired("mbps", "window", "time-zone", "monthly-budget", "heartbeat-interval")
+	command.MarkFlagsOneRequired("mbps", "window", "time-zone", "monthly-budget", "max-metered-update", "heartbeat-interval")
 	return command
+}
+
+func parseByteLimit(flagName, text string) (int64, error) {
+	byteCount, err := humanize.ParseBytes(text)
+	if err != nil || strings.Contains(text, ",") {
+		return 0, fmt.Errorf("invalid --%s %q: expected a size such as 1.5GB, or 0 for no limit", flagName, text)
+	}
+	return int64(byteCount), nil
 }
 
 func selectIfChanged[Value any](command *cobra.Command, flagName string, value Value) *Value {

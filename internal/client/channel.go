@@ -81,7 +81,7 @@ func (c *Client) openChannel(primary *connection) (*channel, error) {
 func (c *connection) dialDatagramSocket() (*net.UDPConn, error) {
 	local := c.socket.LocalAddr().(*net.TCPAddr)
 	dialer := net.Dialer{LocalAddr: &net.UDPAddr{IP: local.IP, Zone: local.Zone}, Control: func(network, address string, socket syscall.RawConn) error {
-		return dialOptions{config: c.options.config}.configureSocket(network, address, socket)
+		return dialOptions{config: c.options.config, interfaceName: c.options.interfaceName}.configureSocket(network, address, socket)
 	}}
 	socket, err := dialer.DialContext(c.lifetime, "udp", c.socket.RemoteAddr().String())
 	if err != nil {

@@ -109,10 +109,14 @@ func newOrderedClient(config Config) (*Client, error) {
 func (c *Client) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.closeLocked(net.ErrClosed)
+}
+
+func (c *Client) closeLocked(cause error) {
 	c.cancelDialLocked()
 	c.channels.closeChannel()
 	if c.current != nil {
-		c.current.close(net.ErrClosed)
+		c.current.close(cause)
 	}
 }
 

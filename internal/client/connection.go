@@ -81,6 +81,9 @@ func newConnection(options dialOptions, dialed dialedSocket, httpConnection *htt
 func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Authorization", "Bearer "+c.options.config.Token)
 	request.Header.Set("User-Agent", protocol.UserAgent)
+	if c.isUnmetered() {
+		request.Header.Set(protocol.UnmeteredHeader, "1")
+	}
 	if c.acceptsSlowNode {
 		request.Header.Set(protocol.SlowNodeHeader, "1")
 	}

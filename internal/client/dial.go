@@ -39,6 +39,8 @@ type dialOptions struct {
 	heartbeatInterval time.Duration
 	// isStandby leaves the pings of an idle connection to its node.
 	isStandby bool
+	// interfaceName, unless empty, is the unmetered interface to which sockets are bound.
+	interfaceName string
 }
 
 // dialedSocket is a TCP connection to a target, before its TLS handshake.
@@ -75,6 +77,9 @@ func (o dialOptions) configureSocket(_, _ string, socket syscall.RawConn) (err e
 	controlErr := socket.Control(func(descriptor uintptr) {
 		if o.config.PrepareSocket != nil {
 			err = o.config.PrepareSocket(int(descriptor))
+		}
+		if err == nil && o.interfaceName != "" {
+			err = unix.BindToDevice(int(descriptor), o.interfaceName)
 		}
 		if err == nil && o.hasSmallSegments { // The limit applies to both directions, because the SYN announces it.
 			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, safeSegmentSize)

@@ -50,9 +50,9 @@ func (c *Client) GetTransport() protocol.Transport {
 		reason = c.channels.failure
 	}
 	if reason != nil {
-		return protocol.Transport{Name: protocol.TransportTCP, Reason: reason.Error()}
+		return protocol.Transport{Name: protocol.TransportTCP, Reason: reason.Error(), IsUnmetered: primary.isUnmetered()}
 	}
-	return protocol.Transport{Name: protocol.TransportUDP}
+	return protocol.Transport{Name: protocol.TransportUDP, IsUnmetered: primary.isUnmetered()}
 }
 
 func (c *Client) getCurrentConnection() *connection {

@@ -29,6 +29,8 @@ type pendingDial struct {
 	cancel context.CancelFunc
 	// isFailover means that the connection replaces a failed one. needsStripes means that it resumes a download.
 	isFailover, needsStripes bool
+	// interfaceName is that of the dial's options.
+	interfaceName string
 	// done is closed when connection or err is set.
 	done       chan struct{}
 	connection *connection
@@ -108,7 +110,7 @@ func (c *Client) getConnection(ctx context.Context) (*connection, error) {
 
 func (c *Client) startDialLocked(urgentCount int) *pendingDial {
 	ctx, cancel := context.WithCancel(context.Background())
-	pending := &pendingDial{cancel: cancel, done: make(chan struct{})}
+	pending := &pendingDial{cancel: cancel, interfaceName: c.path.interfaceName, done: make(chan struct{})}
 	c.pending = pending
 
 	dial, previous := hedgedDial{options: c.path, urgentCount: urgentCount}, c.current
@@ -149,6 +151,9 @@ func (c *Client) finishDial(pending *pendingDial) {
 	default:
 		c.pending = nil
 		c.recordDialErrorLocked(pending.err)
+		if pending.interfaceName == c.path.interfaceName {
+			c.path.interfaceName = "" // SelectInterfaces tests it again.
+		}
 	}
 }
 

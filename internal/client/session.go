@@ -36,7 +36,10 @@ type Session struct {
 // answer watches right after a grant, or ignore them, so the caller must send them again.
 func (c *Client) OpenSession(ctx context.Context, request protocol.LeaseRequest, watches ...protocol.TagWatch) (*Session, error) {
 	var session *Session
+	c.closeMeteredConnection()
 	err := c.retryCall(ctx, func(current *connection) (err error) {
+		request := request // An earlier attempt may still be sending its own.
+		request.IsUnmetered = current.isUnmetered()
 		session, err = openSession(ctx, current, protocol.LeaderMessage{Lease: &request, Watch: watches, Version: protocol.SessionVersion, Heartbeats: c.selectHeartbeatMode()})
 		return err
 	})

@@ -215,7 +215,7 @@ type SiteStatus struct {
 	Download  *DownloadStatus `cbor:"5,keyasint,omitempty" json:"download,omitempty"`
 	// StallReason is that of the first stalled robot that is in contact.
 	StallReason string `cbor:"6,keyasint,omitempty" json:"stall_reason,omitempty"`
-	// UplinkBytes counts IP bytes in both directions at the registry's sockets. MonthUplinkBytes is the part in
+	// UplinkBytes counts IP bytes in both directions at the registry's sockets. MonthUplinkBytes is the metered part in
 	// the current UTC month.
 	UplinkBytes      int64 `cbor:"7,keyasint" json:"uplink_bytes"`
 	MonthUplinkBytes int64 `cbor:"8,keyasint" json:"month_uplink_bytes"`

@@ -116,6 +116,8 @@ type LeaseRequest struct {
 	// and a lower Instance has had the lease, unless IsDuplicate states that the robot knows of its copy.
 	Instance    uint32 `cbor:"22,keyasint,omitempty"`
 	IsDuplicate bool   `cbor:"23,keyasint,omitempty"`
+	// IsUnmetered reports that the session's connection has UnmeteredHeader.
+	IsUnmetered bool `cbor:"42,keyasint,omitempty"`
 }
 
 // KnownCopyReason is part of the conflict of LeaseRequest.Instance if the other process has stated IsDuplicate.

@@ -5,6 +5,10 @@ import "time"
 // ChangeUplinkSettings returns a site's settings after the change, which may be empty.
 var ChangeUplinkSettings = NewRoute[UplinkChange, UplinkSettings]("uplink", ScopeAdmin).WithRequestIDHeader()
 
+// UnmeteredHeader marks each request of a connection through an interface that its robot's operator has declared unmetered.
+// The bytes of that connection do not count against UplinkSettings.MonthlyBytes.
+const UnmeteredHeader = "Wisp-Unmetered"
+
 // UplinkSettings is what an operator allows a site to download. The zero value has no limit.
 type UplinkSettings struct {
 	BitsPerSecond int64 `cbor:"1,keyasint,omitempty" json:"bits_per_second"`
@@ -17,6 +21,8 @@ type UplinkSettings struct {
 	MonthlyBytes int64 `cbor:"5,keyasint,omitempty" json:"monthly_bytes"`
 	// HeartbeatSeconds, unless zero, replaces the default interval at which an idle leader hears from the registry.
 	HeartbeatSeconds int64 `cbor:"6,keyasint,omitempty" json:"heartbeat_seconds"`
+	// MaxMeteredBytes, unless zero, holds each download with more bytes left until the leader's connection is unmetered.
+	MaxMeteredBytes int64 `cbor:"42,keyasint,omitempty" json:"max_metered_update_bytes"`
 }
 
 // UplinkChange replaces those of a site's UplinkSettings that are not nil.
@@ -28,6 +34,7 @@ type UplinkChange struct {
 	IsPaused         *bool     `cbor:"5,keyasint"`
 	MonthlyBytes     *int64    `cbor:"6,keyasint"`
 	HeartbeatSeconds *int64    `cbor:"7,keyasint,omitempty"`
+	MaxMeteredBytes  *int64    `cbor:"42,keyasint,omitempty"`
 }
 
 // UplinkPolicy is what a site's UplinkSettings allow now. The registry evaluates them, because robots have no
@@ -43,4 +50,6 @@ type UplinkPolicy struct {
 	AreTagsWithheld bool `cbor:"4,keyasint,omitempty"`
 	// HeartbeatInterval is that of UplinkSettings.
 	HeartbeatInterval time.Duration `cbor:"5,keyasint,omitempty"`
+	// MaxMeteredBytes is that of UplinkSettings, or zero for an unmetered session.
+	MaxMeteredBytes int64 `cbor:"42,keyasint,omitempty"`
 }

@@ -49,8 +49,10 @@ type Config struct {
 	FormerNames []string
 	// IsIsolated is as in protocol.LeaseRequest.
 	IsIsolated bool
-	Transfers  TransferStore
-	Logger     *slog.Logger
+	// UnmeteredInterfaces are the patterns of client.Client.SelectInterfaces. They need Mesh.
+	UnmeteredInterfaces []string
+	Transfers           TransferStore
+	Logger              *slog.Logger
 }
 
 // Snapshot is the immutable state of the site, as this robot knows it.
@@ -88,7 +90,8 @@ type Coordinator struct {
 	peers     []site.Member
 	snapshot  Snapshot
 	// transportName is that of the latest open connection of this robot as leader.
-	transportName string
+	transportName      string
+	hasUnmeteredUplink bool
 	// receivedTags holds the highest relayed record of each tag, which may not be persisted yet.
 	receivedTags map[protocol.Reference]Release
 	// refusedSequences has the highest relayed sequence of each tag that an override has excluded.
@@ -136,6 +139,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	group.Go(func() { c.confirmWithdrawals(ctx) })
 	if c.config.Mesh != nil {
 		group.Go(func() { c.watchConnection(ctx) })
+		group.Go(func() { c.watchInterfaces(ctx) })
 		group.Go(func() { c.watchPeers(ctx) })
 		group.Go(func() { c.followActivationPolicy(ctx) })
 		group.Go(func() { c.recordQueuedTags(ctx) })
@@ -260,11 +264,12 @@ func (c *Coordinator) applyEvent(event func()) {
 	defer c.mutex.Unlock()
 	event()
 
-	input := site.Input{View: site.NewView(c.self, c.peers)}
+	input := site.Input{View: site.NewView(c.self, c.peers), HasUnmeteredUplink: c.hasUnmeteredUplink}
 	if c.machine.IsLeader() {
 		input.Plans, input.PeerSegments = c.config.Transfers.DescribePlans(), c.config.Transfers.ListPeerSegments()
-		c.transportName = cmp.Or(c.config.Registry.GetTransport().Name, c.transportName)
-		input.UsesDatagrams = c.transportName == protocol.TransportUDP
+		transport := c.config.Registry.GetTransport()
+		c.transportName = cmp.Or(transport.Name, c.transportName)
+		input.UsesDatagrams, input.IsConnectionMetered = c.transportName == protocol.TransportUDP, transport.Name != "" && !transport.IsUnmetered
 	}
 	if c.snapshot.Decision.IsDownloading {
 		input.RoundTrip = c.config.Registry.GetRoundTrip()

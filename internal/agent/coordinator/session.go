@@ -151,6 +151,15 @@ func (c *Coordinator) watchConnection(ctx context.Context) {
 	}
 }
 
+// watchInterfaces tells the machine whether this robot has an unmetered uplink, until ctx ends.
+func (c *Coordinator) watchInterfaces(ctx context.Context) {
+	if registry := c.config.Registry; len(c.config.UnmeteredInterfaces) > 0 {
+		registry.SelectInterfaces(ctx, c.config.UnmeteredInterfaces, c.config.Logger, func() {
+			c.applyEvent(func() { c.hasUnmeteredUplink = registry.GetUnmeteredInterface() != "" })
+		})
+	}
+}
+
 func (c *Coordinator) serveLease(ctx context.Context, session *client.Session, chainLength int) {
 	leaseContext, endLease := c.WatchLease(ctx, session.Decision.Epoch)
 	// Closing the session also releases a Send that a dead connection blocks.

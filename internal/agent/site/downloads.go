@@ -335,6 +335,8 @@ func (l *leader) findStall(d *download) Stall {
 	switch {
 	case l.policy.HoldReason != "":
 		stall.Reason, stall.IsHold = l.policy.HoldReason, true
+	case l.waitsForUnmeteredUplink(d):
+		stall.Reason, stall.IsHold = describeMeteredHold(l.policy.MaxMeteredBytes), true
 	case !l.isDue(d.retryTime), d.stall.IsPermanent && !l.isDue(d.nextJobTime):
 		stall = d.stall
 	case d.planCount > maxExpiredPlanCount && d.searchCount == 0 && !l.isDue(d.nextJobTime):

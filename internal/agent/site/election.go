@@ -120,6 +120,7 @@ func (m *Machine) recordFailure() {
 		m.lease.FailureCount = max(m.lease.FailureCount, m.view[index].Lease.FailureCount)
 	}
 	m.lease.FailureCount++
+	m.lease.HasUnmeteredUplink, m.preference.preferenceTime = false, m.now+unmeteredFailureDelay
 }
 
 func (m *Machine) recordAttempt(attempt Attempt) {
@@ -294,6 +295,7 @@ func precedesInElection(peer, self *Member, canSupply func(*Member) bool) bool {
 		compareTrueFirst(peer.Lease.Role == RoleChallenger, false),
 		compareTrueFirst(canSupply(peer), canSupply(self)),
 		compareTrueFirst(peer.Lease.RegistryDelay != 0, self.Lease.RegistryDelay != 0),
+		compareTrueFirst(peer.Lease.HasUnmeteredUplink, self.Lease.HasUnmeteredUplink),
 		cmp.Compare(peer.Lease.FailureCount, self.Lease.FailureCount),
 		compareTrueFirst(!peer.IsTransient, !self.IsTransient),
 		compareTrueFirst(len(peer.Manifests) > 0, len(self.Manifests) > 0),

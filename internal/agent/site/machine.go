@@ -46,6 +46,9 @@ type Input struct {
 	RoundTrip time.Duration
 	// UsesDatagrams reports that segments arrive on a datagram channel. Only a leader needs it.
 	UsesDatagrams bool
+	// HasUnmeteredUplink reports that this robot's next connection is unmetered. IsConnectionMetered reports that a leader's
+	// open one is not.
+	HasUnmeteredUplink, IsConnectionMetered bool
 }
 
 // Decision is the result of a Step.
@@ -88,6 +91,7 @@ type Machine struct {
 	queuedTargets []Target
 	lease         LeaseState
 	election      election
+	preference    uplinkPreference
 	// leader is nil unless this robot has the lease.
 	leader *leader
 	policy protocol.UplinkPolicy
@@ -105,6 +109,7 @@ func NewMachine(config Config) *Machine {
 // Step returns the decision for input at time now, and sets Lease, Requests and StallReason of input.View[0].
 func (m *Machine) Step(now time.Duration, input Input) Decision {
 	m.now, m.view, m.decision = now, input.View, Decision{}
+	m.stepUplinkPreference(input)
 	m.stepLease()
 	m.stepRequests()
 	self := &m.view[0]

@@ -48,15 +48,23 @@ func (l *leader) listDemands() (demands []demand) {
 func (l *leader) issueCredits() {
 	l.measureRate()
 	l.withdrawCreditsIfHeld()
-	if l.isSlow || l.expectsChallenge() {
+	for _, d := range l.downloads {
+		if d.progress != nil {
+			d.progress.exceedsMeteredLimit = false
+		}
+	}
+	if l.isSlow || l.expectsChallenge() || l.needsHandover() {
 		return
 	}
 
 	l.renewSignatures()
 	demands := l.listDemands()
-	var totalBytes int64
 	for _, next := range demands {
 		l.requestDescriptors(next)
+	}
+	demands = l.omitHeldDemands(demands)
+	var totalBytes int64
+	for _, next := range demands {
 		totalBytes += next.remainingBytes
 	}
 

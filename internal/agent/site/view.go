@@ -102,6 +102,8 @@ type LeaseState struct {
 	FailureCount int `cbor:"3,keyasint,omitempty"`
 	// WasSlow reports that the robot recently yielded because its download was slow.
 	WasSlow bool `cbor:"11,keyasint,omitempty"`
+	// HasUnmeteredUplink ranks the robot before those without one. It is unset for a while after a failure as leader.
+	HasUnmeteredUplink bool `cbor:"42,keyasint,omitempty"`
 	// LastAttempt is the robot's latest unsuccessful lease request.
 	LastAttempt Attempt `cbor:"4,keyasint,omitzero"`
 	// Downloads lists the plans that a leader downloads.

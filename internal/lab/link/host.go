@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -26,6 +27,16 @@ func (h *Host) Address() netip.Addr { return h.address }
 // SetConnected connects or disconnects the host. Killing a process on a
 // disconnected host sends no FIN or RST, so its peers observe a power loss.
 func (h *Host) SetConnected(isConnected bool) { h.isDisconnected.Store(!isConnected) }
+
+// RemoveInterface deletes the interface that LAN.AddInterface has created.
+func (h *Host) RemoveInterface() error {
+	network := h.lan.network
+	network.mutex.Lock()
+	delete(network.hosts, h.address)
+	h.lan.hosts = slices.DeleteFunc(slices.Clone(h.lan.hosts), func(other *Host) bool { return other == h })
+	network.mutex.Unlock()
+	return h.closeFiles()
+}
 
 func (h *Host) isReachable() bool {
 	roaming := h.lan.roaming.Load()

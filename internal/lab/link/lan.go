@@ -57,7 +57,16 @@ func (l *LAN) Hosts() []*Host {
 }
 
 // AddHost creates a network namespace with the LAN's next address.
-func (l *LAN) AddHost() (*Host, error) {
+func (l *LAN) AddHost() (*Host, error) { return l.addHost((*Host).createNamespace) }
+
+// AddInterface connects existing to this LAN too, through an interface with the given name. The result describes that
+// interface. Its default route has a higher metric, so only a socket that is bound to it uses it.
+func (l *LAN) AddInterface(existing *Host, name string) (*Host, error) {
+	return l.addHost(func(added *Host) error { return added.joinNamespace(existing, name) })
+}
+
+// addHost calls createInterface on a dedicated thread.
+func (l *LAN) addHost(createInterface func(*Host) error) (*Host, error) {
 	hostNumber := l.addressCount.Add(1)
 	if hostNumber > MaxHostsPerLAN {
 		return nil, fmt.Errorf("add host: the limit is %d hosts per LAN", MaxHostsPerLAN)
@@ -72,7 +81,7 @@ func (l *LAN) AddHost() (*Host, error) {
 		host.egress = l.network.newShaper(l.config.Conditions)
 		host.ingress = l.network.newShaper(Conditions{BitsPerSecond: l.config.BitsPerSecond, Queue: l.config.getQueueDepth()})
 	}
-	if err := osthread.RunDedicated(host.createNamespace); err != nil {
+	if err := osthread.RunDedicated(func() error { return createInterface(host) }); err != nil {
 		_ = host.closeFiles() // Reports an error for the files that were never opened.
 		return nil, fmt.Errorf("add host %s: %w", host.address, err)
 	}

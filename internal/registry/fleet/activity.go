@@ -19,7 +19,7 @@ const (
 // siteActivity is what one node, or after addActivity all nodes, observed of a site.
 type siteActivity struct {
 	TotalBytes int64 `cbor:"1,keyasint"`
-	// monthlyCounter has parts of TotalBytes.
+	// monthlyCounter has metered parts of TotalBytes.
 	monthlyCounter
 	ContactTime int64 `cbor:"4,keyasint"`
 	// Sessions has the latest session of each Grant.Key. The map is replaced, never modified.

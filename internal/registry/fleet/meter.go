@@ -38,6 +38,8 @@ type callerTraffic struct {
 	// payloadBytes and hasReceived cover the time since the previous poll.
 	payloadBytes atomic.Int64
 	hasReceived  atomic.Bool
+	// isUnmetered reports that the caller's latest request had protocol.UnmeteredHeader.
+	isUnmetered atomic.Bool
 	// reporter is that of the caller's latest session on the connection, or nil.
 	reporter atomic.Pointer[Reporter]
 }
@@ -75,9 +77,14 @@ func (m *Meter) ObserveRequest(writer http.ResponseWriter, request *http.Request
 		return writer
 	}
 
-	traffic.countReceived(requestOverheadBytes)
+	traffic.countRequest(request, 0)
 	request.Body = countingBody{request.Body, traffic}
 	return countingWriter{writer, traffic}
+}
+
+func (t *callerTraffic) countRequest(request *http.Request, bodyBytes int) {
+	t.isUnmetered.Store(request.Header.Get(protocol.UnmeteredHeader) != "")
+	t.countReceived(requestOverheadBytes + bodyBytes)
 }
 
 func (t *callerTraffic) countReceived(byteCount int) {
@@ -115,7 +122,8 @@ func (w countingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 // trafficSample is the traffic of one caller since the previous poll.
 type trafficSample struct {
 	site, robot string
-	byteCount   int64
+	// unmeteredBytes is a part of byteCount.
+	byteCount, unmeteredBytes int64
 	// receiveTime is that of the caller's latest data, or zero if it is unknown.
 	receiveTime time.Time
 	reporter    *Reporter
@@ -147,6 +155,9 @@ func (m *Meter) appendSamples(samples []trafficSample, socket *transport.Socket)
 		if len(metered.callers) == 1 {
 			sample.byteCount, sample.receiveTime = byteCount-metered.byteCount, socket.GetLastReceiveTime()
 		}
+		if traffic.isUnmetered.Load() {
+			sample.unmeteredBytes = sample.byteCount
+		}
 		if sample.site != "" && sample.byteCount > 0 {
 			samples = append(samples, sample)
 		}
@@ -171,6 +182,7 @@ func (s *Service) recordSamples(samples []trafficSample) {
 		uplinkByteCounter.WithLabelValues(sample.site).Add(float64(sample.byteCount))
 		s.activity.updateSite(sample.site, func(activity *siteActivity) {
 			activity.addBytes(sample.byteCount, formatMonth(now))
+			activity.MonthBytes -= sample.unmeteredBytes
 			activity.ContactTime = max(validateTime(activity.ContactTime, now), contactTime)
 		})
 		if sample.reporter != nil && contactTime != 0 {

@@ -37,13 +37,14 @@ func (s *Service) changeUplinkSettings(ctx context.Context, change protocol.Upli
 		assignIfSet(&settings.IsPaused, change.IsPaused)
 		assignIfSet(&settings.MonthlyBytes, change.MonthlyBytes)
 		assignIfSet(&settings.HeartbeatSeconds, change.HeartbeatSeconds)
+		assignIfSet(&settings.MaxMeteredBytes, change.MaxMeteredBytes)
 		return settings
 	}
 	if err := validateSettings(applyChange(settings)); err != nil {
 		return settings, protocol.Errorf(protocol.CodeInvalid, "%w", err)
 	}
-	// Release 3 would ignore a heartbeat interval, and erase it with the next change. It would refuse every download outside daily windows.
-	if changed := applyChange(settings); changed.HeartbeatSeconds != 0 || slices.ContainsFunc(changed.Windows, window.NeedsRelease4) {
+	// Release 3 would ignore a heartbeat interval or a metered limit, and erase it with the next change. It would refuse every download outside daily windows.
+	if changed := applyChange(settings); changed.HeartbeatSeconds != 0 || changed.MaxMeteredBytes != 0 || slices.ContainsFunc(changed.Windows, window.NeedsRelease4) {
 		if err := s.config.Metadata.Format.RequireUpgradedNodes(ctx, metadata.Release4FormatVersion); err != nil {
 			return settings, err
 		}
@@ -66,6 +67,8 @@ func validateSettings(settings protocol.UplinkSettings) error {
 		return fmt.Errorf("invalid rate of %d bit/s: expected at least %d, or 0 for no limit", settings.BitsPerSecond, minBitsPerSecond)
 	case settings.MonthlyBytes < 0:
 		return fmt.Errorf("invalid monthly budget of %d bytes: expected a positive size, or 0 for no limit", settings.MonthlyBytes)
+	case settings.MaxMeteredBytes != 0 && settings.MaxMeteredBytes < protocol.MaxInlineBytes:
+		return fmt.Errorf("invalid limit of %d bytes for a metered update: expected at least %d, or 0 for no limit", settings.MaxMeteredBytes, protocol.MaxInlineBytes)
 	case settings.HeartbeatSeconds != 0 && (settings.HeartbeatSeconds < minHeartbeatSeconds || settings.HeartbeatSeconds > maxHeartbeatSeconds):
 		return fmt.Errorf("invalid heartbeat interval of %d s: expected %d to %d, or 0 for the default", settings.HeartbeatSeconds, minHeartbeatSeconds, maxHeartbeatSeconds)
 	}
@@ -82,11 +85,19 @@ func isInsideWindow(settings protocol.UplinkSettings, now time.Time) (bool, erro
 // SyncUplinkSettings makes GetUplinkPolicy reflect every change of settings that completed before the call.
 func (s *Service) SyncUplinkSettings(ctx context.Context) error { return s.settings.mirror.Sync(ctx) }
 
-// GetUplinkPolicy returns what site may download now, by this node's possibly stale state.
+// GetUplinkPolicy returns what site may download now on a metered connection, by this node's possibly stale state.
 func (s *Service) GetUplinkPolicy(site string) protocol.UplinkPolicy {
+	return s.GetSessionPolicy(site, false)
+}
+
+// GetSessionPolicy is GetUplinkPolicy without the budget and the limit of a metered update if isUnmetered.
+func (s *Service) GetSessionPolicy(site string, isUnmetered bool) protocol.UplinkPolicy {
 	settings := s.settings.mirror.Get(site)
 	if !settings.Exists() {
 		return protocol.UplinkPolicy{}
+	}
+	if isUnmetered {
+		settings.Value.MonthlyBytes, settings.Value.MaxMeteredBytes = 0, 0
 	}
 	now := s.Now()
 	return evaluateSettings(settings.Value, s.activity.sumActivity(site, now).MonthBytes, now)
@@ -102,15 +113,17 @@ func (s *Service) SubscribeToUplinkPolicy(watcher *notify.Watcher, site string) 
 
 // CheckDownload refuses a robot while the policy of its site forbids downloads. A leader stops by itself, so the
 // refusal asks it to wait for that policy. It accepts any other caller.
-func (s *Service) CheckDownload(caller access.Principal) error {
-	if reason := s.GetUplinkPolicy(caller.Site).HoldReason; reason != "" {
+func (s *Service) CheckDownload(caller access.Principal, isUnmetered bool) error {
+	if reason := s.GetSessionPolicy(caller.Site, isUnmetered).HoldReason; reason != "" {
 		return &protocol.Error{Code: protocol.CodeOverloaded, Message: reason, RetryAfter: time.Second}
 	}
 	return nil
 }
 
 func evaluateSettings(settings protocol.UplinkSettings, monthBytes int64, now time.Time) protocol.UplinkPolicy {
-	policy := protocol.UplinkPolicy{BitsPerSecond: settings.BitsPerSecond, HeartbeatInterval: time.Duration(settings.HeartbeatSeconds) * time.Second}
+	policy := protocol.UplinkPolicy{
+		BitsPerSecond: settings.BitsPerSecond, HeartbeatInterval: time.Duration(settings.HeartbeatSeconds) * time.Second, MaxMeteredBytes: settings.MaxMeteredBytes,
+	}
 	isInside, _ := isInsideWindow(settings, now) // Stored settings are valid.
 	switch {
 	case settings.IsPaused:

@@ -27,7 +27,7 @@ func (s *Service) BeginEdgeRead(ctx context.Context, epoch uint64) (key string, 
 	if err := s.checkHolder(ctx, caller, epoch); err != nil {
 		return "", err
 	}
-	if err := s.config.Fleet.CheckDownload(caller); err != nil {
+	if err := s.checkPolicy(caller, epoch); err != nil {
 		return "", err
 	}
 	key = s.findLeaseKey(caller, epoch)

@@ -14,6 +14,9 @@ func (s *session) loadFirstSegments(ctx context.Context, response protocol.PlanR
 	if !mayHaveChannel || len(response.Bundles) == 0 || !s.offer.hasSingleTarget() { // Another target may need the credit.
 		return nil
 	}
+	if s.getPolicy().MaxMeteredBytes != 0 { // The leader may hold the plan.
+		return nil
+	}
 	var describedBytes int64
 	descriptors := make([]protocol.Descriptor, len(response.Bundles))
 	for index, signed := range response.Bundles {

@@ -106,7 +106,12 @@ func (s *Service) CheckEpoch(ctx context.Context, epoch uint64) error {
 		return err
 	}
 	s.sender.RecordRequest(ctx)
-	return s.config.Fleet.CheckDownload(caller)
+	return s.checkPolicy(caller, epoch)
+}
+
+// checkPolicy refuses the holder of a lease at epoch while its site may not download.
+func (s *Service) checkPolicy(caller access.Principal, epoch uint64) error {
+	return s.config.Fleet.CheckDownload(caller, s.mirror.Get(s.findLeaseKey(caller, epoch)).Value.IsUnmetered)
 }
 
 // checkHolder refuses a robot that does not hold a lease at epoch, by a linearizable read.

@@ -26,6 +26,8 @@ type Record struct {
 	Edges []string `cbor:"9,keyasint,omitempty"`
 	// AddedPlans repeats the plans of Transfers. Only release 3 reads it, and skips the access check of a plan that it lacks.
 	AddedPlans []object.Digest `cbor:"21,keyasint,omitempty"`
+	// IsUnmetered is that of the latest granted request. A node of release 3 erases it, so that the site's budget applies.
+	IsUnmetered bool `cbor:"42,keyasint,omitempty"`
 }
 
 // ProcessID is a random number that identifies one run of a node.
@@ -75,7 +77,7 @@ func (r Record) Continue(request protocol.LeaseRequest, process ProcessID) Recor
 		r = r.replaceTransfers(request.Transfers)
 		r.Senders, r.Edges = nil, nil
 	}
-	r.LeaderAddresses = request.Addresses
+	r.LeaderAddresses, r.IsUnmetered = request.Addresses, request.IsUnmetered
 	r.SessionCount++
 	return r.AddSender(process)
 }
@@ -133,7 +135,7 @@ func (r Record) TakeOver(challenger string, request protocol.LeaseRequest, proce
 
 	return Record{
 		Epoch: r.Epoch + 1, Leader: challenger, LeaderAddresses: request.Addresses, Transfers: transfers,
-		SessionCount: r.SessionCount + 1, Senders: []ProcessID{process}, AddedPlans: r.AddedPlans,
+		SessionCount: r.SessionCount + 1, Senders: []ProcessID{process}, AddedPlans: r.AddedPlans, IsUnmetered: request.IsUnmetered,
 	}
 }
 

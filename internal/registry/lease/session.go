@@ -96,6 +96,7 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	if decision.TrustUpdate != nil || !decision.IsContinued {
 		first.Watch = nil // The robot repeats them once it knows which of its records are valid, and has made an offer.
 	}
+	current.policy.isUnmetered = first.Lease.IsUnmetered
 	policy := current.getPolicy()
 	current.policy.sent, current.policy.remainingBytes = policy, policy.RemainingBytes
 	current.heartbeats.SetSiteInterval(policy.HeartbeatInterval)

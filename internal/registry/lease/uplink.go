@@ -10,6 +10,9 @@ import (
 
 // policyState holds the uplink policy that a session last sent, and the budget that it last saw.
 type policyState struct {
+	// isUnmetered is that of the session's protocol.LeaseRequest.
+	isUnmetered bool
+
 	mutex          sync.Mutex
 	sent           protocol.UplinkPolicy
 	remainingBytes int64
@@ -25,7 +28,7 @@ func (s *session) getPolicy() protocol.UplinkPolicy {
 	if s.service.config.Metadata.Backups.IsHeldInCache() {
 		return protocol.UplinkPolicy{HoldReason: protocol.RestoreHoldReason, AreTagsWithheld: true}
 	}
-	return s.service.config.Fleet.GetUplinkPolicy(s.caller.Site)
+	return s.service.config.Fleet.GetSessionPolicy(s.caller.Site, s.policy.isUnmetered)
 }
 
 // sendPolicyChange sends the site's uplink policy if it changed. The leader counts its budget down itself, so
@@ -36,7 +39,7 @@ func (s *session) sendPolicyChange(ctx context.Context) error {
 	defer state.mutex.Unlock()
 	policy := s.getPolicy()
 	isChanged := policy.BitsPerSecond != state.sent.BitsPerSecond || policy.HoldReason != state.sent.HoldReason || policy.HeartbeatInterval != state.sent.HeartbeatInterval ||
-		policy.RemainingBytes > state.remainingBytes || policy.RemainingBytes < state.sent.RemainingBytes/2
+		policy.MaxMeteredBytes != state.sent.MaxMeteredBytes || policy.RemainingBytes > state.remainingBytes || policy.RemainingBytes < state.sent.RemainingBytes/2
 	if state.remainingBytes = policy.RemainingBytes; !isChanged {
 		return nil
 	}

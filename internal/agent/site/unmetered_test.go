@@ -1,0 +1,88 @@
+package site_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+func TestMeteredLeaderYieldsAfterItsCreditsHaveEnded(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, newRequester("a", testTarget), site.Member{Name: "b"})
+	m.IsConnectionMetered = true
+	started := m.supplyPlan(t, m.stepAt(0), testPlan)
+	m.View[1].Lease.HasUnmeteredUplink = true
+
+	var decision site.Decision
+	for _, action := range started.Actions {
+		if _, isCredit := action.Operation.(site.Credit); isCredit {
+			require.Equal(t, site.RoleLeader, m.stepAt(time.Second).Lease.Role)
+			m.HandleResult(m.now, site.Result{ID: action.ID})
+			decision = m.stepAt(time.Second)
+			require.Zero(t, countCreditedBytes(decision))
+		}
+	}
+	require.Equal(t, site.RoleFollower, decision.Lease.Role)
+	require.Empty(t, decision.StallReason)
+
+	// If that peer does not take the lease, this robot leads again and keeps it for a while.
+	require.Equal(t, site.RoleChallenger, m.stepAt(8*time.Second).Lease.Role)
+	m.HandleDecision(m.now, protocol.LeaseDecision{IsGranted: true, Epoch: 2})
+	m.View[1].Lease.Epoch = 2
+	require.Equal(t, site.RoleLeader, m.stepAt(10*time.Second).Lease.Role)
+}
+
+func TestUnmeteredRobotRanksFirstExceptAfterItsFailure(t *testing.T) {
+	t.Parallel()
+	m := newTestMachine(site.Member{Name: "b"}, site.Member{Name: "a"})
+	m.HasUnmeteredUplink = true
+	require.Equal(t, site.RoleChallenger, m.stepAt(2*time.Second).Lease.Role)
+
+	m.HandleFailure("the test has failed this robot")
+	decision := m.stepAt(3 * time.Second)
+	require.Equal(t, site.RoleFollower, m.stepAt(5*time.Second).Lease.Role)
+	require.False(t, decision.Lease.HasUnmeteredUplink)
+	require.True(t, m.stepAt(3*time.Minute).Lease.HasUnmeteredUplink)
+}
+
+func TestMeteredLimitHoldsOnlyLargerDownloads(t *testing.T) {
+	t.Parallel()
+	var planBytes int64
+	for _, size := range testPlan.listPartSizes() {
+		planBytes += size
+	}
+	for limit, isHeld := range map[int64]bool{planBytes - 1: true, planBytes: false} {
+		m := newTestLeader(nil, newRequester("a", testTarget))
+		m.HandlePolicy(protocol.UplinkPolicy{MaxMeteredBytes: limit})
+		decision := m.supplyPlan(t, m.stepAt(0), testPlan)
+		require.Equal(t, isHeld, countCreditedBytes(decision) == 0)
+		require.Equal(t, isHeld, slices.ContainsFunc(decision.Lease.Stalls, func(stall site.Stall) bool { return stall.IsHold }))
+	}
+}
+
+func TestMeteredLimitMeasuresAPlanBeforeItsFirstCredit(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, newRequester("a", testTarget))
+	state := site.PlanState{Plan: testPlan.describe(), PartSizes: testPlan.listPartSizes(), Copies: map[string]site.Copy{"a": {}}}
+	lastIndex := len(state.PartSizes) - 1
+	state.Plan.OutputSize, state.PartSizes[lastIndex] = 1<<41, -1
+	m.HandlePolicy(protocol.UplinkPolicy{MaxMeteredBytes: 1 << 30})
+	creation := m.stepAt(0)
+	m.Plans[testPlan.getID()] = state
+
+	decision := m.finishAction(t, creation, site.Result{Plan: testPlan.getID()})
+	require.Zero(t, countCreditedBytes(decision))
+	require.Empty(t, decision.Lease.Stalls)
+	require.Equal(t, lastIndex, listOperations[site.FetchDescriptor](decision)[0].Index)
+
+	state.PartSizes[lastIndex] = segmentSize
+	for _, action := range decision.Actions {
+		m.HandleResult(0, site.Result{ID: action.ID})
+	}
+	require.Positive(t, countCreditedBytes(m.stepAt(0)))
+}
