@@ -186,6 +186,7 @@ func (c *channel) receiveMessages() error {
 		input.Reset(unread)
 		err := protocol.ReadLimitedFrame(input, &frame, datagram.MaxMessageSize)
 		data := message[len(message)-unread.Len()-input.Buffered():]
+		c.owner.pathSegmentCount.Store(int64(frame.PathSegmentCount))
 		switch {
 		case err != nil || len(data) != int(frame.Size):
 			c.datagrams.Close(fmt.Errorf("a message of %d bytes is no valid segment frame", len(message)))

@@ -51,6 +51,8 @@ type Client struct {
 	config       Config
 	endpoints    endpointList
 	expectedRate atomic.Int64
+	// pathSegmentCount is the latest protocol.SegmentFrame.PathSegmentCount.
+	pathSegmentCount atomic.Int64
 	// streamDropTime, unless nil, is when a NAT last dropped an idle connection and kept its channel.
 	streamDropTime atomic.Pointer[time.Time]
 	channels       channelSelector

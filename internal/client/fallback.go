@@ -55,6 +55,11 @@ func (c *Client) GetTransport() protocol.Transport {
 	return protocol.Transport{Name: protocol.TransportUDP, IsUnmetered: primary.isUnmetered()}
 }
 
+// GetPathBytes returns how much must be credited and not received to keep a datagram channel busy. It is at least one segment.
+func (c *Client) GetPathBytes() int64 {
+	return max(c.pathSegmentCount.Load(), 1) * protocol.SegmentSize
+}
+
 func (c *Client) getCurrentConnection() *connection {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -56,6 +56,8 @@ type SegmentFrame struct {
 	Index uint32 `cbor:"5,keyasint,omitempty"`
 	// IsPushed means that ID is that of ChannelParts.
 	IsPushed bool `cbor:"6,keyasint,omitempty"`
+	// PathSegmentCount is set on a datagram channel. It is how many segments must be credited and not received to keep it busy.
+	PathSegmentCount uint8 `cbor:"7,keyasint,omitempty"`
 }
 
 // MaxSegmentFrameSize limits a SegmentFrame with a segment, including its size prefix and that segment.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -63,6 +64,7 @@ func (s *Socket) replaceChannel(next *datagram.Channel) {
 
 // SendFrame sends frame and data, which must not change afterward, as one message of channel.
 func SendFrame(channel *datagram.Channel, frame protocol.SegmentFrame, data []byte, followingBytes int64) error {
+	frame.PathSegmentCount = uint8(min(channel.GetPathBytes()/protocol.SegmentSize+1, math.MaxUint8))
 	var header bytes.Buffer
 	_ = protocol.WriteFrame(&header, frame) // A Buffer never fails.
 	return channel.SendMessage(header.Bytes(), data, followingBytes)

@@ -268,8 +268,10 @@ func (c *Coordinator) applyEvent(event func()) {
 	if c.machine.IsLeader() {
 		input.Plans, input.PeerSegments = c.config.Transfers.DescribePlans(), c.config.Transfers.ListPeerSegments()
 		transport := c.config.Registry.GetTransport()
-		c.transportName = cmp.Or(transport.Name, c.transportName)
-		input.UsesDatagrams, input.IsConnectionMetered = c.transportName == protocol.TransportUDP, transport.Name != "" && !transport.IsUnmetered
+		c.transportName, input.IsConnectionMetered = cmp.Or(transport.Name, c.transportName), transport.Name != "" && !transport.IsUnmetered
+		if c.transportName == protocol.TransportUDP { // Over TCP, a loss delays all later bytes of its connection.
+			input.PathBytes = c.config.Registry.GetPathBytes()
+		}
 	}
 	if c.snapshot.Decision.IsDownloading {
 		input.RoundTrip = c.config.Registry.GetRoundTrip()

@@ -51,10 +51,10 @@ type credits struct {
 	// The current measurement of the rate began at measurementTime, when receivedBytes was measurementBytes.
 	measurementTime, arrivalTime time.Duration
 	measurementBytes             int64
-	// roundTrip and usesDatagrams are those of the latest Input.
-	roundTrip     time.Duration
-	usesDatagrams bool
-	path          pathWindow
+	// roundTrip and pathBytes are those of the latest Input.
+	roundTrip time.Duration
+	pathBytes int64
+	lag       lagEstimate
 	// isSlow stops further credits, so that the change of leader repeats no byte.
 	isSlow bool
 }
@@ -240,12 +240,12 @@ func (l *leader) measureRate() {
 		}
 	}
 	arrivedBytes := l.inFlightBytes - inFlightBytes
-	l.inFlightBytes = inFlightBytes
-	if l.measurePath(arrivedBytes); arrivedBytes <= 0 {
+	if l.inFlightBytes = inFlightBytes; arrivedBytes <= 0 {
 		return
 	}
 
 	l.receivedBytes += arrivedBytes
+	l.lag.addArrival(arrivedBytes, l.countUsedBytes()-inFlightBytes)
 	usedBytes, maxDuration := inFlightBytes, max(slowWindowDuration, slowWindowRoundTripCount*l.roundTrip)
 	busyBytes := l.computeWindowSize() / 2
 	if inFlightBytes < busyBytes && len(l.group) > 2 { // If several peers are all slow, the cause may be this robot's radio.

@@ -44,8 +44,8 @@ type Input struct {
 	PeerSegments map[object.Digest]protocol.SegmentSet
 	// RoundTrip is the current one to the registry, or zero. Only a leader that is downloading needs it.
 	RoundTrip time.Duration
-	// UsesDatagrams reports that segments arrive on a datagram channel. Only a leader needs it.
-	UsesDatagrams bool
+	// PathBytes is how much a leader must have requested and not received to keep the uplink busy. Zero selects the whole window.
+	PathBytes int64
 	// HasUnmeteredUplink reports that this robot's next connection is unmetered. IsConnectionMetered reports that a leader's
 	// open one is not.
 	HasUnmeteredUplink, IsConnectionMetered bool
@@ -114,7 +114,7 @@ func (m *Machine) Step(now time.Duration, input Input) Decision {
 	m.stepRequests()
 	self := &m.view[0]
 	if self.Lease = m.lease; m.leader != nil {
-		m.leader.roundTrip, m.leader.usesDatagrams = input.RoundTrip, input.UsesDatagrams
+		m.leader.roundTrip, m.leader.pathBytes = input.RoundTrip, input.PathBytes
 		m.leader.step(input)
 		self.Lease = m.lease
 		m.stepRequests() // A new download is a source.

@@ -10,35 +10,25 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/site"
 )
 
-func (s *simulation) useDatagrams(roundTrip time.Duration) *simulation {
-	s.usesDatagrams, s.measuredRoundTrip = true, roundTrip
+// useDatagrams states what a node does at 2 Mbit/s and 600 ms.
+func (s *simulation) useDatagrams() *simulation {
+	s.pathBytes = 9 * segmentSize
 	return s
 }
 
 func TestSimulatedFaultsCostOneWindowEachOverDatagrams(t *testing.T) {
 	t.Parallel()
 	runSchedules(t, func(seed uint64) error {
-		return newRandomSimulation(seed, site.DefaultHolderTimeout).useDatagrams(2 * oneWayLatency).runSchedule()
+		return newRandomSimulation(seed, site.DefaultHolderTimeout).useDatagrams().runSchedule()
 	})
 }
 
 func TestWindowFollowsThePath(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		usesDatagrams bool
-		rate          int64
-		roundTrip     time.Duration
-		expectedBytes int
-	}{
-		"unknown rate":        {true, 0, 800 * time.Millisecond, site.MinWindowSize},
-		"2 Mbit/s and 600 ms": {true, 240e3, 600 * time.Millisecond, site.MinWindowSize},
-		"5 Mbit/s and 800 ms": {true, 600e3, 800 * time.Millisecond, 27 * segmentSize},
-		"9 Mbit/s and 800 ms": {true, 1100e3, 800 * time.Millisecond, site.WindowSize},
-		"TCP":                 {false, 240e3, 600 * time.Millisecond, site.WindowSize},
-	} {
-		m := newTestLeader(nil, newRequester("a", testTarget), site.Member{Name: "b", DownloadRate: test.rate})
-		m.UsesDatagrams, m.RoundTrip = test.usesDatagrams, test.roundTrip
-		require.Equal(t, test.expectedBytes, countCreditedBytes(m.supplyPlan(t, m.stepAt(0), testPlan)), name)
+	for pathBytes, expectedBytes := range map[int64]int{0: site.WindowSize, 1: site.MinWindowSize, 20 * segmentSize: 20 * segmentSize, 8 << 20: site.WindowSize} {
+		m := newTestLeader(nil, newRequester("a", testTarget))
+		m.PathBytes = pathBytes
+		require.Equal(t, expectedBytes, countCreditedBytes(m.supplyPlan(t, m.stepAt(0), testPlan)), "PathBytes %d", pathBytes)
 	}
 }
 
@@ -46,7 +36,7 @@ func TestWindowFollowsThePath(t *testing.T) {
 func TestFailureAtTwoMegabitsRepeatsAtMost512KiB(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(50) {
-		s := newSimulation(seed, 3, site.DefaultHolderTimeout).useDatagrams(2 * oneWayLatency)
+		s := newSimulation(seed, 3, site.DefaultHolderTimeout).useDatagrams()
 		s.registry.hasLargeBuffers, s.releaseTimes[firstImage] = true, 0
 		for s.crossed.countSegments() < 5+int(seed) {
 			s.advanceTime()
@@ -64,6 +54,6 @@ func TestFailureAtTwoMegabitsRepeatsAtMost512KiB(t *testing.T) {
 
 func TestSmallerWindowKeepsTheUplinkBusy(t *testing.T) {
 	t.Parallel()
-	overTCP, overUDP := startDownload(0, 3), startDownload(0, 3).useDatagrams(2*oneWayLatency)
+	overTCP, overUDP := startDownload(0, 3), startDownload(0, 3).useDatagrams()
 	require.LessOrEqual(t, overUDP.advanceUntilReady(t, overUDP.robots...), overTCP.advanceUntilReady(t, overTCP.robots...)+tickDuration)
 }

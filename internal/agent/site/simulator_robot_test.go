@@ -68,7 +68,7 @@ func (s *simulation) stepRobot(r *robot) {
 	}
 	s.installImages(r)
 
-	input := site.Input{View: s.buildView(r), RoundTrip: s.measuredRoundTrip, UsesDatagrams: s.usesDatagrams}
+	input := site.Input{View: s.buildView(r), RoundTrip: s.measuredRoundTrip, PathBytes: s.pathBytes}
 	if r.machine.IsLeader() {
 		input.Plans, input.PeerSegments = s.describePlans(r), s.listPeerSegments(r)
 	}

@@ -21,9 +21,9 @@ type simulation struct {
 	random        *rand.Rand
 	now           time.Duration
 	holderTimeout time.Duration
-	// measuredRoundTrip and usesDatagrams are those of site.Input.
+	// measuredRoundTrip and pathBytes are those of site.Input.
 	measuredRoundTrip time.Duration
-	usesDatagrams     bool
+	pathBytes         int64
 	robots            []*robot
 	registry          registry
 	events            []event

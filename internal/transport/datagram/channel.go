@@ -285,6 +285,13 @@ func (c *Channel) IsReachable() bool {
 	return !c.isHeld && c.lifetime.Err() == nil && c.isMappedLocked(readClock())
 }
 
+// GetPathBytes returns how much the client must have requested and not received to keep the channel busy.
+func (c *Channel) GetPathBytes() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.sender.controller.GetPathBytes()
+}
+
 // GetReportTime returns when the latest report arrived, or the zero time.
 func (c *Channel) GetReportTime() time.Time {
 	c.mutex.Lock()

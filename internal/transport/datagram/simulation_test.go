@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	segmentSize, windowSize = 32 << 10, 960 << 10
+	segmentSize, minWindowSize, windowSize = 32 << 10, 448 << 10, 960 << 10
 	// syncDelay stands for replication and the holders' syncs, before a segment leaves the window.
 	syncDelay = 100 * time.Millisecond
 	// creditSize is about that of a credit for one segment.
@@ -143,15 +143,20 @@ type transferResult struct {
 	byteRatio            float64
 	duration, addedDelay time.Duration
 	isComplete           bool
+	// maxWindowBytes is the most that the path has needed.
+	maxWindowBytes int
 }
 
 // simulatedTransfer counts the segments of one update. Each message is the index of its segment, and content that depends on it.
 type simulatedTransfer struct {
-	size, segmentCount           int
-	creditedCount, allowedCount  int
-	sentCount, receivedCount     int
-	isReceived                   []bool
-	syncTimes                    []time.Duration
+	size, segmentCount          int
+	creditedCount, allowedCount int
+	sentCount, receivedCount    int
+	isReceived                  []bool
+	syncTimes                   []time.Duration
+	// pathCounts has the path in segments when each segment was queued. windowCount follows the latest that has arrived.
+	pathCounts                   []int
+	windowCount, maxWindowCount  int
 	notificationTime, sampleTime time.Duration
 }
 
@@ -164,8 +169,10 @@ func (s *simulation) runTransfer(size int, oneWayDelay time.Duration) (result tr
 	startTime, initialBytes := s.now, s.down.byteCount+s.up.byteCount
 	transfer := &simulatedTransfer{size: size, segmentCount: divideRoundingUp(size, segmentSize), notificationTime: s.now + oneWayDelay, sampleTime: s.now}
 	transfer.isReceived = make([]bool, transfer.segmentCount)
-	transfer.creditedCount = min(transfer.segmentCount, pushLimit/segmentSize)
-	transfer.allowedCount = transfer.creditedCount
+	if !s.sender.controller.GetStatus(s.now).IsLimited { // A site with a rate limit gives no standing credit.
+		transfer.creditedCount = min(transfer.segmentCount, pushLimit/segmentSize)
+		transfer.allowedCount = transfer.creditedCount
+	}
 
 	var delays []time.Duration
 	for transfer.receivedCount < transfer.segmentCount && s.err == nil && s.now < startTime+3*time.Hour {
@@ -179,6 +186,7 @@ func (s *simulation) runTransfer(size int, oneWayDelay time.Duration) (result tr
 	}
 	slices.Sort(delays)
 	result.duration, result.addedDelay, result.isComplete = s.now-startTime, delays[len(delays)*95/100], transfer.receivedCount == transfer.segmentCount
+	result.maxWindowBytes = transfer.maxWindowCount * segmentSize
 	s.receiver.setWaiting(false, s.readReceiverClock())
 	s.runIdle(12 * time.Second)
 	result.byteRatio = float64(s.down.byteCount+s.up.byteCount-initialBytes) / float64(size)
@@ -191,7 +199,7 @@ func (s *simulation) issueCredits(t *simulatedTransfer) {
 	}
 	s.receiver.setWaiting(true, s.readReceiverClock())
 	syncedCount, _ := slices.BinarySearch(t.syncTimes, s.now)
-	allowedCount := min(syncedCount+windowSize/segmentSize, t.segmentCount)
+	allowedCount := min(syncedCount+min(max(t.windowCount, minWindowSize/segmentSize), windowSize/segmentSize), t.segmentCount)
 	if allowedCount >= min(t.creditedCount+2, t.segmentCount) && allowedCount > t.creditedCount {
 		s.receiver.output.addBytes(make([]byte, creditSize*(allowedCount-t.creditedCount)), s.readReceiverClock())
 		t.creditedCount = allowedCount
@@ -202,6 +210,7 @@ func (s *simulation) queueSegments(t *simulatedTransfer) {
 	t.allowedCount, s.sender.input = t.allowedCount+len(s.sender.input)/creditSize, s.sender.input[len(s.sender.input)/creditSize*creditSize:]
 	for ; t.sentCount < t.allowedCount && s.sender.hasRoom(s.now); t.sentCount++ {
 		wasEmpty := s.sender.backlog.byteCount == 0
+		t.pathCounts = append(t.pathCounts, int(s.sender.controller.GetPathBytes()/segmentSize)+1)
 		s.sender.addMessage(binary.BigEndian.AppendUint64(nil, uint64(t.sentCount)), t.getSegment(t.sentCount), int64(max(t.size-(t.sentCount+1)*segmentSize, 0)))
 		if wasEmpty {
 			s.wakeTime = s.sender.getWakeTime(s.now)
@@ -216,6 +225,9 @@ func (s *simulation) takeSegments(t *simulatedTransfer) {
 			s.err = errMalformed
 			break
 		}
+		syncedCount, _ := slices.BinarySearch(t.syncTimes, s.now)
+		t.windowCount = t.pathCounts[index] + t.receivedCount - syncedCount
+		t.maxWindowCount = max(t.maxWindowCount, t.windowCount)
 		t.isReceived[index], t.receivedCount, t.syncTimes = true, t.receivedCount+1, append(t.syncTimes, s.now+syncDelay)
 	}
 	s.receiver.assembler.messages = nil

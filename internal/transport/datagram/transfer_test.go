@@ -125,3 +125,14 @@ func TestTransferYieldsToAnotherDownloadAndStillFinishes(t *testing.T) {
 	require.Greater(t, actual.duration, 2*conditions.TransmissionTime(size))
 	require.Less(t, actual.duration, 4*conditions.TransmissionTime(size))
 }
+
+func TestOnlyAFastOrLossyPathNeedsALargeWindow(t *testing.T) {
+	t.Parallel()
+	for name, needsLargeWindow := range map[string]bool{"2-600-1": false, "1-800-1-short": false, "2-600-15": true, "5-800-1": true} {
+		conditions := simulatedLinks[name]
+		for seed := range uint64(3) {
+			actual := requireTransfer(t, newSimulation(conditions, seed), 5e6, conditions)
+			require.Equal(t, needsLargeWindow, actual.maxWindowBytes > 512<<10, "%s needs %d bytes", name, actual.maxWindowBytes)
+		}
+	}
+}

@@ -19,6 +19,9 @@ const (
 	// windowMargin is how long the sender continues after reports have ceased.
 	windowMargin   = 0.55
 	fullPacketSize = 1500
+	// A request lasts for requestRoundTrips round trips, plus lossRoundTrips times the fraction of lost packets for their
+	// retransmissions, plus requestDelay for the sender's backlog and the receiver's reports.
+	requestRoundTrips, lossRoundTrips, requestDelay = 1.5, 14, 0.2
 	// minTimedSize excludes small packets from the delays, which include the time of transmission.
 	minTimedSize = 1000
 )
@@ -87,6 +90,14 @@ func (c *Controller) GetStatus(now time.Duration) Status {
 		BurstDuration: convertSeconds(burstDuration), IsPoliced: c.path.isPoliced(), IsLimited: !math.IsInf(c.rateLimit, 1),
 		IsIdle: c.isIdle(now.Seconds()),
 	}
+}
+
+// GetPathBytes returns how much the receiver must have requested and not received to keep the link busy. It anticipates a
+// rate that is still to be verified or may return, because the receiver's requests follow it only after a round trip.
+func (c *Controller) GetPathBytes() int64 {
+	rate := max(c.path.capacity, c.probe.rememberedCapacity, c.queue.uncongestedCapacity)
+	roundTripCount := requestRoundTrips + lossRoundTrips*c.path.getRandomLoss()
+	return int64(min(rate, c.rateLimit) * (roundTripCount*c.roundTrip + requestDelay))
 }
 
 func (c *Controller) isIdle(now float64) bool { return now-c.activeTime > maxIdleTime+c.roundTrip }
