@@ -33,10 +33,15 @@ func (m *Machine) stepUplinkPreference(input Input) {
 // needsHandover reports whether this robot leads on a metered connection, although it or a follower has an unmetered uplink.
 // It then issues no credit and yields once the running ones have ended, so that the change repeats no byte.
 func (l *leader) needsHandover() bool {
-	isCandidate := func(member Member) bool {
-		return member.Lease.HasUnmeteredUplink && !member.IsSuspect && l.view.canSupplySite(member)
+	if !l.preference.isConnectionMetered {
+		return false
 	}
-	return l.preference.isConnectionMetered && slices.ContainsFunc(l.view.selectGroup(), isCandidate) && l.isDue(l.preference.handoverTime)
+	for index := range l.view {
+		if member := &l.view[index]; member.Lease.HasUnmeteredUplink && !member.IsSuspect && l.view.canSupplySite(*member) && l.view.selectGroup().hasMember(member.Name) {
+			return l.isDue(l.preference.handoverTime)
+		}
+	}
+	return false
 }
 
 func (l *leader) handOverLease() {
