@@ -267,11 +267,9 @@ func (c *Coordinator) applyEvent(event func()) {
 	input := site.Input{View: site.NewView(c.self, c.peers), HasUnmeteredUplink: c.hasUnmeteredUplink}
 	if c.machine.IsLeader() {
 		input.Plans, input.PeerSegments = c.config.Transfers.DescribePlans(), c.config.Transfers.ListPeerSegments()
-		transport := c.config.Registry.GetTransport()
-		c.transportName, input.IsConnectionMetered = cmp.Or(transport.Name, c.transportName), transport.Name != "" && !transport.IsUnmetered
-		if c.transportName == protocol.TransportUDP { // Over TCP, a loss delays all later bytes of its connection.
-			input.PathBytes = c.config.Registry.GetPathBytes()
-		}
+	}
+	if c.machine.IsLeader() && c.config.Mesh != nil {
+		c.describeUplinkLocked(&input)
 	}
 	if c.snapshot.Decision.IsDownloading {
 		input.RoundTrip = c.config.Registry.GetRoundTrip()
@@ -287,6 +285,14 @@ func (c *Coordinator) applyEvent(event func()) {
 	c.logTransition(previous, decision)
 	c.publishDecision(previous)
 	c.changed.Broadcast()
+}
+
+func (c *Coordinator) describeUplinkLocked(input *site.Input) {
+	transport := c.config.Registry.GetTransport()
+	c.transportName, input.IsConnectionMetered = cmp.Or(transport.Name, c.transportName), transport.Name != "" && !transport.IsUnmetered
+	if c.transportName == protocol.TransportUDP { // Over TCP, a loss delays all later bytes of its connection.
+		input.PathBytes = c.config.Registry.GetPathBytes()
+	}
 }
 
 // publishDecision passes the snapshot to the transfers, the client and the peers.
