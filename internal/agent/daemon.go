@@ -105,7 +105,7 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 		return err
 	}
 	supervisor := activation.Supervisor{Options: config.Activation, Store: d.robot.store, Followed: config.Followed, Logger: config.Logger}
-	supervisor.PublishHealth = d.robot.coordinator.PublishHealth
+	supervisor.PublishHealth, supervisor.PublishImages = d.robot.coordinator.PublishHealth, d.robot.updater.PublishImages
 	supervisor.Gate = permit.NewGate(permit.Config{
 		Robot: enrolled.Enrollment.Robot, Site: d.robot.coordinator, Store: d.robot.store, RestartDuration: config.Activation.ComputeRestartDuration(), Logger: config.Logger,
 	})

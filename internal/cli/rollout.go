@@ -40,15 +40,19 @@ func defineRolloutCommand(usage, summary string, checkArguments cobra.Positional
 			command.Flags().BoolVar(&change.IgnoresWindow, "ignore-window", false, "let robots leave the withdrawn version outside their site's activation window")
 		}
 		applySelectionFlags := addSelectionFlags(command, change.Action)
+		applyStageFlags := addStageFlags(command, &change)
 		var maxFailureCount int
 		if slices.Contains(flagNames, "max-failures") {
-			command.Flags().IntVar(&maxFailureCount, "max-failures", 0, "robots that may fail the health check before the rollout pauses by itself")
+			command.Flags().IntVar(&maxFailureCount, "max-failures", 0, "robots that may fail the health check before the rollout pauses or rolls back by itself")
 		}
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			if command.Flags().Changed("max-failures") {
 				change.MaxFailureCount = &maxFailureCount
 			}
 			if err := applySelectionFlags(&change); err != nil {
+				return err
+			}
+			if err := applyStageFlags(); err != nil {
 				return err
 			}
 			return runRolloutChange(command, change, arguments)
@@ -97,6 +101,7 @@ func printRolloutStatus(command *cobra.Command, status protocol.RolloutStatus) e
 	if len(rollout.Robots) > 0 {
 		rows = append(rows, []any{"To robots:", formatSelectedRobots(status)})
 	}
+	rows = append(rows, formatStageRows(status)...)
 	if rollout.PauseReason != "" {
 		rows = append(rows, []any{"Reason:", rollout.PauseReason})
 	}

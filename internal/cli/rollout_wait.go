@@ -18,15 +18,27 @@ const rolloutPollInterval = time.Second
 type rolloutGoal struct {
 	percent  float64
 	isActive bool
+	// includesAllStages excludes a rollout that has a stage left.
+	includesAllStages bool
+	// soak is nil without --soak.
+	soak *soakWaiter
 }
 
 func newRolloutWaitCommand() *cobra.Command {
 	var goal rolloutGoal
-	var timeout time.Duration
+	var timeout, soak time.Duration
+	var allowsUnchecked bool
 	command := addJSONFlag(newReferenceCommand("wait", "Wait until a share of the enrolled robots that should get a tag's newest version have it ready",
-		func(command *cobra.Command, tag protocol.Reference) error {
+		func(command *cobra.Command, tag protocol.Reference) (err error) {
 			if !(goal.percent > 0 && goal.percent <= 100) {
 				return fmt.Errorf("invalid --percent %v: expected more than 0 and at most 100", goal.percent)
+			}
+			if goal.soak, err = newSoakWaiter(soak, goal.percent, allowsUnchecked); err != nil {
+				return err
+			}
+			goal.isActive = goal.isActive || goal.soak != nil
+			if !command.Flags().Changed("timeout") {
+				timeout += soak
 			}
 			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("timeout of %s reached", timeout))
 			defer cancel()
@@ -39,7 +51,10 @@ func newRolloutWaitCommand() *cobra.Command {
 		}))
 	command.Flags().Float64Var(&goal.percent, "percent", 100, "share of robots that must be ready")
 	command.Flags().BoolVar(&goal.isActive, "active", false, "count a robot only once the version is also its active one")
-	command.Flags().DurationVar(&timeout, "timeout", time.Hour, "how long to wait before failing")
+	command.Flags().DurationVar(&soak, "soak", 0, "also wait until the robots have been active, healthy and in contact for this long; needs a push token")
+	command.Flags().BoolVar(&allowsUnchecked, "allow-unchecked", false, "with --soak, "+allowUncheckedUsage)
+	command.Flags().BoolVar(&goal.includesAllStages, "all-stages", false, "also wait until the registry has run all stages of the rollout")
+	command.Flags().DurationVar(&timeout, "timeout", time.Hour, "how long to wait before failing; --soak extends the default")
 	return command
 }
 
@@ -62,6 +77,12 @@ func (g rolloutGoal) describeShortfall(status protocol.RolloutStatus) string {
 	if status.Tag.Rollout.IsPaused {
 		text += "; the rollout is paused"
 	}
+	if plan := status.Tag.StagePlan; plan.IsRunning() {
+		text += fmt.Sprintf("; stage %d of %d", plan.StageIndex+1, len(plan.Stages))
+	}
+	if g.soak != nil {
+		return text + g.soak.describeProgress()
+	}
 	for _, robot := range status.Behind {
 		if g.isActive || !robot.IsReady {
 			text += "\n  " + formatBehindRobot(robot)
@@ -76,18 +97,24 @@ func waitForRollout(command *cobra.Command, tag protocol.Reference, goal rollout
 	for {
 		status, err := callRegistry(command, protocol.GetRolloutStatus, tag)
 		count, state := goal.countRobots(status)
-		switch {
+		isComplete := !goal.includesAllStages || !status.Tag.StagePlan.IsRunning()
+		if err == nil && isComplete && goal.soak != nil {
+			isComplete, err = goal.soak.pollSoak(command, status.Tag)
+		}
+		switch plan := status.Tag.StagePlan; {
 		case err != nil && command.Context().Err() != nil && previous != nil:
 			return previous, fmt.Errorf("%w with %s", context.Cause(command.Context()), goal.describeShortfall(*previous))
 		case err != nil:
 			return previous, err
+		case plan != nil && plan.State == protocol.StagesRolledBack:
+			return &status, fmt.Errorf("the rollout of %s was %s", tag, plan.RollbackReason)
 		case previous != nil && previous.Tag.GetNewestVersion() != status.Tag.GetNewestVersion():
 			return &status, fmt.Errorf("version %s of %s was replaced by %s", previous.Tag.GetNewestVersion(), tag, status.Tag.GetNewestVersion())
 		case status.Tag.Rollout.PauseReason != "":
 			return &status, fmt.Errorf("the rollout of %s was %s", tag, status.Tag.Rollout.PauseReason)
 		case status.PauseFailure != "":
 			return &status, fmt.Errorf("the rollout of %s is still running: %s", tag, status.PauseFailure)
-		case status.RobotCount > 0 && !status.Tag.Rollout.IsPaused && goal.isMetBy(count, status):
+		case isComplete && status.RobotCount > 0 && !status.Tag.Rollout.IsPaused && goal.isMetBy(count, status):
 			return &status, nil
 		case !goal.isMetBy(status.RobotCount-status.FailedCount+status.Tag.Rollout.CountWithheldFailures(status.Tag.Rollout.ListSelectedScopes()...), status):
 			return &status, fmt.Errorf("the health check of %s failed on %d of %d robots, with %s", tag, status.FailedCount, status.RobotCount, goal.describeShortfall(status))

@@ -48,7 +48,7 @@ type RolloutChange struct {
 	Percent int       `cbor:"6,keyasint,omitempty"`
 	// MaxFailureCount, unless nil, replaces Rollout.MaxFailureCount.
 	MaxFailureCount *int `cbor:"7,keyasint,omitempty"`
-	// StagePlan, unless nil, replaces Sites and Percent of a start, so a node of release 3 refuses it. Only its Stages,
+	// StagePlan, unless nil, replaces the selection of a start, so a node of release 3 refuses it. Only its Stages,
 	// SoakPolicy and FailurePolicy are read.
 	StagePlan *StagePlan `cbor:"90,keyasint,omitempty"`
 	// MinActivePercent, unless zero, replaces that of the running StagePlan.

@@ -29,6 +29,8 @@ type StagePlan struct {
 	SoakID uint64 `cbor:"8,keyasint,omitempty" json:"-"`
 	// CounterFloor is the cluster's at that change. A higher one means that later changes may have been lost.
 	CounterFloor uint64 `cbor:"9,keyasint,omitempty" json:"-"`
+	// IsForced is that of the start.
+	IsForced bool `cbor:"10,keyasint,omitempty" json:"-"`
 }
 
 // SoakPolicy states what proves that a version is healthy.
@@ -70,6 +72,26 @@ const (
 // IsRunning reports whether p, which may be nil, has not ended.
 func (p *StagePlan) IsRunning() bool { return p != nil && p.State == StagesRunning }
 
+// DescribeStage returns the state of one of the stages of e.StagePlan.
+func (e TagEvent) DescribeStage(index int) string {
+	switch plan := e.StagePlan; {
+	case index < plan.StageIndex, index == plan.StageIndex && plan.State == StagesExhausted:
+		return "passed"
+	case index > plan.StageIndex && plan.IsRunning():
+		return "pending"
+	case index > plan.StageIndex:
+		return "not run"
+	case plan.State == StagesRolledBack:
+		return "failed"
+	case plan.State == StagesCompleted:
+		return "completed"
+	case e.Rollout.IsPaused:
+		return "paused"
+	default:
+		return "soaking"
+	}
+}
+
 // SoakQuery is the request of CheckSoak.
 type SoakQuery struct {
 	Tag Reference `cbor:"1,keyasint"`
@@ -77,6 +99,9 @@ type SoakQuery struct {
 	// AsksSites replaces the stored reports with an answer from each site, which costs a round trip on its uplink.
 	AsksSites bool `cbor:"2,keyasint,omitempty"`
 }
+
+// ListRepositories implements RepositoryRequest.
+func (q SoakQuery) ListRepositories() []string { return []string{q.Tag.Repository} }
 
 // SoakAssessment counts the robots that should get Version.
 type SoakAssessment struct {

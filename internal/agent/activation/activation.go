@@ -90,6 +90,8 @@ type Supervisor struct {
 
 	// PublishHealth, unless nil, receives the results of the repeated health checks whenever they change.
 	PublishHealth func([]protocol.ImageHealth)
+	// PublishImages, unless nil, shows the site at once that such a check has changed the store.
+	PublishImages func(context.Context) error
 
 	// monitors has the references whose health check is repeated, and publishedHealth their last published results.
 	monitors        map[string]*monitor

@@ -145,7 +145,10 @@ func (s *Supervisor) repeatHealthCheck(ctx context.Context, current *monitor, st
 	default:
 		return
 	}
-	_ = s.recordResult(ctx, func() error { return s.Store.FinishRepeatedCheck(status.Activation, failure) }) // advanceAll repeats a failed write.
+	err := s.recordResult(ctx, func() error { return s.Store.FinishRepeatedCheck(status.Activation, failure) })
+	if err == nil && s.PublishImages != nil { // advanceAll repeats a failed write.
+		_ = s.PublishImages(ctx) // The images are also published periodically.
+	}
 }
 
 // cancelOnNewSelection keeps a slow check from delaying an update or a rollback.

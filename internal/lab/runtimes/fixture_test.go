@@ -70,13 +70,20 @@ func newFixture(t testing.TB) *fixture {
 	for _, program := range []string{"buildah", "containerd", "ctr", "podman", "runc", "skopeo"} {
 		testenv.RequireProgram(t, program)
 	}
+	return newFixtureFor(t, servertest.Start(t, 1))
+}
+
+// addRobotFixture returns another robot for the registry of f.
+func (f *fixture) addRobotFixture() *fixture { return newFixtureFor(f.t, f.cluster) }
+
+func newFixtureFor(t testing.TB, cluster *servertest.Cluster) *fixture {
 	directory, err := os.MkdirTemp("/tmp", "wisp-") // Socket paths and podman's runroot must be short.
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		require.NoError(t, mount.UnmountRecursive(directory, unix.MNT_DETACH))
 		require.NoError(t, immutable.RemoveAll(directory))
 	})
-	f := &fixture{t: t, directory: directory, cluster: servertest.Start(t, 1), ociAddress: servertest.FindFreeAddress(t)}
+	f := &fixture{t: t, directory: directory, cluster: cluster, ociAddress: servertest.FindFreeAddress(t)}
 	f.store, err = store.Open(directory + "/data")
 	require.NoError(t, err)
 	f.registryHost = strings.TrimPrefix(f.cluster.Endpoints[0], "https://")
@@ -162,7 +169,9 @@ func (f *fixture) startAgent(flags ...string) *exec.Cmd {
 }
 
 // pushBuild builds an image whose /version is content, and pushes it with buildah.
-func (f *fixture) pushBuild(content string) {
+func (f *fixture) pushBuild(content string) { f.pushBuildTo(content, reference) }
+
+func (f *fixture) pushBuildTo(content, reference string) {
 	f.writeFile("build/version", content)
 	f.runProgram("buildah", "build", "--quiet", "--isolation", "chroot", "--tag", "built", "build")
 	f.runProgram("buildah", "push", "--quiet", "--creds", "user:"+f.cluster.AdminToken, "built", f.registryHost+"/"+reference)

@@ -222,6 +222,7 @@ func (p *prober) probeReferenceRoutes() {
 		probeRoute(p, protocol.GetTagHistory, named)
 		probeRoute(p, protocol.DescribeTagHistory, named)
 		probeRoute(p, protocol.GetRolloutStatus, named)
+		probeRoute(p, protocol.CheckSoak, protocol.SoakQuery{Tag: protocol.Reference{Repository: repository, Tag: "image"}, SoakPolicy: protocol.SoakPolicy{MinActivePercent: 100}})
 		probeRoute(p, protocol.DiffImages, protocol.DiffRequest{Old: named, New: own})
 		probeJob(p, protocol.DiffJob, protocol.DiffRequest{Old: named, New: own})
 		probeRoute(p, protocol.BuildRelease, protocol.ReleaseRequest{Members: map[string]protocol.Reference{"member": named}})

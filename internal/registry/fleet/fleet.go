@@ -42,6 +42,8 @@ type Service struct {
 	sites       mirroredTable[siteRecord]
 	settings    mirroredTable[protocol.UplinkSettings]
 	checkpoints mirroredTable[map[string]siteActivity]
+	soaks       mirroredTable[soakRecord]
+	askSites    AskFunc
 	activity    *activityTable
 	meter       Meter
 	reports     reportQueue
@@ -74,6 +76,10 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 		return nil, err
 	}
 
+	if err := s.soaks.openTable(ctx, store, metadata.SoakTableName); err != nil {
+		return nil, err
+	}
+
 	s.sites.mirror.Observe(s.observeFailures)
 	s.sites.mirror.Observe(s.releases.observeSite)
 	s.sites.mirror.Observe(s.summaries.observeRecord)
@@ -88,6 +94,7 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.ListUplinkUsage, s.listUplinkUsage)
 	access.Register(router, protocol.GetRolloutStatus, s.getRolloutStatus)
 	access.Register(router, protocol.ChangeRollout, s.changeRollout)
+	access.Register(router, protocol.CheckSoak, s.checkSoak)
 	access.Register(router, protocol.ChangeUplinkSettings, s.changeUplinkSettings)
 	access.Register(router, protocol.RevokeRobot, s.revokeRobot)
 	access.Register(router, protocol.ListRelatedRobots, s.listRelatedRobots)

@@ -12,7 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
-// errRolloutChanged cancels a pause that was decided for an earlier state of its tag.
+// errRolloutChanged cancels a change that was decided for an earlier state of its tag.
 var errRolloutChanged = errors.New("the rollout has changed")
 
 // observeFailures notes the tags for which a site's record has a failed health check. A starting node sees all records,
@@ -27,8 +27,8 @@ func (s *Service) observeFailures(record kv.Record[siteRecord]) {
 	}
 }
 
-// pauseFailingRollouts pauses each staged rollout whose candidate has failed on more robots than it allows. A failure
-// for one tag delays no other, and is repeated by the next call.
+// pauseFailingRollouts pauses or rolls back each staged rollout whose candidate has failed on more robots than it allows.
+// A failure for one tag delays no other, and is repeated by the next call.
 func (s *Service) pauseFailingRollouts(ctx context.Context) {
 	var tags []protocol.Reference
 	for key := range s.failingTags.Range {
@@ -65,10 +65,21 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 		return err
 	}
 	fleet = preloadRobots(fleet, checked.Rollout.ListSelectedSites())
-	reason := fleet.FindPauseReason(checked)
-	if reason == "" {
+	failures := fleet.DescribeExcessFailures(checked)
+	if failures == "" {
 		s.pauseFailures.Delete(tag)
 		return nil
+	}
+	reason := "paused because " + failures
+	if plan := checked.StagePlan; plan.IsRunning() && plan.FailurePolicy == protocol.RollBackOnFailure {
+		if err = s.rollBackStages(ctx, checked, failures); err == nil || errors.Is(err, errRolloutChanged) {
+			return err
+		}
+		if !isRefusal(err) {
+			s.recordPauseFailure(ctx, checked, "rolled back because "+failures, err)
+			return err
+		}
+		reason += "; it was not rolled back, because " + err.Error()
 	}
 
 	command := rollout.Command{RolloutChange: protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutPause, Tag: tag}, Fleet: fleet}
@@ -79,17 +90,23 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 		event.Rollout.PauseReason = reason
 		return command.ModifyEvent(event, state, source)
 	})
-	switch {
-	case err == nil:
+	if err == nil {
 		s.pauseFailures.Delete(tag)
 		s.config.Logger.Warn("staged rollout "+reason, "tag", tag)
-	case !errors.Is(err, errRolloutChanged) && ctx.Err() == nil:
-		failure := pauseFailure{checked.Sequence, fmt.Sprintf("it should be %s; but the pause was not stored: %v", reason, err)}
-		if previous, _ := s.pauseFailures.Swap(tag, failure); previous != failure {
-			s.config.Logger.Error("a failing rollout is not paused", "tag", tag, "reason", reason, "error", err)
-		}
+	} else if !errors.Is(err, errRolloutChanged) {
+		s.recordPauseFailure(ctx, checked, reason, err)
 	}
 	return err
+}
+
+func (s *Service) recordPauseFailure(ctx context.Context, checked protocol.TagEvent, reason string, err error) {
+	if ctx.Err() != nil {
+		return
+	}
+	failure := pauseFailure{checked.Sequence, fmt.Sprintf("it should be %s; but the pause was not stored: %v", reason, err)}
+	if previous, _ := s.pauseFailures.Swap(checked.Reference(), failure); previous != failure {
+		s.config.Logger.Error("a failing rollout is not paused", "tag", checked.Reference(), "reason", reason, "error", err)
+	}
 }
 
 // getPauseFailure returns protocol.RolloutStatus.PauseFailure.

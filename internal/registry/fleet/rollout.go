@@ -13,7 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
-func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutChange) (record protocol.TagRecord, err error) {
+func (s *Service) applyRolloutChange(ctx context.Context, request protocol.RolloutChange, wrap changeWrapper) (record protocol.TagRecord, err error) {
 	if request.Action.ChangesPins() {
 		if err := access.GetPrincipal(ctx).CheckScope(protocol.ScopeAdmin); err != nil {
 			return record, err
@@ -40,7 +40,8 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 		if err != nil {
 			return err
 		}
-		return rollout.Command{RolloutChange: request, Fleet: fleet}.ModifyEvent(event, state, source)
+		command := rollout.Command{RolloutChange: request, Fleet: fleet}
+		return wrap(event, func() error { return command.ModifyEvent(event, state, source) })
 	}, guard.SelectGuards(request.IsForced)...)
 }
 

@@ -32,6 +32,9 @@ func (s *Service) getRolloutStatus(ctx context.Context, reference protocol.Refer
 			IsReady: progress.IsCounted && progress.State == protocol.StateReady,
 		})
 	}
+	if status.Soak, err = s.describeSoak(ctx, status.Tag); err != nil {
+		return status, err
+	}
 	status.PauseFailure = s.getPauseFailure(status.Tag)
 	status.NamedRobots, err = s.listNamedRobots(ctx, status.Tag)
 	return status, cmp.Or(err, fleet.assessor.getError())

@@ -74,6 +74,7 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 	}
 	router.Handle(protocol.OpenSession.Pattern(), protocol.OpenSession.Scope, session)
 	access.Register(router, probeRoute, s.probeLocalSession)
+	access.Register(router, healthRoute, s.askLocalSessions)
 	s.sender.RegisterRoutes(router)
 	access.Register(router, protocol.CheckLeaseService, s.checkService)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/wisp-registry/wisp/internal/base/detach"
@@ -44,6 +45,8 @@ type session struct {
 	lastProbeID atomic.Uint64
 	lastReply   atomic.Pointer[protocol.ProbeReply]
 	replied     notify.Signal
+	// awaitedReplies maps the ID of a health query to the channel for its reply.
+	awaitedReplies sync.Map
 
 	trustVersion protocol.TrustVersion
 }
@@ -190,6 +193,7 @@ func (s *session) handleMessage(ctx context.Context, message protocol.LeaderMess
 	if message.ProbeReply != nil {
 		s.lastReply.Store(message.ProbeReply)
 		s.replied.Broadcast()
+		s.deliverReply(*message.ProbeReply)
 	}
 	if message.Transfers != nil { // The offer precedes the watches, which may use it at once.
 		if err := s.offer.replaceOffer(message.Transfers.Offer); err != nil {

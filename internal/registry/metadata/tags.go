@@ -33,6 +33,7 @@ type TagStore struct {
 	// pinExpiries maps the name of each tag with an expiring pin to its tagState.PinExpiry.
 	pinExpiries sync.Map
 
+	runningPlans      runningPlanIndex
 	startQuorumChecks sync.Once
 	quorumLost        notify.Signal
 	quorumLossCount   atomic.Uint64

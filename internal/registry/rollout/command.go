@@ -116,8 +116,8 @@ func (c Command) expandRollout(event *protocol.TagEvent) error {
 		return protocol.Errorf(protocol.CodeInvalid, "invalid percent %d: expected 1 to 100, or named sites, a selector or a number of robots per site", c.Percent)
 	case rollout.IsPaused:
 		return protocol.Errorf(protocol.CodeConflict, "the rollout of %s is paused: resume it first", c.Tag)
-	case c.Action == protocol.RolloutExpand && c.Fleet.FindPauseReason(*event) != "": // The pause may not be written yet.
-		return protocol.Errorf(protocol.CodeConflict, "the rollout of %s has failed its health check: see 'wisp rollout status', or raise --max-failures", c.Tag)
+	case c.Action == protocol.RolloutExpand && c.Fleet.DescribeExcessFailures(*event) != "": // The pause may not be written yet.
+		return protocol.Errorf(protocol.CodeConflict, "the rollout of %s %w: see 'wisp rollout status', or raise --max-failures", c.Tag, ErrCandidateFailed)
 	case c.Selection != nil:
 		return c.applySelection(rollout)
 	case c.Percent == 100:

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,14 +21,17 @@ type candidateFailures struct {
 	reported []protocol.BehindRobot
 }
 
-// FindPauseReason describes the failures for which the rollout of event must pause, or returns "".
-func (f Fleet) FindPauseReason(event protocol.TagEvent) string {
+// ErrCandidateFailed is wrapped by the refusal to expand a rollout that must pause or roll back.
+var ErrCandidateFailed = errors.New("has failed its health check")
+
+// DescribeExcessFailures describes the failures for which the rollout of event must stop, or returns "".
+func (f Fleet) DescribeExcessFailures(event protocol.TagEvent) string {
 	failures := f.collectFailures(event)
 	if len(failures.reported) == 0 || failures.count <= event.Rollout.MaxFailureCount {
 		return ""
 	}
 	first := failures.reported[0]
-	return fmt.Sprintf("paused because the health check failed on %s, first on %s at %s: %s",
+	return fmt.Sprintf("the health check failed on %s, first on %s at %s: %s",
 		english.Plural(failures.count, "robot", ""), first.Name, first.Site, first.Reason)
 }
 

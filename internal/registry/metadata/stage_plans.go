@@ -1,0 +1,51 @@
+package metadata
+
+import (
+	"context"
+	"sync"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
+)
+
+// SoakTableName is the table in which the nodes count the soak time of each tag. A restored cluster counts anew.
+const SoakTableName = "rollout-soaks"
+
+// runningPlanIndex is the set of the tags whose protocol.StagePlan is running and not paused.
+type runningPlanIndex struct {
+	observeOnce sync.Once
+	// tags maps the name of a tag to its protocol.Reference.
+	tags sync.Map
+}
+
+// ListTagsWithRunningStages returns those of this node's possibly stale state, except for paused ones.
+func (s *TagStore) ListTagsWithRunningStages() (tags []protocol.Reference) {
+	index := &s.runningPlans
+	index.observeOnce.Do(func() {
+		s.tagMirror.Observe(func(record kv.Record[tagState]) {
+			if event := record.Value.Event; event.StagePlan.IsRunning() && !event.Rollout.IsPaused {
+				index.tags.Store(record.Key, event.Reference())
+			} else {
+				index.tags.Delete(record.Key)
+			}
+		})
+	})
+	for _, tag := range index.tags.Range {
+		tags = append(tags, tag.(protocol.Reference))
+	}
+	return tags
+}
+
+// GetPrincipal returns the current rights of the token with the given ID, or fails as AuthenticateToken does.
+func (s *TokenStore) GetPrincipal(ctx context.Context, tokenID string) (access.Principal, error) {
+	if err := s.tokenMirror.Sync(ctx); err != nil {
+		return access.Principal{}, err
+	}
+	token := s.tokenMirror.Get(tokenID).Value
+	if err := s.checkToken(token); err != nil {
+		return access.Principal{}, err
+	}
+	info := token.Info
+	return access.Principal{Scope: info.Scope, TokenID: info.ID, IsSuspended: info.IsSuspended, Repositories: info.Repositories}, nil
+}
