@@ -17,7 +17,7 @@ func init() { registerCommand(newDemoCommand) }
 func newDemoCommand() *cobra.Command {
 	return addJSONFlag(&cobra.Command{
 		Use:   "demo",
-		Short: "Roll two builds out to a temporary local site and show the uplink bytes",
+		Short: "Roll builds out to a temporary local site, show the uplink bytes, and stop a bad build at its canary",
 		Args:  cobra.NoArgs,
 		RunE:  runDemo,
 	})
@@ -36,5 +36,6 @@ func runDemo(command *cobra.Command, _ []string) error {
 	for _, result := range results {
 		rows = append(rows, []any{result.Description, humanize.Bytes(uint64(result.UplinkBytes)), humanize.Bytes(uint64(result.LayerPullBytes))})
 	}
+	rows = append(rows, []any{}, []any{"The bad build ran on one robot, and was " + results[len(results)-1].RollbackReason})
 	return printResult(command, results, rows...)
 }

@@ -1,4 +1,5 @@
-// Package demo rolls two builds out from a local registry cluster to a site of agent processes.
+// Package demo rolls two builds out from a local registry cluster to a site of agent processes, and shows a third one
+// stopped at its canary.
 package demo
 
 import (
@@ -36,6 +37,8 @@ type Result struct {
 	UplinkBytes int64 `json:"uplink_bytes"`
 	// LayerPullBytes is the size of the changed gzip layer times RobotCount.
 	LayerPullBytes int64 `json:"layer_pull_bytes"`
+	// RollbackReason is set for the build that the registry has rolled back.
+	RollbackReason string `json:"rollback_reason,omitempty"`
 }
 
 type demo struct {
@@ -64,7 +67,7 @@ func Run(ctx context.Context, executable string, progress io.Writer) ([]Result, 
 	endpoints := cluster.ClientConfig.Endpoints
 	d := &demo{executable: executable, directory: directory, environment: []string{
 		"WISP_REGISTRY=" + strings.Join(endpoints, ","), "WISP_TOKEN=" + cluster.AdminToken, "WISP_CA_FILE=" + cluster.CAFile,
-		"HOME=" + directory, "WISP_CONFIG_FILE=" + os.DevNull,
+		"HOME=" + directory, "PATH=" + os.Getenv("PATH"), "WISP_DEMO_PROGRAM=" + executable, "WISP_CONFIG_FILE=" + os.DevNull,
 	}}
 	defer d.agents.Wait()
 	ctx, cancelTimeout := context.WithTimeout(ctx, timeout)
@@ -81,7 +84,9 @@ func Run(ctx context.Context, executable string, progress io.Writer) ([]Result, 
 			return nil, err
 		}
 	}
-	return results, nil
+	fmt.Fprintf(progress, "Releasing build %d, which fails after its start, to one canary robot\n", badBuildNumber)
+	stopped, err := d.rollOutBadBuild(ctx)
+	return append(results, stopped), err
 }
 
 func (d *demo) runCommand(ctx context.Context, arguments ...string) (string, error) {
@@ -121,7 +126,8 @@ func (d *demo) startSite(ctx context.Context, endpoints []string, fail func(erro
 	for index := range RobotCount {
 		d.agents.Go(func() {
 			_, err := d.runCommand(ctx, "agent", "--data-dir", d.getRobotDirectory(index), "--listen", "127.0.0.1:0",
-				"--follow", reference, "--token-file", tokenPath, "--registry", strings.Join(relays, ","))
+				"--follow", reference, "--token-file", tokenPath, "--registry", strings.Join(relays, ","),
+				"--on-activate", d.formatHook(index, activationHook), "--health-check", d.formatHook(index, healthCheck), "--health-interval", "1s", "--health-failures", "1")
 			fail(err)
 		})
 	}
@@ -143,6 +149,9 @@ func (d *demo) rollOutBuild(ctx context.Context, buildNumber int, result *Result
 				return fmt.Errorf("wait for robot %d: %w", index, err)
 			}
 		}
+	}
+	if _, err := d.runCommand(ctx, "rollout", "wait", reference, "--active"); err != nil {
+		return err
 	}
 	result.UplinkBytes = d.uplink.CountBytes() - initialBytes
 	layerSize, err := measureLayerSize(rootDirectory)

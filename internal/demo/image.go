@@ -27,6 +27,10 @@ func writeBuild(directory, executable string, buildNumber int) error {
 		program = slices.Insert(program, len(program)/4*quarter, insertion...)
 	}
 	files := map[string][]byte{"navigation": program, "robot.yaml": fmt.Appendf(nil, "max_speed: 1.%d\n", buildNumber)}
+	files["health-check"] = []byte("true\n")
+	if buildNumber == badBuildNumber {
+		files["health-check"] = []byte(failingCheck)
+	}
 	for index := range configFileCount {
 		files[fmt.Sprintf("sensor-%03d.yaml", index)] = fmt.Appendf(nil, "id: %d\nrate_hz: 30\n", index)
 	}
