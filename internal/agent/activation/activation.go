@@ -90,7 +90,7 @@ type Supervisor struct {
 
 	// PublishHealth, unless nil, receives the results of the repeated health checks whenever they change.
 	PublishHealth func([]protocol.ImageHealth)
-	// PublishImages, unless nil, shows the site at once that such a check has changed the store.
+	// PublishImages, unless nil, shows the site at once that a health check has changed the store.
 	PublishImages func(context.Context) error
 
 	// monitors has the references whose health check is repeated, and publishedHealth their last published results.
@@ -371,6 +371,7 @@ func (s *Supervisor) checkHealth(ctx context.Context, step store.Activation) err
 			s.recordFirstPass(step)
 		}
 		if failure == nil || step.Failure != "" || checkCount == s.maxCheckCount || notify.Sleep(checkContext, pollInterval) != nil {
+			defer s.publishImages(ctx)
 			return s.finishStep(ctx, step, failure)
 		}
 		if statuses, err := s.Store.ListReferences(); err == nil && statuses[step.Active.Reference].Number != step.Number {

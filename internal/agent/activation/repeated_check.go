@@ -145,8 +145,12 @@ func (s *Supervisor) repeatHealthCheck(ctx context.Context, current *monitor, st
 	default:
 		return
 	}
-	err := s.recordResult(ctx, func() error { return s.Store.FinishRepeatedCheck(status.Activation, failure) })
-	if err == nil && s.PublishImages != nil { // advanceAll repeats a failed write.
+	_ = s.recordResult(ctx, func() error { return s.Store.FinishRepeatedCheck(status.Activation, failure) }) // advanceAll repeats a failed write.
+	s.publishImages(ctx)
+}
+
+func (s *Supervisor) publishImages(ctx context.Context) {
+	if s.PublishImages != nil {
 		_ = s.PublishImages(ctx) // The images are also published periodically.
 	}
 }
