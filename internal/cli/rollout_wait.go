@@ -97,7 +97,8 @@ func waitForRollout(command *cobra.Command, tag protocol.Reference, goal rollout
 	for {
 		status, err := callRegistry(command, protocol.GetRolloutStatus, tag)
 		count, state := goal.countRobots(status)
-		isComplete := !goal.includesAllStages || !status.Tag.StagePlan.IsRunning()
+		awaitsStages := goal.includesAllStages && status.Tag.StagePlan.IsRunning() // The registry then judges the failures.
+		isComplete := !awaitsStages
 		if err == nil && isComplete && goal.soak != nil {
 			isComplete, err = goal.soak.pollSoak(command, status.Tag)
 		}
@@ -116,7 +117,7 @@ func waitForRollout(command *cobra.Command, tag protocol.Reference, goal rollout
 			return &status, fmt.Errorf("the rollout of %s is still running: %s", tag, status.PauseFailure)
 		case isComplete && status.RobotCount > 0 && !status.Tag.Rollout.IsPaused && goal.isMetBy(count, status):
 			return &status, nil
-		case !goal.isMetBy(status.RobotCount-status.FailedCount+status.Tag.Rollout.CountWithheldFailures(status.Tag.Rollout.ListSelectedScopes()...), status):
+		case !awaitsStages && !goal.isMetBy(status.RobotCount-status.FailedCount+status.Tag.Rollout.CountWithheldFailures(status.Tag.Rollout.ListSelectedScopes()...), status):
 			return &status, fmt.Errorf("the health check of %s failed on %d of %d robots, with %s", tag, status.FailedCount, status.RobotCount, goal.describeShortfall(status))
 		case previous == nil || status.RolloutCounts != previous.RolloutCounts:
 			fmt.Fprintf(command.ErrOrStderr(), "%d of %d robots are %s\n", count, status.RobotCount, state)
