@@ -30,22 +30,22 @@ const soakComposeFile = `services:
         busybox rm /www/health; busybox sleep 3600
 `
 
-// composeRobot is an agent with a Docker Engine and a network namespace of its own.
-type composeRobot struct {
+// soakRobot is an agent with a Docker Engine and a network namespace of its own.
+type soakRobot struct {
 	*engine
 	// curl reads the health endpoint of the robot's service.
 	curl []string
 }
 
-// startComposeRobot returns a robot at site that uses the registry of first.
-func startComposeRobot(first *fixture, site, name string) composeRobot {
+// startSoakRobot returns a robot at site that uses the registry of first.
+func startSoakRobot(first *fixture, site, name string) soakRobot {
 	f := first.addRobotFixture()
 	e := f.startEngine("docker")
 	processID, err := os.ReadFile(f.directory + "/docker.pid")
 	require.NoError(f.t, err)
 	enter := []string{"nsenter", "--net", "--target", strings.TrimSpace(string(processID))}
 	f.runProgram(enter[0], append(enter[1:], "busybox", "ip", "link", "set", "lo", "up")...)
-	robot := composeRobot{e, append(enter, testenv.RequireProgram(f.t, "curl"), "--noproxy", "127.0.0.1", "--fail", "--silent", "--show-error", "http://127.0.0.1:8080/health")}
+	robot := soakRobot{e, append(enter, testenv.RequireProgram(f.t, "curl"), "--noproxy", "127.0.0.1", "--fail", "--silent", "--show-error", "http://127.0.0.1:8080/health")}
 
 	f.writeFile("docker-compose.yml", fmt.Sprintf(soakComposeFile, first.directory))
 	f.writeFile("site.token", f.cluster.CreateToken(protocol.ScopeSite, site))
@@ -55,7 +55,7 @@ func startComposeRobot(first *fixture, site, name string) composeRobot {
 	return robot
 }
 
-func (r composeRobot) waitForVersion(expected string) {
+func (r soakRobot) waitForVersion(expected string) {
 	r.t.Helper()
 	r.waitForOutput(expected, r.curl[0], r.curl[1:]...)
 }
@@ -75,7 +75,7 @@ func TestComposeServiceThatFailsAfterItsStartStopsAtItsCanary(t *testing.T) {
 		f.pushBuildTo(version, "app:candidate")
 		runAdmin("rollout start app:candidate app:stable --stage site=lab,robots-per-site=1 --stage percent=100 --on-failure rollback --soak " + cmp.Or(os.Getenv("WISP_SOAK"), soak))
 	}
-	canary, other := startComposeRobot(f, "lab", "canary"), startComposeRobot(f, "depot", "picker")
+	canary, other := startSoakRobot(f, "lab", "canary"), startSoakRobot(f, "depot", "picker")
 	f.pushBuild("first")
 	canary.waitForVersion("first")
 	other.waitForVersion("first")
