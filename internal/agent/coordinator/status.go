@@ -99,7 +99,8 @@ func (r *reportedRobot) selectOfflineDelay(view site.View) time.Duration {
 		isLater := func(image site.Image) bool {
 			return image.Status.Reference == tag && (!found || image.Status.Sequence > r.state.Images[index].Sequence)
 		}
-		if found && r.state.Images[index].IsHealthCheckPending || slices.ContainsFunc(view, func(member site.Member) bool { return slices.ContainsFunc(member.Images, isLater) }) {
+		isChecking := found && r.state.Images[index].IsHealthCheckPending && !r.state.Images[index].IsWaiting()
+		if isChecking || slices.ContainsFunc(view, func(member site.Member) bool { return slices.ContainsFunc(member.Images, isLater) }) {
 			return missedUpdateDelay
 		}
 	}

@@ -66,7 +66,7 @@ type robot struct {
 
 func newSimulation(t *testing.T, seed int) *simulation {
 	random := rand.New(rand.NewPCG(uint64(seed), 0))
-	s := &simulation{t: t, seed: seed, random: random, restartDuration: time.Duration(random.IntN(300)) * time.Second}
+	s := &simulation{t: t, seed: seed, random: random, restartDuration: time.Duration(random.IntN([]int{30, 300, 1500}[seed%3])) * time.Second}
 	s.cluster.Policy = protocol.ActivationPolicy{Revision: 1, MaxConcurrent: 1 + random.IntN(3)}
 	for index := range 4 + random.IntN(5) {
 		r := &robot{simulation: s, name: fmt.Sprint("robot-", index), clockRate: 0.99 + 0.02*random.Float64(), partition: 1}
@@ -104,8 +104,12 @@ func (s *simulation) serveRequest(request protocol.PermitRequest) (answer protoc
 func (r *robot) startAgent() {
 	r.published, r.gate = permit.SlotUnused, permit.NewGate(permit.Config{
 		Robot: r.name, Site: r, Store: r, RestartDuration: r.restartDuration, Logger: slog.New(slog.DiscardHandler), GenerateID: r.random.Uint64,
-		ReadClock: func() time.Duration { return time.Duration(float64(r.now-r.bootTime) * r.clockRate) },
+		ReadClock: r.readClock,
 	})
+}
+
+func (r *robot) readClock() time.Duration {
+	return time.Duration(float64(r.now-r.bootTime) * r.clockRate)
 }
 
 func (r *robot) reboot() {
@@ -183,9 +187,24 @@ func (r *robot) runSupervisor() {
 	require.LessOrEqual(r.t, len(restarting), r.cluster.Policy.MaxConcurrent, "seed %d: concurrent restarts at %s", r.seed, r.now)
 }
 
+// checkSlots requires the invariant of restart.Slots.
+func (s *simulation) checkSlots() {
+	if hasLostSlots := s.slots.CounterFloor < s.cluster.CounterFloor || s.cluster.Uptime < s.slots.HoldEndUptime; hasLostSlots {
+		return
+	}
+	holders := s.slots.ListHolders(s.cluster.Uptime)
+	for _, r := range s.robots {
+		isRecorded := slices.ContainsFunc(holders, func(holder restart.Holder) bool { return holder.SlotID == r.stored.ID })
+		if r.readClock() < r.stored.EndTime && !isRecorded {
+			require.Failf(s.t, "a slot has ended in the registry first", "seed %d: %s at %s", s.seed, r.name, s.now)
+		}
+	}
+}
+
 // runStep lets one random robot act, or injects a fault.
 func (s *simulation) runStep() {
 	s.advanceTime(s.drawDuration(2 * time.Second))
+	s.checkSlots()
 	r := s.robots[s.random.IntN(len(s.robots))]
 	switch {
 	case r.isDead || r.isInCall:
@@ -228,7 +247,7 @@ func (s *simulation) finishUpdate() {
 		r.needsRestart, r.partition = true, 1
 	}
 	isUnfinished := func(r *robot) bool { return !r.isDead && (r.needsRestart || r.stored != store.RestartSlot{}) }
-	for deadline := s.now + 12*time.Hour; slices.ContainsFunc(s.robots, isUnfinished); s.runStep() {
+	for deadline := s.now + 24*time.Hour; slices.ContainsFunc(s.robots, isUnfinished); s.runStep() {
 		if s.now > deadline {
 			require.Failf(s.t, "the update does not finish", "seed %d: slots %+v", s.seed, s.slots)
 		}

@@ -43,7 +43,6 @@ var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
 	"formatPlural": func(count int, noun string) string { return english.Plural(count, noun, "") },
 	"getScript":    func() template.JS { return template.JS(scriptSource) },
 	"getStyle":     func() template.CSS { return template.CSS(styleSource) },
-	"subtract":     func(left, right int) int { return left - right },
 }).Parse(pageSource))
 
 var contentSecurityPolicy = fmt.Sprintf("default-src 'none'; script-src %s; style-src %s; connect-src 'self'; form-action 'self'; frame-ancestors 'none'",

@@ -156,7 +156,7 @@ func (c Command) listReachedScopes(rollout protocol.Rollout) (sites, robots []st
 		sites, robots = rollout.ReachedSites, rollout.ReachedRobots
 	}
 	isReached := func(robot Robot) bool {
-		return robot.Image.Digest == rollout.Candidate && robot.Image.HealthFailure == "" && !robot.Image.IsHealthCheckPending
+		return robot.Image.Digest == rollout.Candidate && robot.Image.HealthFailure == "" && !robot.Image.IsHealthCheckPending && !robot.Image.IsWaiting()
 	}
 	return c.Fleet.selectScopes(sites, isReached), c.Fleet.selectScopes(robots, isReached)
 }

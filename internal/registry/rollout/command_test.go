@@ -20,7 +20,8 @@ func TestExpansionKeepsSitesAndPauseWithholdsTheCandidate(t *testing.T) {
 	require.Subset(t, tag.event.Rollout.Sites, first)
 
 	tag.fleet.ListRobots = func(site string) []Robot {
-		return map[string][]Robot{first[0]: {{Image: protocol.ImageStatus{Digest: makeVersion(2)}}}}[site]
+		waiting := protocol.ImageStatus{Digest: makeVersion(2), ActiveDigest: makeVersion(1), IsDeferred: true}
+		return map[string][]Robot{first[0]: {{Image: protocol.ImageStatus{Digest: makeVersion(2)}}}, first[1]: {{Image: waiting}}}[site]
 	}
 	tag.runCommand(protocol.RolloutPause, 0, 0)
 	require.Equal(t, makeVersion(2), tag.event.GetSiteRecord(first[0]).Version)
