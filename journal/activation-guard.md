@@ -22,7 +22,7 @@ a hook (`BeginStep`, `BeginAnnouncement`). It has two kinds of conditions, becau
 | Kind | Today | Reaction | Later conditions of this kind |
 |---|---|---|---|
 | Eligibility, from stored facts | Complete, not withdrawn | The image is only held; the selection takes another | A publisher's signature |
-| Preconditions, from the present | Verified since the mount | The image stays selected and waits | An activation window, a local condition |
+| Preconditions, from the present | Verified since the mount | The image stays selected and waits | [An activation window, a local condition](activation-policy.md) |
 
 With one kind, a robot would roll back merely because it had not yet hashed an image.
 

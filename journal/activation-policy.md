@@ -1,0 +1,42 @@
+# Activation windows and restart slots
+
+## Problem
+
+Six robots at two sites ran `on_activate` within 0.1 s of each other, at any time of day. The update lock ended with a reboot, and a robot that held it
+counted as behind. The limit on concurrent restarts has to hold with a split LAN, a new leader and wrong clocks, and idle traffic must not grow.
+
+## Who grants a slot
+
+Only the last option was built; the others were rejected by argument.
+
+| Option | For | Against |
+|---|---|---|
+| The leader, from memory | No uplink bytes; works in an outage | A successor must wait out every slot that it cannot know. A leader without a connection keeps its lease, so two can grant at once |
+| A majority of the site's robots | Works in an outage | Needs durable votes and a membership protocol. A site whose robots work in shifts has no majority |
+| The registry, through the leader | One conditional write decides, also for isolated robots | Two requests for each robot, and no restart in an outage |
+
+A slot that never expires would also cover a robot that is suspended in its hook, but one robot that is switched off would stop a site with one slot until an operator acts.
+So a slot lasts for the robot's own timeouts, and a hook begins only if it fits. The price is that a rollback after a reboot needs the registry.
+
+## Other decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| When robots get the time | With the policy, and periodically; when a restart is due | When it is due, with a nonce. A relayed time has no known age, and a periodic one is idle traffic |
+| A release that overtakes the policy on the LAN | Put the policy into each tag record; only its revision | The revision, and only at sites with a policy |
+| Where the conditions are enforced | In the supervisor; in the store's guard | The guard, which takes a permit from the supervisor. `wisp pull` and `wisp lock` change the active image in other processes, and have none |
+| The activation check during a rollback | Always; never | Not before the image has passed once, because the check may ask the application that has just failed. After a failure during a soak the robot may be moving, so it applies |
+| Waiting for a slot | Poll; a long request; hints on the LAN | Hints. A waiting request is pinged every 2.5 s, and polls grow with the square of the robots |
+| `--ignore-window` | A flag of one record; the rollback's sequence in all later ones | The sequence, because a robot may skip records |
+
+## What was wrong at first
+
+- A canary whose version was withdrawn during its failing check could neither finish that check nor leave before the next window. Such an image is now "on trial", and leaving it needs only a slot.
+- A pause kept the candidate at sites whose robots only waited for it, so it would have started in the next window.
+- The simulation first checked only the number of concurrent restarts, and passed without either of the registry's margins (the uptime's lag and the clock rate).
+  It now also checks that no slot ends in the registry first. It fails for each of eight removed rules, those two included.
+
+## Cost
+
+[Benchmarks](../docs/benchmarks.md#activation-policies) has the bytes. A limit costs a robot about 1.5 kB for each update: two requests, and status reports that the leader can no longer combine.
+That is under 1% of an update of 2 MB, but it more than triples the cost of a 1 kB one. Batching a release with the next robot's request would save at most half of the requests, and was not tried.
