@@ -40,3 +40,9 @@ So a slot lasts for the robot's own timeouts, and a hook begins only if it fits.
 
 [Benchmarks](../docs/benchmarks.md#activation-policies) has the bytes. A limit costs a robot about 1.5 kB for each update: two requests, and status reports that the leader can no longer combine.
 That is under 1% of an update of 2 MB, but it more than triples the cost of a 1 kB one. Batching a release with the next robot's request would save at most half of the requests, and was not tried.
+
+## A run with real processes
+
+Three nodes and six agents, two of them isolated on a second LAN, had wall clocks that jumped by 6 hours to 400 days. No hook ran outside the window. Inside it, with a limit of 2,
+four minutes of releases (some failing), killed and paused agents and paused nodes caused 99 hooks, never more than two at once, and all robots reached the last version.
+With one slot and `--hook-timeout 8s`, the next robot began 120 s after the holder was killed for good. The script is not part of the repository.
