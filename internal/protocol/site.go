@@ -90,6 +90,9 @@ type RegistryMessage struct {
 	Version int `cbor:"23,keyasint,omitempty"`
 }
 
+// StartsUpdate reports whether the loss of m would delay an update.
+func (m RegistryMessage) StartsUpdate() bool { return m.Tag != nil || m.Plan != nil }
+
 // MaxLeaseAddresses is the limit on LeaseRequest.Addresses.
 const MaxLeaseAddresses = 8
 

@@ -23,6 +23,7 @@ import (
 // core node fails, only the stream ends: the leader opens its next session on the same connection.
 type session struct {
 	heartbeats         transport.Heartbeats
+	followUps          transport.FollowUps
 	hasRunningTransfer atomic.Bool
 	output             *protocol.FrameSender
 }
@@ -152,6 +153,9 @@ func (s *session) relayRegistryMessage(ctx context.Context, input *bufio.Reader)
 	}
 	if len(message.PromisedManifests) > 0 && !s.hasRunningTransfer.Load() {
 		socket.RestartAfterIdle()
+	}
+	if message.StartsUpdate() {
+		defer s.followUps.ScheduleFollowUp(ctx, func() { _ = s.sendMessage(ctx, protocol.RegistryMessage{}) }) // The next message reports a failure.
 	}
 	if message.Plan == nil {
 		return s.sendMessage(ctx, encoded)

@@ -35,6 +35,7 @@ type session struct {
 	policy     policyState
 	offer      standingOffer
 	heartbeats transport.Heartbeats
+	followUps  transport.FollowUps
 	reporter   *fleet.Reporter
 	leaseKey   string
 	// outgoing is read by the handler's goroutine, the only one that writes the response.
@@ -142,6 +143,9 @@ func (s *session) writeMessages(ctx context.Context, output *protocol.ResponseSt
 				return err
 			}
 			s.heartbeats.WatchDelivery(ctx)
+			if message.StartsUpdate() {
+				s.followUps.ScheduleFollowUp(ctx, func() { _ = s.sendMessage(ctx, protocol.RegistryMessage{}) }) // It fails only if the session has ended.
+			}
 		case <-ctx.Done():
 			if err := context.Cause(ctx); !errors.Is(err, errSessionEnded) {
 				return err

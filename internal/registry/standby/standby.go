@@ -17,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const nodeListInterval = 10 * time.Second
@@ -144,5 +145,22 @@ func (s *Service) sendAlerts(ctx context.Context, request protocol.WatchNodesReq
 				return err
 			}
 		}
+		if len(alerts) > 0 && !request.AcceptsMove { // The other streams report only the failure of a standby connection.
+			if err := sendFollowUp(ctx, alerts[len(alerts)-1], output); err != nil {
+				return err
+			}
+		}
 	}
+}
+
+// sendFollowUp repeats alert on an uplink, because a leader would answer an empty one with a ping.
+func sendFollowUp(ctx context.Context, alert protocol.NodeAlert, output *protocol.ResponseStream) error {
+	delay := transport.GetFollowUpDelay(ctx)
+	if delay == 0 {
+		return nil
+	}
+	if err := notify.Sleep(ctx, delay); err != nil {
+		return err
+	}
+	return output.SendFrame(alert)
 }
