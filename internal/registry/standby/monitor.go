@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	pingInterval, pingTimeout = 250 * time.Millisecond, time.Second
+	pingInterval = 250 * time.Millisecond
 	// minAlertInterval limits what a node that fails repeatedly costs the sites: about 500 bytes for each alert.
 	minAlertInterval = 10 * time.Second
 )
@@ -62,15 +62,26 @@ func (l *failureLog) recordFailure(endpoint string, pingTime time.Time, voters m
 	if time.Since(l.latestFailures[endpoint].time) < minAlertInterval {
 		return false
 	}
+	l.alertCount++
+	l.latestFailures[endpoint] = failure{number: l.alertCount, time: time.Now(), isConfirmed: l.hasMajorityAnsweredLocked(pingTime, voters)}
+	return true
+}
+
+// hasMajorityAnswered reports whether most of voters have answered a ping that began after startTime.
+func (l *failureLog) hasMajorityAnswered(startTime time.Time, voters metadata.Topology) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.hasMajorityAnsweredLocked(startTime, voters)
+}
+
+func (l *failureLog) hasMajorityAnsweredLocked(startTime time.Time, voters metadata.Topology) bool {
 	answeringCount := 0
 	for _, voter := range voters {
-		if l.answeredPingTimes[voter.Endpoint].After(pingTime) {
+		if l.answeredPingTimes[voter.Endpoint].After(startTime) {
 			answeringCount++
 		}
 	}
-	l.alertCount++
-	l.latestFailures[endpoint] = failure{number: l.alertCount, time: time.Now(), isConfirmed: 2*answeringCount > len(voters)}
-	return true
+	return 2*answeringCount > len(voters)
 }
 
 // monitorNodes keeps one monitor running for each node. It keeps the previous list without a quorum.
@@ -104,9 +115,7 @@ func (s *Service) monitorNodes(ctx context.Context, group *sync.WaitGroup) {
 func (s *Service) monitorNode(ctx context.Context, endpoint string) {
 	for isFailureNew := false; notify.Sleep(ctx, pingInterval) == nil; {
 		pingTime := time.Now()
-		pingContext, cancel := context.WithTimeout(ctx, pingTimeout)
-		_, err := protocol.Ping.Invoke(pingContext, s.config.Transport, endpoint, protocol.Empty{})
-		cancel()
+		err := s.sendPing(ctx, endpoint, func() bool { return s.failures.hasMajorityAnswered(pingTime, s.nodes.Load().ListVoters()) })
 
 		switch {
 		case err == nil:
