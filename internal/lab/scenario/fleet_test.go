@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -34,6 +35,8 @@ func TestParseFleetRefusesInvalidValues(t *testing.T) {
 		"the maximum of rtt_ms": "rtt_ms = [2, 1]\n" + minimalFleet,
 		"faults.site_percent":   minimalFleet + "faults = [{action = 'kill-leader'}]",
 		"faults.action":         minimalFleet + "faults = [{action = 'pause-node'}]",
+		"faults.zone is 1":      minimalFleet + "faults = [{action = 'kill-leader', site_percent = 1, zone = 1}]",
+		"largest_sites is -1":   "largest_sites = -1\n" + minimalFleet,
 		"unknown key":           minimalFleet + "limit = 1",
 	} {
 		_, err := ParseFleet([]byte(content))
@@ -71,6 +74,35 @@ func TestDrawnSitesSpanTheSizeRangeAndKeepDedicatedShards(t *testing.T) {
 	require.GreaterOrEqual(t, siteCounts[30], 3)
 	require.Equal(t, []int{4, 4}, robotCounts[4:])
 	require.InDeltaSlice(t, []int{598, 598, 598, 598}, robotCounts[:4], 4)
+}
+
+func TestLargestFleetHasUnevenSitesAndEmulatesTheLargeOnes(t *testing.T) {
+	t.Parallel()
+	content, err := os.ReadFile(filepath.Join(scenarioDirectory, "fleet", "50000-sites.toml"))
+	require.NoError(t, err)
+	fleet, err := ParseFleet(content)
+	require.NoError(t, err)
+	siteCounts, shardSiteCounts, agentCount, robotCount := map[int]int{}, make([]int, fleet.EmulatedShardCount+10), 0, 0
+	for _, site := range fleet.drawSites(len(shardSiteCounts)) {
+		siteCounts[site.RobotCount]++
+		shardSiteCounts[site.shard]++
+		if robotCount += site.RobotCount; site.shard >= fleet.EmulatedShardCount {
+			require.LessOrEqual(t, site.RobotCount, fleet.MaxAgentSiteSize)
+			agentCount += site.RobotCount
+		}
+	}
+	require.Equal(t, 100_000, robotCount)
+	require.Equal(t, fleet.LargestSiteCount, siteCounts[250])
+	require.Greater(t, siteCounts[1], fleet.SiteCount/2)
+	require.GreaterOrEqual(t, agentCount, 300)
+	require.Less(t, slices.Max(shardSiteCounts), 2500)
+}
+
+func TestFaultCommandGetsItsTarget(t *testing.T) {
+	t.Parallel()
+	fleet, err := ParseFleet([]byte(minimalFleet + "faults = [{action = 'kill-node', zone = 2}]"))
+	require.NoError(t, err)
+	require.NoError(t, fleet.Steps[0].runFaultCommand(t.Context(), `test "$WISP_LAB_TARGET" = zone2`))
 }
 
 func TestVerificationDetectsOneWrongOrMissingTree(t *testing.T) {

@@ -69,3 +69,19 @@ func TestSmokeScenario(t *testing.T) {
 	_, err = Run(t.Context(), scenario, options)
 	require.ErrorContains(t, err, `open tag "absent"`)
 }
+
+func TestScenarioLosesAnEdgeAndAZone(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	testenv.RequireProgram(t, "containerd")
+	options := Options{
+		Executable: testenv.BuildWisp(t), Layout: writeLayout(t), Directory: t.TempDir(),
+		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}
+
+	report, err := Run(t.Context(), loadScenario(t, filepath.Join(scenarioDirectory, "edge-and-zone-failure.toml")), options)
+
+	require.NoError(t, err)
+	faults := report.Steps[0].Faults
+	require.Equal(t, []string{"edge1", "node2,edge2"}, []string{faults[0].Target, faults[1].Target})
+}

@@ -68,12 +68,15 @@ func TestParseRefusesInvalidScenarios(t *testing.T) {
 		replace("release", "rollback"):    "requires 2 earlier releases",
 		replace(`tag = "a"`, ""):          "requires the key tag",
 
-		replace("release", "push") + "seconds = 1":                               "does not accept the key seconds",
-		validScenario + "limits.ip_ratio = 1.1":                                  "requires change_bytes",
-		validScenario + "limits.extra_seconds = 1":                               "require each other",
-		validScenario + `faults = [{ action = "outage" }]`:                       "requires duration_seconds",
-		validScenario + `faults = [{ action = "kill-leader", site = 2 }]`:        "faults.site is 2",
-		validScenario + `faults = [{ action = "kill-node", at_fraction = 0.5 }]`: "requires change_bytes",
+		replace("release", "push") + "seconds = 1":                                "does not accept the key seconds",
+		validScenario + "limits.ip_ratio = 1.1":                                   "requires change_bytes",
+		validScenario + "limits.extra_seconds = 1":                                "require each other",
+		validScenario + `faults = [{ action = "kill-node", edge = 1 }]`:           "faults.edge is 1",
+		validScenario + `faults = [{ action = "kill-node", node = 1, zone = 1 }]`: "only one of",
+		"registry_zones = 4\n" + validScenario:                                    "registry_zones is 4",
+		validScenario + `faults = [{ action = "outage" }]`:                        "requires duration_seconds",
+		validScenario + `faults = [{ action = "kill-leader", site = 2 }]`:         "faults.site is 2",
+		validScenario + `faults = [{ action = "kill-node", at_fraction = 0.5 }]`:  "requires change_bytes",
 	} {
 		_, err := Parse([]byte(text))
 		require.ErrorContains(t, err, expected, text)
