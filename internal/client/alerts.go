@@ -19,6 +19,9 @@ import (
 // That costs about 10 KB, and a link between two nodes may fail every few seconds.
 const minSwitchInterval = 10 * time.Minute
 
+// alertBufferSize holds a typical alert. A larger one bypasses the buffer.
+const alertBufferSize = 128
+
 // switchReason is why a session leaves its node.
 type switchReason uint8
 
@@ -62,7 +65,7 @@ func (c *connection) hasSameZone(other *connection) bool {
 
 // readAlerts calls handleAlert for each alert of body. It always returns an error.
 func readAlerts(body io.Reader, handleAlert func(protocol.NodeAlert)) error {
-	for input := bufio.NewReader(body); ; {
+	for input := bufio.NewReaderSize(body, alertBufferSize); ; {
 		var alert protocol.NodeAlert
 		if err := protocol.ReadFrame(input, &alert); err != nil {
 			return err

@@ -9,7 +9,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/agent/site"
-	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/agent/updater"
 	"github.com/wisp-registry/wisp/internal/client"
@@ -33,7 +32,7 @@ func newLeader(ctx context.Context, config Config) (l leader, err error) {
 	if l.registry, err = client.New(config.Registry); err != nil {
 		return l, err
 	}
-	imageStore, err := store.Open(config.Directory)
+	imageStore, err := config.StoreTemplate.createStore(config.Directory)
 	if err != nil {
 		return l, err
 	}

@@ -36,9 +36,10 @@ type Config struct {
 	InitialImages []site.Image
 	FollowedTag   protocol.Reference
 	// Directory receives tag records and downloads.
-	Directory string
-	Verifier  *Verifier
-	Logger    *slog.Logger
+	Directory     string
+	StoreTemplate StoreTemplate
+	Verifier      *Verifier
+	Logger        *slog.Logger
 }
 
 // Site is safe for concurrent use.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ import (
 // enrollmentConcurrency is the number of sites that one shard enrolls at a time.
 const enrollmentConcurrency = 32
 
+// emulationGCPercent trades memory for CPU time during a release, because each collection scans 39 stacks of every site.
+const emulationGCPercent = 300
+
 // emulatedSite is a site without agent processes.
 type emulatedSite struct {
 	*emulation.Site
@@ -32,6 +36,7 @@ type emulatedSite struct {
 
 // startEmulatedSites returns once each of s.drawnSites has its lease. The sites run until the testbed closes.
 func (s *shard) startEmulatedSites(ctx context.Context) (err error) {
+	debug.SetGCPercent(emulationGCPercent)
 	config := emulation.Config{Verifier: new(emulation.Verifier)}
 	if config.Registry, err = s.options.Registry.LoadClientConfig(); err != nil {
 		return err
@@ -40,6 +45,9 @@ func (s *shard) startEmulatedSites(ctx context.Context) (err error) {
 		config.Registry.PrepareSocket = host.ReplaceSocket
 	}
 	if config.Directory, err = os.MkdirTemp(s.Directory, "emulated"); err != nil {
+		return err
+	}
+	if config.StoreTemplate, err = emulation.CreateStoreTemplate(filepath.Join(config.Directory, "template")); err != nil {
 		return err
 	}
 	if config.Logger, err = s.testbed.OpenLogger(fmt.Sprint("emulated-sites-", s.message.Shard)); err != nil {
