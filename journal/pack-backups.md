@@ -33,3 +33,16 @@ It needs no pin either. If a pack is removed first, newer metadata lacks only th
 - Repacking and merging copy bytes into the backup a second time, and nothing prunes it. A history that has been merged takes up to twice its size.
 - Losing the end of a pack loses its table, and so all of its files. A separate copy of each table would cost 40 bytes an object, and was not built.
 - `verify` reads manifest pages at random offsets. On a rotating disk that is slow for a large history, as format 1 was.
+
+## S3
+
+The blob names needed no change. Three things did not carry over from a directory:
+
+- **An error is not damage.** For a disk, a failed read means a bad sector, so a restore leaves out the versions that need it. With S3, a minute of throttling or an expired
+  credential would have dropped intact versions, and skipped the revocations of other snapshots. Returning a typed error would need a check at each of a dozen reads.
+  Instead, the bucket cancels the operation's context, which every reader already checks before it records damage. Only `NoSuchKey`, `InvalidRange` and wrong bytes count.
+- **No lock.** A lock object needs conditional writes and an expiry. Two concurrent runs write the same packs under the same names, and at worst two snapshots with one
+  number, which listing renumbers.
+- **No multipart uploads.** A pack is far below the 5 GiB of one request, and interrupted parts would be billed until a lifecycle rule removes them.
+
+The instance metadata service is asked only on request. Otherwise a missing key would cost a timeout, and send requests to an address that the operator never named.

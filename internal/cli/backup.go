@@ -23,22 +23,26 @@ func init() {
 		newBackupCreateCommand, newBackupListCommand, newBackupVerifyCommand, newBackupRestoreCommand, newBackupConfirmCommand)
 }
 
-func newBackupCommand(name, summary string, run func(*cobra.Command, backup.Directory) error) *cobra.Command {
+func newBackupCommand(name, summary string, run func(*cobra.Command, backup.Backup) error) *cobra.Command {
 	return addJSONFlag(&cobra.Command{
-		Use:   name + " DIRECTORY",
+		Use:   name + " (DIRECTORY | s3://BUCKET/PREFIX)",
 		Short: summary,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return run(command, backup.Directory(arguments[0]))
+			stored, err := backup.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			return run(command, stored)
 		},
 	})
 }
 
 // newSnapshotCommand returns a command that works on one snapshot, and prints it after label. remedy follows any damage.
-func newSnapshotCommand(name, summary, label, remedy string, run func(*cobra.Command, backup.Directory, int) (backup.Report, error)) *cobra.Command {
+func newSnapshotCommand(name, summary, label, remedy string, run func(*cobra.Command, backup.Backup, int) (backup.Report, error)) *cobra.Command {
 	var number int
-	command := newBackupCommand(name, summary, func(command *cobra.Command, directory backup.Directory) error {
-		report, err := run(command, directory, number)
+	command := newBackupCommand(name, summary, func(command *cobra.Command, stored backup.Backup) error {
+		report, err := run(command, stored, number)
 		if err != nil {
 			return err
 		}
@@ -53,13 +57,13 @@ func describeSnapshot(snapshot backup.Snapshot) string {
 }
 
 func newBackupCreateCommand() *cobra.Command {
-	return newBackupCommand("create", "Add a verified snapshot to a new or existing backup", func(command *cobra.Command, directory backup.Directory) error {
+	return newBackupCommand("create", "Add a verified snapshot to a new or existing backup", func(command *cobra.Command, stored backup.Backup) error {
 		registry, err := newClient(command)
 		if err != nil {
 			return err
 		}
 		defer registry.Close()
-		result, err := directory.CreateSnapshot(command.Context(), registry)
+		result, err := stored.CreateSnapshot(command.Context(), registry)
 		if err != nil {
 			return err
 		}
@@ -78,8 +82,8 @@ func describeVerification(result backup.Result) string {
 }
 
 func newBackupListCommand() *cobra.Command {
-	return newBackupCommand("list", "List the snapshots of a backup", func(command *cobra.Command, directory backup.Directory) error {
-		snapshots, err := directory.ListSnapshots(command.Context())
+	return newBackupCommand("list", "List the snapshots of a backup", func(command *cobra.Command, stored backup.Backup) error {
+		snapshots, err := stored.ListSnapshots(command.Context())
 		if err != nil {
 			return err
 		}
@@ -97,8 +101,8 @@ func newBackupListCommand() *cobra.Command {
 func newBackupVerifyCommand() *cobra.Command {
 	return newSnapshotCommand("verify", "Rehash every object of a snapshot, without a registry", "Verified:",
 		"everything else can be restored, and the next backup repairs what the registry still has",
-		func(command *cobra.Command, directory backup.Directory, number int) (backup.Report, error) {
-			return directory.Verify(command.Context(), number)
+		func(command *cobra.Command, stored backup.Backup, number int) (backup.Report, error) {
+			return stored.Verify(command.Context(), number)
 		})
 }
 
@@ -106,12 +110,12 @@ func newBackupRestoreCommand() *cobra.Command {
 	var acceptsOutdatedKeys bool
 	command := newSnapshotCommand("restore", "Copy a snapshot into an empty cluster that has the original keys", "Restored:",
 		"the restore is finished without them; push them again, or delete those that wisp fsck names",
-		func(command *cobra.Command, directory backup.Directory, number int) (backup.Report, error) {
+		func(command *cobra.Command, stored backup.Backup, number int) (backup.Report, error) {
 			config, err := loadClientConfig(command)
 			if err != nil {
 				return backup.Report{}, err
 			}
-			report, err := directory.Restore(command.Context(), config, backup.RestoreOptions{Number: number, AcceptsOutdatedKeys: acceptsOutdatedKeys})
+			report, err := stored.Restore(command.Context(), config, backup.RestoreOptions{Number: number, AcceptsOutdatedKeys: acceptsOutdatedKeys})
 			if err == nil {
 				command.PrintErrln(stepsAfterRestore)
 			}

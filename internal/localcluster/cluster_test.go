@@ -33,6 +33,8 @@ type clusterProcess struct {
 	command *exec.Cmd
 	// executable, unless empty, is the binary of the clients.
 	executable string
+	// environment has further variables of the clients.
+	environment []string
 }
 
 type tagResult struct {
@@ -90,7 +92,7 @@ func (c *clusterProcess) runWisp(arguments ...string) (string, error) {
 	var errorOutput bytes.Buffer
 	command := exec.CommandContext(c.t.Context(), cmp.Or(c.executable, testenv.BuildWisp(c.t)), arguments...)
 	command.Env = []string{"WISP_REGISTRY=" + c.joinEndpoints(), "WISP_CA_FILE=" + c.CAFile, "WISP_TOKEN=" + c.AdminToken, "HOME=" + c.t.TempDir(), "PATH=" + os.Getenv("PATH")}
-	command.Stderr = &errorOutput
+	command.Env, command.Stderr = append(command.Env, c.environment...), &errorOutput
 	output, err := command.Output()
 	if err != nil {
 		err = fmt.Errorf("wisp %v: %w: %s", arguments, err, &errorOutput)

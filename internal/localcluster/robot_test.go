@@ -259,10 +259,14 @@ func TestPeersExcludeRobotThatIsRevokedByName(t *testing.T) {
 	waitForPeerCount(1, leader, replacement)
 }
 
-func (c *clusterProcess) restoreOnEmptyDisk(backupDirectory string) {
+func (c *clusterProcess) emptyDisk() {
 	c.stopAllNodes()
 	require.NoError(c.t, os.RemoveAll(c.Nodes[0].DataDirectory))
 	c.startEmpty()
+}
+
+func (c *clusterProcess) restoreOnEmptyDisk(backupDirectory string) {
+	c.emptyDisk()
 	c.requireSuccess("backup", "restore", backupDirectory)
 	c.requireSuccess("backup", "confirm")
 }

@@ -174,7 +174,7 @@ func (c *backupCase) recordRestore(ctx context.Context, directory, intactDirecto
 			return err
 		}
 	}
-	operation.Restore.MisreportedVersions, err = findMisreportedVersions(ctx, operation.Restore.Output, backup.Directory(intactDirectory), c.lostObjects)
+	operation.Restore.MisreportedVersions, err = findMisreportedVersions(ctx, operation.Restore.Output, backup.OpenDirectory(intactDirectory), c.lostObjects)
 	c.recorder.RecordOperation(operation)
 	return err
 }

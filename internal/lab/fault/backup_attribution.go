@@ -36,7 +36,7 @@ func listLostObjects(original []byte, path string) map[object.Digest]bool {
 }
 
 // findMisreportedVersions returns the versions that output names, although they need no object of isLost.
-func findMisreportedVersions(ctx context.Context, output string, intactBackup backup.Directory, isLost map[object.Digest]bool) (misreported []string, err error) {
+func findMisreportedVersions(ctx context.Context, output string, intactBackup backup.Backup, isLost map[object.Digest]bool) (misreported []string, err error) {
 	source, err := intactBackup.OpenLatestObjects(ctx)
 	if err != nil {
 		return nil, err

@@ -51,7 +51,7 @@ func (s *blobService) ListRoots(ctx context.Context) (gc.Roots, error) {
 
 func TestBackupContinuesAfterItsRootIsCollected(t *testing.T) {
 	t.Parallel()
-	cluster, directory, ctx := servertest.Start(t, 1), backup.Directory(t.TempDir()), t.Context()
+	cluster, directory, ctx := servertest.Start(t, 1), backup.OpenDirectory(t.TempDir()), t.Context()
 	service := &blobService{node: cluster.Nodes[0]}
 	require.NoError(t, service.setBlob(ctx, "first"))
 	service.node.Collector.AddRootProvider(service)

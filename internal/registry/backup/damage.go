@@ -59,7 +59,7 @@ func skipIntactObjects(isIntact map[object.Digest]bool, check objectCheck) objec
 
 // damageSearch walks the pages of a snapshot, one level at a time, and continues past damage.
 type damageSearch struct {
-	directory Directory
+	directory localDirectory
 	check     objectCheck
 	isChecked map[object.Digest]bool
 	failed    failures
@@ -73,7 +73,7 @@ type pageNode struct {
 }
 
 // findDamage passes each object of content to check once, and reads a page only after its check.
-func (d Directory) findDamage(ctx context.Context, content protocol.MetadataSnapshot, check objectCheck) (Damage, error) {
+func (d localDirectory) findDamage(ctx context.Context, content protocol.MetadataSnapshot, check objectCheck) (Damage, error) {
 	s := &damageSearch{directory: d, check: check, isChecked: map[object.Digest]bool{}, failed: failures{}, pages: map[object.Digest]*pageNode{}}
 	for pending := s.addPages(nil, content.Versions); len(pending) > 0; {
 		batch := pending[:min(len(pending), pageBatchLength)]

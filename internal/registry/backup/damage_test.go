@@ -32,7 +32,7 @@ var stableTag = protocol.Reference{Repository: "app", Tag: "stable"}
 type fixture struct {
 	*servertest.Cluster
 	t         *testing.T
-	directory backup.Directory
+	directory backup.Backup
 	images    []gctest.Image
 	// hasObjectFormat selects format 1 for new snapshots.
 	hasObjectFormat bool
@@ -45,7 +45,7 @@ func newObjectFixture(t *testing.T, directory string) *fixture {
 }
 
 func startFixture(t *testing.T, directory string, hasObjectFormat bool) *fixture {
-	f := &fixture{Cluster: servertest.Start(t, 1), t: t, directory: backup.Directory(directory), hasObjectFormat: hasObjectFormat}
+	f := &fixture{Cluster: servertest.Start(t, 1), t: t, directory: backup.OpenDirectory(directory), hasObjectFormat: hasObjectFormat}
 	for seed := range 2 {
 		f.images = append(f.images, f.pushImage(seed))
 		require.True(t, f.createSnapshot().IsEmpty())
@@ -94,12 +94,12 @@ func (f *fixture) checkStorage() protocol.CheckReport {
 }
 
 func (f *fixture) getObjectPath(digest object.Digest) string {
-	return filepath.Join(string(f.directory), "objects", digest.Hex()[:2], digest.Hex())
+	return filepath.Join(f.directory.String(), "objects", digest.Hex()[:2], digest.Hex())
 }
 
 // convertToRelease1 removes the checksum and the second copies.
 func (f *fixture) convertToRelease1() {
-	path := filepath.Join(string(f.directory), "wisp-backup.json")
+	path := filepath.Join(f.directory.String(), "wisp-backup.json")
 	var content map[string]any
 	require.NoError(f.t, durable.ReadJSON(path, &content))
 	delete(content, "checksum")
@@ -107,7 +107,7 @@ func (f *fixture) convertToRelease1() {
 	require.NoError(f.t, err)
 	require.NoError(f.t, os.WriteFile(path, encoded, 0o600))
 	for _, name := range []string{"wisp-backup.copy.json", "metadata"} {
-		require.NoError(f.t, os.RemoveAll(filepath.Join(string(f.directory), name)))
+		require.NoError(f.t, os.RemoveAll(filepath.Join(f.directory.String(), name)))
 	}
 }
 
@@ -146,7 +146,7 @@ func damageFile(t *testing.T, path string, damage func([]byte) []byte) (undo fun
 func TestDamageToAnyFileCostsOnlyItsVersions(t *testing.T) {
 	t.Parallel()
 	f := newObjectFixture(t, t.TempDir())
-	require.NoError(t, filepath.WalkDir(string(f.directory), func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, filepath.WalkDir(f.directory.String(), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
@@ -212,7 +212,7 @@ func TestIndexOfRelease1IsRebuilt(t *testing.T) {
 	for _, damage := range []func([]byte) []byte{
 		damageKinds["truncation"], damageKinds["removal"], replaceText("snapshots", "snapshotr"), replaceText(expected[1].Metadata.Hex()[:8], "00000000"),
 	} {
-		undo := damageFile(t, filepath.Join(string(f.directory), "wisp-backup.json"), damage)
+		undo := damageFile(t, filepath.Join(f.directory.String(), "wisp-backup.json"), damage)
 		actual, err := f.directory.ListSnapshots(t.Context())
 		require.NoError(t, err)
 		require.Len(t, actual, 2)
@@ -220,7 +220,7 @@ func TestIndexOfRelease1IsRebuilt(t *testing.T) {
 		undo()
 	}
 
-	damageFile(t, filepath.Join(string(f.directory), "wisp-backup.json"), damageKinds["truncation"])
+	damageFile(t, filepath.Join(f.directory.String(), "wisp-backup.json"), damageKinds["truncation"])
 	f.replaceCluster()
 	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{})
 	require.ErrorContains(t, err, "snapshot 2 has no copy")
@@ -326,8 +326,8 @@ func overwriteFirstBlock(t *testing.T, path, imagePath string) {
 
 func TestRemoteDestinationIsRefused(t *testing.T) {
 	t.Chdir(t.TempDir())
-	for _, destination := range []backup.Directory{"s3://bucket/wisp", "file:/backup", "user@nas.example:backup", "remote:bucket"} {
-		_, err := destination.CreateSnapshot(t.Context(), nil)
+	for _, destination := range []string{"gs://bucket/wisp", "file:/backup", "user@nas.example:backup", "remote:bucket"} {
+		_, err := backup.Open(destination)
 		require.ErrorContains(t, err, "is not a local path")
 	}
 	entries, err := os.ReadDir(".")

@@ -7,8 +7,8 @@ import (
 )
 
 // CreateObjectSnapshot writes format 1, as a backup of a registry with a node of release 3 does.
-func (d Directory) CreateObjectSnapshot(ctx context.Context, registry *client.Client) (Result, error) {
-	return d.createSnapshot(ctx, registry, false)
+func (b Backup) CreateObjectSnapshot(ctx context.Context, registry *client.Client) (Result, error) {
+	return b.createSnapshot(ctx, registry, false)
 }
 
 // MinVerificationBytes may be changed by a test that is not parallel.

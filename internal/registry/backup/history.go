@@ -11,21 +11,29 @@ import (
 
 // checkContinuation refuses content of a cluster that has started on empty disks since snapshots. As the latest
 // snapshot, it would hide the others from a restore.
-func (d Directory) checkContinuation(ctx context.Context, snapshots []Snapshot, content protocol.MetadataSnapshot) (err error) {
+func (b Backup) checkContinuation(ctx context.Context, snapshots []Snapshot, content protocol.MetadataSnapshot) (err error) {
 	summary := metadata.SummarizeSnapshot(content)
-	for _, earlier := range d.readAllMetadata(ctx, slices.Backward(snapshots)) {
-		if summary.SharesHistory(metadata.SummarizeSnapshot(earlier)) {
+	for _, earlier := range b.readAllMetadata(ctx, slices.Backward(snapshots)) {
+		switch {
+		case summary.SharesHistory(metadata.SummarizeSnapshot(earlier)):
 			return nil
+		case earlier.ClusterID != content.ClusterID:
+			err = b.newForeignClusterError(earlier.ClusterID, content.ClusterID)
+		default:
+			err = fmt.Errorf("the registry has started with empty disks since the snapshots of backup %s: restore one, or back up to a new directory", b)
 		}
-		err = fmt.Errorf("the registry has started with empty disks since the snapshots of backup %s: restore one, or back up to a new directory", d)
 	}
 	return err
 }
 
+func (b Backup) newForeignClusterError(storedID, actualID string) error {
+	return fmt.Errorf("backup %s belongs to cluster %s, not to cluster %s", b, storedID, actualID)
+}
+
 // checkLatestSnapshot refuses content, that of the last of snapshots, as the default if it does not continue the first.
-func (d Directory) checkLatestSnapshot(ctx context.Context, snapshots []Snapshot, content protocol.MetadataSnapshot) (err error) {
+func (b Backup) checkLatestSnapshot(ctx context.Context, snapshots []Snapshot, content protocol.MetadataSnapshot) (err error) {
 	summary := metadata.SummarizeSnapshot(content)
-	for snapshot, earlier := range d.readAllMetadata(ctx, slices.All(snapshots)) {
+	for snapshot, earlier := range b.readAllMetadata(ctx, slices.All(snapshots)) {
 		if summary.SharesHistory(metadata.SummarizeSnapshot(earlier)) {
 			break
 		}

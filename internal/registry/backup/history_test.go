@@ -25,10 +25,10 @@ func TestSnapshotOfEmptiedClusterHidesNoOther(t *testing.T) {
 	require.ErrorContains(t, err, "started with empty disks")
 
 	// Release 2 added such a snapshot.
-	empty, err := backup.Directory(otherDirectory).CreateObjectSnapshot(t.Context(), f.NewClient(f.AdminToken))
+	empty, err := backup.OpenDirectory(otherDirectory).CreateObjectSnapshot(t.Context(), f.NewClient(f.AdminToken))
 	require.NoError(t, err)
-	require.NoError(t, os.CopyFS(filepath.Join(string(f.directory), "metadata"), os.DirFS(filepath.Join(otherDirectory, "metadata"))))
-	indexPath, index := filepath.Join(string(f.directory), "wisp-backup.json"), map[string]any{}
+	require.NoError(t, os.CopyFS(filepath.Join(f.directory.String(), "metadata"), os.DirFS(filepath.Join(otherDirectory, "metadata"))))
+	indexPath, index := filepath.Join(f.directory.String(), "wisp-backup.json"), map[string]any{}
 	require.NoError(t, durable.ReadJSON(indexPath, &index))
 	delete(index, "checksum")
 	empty.Number = 3
@@ -54,7 +54,7 @@ func TestRebuiltIndexHasIncompleteSnapshotsInOrder(t *testing.T) {
 			f.convertToRelease1()
 		} else {
 			require.NoError(t, os.Remove(metadataPath))
-			metadataPath = filepath.Join(string(f.directory), "metadata", snapshots[1].Metadata.Hex())
+			metadataPath = filepath.Join(f.directory.String(), "metadata", snapshots[1].Metadata.Hex())
 		}
 		require.NoError(t, os.Chtimes(metadataPath, time.Time{}, time.Unix(1, 0)))
 		require.NoError(t, os.Remove(f.getObjectPath(object.ComputeDigest(generateFile(1)))))
@@ -95,7 +95,7 @@ func TestRebuiltIndexHasSnapshotWithEitherCopyOfItsMetadata(t *testing.T) {
 
 	movedPath := filepath.Join(t.TempDir(), "moved")
 	for _, snapshot := range expected {
-		for _, path := range []string{f.getObjectPath(snapshot.Metadata), filepath.Join(string(f.directory), "metadata", snapshot.Metadata.Hex())} {
+		for _, path := range []string{f.getObjectPath(snapshot.Metadata), filepath.Join(f.directory.String(), "metadata", snapshot.Metadata.Hex())} {
 			require.NoError(t, os.Rename(path, movedPath))
 			actual, err := f.directory.ListSnapshots(t.Context())
 			require.NoError(t, err)
@@ -114,7 +114,7 @@ func TestRebuiltIndexDoesNotTrustAnUnreferencedObject(t *testing.T) {
 	snapshots, err := f.directory.ListSnapshots(t.Context())
 	require.NoError(t, err)
 	// An interrupted run leaves the same state if an image has a file with this content.
-	copyPath := filepath.Join(string(f.directory), "metadata", snapshots[len(snapshots)-1].Metadata.Hex())
+	copyPath := filepath.Join(f.directory.String(), "metadata", snapshots[len(snapshots)-1].Metadata.Hex())
 	require.NoError(t, os.Remove(copyPath))
 	f.deleteIndex()
 	f.replaceCluster()
@@ -136,7 +136,7 @@ func TestRebuiltIndexDoesNotTrustAnUnreferencedObject(t *testing.T) {
 
 func (f *fixture) deleteIndex() {
 	for _, name := range []string{"wisp-backup.json", "wisp-backup.copy.json"} {
-		require.NoError(f.t, os.RemoveAll(filepath.Join(string(f.directory), name)))
+		require.NoError(f.t, os.RemoveAll(filepath.Join(f.directory.String(), name)))
 	}
 }
 
@@ -156,7 +156,7 @@ func TestRebuiltIndexTrustsNoObjectWithoutAnyMetadataCopy(t *testing.T) {
 	f.revokeToken(token)
 	f.createSnapshot()
 	// An interrupted first run leaves the same state if an image has files with this content.
-	require.NoError(t, os.RemoveAll(filepath.Join(string(f.directory), "metadata")))
+	require.NoError(t, os.RemoveAll(filepath.Join(f.directory.String(), "metadata")))
 	f.deleteIndex()
 	f.replaceCluster()
 

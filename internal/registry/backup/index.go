@@ -44,13 +44,17 @@ func (x index) getNextNumber() int {
 }
 
 // readIndex adds the snapshots and the counter floor of the blobs to the index file.
-func (d Directory) readIndex(ctx context.Context) (index, error) {
-	result, fileErr := d.readStoredIndex(ctx)
+func (b Backup) readIndex(ctx context.Context) (index, error) {
+	readStoredIndex := b.directory.readStoredIndex
+	if b.isBucket() {
+		readStoredIndex = b.readBucketIndex
+	}
+	result, fileErr := readStoredIndex(ctx)
 	if errors.Is(fileErr, wire.ErrUnsupportedVersion) {
 		return result, fileErr
 	}
-	snapshots, listErr := d.getPackStorage().listSnapshots(ctx)
-	floor, floorErr := d.getPackStorage().readCounterFloor(ctx)
+	snapshots, listErr := b.storage.listSnapshots(ctx)
+	floor, floorErr := b.storage.readCounterFloor(ctx)
 	if err := errors.Join(listErr, floorErr); err != nil || len(snapshots) == 0 {
 		result.CounterFloor = max(result.CounterFloor, floor)
 		return result, cmp.Or(fileErr, err)
@@ -72,10 +76,19 @@ func (d Directory) readIndex(ctx context.Context) (index, error) {
 	return result, nil
 }
 
+// readBucketIndex returns an empty index. A bucket has no index file, unless a later format has added one to refuse this release.
+func (b Backup) readBucketIndex(ctx context.Context) (index, error) {
+	content, _ := b.storage.ReadBlob(ctx, indexFileName) // An unavailable bucket cancels ctx, and fails the following list.
+	if _, err := decodeIndex(content); errors.Is(err, wire.ErrUnsupportedVersion) {
+		return index{}, fmt.Errorf("read backup %s: %w", b, err)
+	}
+	return index{FormatVersion: packFormatVersion}, nil
+}
+
 var errNoObjectSnapshot = errors.New("no snapshot was found")
 
 // readStoredIndex returns the first intact copy of the index file, or rebuilds it from the objects.
-func (d Directory) readStoredIndex(ctx context.Context) (index, error) {
+func (d localDirectory) readStoredIndex(ctx context.Context) (index, error) {
 	result, firstErr := readIndexFile(d.getPath(indexFileName))
 	if firstErr == nil && result.Checksum == "" && !d.isConsistent(result) {
 		return d.selectLongerIndex(ctx, result)
@@ -106,7 +119,7 @@ func (d Directory) readStoredIndex(ctx context.Context) (index, error) {
 }
 
 // isConsistent detects damage to an index without a checksum.
-func (d Directory) isConsistent(listed index) bool {
+func (d localDirectory) isConsistent(listed index) bool {
 	for position, snapshot := range listed.Snapshots {
 		if _, err := os.Stat(d.getObjectPath(snapshot.Metadata)); err != nil || snapshot.Number != position+1 {
 			return false
@@ -116,7 +129,7 @@ func (d Directory) isConsistent(listed index) bool {
 }
 
 // selectLongerIndex keeps listed if the objects have fewer snapshots: the damage is then in a metadata object.
-func (d Directory) selectLongerIndex(ctx context.Context, listed index) (index, error) {
+func (d localDirectory) selectLongerIndex(ctx context.Context, listed index) (index, error) {
 	rebuilt, err := d.rebuildIndex(ctx)
 	if err != nil || len(rebuilt.Snapshots) < len(listed.Snapshots) {
 		return listed, err
@@ -136,21 +149,24 @@ func readIndexFile(path string) (result index, err error) {
 	if err != nil {
 		return result, err
 	}
+	if result, err = decodeIndex(content); err != nil {
+		return result, fmt.Errorf("read %s: %w", path, err)
+	}
+	return result, nil
+}
 
+func decodeIndex(content []byte) (result index, err error) {
 	// The version stays 0 if the checksum is wrong, so damage does not pass for another version.
 	err = durable.DecodeJSON(content, &result)
 	expectedVersion := packFormatVersion
 	if result.FormatVersion == objectFormatVersion {
 		expectedVersion = objectFormatVersion
 	}
-	if err := wire.CheckFormatVersion(expectedVersion, result.FormatVersion, err); err != nil {
-		return result, fmt.Errorf("read %s: %w", path, err)
-	}
-	return result, nil
+	return result, wire.CheckFormatVersion(expectedVersion, result.FormatVersion, err)
 }
 
 // writeIndex writes the copy last, so that the first file is never the older one.
-func (d Directory) writeIndex(content index) error {
+func (d localDirectory) writeIndex(content index) error {
 	content.Checksum, content.Snapshots = "", slices.DeleteFunc(slices.Clone(content.Snapshots), Snapshot.hasPacks)
 	if err := durable.WriteJSON(d.getPath(indexFileName), content, 0o600); err != nil {
 		return err
@@ -159,7 +175,7 @@ func (d Directory) writeIndex(content index) error {
 }
 
 // keepFormerIndex saves current if it is about to get packFormatVersion.
-func (d Directory) keepFormerIndex(current index) error {
+func (d localDirectory) keepFormerIndex(current index) error {
 	if current.FormatVersion != objectFormatVersion || len(current.Snapshots) == 0 {
 		return nil
 	}
@@ -168,7 +184,7 @@ func (d Directory) keepFormerIndex(current index) error {
 }
 
 // rewriteIndex is writeIndex that uses the space of the copy if the disk is full.
-func (d Directory) rewriteIndex(content index) error {
+func (d localDirectory) rewriteIndex(content index) error {
 	if err := d.writeIndex(content); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return err
 	}

@@ -15,12 +15,12 @@ import (
 )
 
 // listMetadataPaths returns the paths of a snapshot's metadata, of which two exist. With one, one bad sector would cost every version.
-func (d Directory) listMetadataPaths(digest object.Digest) []string {
+func (d localDirectory) listMetadataPaths(digest object.Digest) []string {
 	return []string{d.getObjectPath(digest), d.getPath(metadataDirectoryName, digest.Hex()), d.getPath(unverifiedDirectoryName, digest.Hex())}
 }
 
 // readEncodedMetadata returns the content of an intact copy.
-func (d Directory) readEncodedMetadata(digest object.Digest) (encoded []byte, err error) {
+func (d localDirectory) readEncodedMetadata(digest object.Digest) (encoded []byte, err error) {
 	var failure error
 	for _, path := range d.listMetadataPaths(digest) {
 		if encoded, err = readObjectContent(path, digest); err == nil {
@@ -37,15 +37,15 @@ func (d Directory) readEncodedMetadata(digest object.Digest) (encoded []byte, er
 }
 
 // readContent reads a snapshot of either format. One of format 1 has no inventory.
-func (d Directory) readContent(ctx context.Context, snapshot Snapshot) (inventory, protocol.MetadataSnapshot, error) {
+func (b Backup) readContent(ctx context.Context, snapshot Snapshot) (inventory, protocol.MetadataSnapshot, error) {
 	if snapshot.hasPacks() {
-		return d.getPackStorage().readSnapshot(ctx, snapshot)
+		return b.storage.readSnapshot(ctx, snapshot)
 	}
-	content, err := d.readMetadata(snapshot.Metadata)
+	content, err := b.directory.readMetadata(snapshot.Metadata)
 	return inventory{}, content, err
 }
 
-func (d Directory) readMetadata(digest object.Digest) (protocol.MetadataSnapshot, error) {
+func (d localDirectory) readMetadata(digest object.Digest) (protocol.MetadataSnapshot, error) {
 	encoded, err := d.readEncodedMetadata(digest)
 	if err != nil {
 		return protocol.MetadataSnapshot{}, err
@@ -55,7 +55,7 @@ func (d Directory) readMetadata(digest object.Digest) (protocol.MetadataSnapshot
 
 // readAllMetadata yields each verified one of snapshots whose metadata is readable, with that metadata. If none is verified,
 // as in a rebuilt index of release 1, it yields the others, so callers may use the metadata only to refuse and to revoke.
-func (d Directory) readAllMetadata(ctx context.Context, snapshots iter.Seq2[int, Snapshot]) iter.Seq2[Snapshot, protocol.MetadataSnapshot] {
+func (b Backup) readAllMetadata(ctx context.Context, snapshots iter.Seq2[int, Snapshot]) iter.Seq2[Snapshot, protocol.MetadataSnapshot] {
 	hasVerifiedSnapshot := false
 	for _, snapshot := range snapshots {
 		hasVerifiedSnapshot = hasVerifiedSnapshot || !snapshot.IsUnverified
@@ -64,7 +64,7 @@ func (d Directory) readAllMetadata(ctx context.Context, snapshots iter.Seq2[int,
 		for _, snapshot := range snapshots {
 			if snapshot.IsUnverified && hasVerifiedSnapshot {
 				slog.Warn("ignored an unverified snapshot, with its revocations", "snapshot", snapshot.Number)
-			} else if _, content, err := d.readContent(ctx, snapshot); err != nil {
+			} else if _, content, err := b.readContent(ctx, snapshot); err != nil {
 				slog.Warn("the metadata of a snapshot, with its revocations, is unreadable", "snapshot", snapshot.Number, "error", err)
 			} else if !yield(snapshot, content) {
 				return

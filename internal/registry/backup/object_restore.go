@@ -20,19 +20,19 @@ const maxUploadBytes = 16 << 20
 func (r *restorer) restoreObjects(ctx context.Context, content protocol.MetadataSnapshot) (Damage, error) {
 	isUploaded := map[object.Digest]bool{}
 	uploadIntactObjects := skipIntactObjects(isUploaded, func(ctx context.Context, digests []object.Digest) (failures, error) {
-		failed, err := r.directory.verifyObjects(ctx, digests)
+		failed, err := r.source.directory.verifyObjects(ctx, digests)
 		if err != nil {
 			return nil, err
 		}
 		return failed, r.uploadUntilConfirmed(ctx, failed.removeFailed(digests))
 	})
 
-	damage, err := r.directory.findDamage(ctx, content, uploadIntactObjects)
+	damage, err := r.source.directory.findDamage(ctx, content, uploadIntactObjects)
 	if err == nil && !damage.IsEmpty() {
-		damage, err = r.directory.findDamage(ctx, content, uploadIntactObjects)
+		damage, err = r.source.directory.findDamage(ctx, content, uploadIntactObjects)
 	}
 	if err == nil {
-		_, err = durable.ReadUncached(r.directory.getPath(indexFileName))
+		_, err = durable.ReadUncached(r.source.directory.getPath(indexFileName))
 	}
 	return damage, err
 }
@@ -58,7 +58,7 @@ func (r *restorer) uploadUntilConfirmed(ctx context.Context, digests []object.Di
 
 // getFileSize leaves it to the upload to report an error.
 func (r *restorer) getFileSize(digest object.Digest) int64 {
-	if info, err := os.Stat(r.directory.getObjectPath(digest)); err == nil {
+	if info, err := os.Stat(r.source.directory.getObjectPath(digest)); err == nil {
 		return info.Size()
 	}
 	return 0
@@ -78,7 +78,7 @@ func (r *restorer) uploadBatch(ctx context.Context, digests []object.Digest) err
 
 func (r *restorer) concatenateFiles(output io.Writer, digests []object.Digest) error {
 	for _, digest := range digests {
-		file, err := durable.OpenUncached(r.directory.getObjectPath(digest))
+		file, err := durable.OpenUncached(r.source.directory.getObjectPath(digest))
 		if err != nil {
 			return err
 		}

@@ -25,7 +25,7 @@ var decoders = sync.Pool{New: func() any {
 
 // getObjectPath names a file that holds a zstd-compressed object stream of one object. Concatenated files are
 // therefore a request body of protocol.UploadObjects.
-func (d Directory) getObjectPath(digest object.Digest) string {
+func (d localDirectory) getObjectPath(digest object.Digest) string {
 	return d.getPath(objectDirectoryName, digest.Hex()[:2], digest.Hex())
 }
 
@@ -68,13 +68,13 @@ func verifyObject(path string, digest object.Digest) error {
 }
 
 // OpenObject implements object.Source for manifest pages, which it reads into memory.
-func (d Directory) OpenObject(_ context.Context, digest object.Digest) (object.Reader, error) {
+func (d localDirectory) OpenObject(_ context.Context, digest object.Digest) (object.Reader, error) {
 	page, err := readObjectContent(d.getObjectPath(digest), digest)
 	return object.NewBytesReader(page), err
 }
 
 // verifyObjects is the objectCheck that rehashes the files of d.
-func (d Directory) verifyObjects(ctx context.Context, digests []object.Digest) (failures, error) {
+func (d localDirectory) verifyObjects(ctx context.Context, digests []object.Digest) (failures, error) {
 	return checkObjects(ctx, digests, func(digest object.Digest) error { return verifyObject(d.getObjectPath(digest), digest) })
 }
 

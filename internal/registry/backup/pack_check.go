@@ -106,7 +106,7 @@ func listPackInfos(stored inventory) (packs []protocol.PackInfo) {
 	return packs
 }
 
-// verifyPackSnapshot is Directory.Verify for format 2.
+// verifyPackSnapshot is localDirectory.Verify for format 2.
 func (s packStorage) verifyPackSnapshot(ctx context.Context, content protocol.MetadataSnapshot, stored inventory) (Damage, error) {
 	check := newPackCheck(s)
 	if err := check.verifyPacks(ctx, "verifying packs", listPackInfos(stored), nil); err != nil {

@@ -76,8 +76,8 @@ type packCopier struct {
 //
 // It needs no pin. If a collection removes a pack before it is copied, the run continues with newer metadata, which
 // lacks only the packs that were written meanwhile.
-func (d Directory) addPackSnapshot(ctx context.Context, registry *client.Client, current index, first export, exportAgain func() (export, error)) (result Result, err error) {
-	c := &packCopier{storage: d.getPackStorage(), registry: registry, number: current.getNextNumber(), held: map[string]int{}, salvaged: map[string][]protocol.PackInfo{}}
+func (b Backup) addPackSnapshot(ctx context.Context, registry *client.Client, current index, first export, exportAgain func() (export, error)) (result Result, err error) {
+	c := &packCopier{storage: b.storage, registry: registry, number: current.getNextNumber(), held: map[string]int{}, salvaged: map[string][]protocol.PackInfo{}}
 	previous, previousFloor := c.readPreviousInventory(ctx, current.Snapshots)
 	if err := c.listHeldPacks(ctx, first.content.Packs, previous); err != nil {
 		return result, err
@@ -108,7 +108,12 @@ func (d Directory) addPackSnapshot(ctx context.Context, registry *client.Client,
 	// The index comes first. Without its version, release 3 would restore an older snapshot as the latest.
 	current.FormatVersion, current.ClusterID = packFormatVersion, latest.content.ClusterID
 	current.CounterFloor = max(current.CounterFloor, latest.content.CounterFloor)
-	if err := errors.Join(d.writeIndex(current), c.storage.writeCounterFloor(ctx, current.CounterFloor), c.storage.repairSnapshots(ctx, current.Snapshots)); err != nil {
+	if !b.isBucket() {
+		if err := b.directory.writeIndex(current); err != nil {
+			return result, err
+		}
+	}
+	if err := errors.Join(c.storage.writeCounterFloor(ctx, current.CounterFloor), c.storage.repairSnapshots(ctx, current.Snapshots)); err != nil {
 		return result, err
 	}
 	err = c.storage.writeSnapshot(ctx, &result.Snapshot, stored, latest.encoded)

@@ -17,7 +17,7 @@ import (
 
 // restorePacks uploads every intact entry of stored. It walks the versions only if a pack or the snapshot is damaged.
 func (r *restorer) restorePacks(ctx context.Context, content protocol.MetadataSnapshot, stored inventory) (Damage, error) {
-	check := newPackCheck(r.directory.getPackStorage())
+	check := newPackCheck(r.source.storage)
 	if err := check.verifyPacks(ctx, "restoring packs", listPackInfos(stored), r.uploadPack); err != nil {
 		return Damage{}, err
 	}

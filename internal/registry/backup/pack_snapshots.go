@@ -64,8 +64,6 @@ func getPackName(info protocol.PackInfo) string {
 // packStorage reads and writes the blobs of format 2.
 type packStorage struct{ blobs.Storage }
 
-func (d Directory) getPackStorage() packStorage { return packStorage{blobs.Directory(d)} }
-
 // listSnapshots returns each snapshot that has a blob once, by number.
 func (s packStorage) listSnapshots(ctx context.Context) (snapshots []Snapshot, err error) {
 	listed, err := s.ListBlobs(ctx, snapshotDirectoryName)

@@ -179,10 +179,10 @@ type ObjectSource interface {
 }
 
 // OpenLatestObjects opens the latest snapshot, which must have format 2.
-func (d Directory) OpenLatestObjects(ctx context.Context) (ObjectSource, error) {
-	loaded, err := d.readSnapshot(ctx, 0)
+func (b Backup) OpenLatestObjects(ctx context.Context) (ObjectSource, error) {
+	loaded, err := b.readSnapshot(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
-	return newPackCheck(d.getPackStorage()).openSource(ctx, listPackInfos(loaded.inventory))
+	return newPackCheck(b.storage).openSource(ctx, listPackInfos(loaded.inventory))
 }

@@ -43,7 +43,7 @@ func (f *fixture) listVersionsWith(isLost func(object.Digest) bool) (versions []
 func TestDamagedObjectInAPackCostsOnlyItsVersions(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, t.TempDir())
-	for _, path := range backuptest.ListPacks(t, string(f.directory)) {
+	for _, path := range backuptest.ListPacks(t, f.directory.String()) {
 		_, entries := backuptest.ReadPack(t, path)
 		for _, entry := range entries {
 			undo := damageFile(t, path, func(content []byte) []byte {
@@ -60,8 +60,8 @@ func TestDamagedObjectInAPackCostsOnlyItsVersions(t *testing.T) {
 func TestLossOfAnyBlobCostsOnlyItsVersionsUntilTheNextBackup(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, t.TempDir())
-	packPaths := backuptest.ListPacks(t, string(f.directory))
-	require.NoError(t, filepath.WalkDir(string(f.directory), func(path string, file fs.DirEntry, err error) error {
+	packPaths := backuptest.ListPacks(t, f.directory.String())
+	require.NoError(t, filepath.WalkDir(f.directory.String(), func(path string, file fs.DirEntry, err error) error {
 		if err != nil || file.IsDir() {
 			return err
 		}
@@ -82,7 +82,7 @@ func TestLossOfAnyBlobCostsOnlyItsVersionsUntilTheNextBackup(t *testing.T) {
 		return nil
 	}))
 
-	firstCopies, err := filepath.Glob(filepath.Join(string(f.directory), "snapshots", "*.1"))
+	firstCopies, err := filepath.Glob(filepath.Join(f.directory.String(), "snapshots", "*.1"))
 	require.NoError(t, err)
 	for _, path := range slices.Concat(packPaths, firstCopies) {
 		damageFile(t, path, damageKinds["bit flip"])
@@ -101,7 +101,7 @@ func TestRestoreKeepsTheIntactObjectsOfADamagedPack(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, t.TempDir())
 	// The second version shares a file of this pack.
-	backuptest.CorruptObject(t, string(f.directory), object.ComputeDigest(generateFile(0)))
+	backuptest.CorruptObject(t, f.directory.String(), object.ComputeDigest(generateFile(0)))
 	f.replaceCluster()
 
 	require.Equal(t, []object.Digest{f.images[0].Version}, listVersions(f.restoreSnapshot(0).Versions))
@@ -121,7 +121,7 @@ func TestLargeFileNeedsEachChunk(t *testing.T) {
 	require.Empty(t, f.checkStorage().DamagedVersions)
 	require.Zero(t, f.createSnapshot().CopiedBytes)
 
-	backuptest.CorruptObject(t, string(f.directory), object.ComputeDigest(large[pack.ChunkSize:][:pack.ChunkSize]))
+	backuptest.CorruptObject(t, f.directory.String(), object.ComputeDigest(large[pack.ChunkSize:][:pack.ChunkSize]))
 	require.Equal(t, []object.Digest{image.Version}, listVersions(f.verifySnapshot(0).Versions))
 }
 
@@ -130,7 +130,7 @@ func TestEachRunVerifiesTheOldestShareAndNamesWhatTheRegistryHasLost(t *testing.
 	defer func(original int64) { *backup.MinVerificationBytes = original }(*backup.MinVerificationBytes)
 	*backup.MinVerificationBytes = 1
 	f := newFixture(t, t.TempDir())
-	paths := backuptest.ListPacks(t, string(f.directory))
+	paths := backuptest.ListPacks(t, f.directory.String())
 	require.Len(t, paths, 2)
 	for _, path := range paths {
 		damageFile(t, path, damageKinds["bit flip"])
@@ -168,7 +168,7 @@ func TestEachRunVerifiesTheOldestShareAndNamesWhatTheRegistryHasLost(t *testing.
 func TestInterruptedBackupKeepsItsPacksAndCopiesCondemnedOnes(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, t.TempDir())
-	require.NoError(t, os.RemoveAll(filepath.Join(string(f.directory), "snapshots")))
+	require.NoError(t, os.RemoveAll(filepath.Join(f.directory.String(), "snapshots")))
 	require.Zero(t, f.createSnapshot().CopiedBytes)
 
 	f.pushImage(2)
@@ -189,9 +189,9 @@ func TestBackupOfFormat1GainsSnapshotsOfFormat2(t *testing.T) {
 	var index struct {
 		FormatVersion int `json:"format_version"`
 	}
-	require.NoError(t, durable.ReadJSON(filepath.Join(string(f.directory), "wisp-backup.json"), &index))
+	require.NoError(t, durable.ReadJSON(filepath.Join(f.directory.String(), "wisp-backup.json"), &index))
 	require.Equal(t, 2, index.FormatVersion)
-	require.NoError(t, durable.ReadJSON(filepath.Join(string(f.directory), "wisp-backup.format1.json"), &index))
+	require.NoError(t, durable.ReadJSON(filepath.Join(f.directory.String(), "wisp-backup.format1.json"), &index))
 	require.Equal(t, 1, index.FormatVersion)
 
 	var sequences []uint64

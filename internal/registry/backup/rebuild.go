@@ -33,7 +33,7 @@ type candidate struct {
 
 // rebuildIndex finds the snapshots among the objects, also those that lack objects. It orders them by their content first,
 // because a copy of the directory has other modification times.
-func (d Directory) rebuildIndex(ctx context.Context) (rebuilt index, err error) {
+func (d localDirectory) rebuildIndex(ctx context.Context) (rebuilt index, err error) {
 	candidates, err := d.listCandidates(ctx)
 	if err != nil {
 		return rebuilt, err
@@ -68,7 +68,7 @@ func selectClusterID(candidates []candidate) string {
 }
 
 // listCandidates omits the objects that a candidate references: a file of an image may imitate metadata.
-func (d Directory) listCandidates(ctx context.Context) (candidates []candidate, err error) {
+func (d localDirectory) listCandidates(ctx context.Context) (candidates []candidate, err error) {
 	// Metadata is only among the objects if release 1 stored it, or its other copy is lost.
 	copied, objects := d.listDigests(metadataDirectoryName+"/*"), d.listDigests(objectDirectoryName+"/*/*")
 	others, err := checkObjects(ctx, objects, d.checkMetadataHeader)
@@ -98,7 +98,7 @@ func (d Directory) listCandidates(ctx context.Context) (candidates []candidate, 
 
 // reportUnlistedMetadata names the metadata of runs that were interrupted at their end, and of snapshots that release 2
 // omitted when it rebuilt the index.
-func (d Directory) reportUnlistedMetadata(snapshots []Snapshot) {
+func (d localDirectory) reportUnlistedMetadata(snapshots []Snapshot) {
 	for _, digest := range d.listDigests(metadataDirectoryName + "/*") {
 		if !slices.ContainsFunc(snapshots, func(snapshot Snapshot) bool { return snapshot.Metadata == digest }) {
 			slog.Warn("the backup has a snapshot that its index omits; to list it, delete "+indexFileName+" and "+indexCopyFileName, "path", d.getPath(metadataDirectoryName, digest.Hex()))
@@ -107,7 +107,7 @@ func (d Directory) reportUnlistedMetadata(snapshots []Snapshot) {
 }
 
 // listDigests returns the digests that name the files matching pattern.
-func (d Directory) listDigests(pattern string) (digests []object.Digest) {
+func (d localDirectory) listDigests(pattern string) (digests []object.Digest) {
 	paths, _ := fs.Glob(os.DirFS(string(d)), pattern) // The only error is an invalid pattern.
 	for _, path := range paths {
 		if digest, err := object.ParseDigest("sha256:" + filepath.Base(path)); err == nil {
@@ -118,7 +118,7 @@ func (d Directory) listDigests(pattern string) (digests []object.Digest) {
 }
 
 // checkMetadataHeader stops after the first bytes of an object that is not metadata.
-func (d Directory) checkMetadataHeader(digest object.Digest) error {
+func (d localDirectory) checkMetadataHeader(digest object.Digest) error {
 	return readObject(d.getObjectPath(digest), digest, func(content io.Reader) error {
 		var header protocol.MetadataSnapshot
 		if err := protocol.ReadFrame(bufio.NewReader(io.LimitReader(content, maxHeaderFrameSize)), &header); err != nil || header.ClusterID == "" {
@@ -128,7 +128,7 @@ func (d Directory) checkMetadataHeader(digest object.Digest) error {
 	})
 }
 
-func (d Directory) readCandidate(ctx context.Context, digest object.Digest, findAbsentObjects objectCheck) (candidate, error) {
+func (d localDirectory) readCandidate(ctx context.Context, digest object.Digest, findAbsentObjects objectCheck) (candidate, error) {
 	content, err := d.readMetadata(digest)
 	if err != nil {
 		slog.Warn("omitted a snapshot whose metadata is unreadable", "error", err)

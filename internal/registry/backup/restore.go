@@ -7,12 +7,13 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/backup/blobs"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 type restorer struct {
-	directory   Directory
+	source      Backup
 	registry    *client.Client
 	callerToken string
 	restoreID   string
@@ -21,7 +22,7 @@ type restorer struct {
 	minCounterFloor uint64
 }
 
-// RestoreOptions configures Directory.Restore.
+// RestoreOptions configures Backup.Restore.
 type RestoreOptions struct {
 	// Number is that of the snapshot, or 0 for the latest.
 	Number int
@@ -35,12 +36,14 @@ type RestoreOptions struct {
 // An interrupted restore can be repeated, also with another snapshot.
 //
 // Damage is part of the report. A damaged version is left out unless it is in use, as by a tag.
-func (d Directory) Restore(ctx context.Context, config client.Config, options RestoreOptions) (Report, error) {
-	loaded, err := d.readSnapshot(ctx, options.Number)
+func (b Backup) Restore(ctx context.Context, config client.Config, options RestoreOptions) (_ Report, err error) {
+	ctx, finish := blobs.WithAbort(ctx)
+	defer finish(&err)
+	loaded, err := b.readSnapshot(ctx, options.Number)
 	if err != nil {
 		return Report{}, err
 	}
-	if err := d.mergeOtherSnapshots(ctx, &loaded.content); err != nil {
+	if err := b.mergeOtherSnapshots(ctx, &loaded.content); err != nil {
 		return Report{}, err
 	}
 	content := loaded.content
@@ -60,7 +63,7 @@ func (d Directory) Restore(ctx context.Context, config client.Config, options Re
 		return Report{}, err
 	}
 
-	r := &restorer{directory: d, registry: registry, callerToken: config.Token, restoreID: protocol.GenerateRequestID()}
+	r := &restorer{source: b, registry: registry, callerToken: config.Token, restoreID: protocol.GenerateRequestID()}
 	damage, err := r.restoreContent(ctx, loaded)
 	return Report{Snapshot: loaded.Snapshot, Damage: damage}, err
 }
@@ -107,9 +110,9 @@ func checkKeys(ctx context.Context, registry *client.Client, content protocol.Me
 
 // mergeOtherSnapshots adds the revocations and key changes of every snapshot to restored, because one of a restored or
 // emptied cluster may lack those of earlier ones.
-func (d Directory) mergeOtherSnapshots(ctx context.Context, restored *protocol.MetadataSnapshot) error {
-	snapshots, err := d.ListSnapshots(ctx)
-	for _, content := range d.readAllMetadata(ctx, slices.All(snapshots)) {
+func (b Backup) mergeOtherSnapshots(ctx context.Context, restored *protocol.MetadataSnapshot) error {
+	snapshots, err := b.ListSnapshots(ctx)
+	for _, content := range b.readAllMetadata(ctx, slices.All(snapshots)) {
 		restored.Records = metadata.MergeRevocations(restored.Records, content.Records)
 		if content.TrustNumber >= restored.TrustNumber {
 			restored.TrustNumber, restored.TrustSignature = content.TrustNumber, content.TrustSignature
@@ -119,22 +122,24 @@ func (d Directory) mergeOtherSnapshots(ctx context.Context, restored *protocol.M
 }
 
 // updateCounterFloor durably replaces the floor of the index with the result of update, and returns that.
-func (d Directory) updateCounterFloor(ctx context.Context, update func(previous uint64) uint64) (uint64, error) {
-	lock, err := d.acquireLock()
-	if err != nil {
-		return 0, err
+func (b Backup) updateCounterFloor(ctx context.Context, update func(previous uint64) uint64) (uint64, error) {
+	if !b.isBucket() {
+		lock, err := b.directory.acquireLock()
+		if err != nil {
+			return 0, err
+		}
+		defer lock.Close()
 	}
-	defer lock.Close()
 
-	current, err := d.readIndex(ctx)
+	current, err := b.readIndex(ctx)
 	if err != nil {
 		return 0, err
 	}
 	current.CounterFloor = update(current.CounterFloor)
 	if current.FormatVersion == packFormatVersion {
-		err = d.getPackStorage().writeCounterFloor(ctx, current.CounterFloor)
+		err = b.storage.writeCounterFloor(ctx, current.CounterFloor)
 	} else {
-		err = d.rewriteIndex(current)
+		err = b.directory.rewriteIndex(current)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("record the restore in the backup, which must be writable: %w", err)
@@ -146,14 +151,14 @@ func (d Directory) updateCounterFloor(ctx context.Context, update func(previous 
 // snapshotFloor, which the index omits for an unverified snapshot.
 func (r *restorer) beginRestore(ctx context.Context, snapshotFloor uint64) (uint64, error) {
 	// A backup that is not writable must fail before the cluster changes.
-	if _, err := r.directory.updateCounterFloor(ctx, func(previous uint64) uint64 { return previous }); err != nil {
+	if _, err := r.source.updateCounterFloor(ctx, func(previous uint64) uint64 { return previous }); err != nil {
 		return 0, err
 	}
 	// From this step to the last, the cluster collects nothing and accepts no other writes.
 	if err := r.applyStep(ctx, protocol.RestoreStep{CallerKey: metadata.GetTokenRecordKey(r.callerToken)}); err != nil {
 		return 0, err
 	}
-	return r.directory.updateCounterFloor(ctx, func(previous uint64) uint64 {
+	return r.source.updateCounterFloor(ctx, func(previous uint64) uint64 {
 		return max(metadata.ComputeCounterFloor(max(previous, snapshotFloor)), r.minCounterFloor)
 	})
 }

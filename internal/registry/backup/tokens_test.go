@@ -52,11 +52,11 @@ func TestRestoreKeepsRevocationsThatTheLatestSnapshotLacks(t *testing.T) {
 	f, olderCopy := newFixture(t, t.TempDir()), t.TempDir()
 	token := f.CreateToken(protocol.ScopePush, "")
 	older := f.createSnapshot()
-	require.NoError(t, os.CopyFS(olderCopy, os.DirFS(string(f.directory))))
+	require.NoError(t, os.CopyFS(olderCopy, os.DirFS(f.directory.String())))
 	f.revokeToken(token)
 	f.createSnapshot()
 	f.replaceCluster()
-	_, err := backup.Directory(olderCopy).Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{})
+	_, err := backup.OpenDirectory(olderCopy).Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{})
 	require.NoError(t, err)
 
 	for _, number := range []int{older.Number, f.createSnapshot().Number} {

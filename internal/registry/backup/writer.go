@@ -22,14 +22,14 @@ var encoders = sync.Pool{New: func() any {
 	return encoder
 }}
 
-// objectWriter adds files to a locked Directory. It is safe for concurrent use.
+// objectWriter adds files to a locked localDirectory. It is safe for concurrent use.
 type objectWriter struct {
-	directory Directory
+	directory localDirectory
 	// unverified maps the path of each file that has not been synced and read back to its object.Digest.
 	unverified sync.Map
 }
 
-func newObjectWriter(directory Directory) (*objectWriter, error) {
+func newObjectWriter(directory localDirectory) (*objectWriter, error) {
 	// Linux reports a failed writeback to the next sync. That of an earlier run says nothing about this one.
 	_ = durable.SyncFilesystem(string(directory))
 

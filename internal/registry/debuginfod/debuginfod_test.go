@@ -132,7 +132,7 @@ func TestDebugFilesHaveTheAccessAndRetentionOfTheirVersion(t *testing.T) {
 }
 
 func TestDebugFilesAreInBackups(t *testing.T) {
-	f, program, directory := startFixture(t), debuginfotest.Compile(t, 3), backup.Directory(t.TempDir())
+	f, program, directory := startFixture(t), debuginfotest.Compile(t, 3), backup.OpenDirectory(t.TempDir())
 	f.pushProgram("stable", program, push.Options{SplitsDebug: true})
 	_, err := directory.CreateSnapshot(t.Context(), f.admin)
 	require.NoError(t, err)

@@ -76,7 +76,7 @@ func TestDockerImageWithEmptyLayersAndAttestation(t *testing.T) {
 }
 
 func TestRestoreKeepsPushedImages(t *testing.T) {
-	f, directory := newFixture(t, 1), backup.Directory(t.TempDir())
+	f, directory := newFixture(t, 1), backup.OpenDirectory(t.TempDir())
 	base := f.buildLayer("base", 1)
 	converted, original := f.buildIndex(f.buildImage("amd64", base)), f.buildSimpleImage(2)
 	signature := f.buildReferrer(converted, "application/signature", "")

@@ -20,7 +20,7 @@ import (
 const recipeField = 3
 
 // restoreBackup replaces the only node with an empty one, and restores directory.
-func (f fixture) restoreBackup(directory backup.Directory) backup.Report {
+func (f fixture) restoreBackup(directory backup.Backup) backup.Report {
 	f.transport.CloseIdleConnections()
 	f.StopNode(0)
 	f.DataDirectories[0] += "-restored"
@@ -31,7 +31,7 @@ func (f fixture) restoreBackup(directory backup.Directory) backup.Report {
 	return report
 }
 
-func (f fixture) createSnapshot(directory backup.Directory) backup.Result {
+func (f fixture) createSnapshot(directory backup.Backup) backup.Result {
 	result, err := directory.CreateSnapshot(f.t.Context(), f.admin)
 	require.NoError(f.t, err)
 	return result
@@ -45,9 +45,9 @@ func (f fixture) restoreWithoutBlob(blob content) backup.Report {
 	if recipe := stored.Value[recipeField]; recipe != nil {
 		require.NoError(f.t, protocol.Unmarshal(recipe, &lost))
 	}
-	f.createSnapshot(backup.Directory(directory))
+	f.createSnapshot(backup.OpenDirectory(directory))
 	backuptest.CorruptObject(f.t, directory, lost)
-	return f.restoreBackup(backup.Directory(directory))
+	return f.restoreBackup(backup.OpenDirectory(directory))
 }
 
 // forEachLayerForm runs test on a registry that has image as app:latest, with its original layer and with its recipe.
@@ -86,7 +86,7 @@ func TestTaggedImageWithLostLayerIsNamedUntilItIsPushedAgain(t *testing.T) {
 	forEachLayerForm(t, func(f fixture, image content, isConverted bool) {
 		f.restoreWithoutBlob(image.children[0])
 		f.requireOnlyDamage(f.listDamagedVersions(), "app")
-		f.requireOnlyDamage(f.createSnapshot(backup.Directory(f.t.TempDir())).Versions, "app")
+		f.requireOnlyDamage(f.createSnapshot(backup.OpenDirectory(f.t.TempDir())).Versions, "app")
 		_, err := f.Nodes[0].Collector.CollectGarbage(f.t.Context(), protocol.CollectionRequest{})
 		require.Equal(f.t, isConverted, err != nil, "only the references of a recipe are unknown: %v", err)
 
@@ -98,7 +98,7 @@ func TestTaggedImageWithLostLayerIsNamedUntilItIsPushedAgain(t *testing.T) {
 
 func TestBackupKeepsLayerThatTheRegistryHasLost(t *testing.T) {
 	forEachLayerForm(t, func(f fixture, image content, _ bool) {
-		directory := backup.Directory(f.t.TempDir())
+		directory := backup.OpenDirectory(f.t.TempDir())
 		f.createSnapshot(directory)
 		f.restoreWithoutBlob(image.children[0])
 		require.True(f.t, f.createSnapshot(directory).IsEmpty())
