@@ -16,6 +16,8 @@ const (
 	// followerSpacing, times the size of the site, is the least interval between two followers. Each robot then
 	// sends a constant number of updates a second, and the site's control traffic is linear in its size.
 	followerSpacing = 250 * time.Millisecond
+	// idleLeaderSpacing is the same between the leader and an idle follower that is no watcher, which bounds the leader's rate.
+	idleLeaderSpacing = 40 * time.Millisecond
 	// In a site of more than maxPromptSiteSize robots that has a leader, SetState is lazy between followers.
 	maxPromptSiteSize = 8
 	// probeTimeout is how long a member may take to answer a request for a heartbeat, and again as long for each
@@ -41,10 +43,15 @@ var (
 // selectHeartbeat returns the rate between two members of a site of siteSize robots, other than from the leader to a watcher.
 func selectHeartbeat(siteSize int, isActive, isEitherLeader bool) heartbeat {
 	rate, spacing := idleHeartbeat, 2*followerSpacing
-	if isActive {
+	switch {
+	case isActive && isEitherLeader:
+		return activeHeartbeat
+	case isActive:
 		rate, spacing = activeHeartbeat, followerSpacing
+	case isEitherLeader:
+		spacing = idleLeaderSpacing
 	}
-	if interval := time.Duration(siteSize) * spacing; interval > rate.interval && !isEitherLeader {
+	if interval := time.Duration(siteSize) * spacing; interval > rate.interval {
 		return heartbeat{interval, 3 * interval}.limitInterval(maxFollowerInterval)
 	}
 	return rate

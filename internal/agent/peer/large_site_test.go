@@ -157,6 +157,13 @@ func TestLargeSiteCombinesTheSignalsOfFollowersAndDelaysNoneOfTheLeader(t *testi
 	})
 }
 
+func TestIdleUpdateRateOfTheLeaderIsBounded(t *testing.T) {
+	t.Parallel()
+	for siteSize := 2; siteSize <= maxCandidateCount; siteSize++ {
+		require.LessOrEqual(t, float64(siteSize-1)/selectHeartbeat(siteSize, false, true).interval.Seconds(), 25.0, "%d robots", siteSize)
+	}
+}
+
 func TestNoHeartbeatIntervalMakesALiveMemberSuspect(t *testing.T) {
 	t.Parallel()
 	const maxRelease3Timeout = 2 * time.Minute

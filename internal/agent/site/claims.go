@@ -52,7 +52,37 @@ func (l *leader) listClaims(requester *download) (claims []protocol.Claim) {
 			claims = append(claims, claim)
 		}
 	}
+	all := claims
+	claims = slices.DeleteFunc(slices.Clone(all), func(claim protocol.Claim) bool {
+		return claim.Plan != requester.planID && l.isAliasOfRecordedClaims(claim, all) && !l.mayHaveDependentPlan(claim.Plan)
+	})
 	return claims[:min(len(claims), protocol.MaxClaims)]
+}
+
+// isAliasOfRecordedClaims reports whether the plan of claim has no record, and only the segments that it shares with recorded plans
+// among claims. It has no holders, so inputs from it would be lost with this robot, and with them the rest of their files.
+func (l *leader) isAliasOfRecordedClaims(claim protocol.Claim, claims []protocol.Claim) bool {
+	state, isStored := l.plans[claim.Plan]
+	if _, isRecorded := findRecord(l.transfers, claim.Plan); isRecorded || !isStored || !claim.Scheduled.IsEmpty() {
+		return false
+	}
+	own := claim.Received
+	for _, other := range claims {
+		if _, isRecorded := findRecord(l.transfers, other.Plan); isRecorded {
+			own = own.Difference(state.listSharedParts(l.plans[other.Plan]))
+		}
+	}
+	return own.IsEmpty()
+}
+
+// listSharedParts returns the parts of s that other has too.
+func (s PlanState) listSharedParts(other PlanState) (parts protocol.SegmentSet) {
+	for index, partID := range s.PartIDs {
+		if partID != 0 && slices.Contains(other.PartIDs, partID) {
+			parts = parts.Union(protocol.NewPartSet(index, index+1))
+		}
+	}
+	return parts
 }
 
 // hasDependentPlan reports whether a stored plan takes inputs from the given one. Without a claim for it, even an empty one,
@@ -172,13 +202,8 @@ func (l *leader) hasNewClaim(d *download, claims []protocol.Claim) bool {
 // so those parts grow while that plan runs.
 func (l *leader) listAliasedParts(state PlanState) (parts protocol.SegmentSet) {
 	for _, d := range l.downloads {
-		if !d.isAdmitted() || d.planID == state.Plan.ID {
-			continue
-		}
-		for index, partID := range state.PartIDs {
-			if partID != 0 && slices.Contains(d.progress.state.PartIDs, partID) {
-				parts = parts.Union(protocol.NewPartSet(index, index+1))
-			}
+		if d.isAdmitted() && d.planID != state.Plan.ID {
+			parts = parts.Union(state.listSharedParts(d.progress.state))
 		}
 	}
 	return parts

@@ -181,6 +181,9 @@ func TestSimulatedStoppedPlansRepeatNoPartOfAFile(t *testing.T) {
 		"a plan is cancelled while a request claims it":              {687338},
 		"a plan that has only inputs yields bases":                   {690919},
 		"a tag returns to a manifest that another tag requests":      {701481},
+		"two downloads keep inputs for which bases have arrived":     {1116538},
+		"a concurrent update finishes with bases for small files":    {1239314},
+		"only the leader stores a source that has never run":         {1311983},
 	} {
 		for _, seed := range seeds {
 			assert.NoError(t, newWorkload(seed, 1+int(seed%4)).runRandomReleases(), "%s, seed %d", description, seed)

@@ -93,3 +93,20 @@ func TestImageFromAPlanWithOnlyInputsStartsAReviewOfRunningPlans(t *testing.T) {
 		return review.Request.Current == running.getID() && slices.Contains(review.Request.Bases, testTarget.Manifest)
 	}))
 }
+
+func TestPlanThatHasOnlyTheBundlesOfARecordedOneIsNoClaim(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader([]protocol.Transfer{
+		{Manifest: testTarget.Manifest, Plan: testPlan.getID(), Holders: []string{"a"}, IsSuspended: true},
+	}, newRequester("a", otherTarget))
+	m.storePlan(testPlan, testPlan.files)
+	recorded := m.Plans[testPlan.getID()]
+	recorded.PartIDs = []uint64{0, 1, 2, 3}
+	alias := recorded
+	alias.Plan.ID, alias.Plan.Manifest = object.Digest{1}, secondTarget.Manifest
+	m.Plans[recorded.Plan.ID], m.Plans[alias.Plan.ID] = recorded, alias
+
+	claims := listOperations[site.CreatePlan](m.stepAt(time.Second))[0].Request.Claims
+	require.Len(t, claims, 1)
+	require.Equal(t, recorded.Plan.ID, claims[0].Plan)
+}
