@@ -32,9 +32,10 @@ func (s claimSet) addSegments(planID object.Digest, segments protocol.SegmentSet
 	s[planID] = s[planID].Union(segments)
 }
 
-// listClaims returns the claims for a plan request of requester, sorted by plan ID. They omit what only the current plan
+// listClaims returns the claims for a plan request of requester, in a stable order. They omit what only the current plan
 // of requester has scheduled.
-func (l *leader) listClaims(requester *download) (claims []protocol.Claim) {
+func (l *leader) listClaims(requester *download) []protocol.Claim {
+	var claims, emptyClaims []protocol.Claim
 	for _, planID := range slices.SortedFunc(maps.Keys(l.indexUnfinishedPlans()), object.Digest.Compare) {
 		if slices.Contains(requester.exhaustedPlans, planID) {
 			continue
@@ -50,13 +51,32 @@ func (l *leader) listClaims(requester *download) (claims []protocol.Claim) {
 		claim.Scheduled = claim.Scheduled.Difference(claim.Received).Difference(recipeSegments)
 		if !claim.ListSegments().IsEmpty() || l.hasDependentPlan(planID) {
 			claims = append(claims, claim)
+		} else {
+			emptyClaims = append(emptyClaims, claim)
 		}
 	}
-	all := claims
-	claims = slices.DeleteFunc(slices.Clone(all), func(claim protocol.Claim) bool {
-		return claim.Plan != requester.planID && l.isAliasOfRecordedClaims(claim, all) && !l.mayHaveDependentPlan(claim.Plan)
-	})
-	return claims[:min(len(claims), protocol.MaxClaims)]
+	return l.selectClaims(requester, claims, emptyClaims)
+}
+
+// selectClaims returns those of claims that are no aliases, followed by the empty ones if they may be sources.
+func (l *leader) selectClaims(requester *download, claims, emptyClaims []protocol.Claim) (selected []protocol.Claim) {
+	for _, claim := range claims {
+		if claim.Plan != requester.planID && l.isAliasOfRecordedClaims(claim, claims) && !l.mayHaveDependentPlan(claim.Plan) {
+			emptyClaims = append(emptyClaims, protocol.Claim{Plan: claim.Plan})
+		} else {
+			selected = append(selected, claim)
+		}
+	}
+	if slices.ContainsFunc(selected, l.hasUnknownSources) {
+		selected = append(selected, emptyClaims...)
+	}
+	return selected[:min(len(selected), protocol.MaxClaims)]
+}
+
+// hasUnknownSources reports whether only other robots store the plan of claim, so that any plan may be one of its sources.
+func (l *leader) hasUnknownSources(claim protocol.Claim) bool {
+	_, isStored := l.plans[claim.Plan]
+	return !isStored
 }
 
 // isAliasOfRecordedClaims reports whether the plan of claim has no record, and only the segments that it shares with recorded plans

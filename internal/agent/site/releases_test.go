@@ -180,6 +180,7 @@ func TestSimulatedStoppedPlansRepeatNoPartOfAFile(t *testing.T) {
 		"a plan without segments is the source of a received delta":  {509592},
 		"a plan is cancelled while a request claims it":              {687338},
 		"a plan that has only inputs yields bases":                   {690919},
+		"only a peer stores a delta and its empty source":            {1400111},
 		"a tag returns to a manifest that another tag requests":      {701481},
 		"two downloads keep inputs for which bases have arrived":     {1116538},
 		"a concurrent update finishes with bases for small files":    {1239314},

@@ -110,3 +110,17 @@ func TestPlanThatHasOnlyTheBundlesOfARecordedOneIsNoClaim(t *testing.T) {
 	require.Len(t, claims, 1)
 	require.Equal(t, recorded.Plan.ID, claims[0].Plan)
 }
+
+func TestPlanWithoutSegmentsIsAClaimIfAPlanOfAPeerMayTakeInputsFromIt(t *testing.T) {
+	t.Parallel()
+	peer := newRequester("b")
+	peer.Lease = site.LeaseState{Leader: "a", Epoch: 1}
+	peer.Plans = []site.Plan{{ID: testPlan.getID(), Manifest: testTarget.Manifest}, {ID: dependentPlan.getID(), Manifest: secondTarget.Manifest}}
+	m := newTestLeader(nil, newRequester("a", otherTarget), peer)
+	m.PeerSegments = map[object.Digest]protocol.SegmentSet{dependentPlan.getID(): protocol.NewPartSet(0, 2)}
+
+	claims := listOperations[site.CreatePlan](m.stepAt(time.Second))[0].Request.Claims
+	require.Len(t, claims, 2)
+	require.Equal(t, testPlan.getID(), claims[1].Plan)
+	require.Empty(t, claims[1].ListSegments())
+}
