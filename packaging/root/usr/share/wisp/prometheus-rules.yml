@@ -52,6 +52,11 @@ groups:
         for: 24h
         labels: {severity: info}
         annotations: {summary: "{{ $value }} robots lack their version. Run: wisp rollout status {{ $labels.tag }}"}
+      - alert: WispRobotsWaiting
+        expr: max by (tag) (wisp_tag_robots_waiting) > 0
+        for: 8d
+        labels: {severity: info}
+        annotations: {summary: "{{ $value }} robots have not been allowed to restart for over a week. Run: wisp rollout status {{ $labels.tag }}"}
       - alert: WispSiteStalled
         expr: max by (site) (wisp_site_stalled) == 1
         for: 1h
