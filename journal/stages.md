@@ -41,6 +41,12 @@ The plan itself is in the tag's event, not in its `Rollout`, whose zero value is
 - **A restore pauses the plan.** The backup may predate a rollback, and the plan would then release the withdrawn build to everyone.
 - **Checks run in the supervisor's loop,** so they never overlap a hook. A check is cancelled when another version is selected.
 
+## Fault runs
+
+Six seeds ran three nodes and three sites of three robots, with the stages `robots-per-site=1`, `robots-per-site=2` and `percent=100`, and a soak of 12 s. Every few seconds a node was
+killed or stopped, or an agent was killed, and any process's clock could jump by an hour or 30 days (5 to 8 faults a run). Each good build completed with one history entry for each stage. From the last
+activation of a stage to the first of the next, 14.1 to 24.2 s passed. Each bad build ran on three robots and was rolled back. The script was not kept, and split no LAN.
+
 ## Found by the tests
 
 - A stored refusal loses its wrapped cause. A failure that arrived while the sites were answering was taken for a refused stage, and paused a rollout that should have rolled back.

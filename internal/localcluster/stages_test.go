@@ -91,6 +91,11 @@ func (f *soakFleet) startStages(flags string) {
 	f.requireSuccess(strings.Fields("rollout start app:candidate app:stable " + flags)...)
 }
 
+func (f *soakFleet) readMetrics() string {
+	_, metrics := f.readPage(f.Nodes[0].Endpoint + "/metrics")
+	return metrics
+}
+
 func isSoakCounting(status protocol.RolloutStatus) bool {
 	return status.Soak != nil && status.Soak.ElapsedSeconds > 0
 }
@@ -139,6 +144,7 @@ func TestBuildThatFailsDuringItsSoakIsRolledBack(t *testing.T) {
 	status := f.waitForRollout(func(status protocol.RolloutStatus) bool { return status.ActiveCount == 2 })
 	require.Equal(t, f.stable, status.Tag.GetNewestVersion().String())
 	require.Zero(t, status.Tag.StagePlan.StageIndex)
+	require.Contains(t, f.readMetrics(), `wisp_rollout_rolled_back{tag="app:stable"} 1`)
 	depot.waitForActiveFile("stable")
 }
 
@@ -155,6 +161,7 @@ func TestPartitionedCanaryBlocksItsPromotion(t *testing.T) {
 	status := f.waitForRollout(func(status protocol.RolloutStatus) bool { return status.Soak == nil || status.Soak.Refusal != "" })
 	require.Equal(t, f.stable, status.Tag.Version.String())
 	require.Contains(t, status.Soak.Refusal, "canary at lab: the site did not answer")
+	require.Contains(t, f.readMetrics(), `wisp_rollout_stage_blocked{tag="app:stable"} 1`)
 
 	endPartition()
 	f.requireSuccess("rollout", "wait", "app:stable", "--all-stages")

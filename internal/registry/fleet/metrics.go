@@ -27,7 +27,8 @@ func (s *Service) ReadGauges(ctx context.Context, gauges *telemetry.Gauges) {
 		gauges.Add("wisp_tag_robots_withdrawn", "Robots that start a withdrawn version of a tag.", int64(tag.WithdrawnCount), labels)
 		gauges.Add("wisp_tag_robots_failed", "Robots on which their site's version of a tag has failed.", int64(tag.FailedFollowerCount), labels)
 		gauges.AddFlag("wisp_rollout_paused", "Whether the rollout of a tag is paused, by an operator or by failures.", tag.Event.Rollout.IsPaused, labels)
-		gauges.AddFlag("wisp_tag_rollout_failed", "Whether failures have paused the staged rollout of a tag.", tag.Event.Rollout.PauseReason != "", labels)
+		gauges.AddFlag("wisp_tag_rollout_failed", "Whether the registry has paused the staged rollout of a tag.", tag.Event.Rollout.PauseReason != "", labels)
+		s.addStageGauges(ctx, gauges, tag.Event, labels)
 	}
 
 	for _, site := range status.Sites {

@@ -32,7 +32,16 @@ groups:
       - alert: WispRolloutFailed
         expr: max by (tag) (wisp_tag_rollout_failed) == 1
         labels: {severity: critical}
-        annotations: {summary: "Failures have paused the rollout. Run: wisp rollout status {{ $labels.tag }}"}
+        annotations: {summary: "The registry has paused the rollout. Run: wisp rollout status {{ $labels.tag }}"}
+      - alert: WispRolloutRolledBack
+        expr: max by (tag) (wisp_rollout_rolled_back) == 1
+        labels: {severity: warning}
+        annotations: {summary: "The registry has rolled a failing release back. Run: wisp rollout status {{ $labels.tag }}"}
+      - alert: WispRolloutStageBlocked
+        expr: max by (tag) (wisp_rollout_stage_blocked) == 1
+        for: 24h
+        labels: {severity: warning}
+        annotations: {summary: "A stage waits for healthy robots. Run: wisp rollout status {{ $labels.tag }}"}
       - alert: WispRolloutPaused
         expr: max by (tag) (wisp_rollout_paused) > max by (tag) (wisp_tag_rollout_failed)
         for: 1h
