@@ -50,4 +50,4 @@ activation of a stage to the first of the next, 14.1 to 24.2 s passed. Each bad 
 ## Found by the tests
 
 - A stored refusal loses its wrapped cause. A failure that arrived while the sites were answering was taken for a refused stage, and paused a rollout that should have rolled back.
-- With Compose, 7.5 s passed between a robot's failure and the rollback, because the agent published its images every 10 s. It now does so after each change by a check.
+- With Compose, 7.5 s passed between a robot's failure and the rollback, because the agent published its images every 10 s. It now does so after each change by a check, and a run with a soak of 60 s and a failure after 20 s took 1.4 s.
