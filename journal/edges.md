@@ -69,11 +69,5 @@ It now ends like a request.
 
 ## Memory: the target of 100 KB is missed
 
-[An idle site](../docs/benchmarks.md#idle-sites-and-edges) costs core nodes 157 KB instead of 349 KB, but edges another 180 KB. So edges move the cost, and do not lower it. Half of it is the stacks of 20 goroutines.
-
-| Where | Goroutines | What would remove them |
-|---|---|---|
-| Core node | The handler, the reader, and one each for the lease, policy, hold, keys, trust, tag, token and site access | Callbacks on the mirrors instead of waiting goroutines, and one multiplexed stream for an edge's sessions |
-| Edge | Two for each of two connections, two alert streams, and four for the session | Timers for heartbeats, that multiplexed stream, and alert streams without a goroutine |
-
-With all of that, about six would remain, or 50 KB. The 160 KB of heap would have to fall as well, and was not profiled. Bandwidth from 1 to 8 edges was not measured: one machine cannot show it.
+An idle site first cost core nodes 157 KB instead of 349 KB, but edges another 180 KB. So edges move the cost, and do not lower it. [Session memory](session-memory.md) has what followed.
+Bandwidth from 1 to 8 edges was not measured: one machine cannot show it.

@@ -39,6 +39,7 @@ With 100 emulated sites on unshaped links, two of five nodes fell silent just be
 
 **The target of 5 s for 200 KB to 300 sites is missed.** Behind uplinks of 1-5 Mbit/s, 300-800 ms and 0-3% loss, on a saturated machine, two runs had a p99 of 7.6 and 9.3 s when the Raft leader lost power,
 11.6 and 8.4 s for another node, and 5.4 and 5.5 s without any fault. So the download itself must become faster. The gain of the immediate switch was not measured by itself.
+[Failover latency](failover-latency.md) shows where that time goes.
 
 ## Returning sessions
 
