@@ -139,3 +139,22 @@ func TestFailedCanaryPausesTheRolloutAndReturnsToTheTagsVersion(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 1, strings.Count(string(hooks), second.String()))
 }
+
+func TestPinnedRobotRequiresTheSignatureOfItsOwnVersion(t *testing.T) {
+	s := startSite(t)
+	trusted := s.newPublisher()
+	first, fix := s.pushImage(followedTag, fileSizes{"first": 100}), s.pushImage("app:fix", fileSizes{"fix": 100})
+	trusted.signVersion("app", first)
+	s.moveTag(first)
+	leader := s.startAgents(1)[0]
+	pinned := s.newRobot().startAgent("--follow", followedTag, "--name", "pinned", trusted.formatKeyFlag(), leader.formatPeersFlag())
+	require.Contains(t, s.runAdmin("rollout", "wait", followedTag), "2 of 2")
+
+	pin := []string{"pin", "app:fix", followedTag, "--site", "depot", "--robot", "pinned"}
+	s.requireAdminError("depot/pinned", append([]string{"rollout"}, pin...)...)
+	sequence := s.changeRollout(append(pin, "--force")...)
+	pinned.waitForMissingSignature("app", fix)
+	trusted.signVersion("app", fix)
+	s.requireVersionAt(sequence, fix, pinned)
+	s.requireVersionAt(sequence, first, leader)
+}

@@ -90,7 +90,7 @@ func (f *largeFleet) reportRelease() (writeCount int64) {
 	startRevision, err := store.KV.ReadRevision(f.Context())
 	require.NoError(f, err)
 
-	agent := protocol.AgentInfo{Version: "2.0.0", Platform: "linux/arm64", Codecs: protocol.ListCodecIDs(bundle.SupportedCodecs())}
+	agent := protocol.AgentInfo{Version: "2.0.0", FeatureLevel: protocol.CurrentFeatureLevel, Platform: "linux/arm64", Codecs: protocol.ListCodecIDs(bundle.SupportedCodecs())}
 	for siteIndex := range benchmarkSiteCount {
 		group, site := protocol.StatusGroup{State: protocol.RobotState{Images: f.images}, Agent: agent}, ""
 		for index := range robotsPerSite {

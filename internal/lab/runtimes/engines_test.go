@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -248,7 +249,17 @@ func TestReadyImageStartsInEngineAndRollsBack(t *testing.T) {
 func TestComposeRecreatesServiceAfterUpdate(t *testing.T) {
 	t.Parallel()
 	e := newFixture(t).startEngine("docker")
-	e.prefixes["compose"] = []string{testenv.RequireProgram(t, "docker-compose"), "--host", "unix://" + e.socketPath, "--project-name", "robot"}
+	e.startComposeAgent()
+	for _, content := range []string{"first", "second"} {
+		e.pushBuild(content)
+		e.waitForOutput(content, "compose", "logs")
+	}
+	e.runProgram("compose", "down")
+}
+
+// startComposeAgent starts an agent whose activations recreate a service that logs /version.
+func (e *engine) startComposeAgent(flags ...string) *exec.Cmd {
+	e.prefixes["compose"] = []string{testenv.RequireProgram(e.t, "docker-compose"), "--host", "unix://" + e.socketPath, "--project-name", "robot"}
 	e.writeFile("docker-compose.yml", `services:
   app:
     image: localhost/app:stable
@@ -256,13 +267,10 @@ func TestComposeRecreatesServiceAfterUpdate(t *testing.T) {
     stop_signal: SIGKILL
     command: ["busybox cat /version; echo; busybox sleep 600"]
 `)
-	e.startDaemon("wisp", "agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "warn", "--docker-address", e.socketPath,
-		"--on-activate", strings.Join(e.prefixes["compose"], " ")+" up --detach")
-	for _, content := range []string{"first", "second"} {
-		e.pushBuild(content)
-		e.waitForOutput(content, "compose", "logs")
-	}
-	e.runProgram("compose", "down")
+	return e.startDaemon("wisp", append([]string{
+		"agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "warn", "--docker-address", e.socketPath,
+		"--on-activate", strings.Join(e.prefixes["compose"], " ") + " up --detach",
+	}, flags...)...)
 }
 
 func TestOCIEndpointRefusesRuntimes(t *testing.T) {

@@ -67,6 +67,11 @@ type fixture struct {
 
 func newFixture(t testing.TB) *fixture {
 	testenv.RequireRoot(t)
+	return newRobotFixture(t, servertest.Start(t, 1), "depot")
+}
+
+// newRobotFixture returns a robot of site. Several can share cluster.
+func newRobotFixture(t testing.TB, cluster *servertest.Cluster, site string) *fixture {
 	for _, program := range []string{"buildah", "containerd", "ctr", "podman", "runc", "skopeo"} {
 		testenv.RequireProgram(t, program)
 	}
@@ -91,7 +96,7 @@ func newFixtureFor(t testing.TB, cluster *servertest.Cluster) *fixture {
 	podmanVariable, err := labreference.WritePodmanConfig(directory)
 	require.NoError(t, err)
 	f.environment = slices.Concat(os.Environ(), expandFields("WISP_DATA_DIR=@/data REGISTRY_AUTH_FILE=@/auth.json"), []string{
-		"WISP_REGISTRY=" + f.cluster.Endpoints[0], "WISP_TOKEN=" + f.cluster.CreateToken(protocol.ScopeSite, "depot"),
+		"WISP_REGISTRY=" + f.cluster.Endpoints[0], "WISP_TOKEN=" + f.cluster.CreateToken(protocol.ScopeSite, site),
 		"WISP_CA_FILE=" + f.cluster.Directory.CAPath(), "SSL_CERT_FILE=" + f.cluster.Directory.CAPath(), podmanVariable,
 	})
 	f.prefixes = map[string][]string{
