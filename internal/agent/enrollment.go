@@ -141,6 +141,7 @@ func (i *identity) buildEnrollRequest(config Config, name string) protocol.Enrol
 	request := protocol.EnrollRequest{
 		Robot: name, StoreLocation: computeStoreLocation(config), IsNewStore: !i.isEnrolled(), FollowedTags: listFollowedTags(config),
 		TokenSeed: object.ComputeDigest(append([]byte("wisp.token-seed.v1"), i.KeySeed...)), Machine: describeMachine(config),
+		FeatureLevel: protocol.CurrentFeatureLevel,
 	}
 	if address, err := netip.ParseAddrPort(config.ListenAddress); err == nil && address.Port() != 0 && !address.Addr().IsUnspecified() {
 		request.Address = address.String()

@@ -158,3 +158,29 @@ func TestPinnedRobotRequiresTheSignatureOfItsOwnVersion(t *testing.T) {
 	s.requireVersionAt(sequence, fix, pinned)
 	s.requireVersionAt(sequence, first, leader)
 }
+
+func TestRolloutCompletesWithoutADownloadWhileTheCanaryIsOff(t *testing.T) {
+	t.Parallel()
+	for name, canaryIndex := range map[string]int{"leader": 0, "follower": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := startSite(t)
+			robots := s.startAgents(3)
+			canary, others := robots[canaryIndex], slices.Delete(slices.Clone(robots), canaryIndex, canaryIndex+1)
+			first, second := s.pushImage(followedTag, firstBuild), s.pushImage("app:candidate", secondBuild)
+			s.requireImage(followedTag, first, firstBuild, robots...)
+			s.runAdmin("robot", "label", canary.getStatus().Name, "--site", "depot", "ring=canary")
+			s.requireVersionAt(s.changeRollout("start", "app:candidate", followedTag, "--selector", "ring=canary"), second, canary)
+			s.runAdmin("rollout", "wait", followedTag)
+
+			canary.stopAgent(syscall.SIGKILL)
+			s.waitUntil("another robot leads", func() bool {
+				return slices.ContainsFunc(others, func(r *testRobot) bool { status := r.getStatus(); return status.IsSiteLeader && status.PeerCount == 1 })
+			})
+			s.uplinkBytes.Store(0)
+			s.changeRollout("expand", followedTag, "--percent", "100")
+			s.requireImage(followedTag, second, secondBuild, others...)
+			t.Logf("completion: %d bytes", s.uplinkBytes.Load())
+			require.Less(t, s.uplinkBytes.Load(), int64(maxCompletionBytes))
+		})
+	}
+}

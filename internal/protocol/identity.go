@@ -91,6 +91,8 @@ type EnrollRequest struct {
 	Signature []byte `cbor:"8,keyasint,omitempty"`
 	// Holdings is zero from an agent of release 3.
 	Holdings Holdings `cbor:"16,keyasint,omitzero"`
+	// FeatureLevel is as in AgentInfo. It applies until the robot's first status report.
+	FeatureLevel int `cbor:"60,keyasint,omitempty"`
 }
 
 // Sign returns r with the public key of key, and with a signature that is valid only together with siteToken.

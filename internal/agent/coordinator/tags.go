@@ -26,6 +26,8 @@ type Release struct {
 	Record protocol.TagRecord
 	// ownVersion, unless nil, is the encoded version that this robot gets in place of Resolution.Version.
 	ownVersion []byte
+	// SiteOverrides are those of all robots of the site, which Record lacks.
+	SiteOverrides protocol.RobotOverrides
 	// trustChangeCount identifies the protocol.Trust that verified Resolution.
 	trustChangeCount int
 	// isForSite reports that the registry has applied the pins and rollouts of this robot's site to Record. A record
@@ -48,6 +50,7 @@ func (c *Coordinator) ApplyOverride(release Release) Release {
 	if release.Record.Robots == nil {
 		return release
 	}
+	release.SiteOverrides = *release.Record.Robots
 	release.Record, release.ownVersion = release.Record.ApplyOverride(c.config.RobotKey)
 	if release.ownVersion != nil {
 		release.Digest = release.Record.Version

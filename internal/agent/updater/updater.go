@@ -226,13 +226,13 @@ func convertImage(image store.Image) (site.Image, error) {
 func (u *Updater) watchPlans(ctx context.Context) {
 	for notify.Sleep(ctx, planRemovalInterval) == nil {
 		// Sleep reports the end of ctx.
-		_, _ = u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool { return len(snapshot.View.ListObsoletePlans()) > 0 })
+		_, _ = u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool { return len(listObsoletePlans(snapshot)) > 0 })
 		u.removeObsoletePlans()
 	}
 }
 
 func (u *Updater) removeObsoletePlans() {
-	for _, plan := range u.coordinator.Snapshot().View.ListObsoletePlans() {
+	for _, plan := range listObsoletePlans(u.coordinator.Snapshot()) {
 		u.removePlan(plan.ID)
 	}
 }

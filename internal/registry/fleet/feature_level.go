@@ -43,11 +43,11 @@ func (s *Service) FindRelease3Robot(ctx context.Context, site string) (string, e
 // feature levels of all robots from its reports.
 func findRelease3Member(members []member) (name string) {
 	for _, robot := range members {
-		// Only an agent after release 3 describes its machine.
-		hasMachine := !robot.enrollment.Machine.IsZero()
+		// An upgraded agent does not enroll again, but describes its machine.
+		hasLaterEnrollment := robot.enrollment.FeatureLevel > 0 || !robot.enrollment.Machine.IsZero()
 		switch {
 		case robot.record.Agent.FeatureLevel > 0:
-		case !hasMachine:
+		case !hasLaterEnrollment:
 			return robot.enrollment.Name
 		case robot.record.IsReported && name == "":
 			name = robot.enrollment.Name

@@ -16,7 +16,7 @@ const maxDisplacedCount = 24
 
 // prepareRelease3Records is prepareRecord in the format of release 3.
 func (s *RobotStore) prepareRelease3Records(ctx context.Context, e *enrollment) error {
-	e.robot.Machine = protocol.Machine{} // Release 3 would keep the unknown field when it gives the name to another key.
+	e.robot.Machine, e.robot.FeatureLevel = protocol.Machine{}, 0 // Release 3 would keep the unknown fields when it gives the name to another key.
 	holder, err := kv.GetForUpdate(ctx, &e.transaction, s.robots, formatRobotName(e.robot.Site, e.robot.Name))
 	if err != nil {
 		return err

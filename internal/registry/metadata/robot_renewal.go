@@ -94,6 +94,7 @@ func (s *RobotStore) commitRenewal(ctx context.Context, r *renewal) (Robot, erro
 	}
 	if isRegistered {
 		r.robot.Address, r.robot.StoreLocation = stored.Address, cmp.Or(r.robot.StoreLocation, stored.StoreLocation)
+		r.robot.FeatureLevel = stored.FeatureLevel
 	}
 	if isListed {
 		r.robot.Name = stored.Name

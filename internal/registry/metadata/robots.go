@@ -54,6 +54,8 @@ type Robot struct {
 	Machine protocol.Machine `cbor:"16,keyasint,omitzero"`
 	// CreationTime is the Unix time of the key's first enrollment, or 0 if that is unknown.
 	CreationTime int64 `cbor:"17,keyasint,omitempty"`
+	// FeatureLevel is as in protocol.EnrollRequest.
+	FeatureLevel int `cbor:"60,keyasint,omitempty"`
 
 	release3Links
 
@@ -69,7 +71,7 @@ type Robot struct {
 func NewRobot(site string, request protocol.EnrollRequest) Robot {
 	return Robot{
 		Site: site, Name: request.Robot, PublicKey: request.PublicKey, Address: request.Address, StoreLocation: request.StoreLocation,
-		FollowedTags: new(append([]protocol.Reference{}, request.FollowedTags...)), Machine: request.Machine,
+		FollowedTags: new(append([]protocol.Reference{}, request.FollowedTags...)), Machine: request.Machine, FeatureLevel: request.FeatureLevel,
 	}
 }
 
