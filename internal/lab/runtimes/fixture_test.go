@@ -70,18 +70,14 @@ func newFixture(t testing.TB) *fixture {
 	return newRobotFixture(t, servertest.Start(t, 1), "depot")
 }
 
+// addRobotFixture returns another robot for the registry of f.
+func (f *fixture) addRobotFixture() *fixture { return newRobotFixture(f.t, f.cluster, "depot") }
+
 // newRobotFixture returns a robot of site. Several can share cluster.
 func newRobotFixture(t testing.TB, cluster *servertest.Cluster, site string) *fixture {
 	for _, program := range []string{"buildah", "containerd", "ctr", "podman", "runc", "skopeo"} {
 		testenv.RequireProgram(t, program)
 	}
-	return newFixtureFor(t, servertest.Start(t, 1))
-}
-
-// addRobotFixture returns another robot for the registry of f.
-func (f *fixture) addRobotFixture() *fixture { return newFixtureFor(f.t, f.cluster) }
-
-func newFixtureFor(t testing.TB, cluster *servertest.Cluster) *fixture {
 	directory, err := os.MkdirTemp("/tmp", "wisp-") // Socket paths and podman's runroot must be short.
 	require.NoError(t, err)
 	t.Cleanup(func() {
