@@ -159,11 +159,12 @@ func (m *tagModel) runRandomChange(source int) protocol.RolloutAction {
 		source = 0
 	}
 
-	if action == ActionSet {
+	switch {
+	case action == ActionSet:
 		m.pushVersion(source)
-	} else if len(m.robotIDs) > 0 && m.random.IntN(2) == 0 {
+	case len(m.robotIDs) > 0 && m.random.IntN(2) == 0:
 		return m.runRobotChange(action, source, sites)
-	} else if m.tryCommand(action, source, percent, sites...) != nil {
+	case m.tryCommand(action, source, percent, sites...) != nil:
 		return ""
 	}
 	m.trace = append(m.trace, fmt.Sprint(action, " ", source, " ", percent, "% ", sites))
