@@ -84,7 +84,7 @@ func (l *leader) countReservedBytes() (byteCount int64) {
 // reserveInlineBytes lets the response to request carry a small plan whole, which saves a round trip. It reports
 // whether the window has the room. Until it has, credits leave what becomes free.
 func (l *leader) reserveInlineBytes(d *download, request *protocol.PlanRequest) (isReserved bool) {
-	if len(d.awaitedHolders) > 0 || !l.allowsInlineBytes() {
+	if len(d.awaitedHolders) > 0 || !l.allowsInlineBytes() || l.view[0].DiskFailure != "" {
 		return true
 	}
 

@@ -61,6 +61,7 @@ func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 		666472:    "the robot that has finished a source is cut off",
 		660719:    "a successor lacks the end of a finished source, and a window of another plan",
 		649226:    "the provisional plan of an absent robot's image is also a source",
+		1523683:   "a leader with a full disk requests a small plan twice",
 		107127:    "two plans schedule an identical bundle",
 		75799:     "a successor lacks a gap of one download, and its own lag in another",
 		81176:     "the credits of a cancelled download fail on a full disk",

@@ -124,3 +124,12 @@ func TestPlanWithoutSegmentsIsAClaimIfAPlanOfAPeerMayTakeInputsFromIt(t *testing
 	require.Equal(t, testPlan.getID(), claims[1].Plan)
 	require.Empty(t, claims[1].ListSegments())
 }
+
+func TestLeaderWithAFullDiskRequestsNoPartsWithAPlan(t *testing.T) {
+	t.Parallel()
+	for failure, isInline := range map[string]bool{"": true, "the disk is full": false} {
+		m := newTestLeader(nil, newRequester("a", testTarget))
+		m.View[0].DiskFailure = failure
+		require.Equal(t, isInline, listOperations[site.CreatePlan](m.stepAt(time.Second))[0].Request.InlineBytes > 0, failure)
+	}
+}
