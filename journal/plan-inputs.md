@@ -146,12 +146,17 @@ Uplink bytes for an edited copy of a 3 MiB file on real processes, from `partial
 The cost: while a site has a partial image that no robot holds, each update needs a search and two plans, as at a site with unreferenced content.
 
 My first model of the robot marked its target as partial whenever it copied a file that a peer had just decoded. Real robots do not, and the extra searches could have hidden
-violations, so the 77,000 workloads that ran with it do not count. They still found two more causes. Each has a sequence in `releases_test.go` that fails without its fix.
+violations, so the 77,000 workloads that ran with it do not count. They still found two more causes, and later campaigns found three. Each has a test without a seed in `releases_test.go` or `sources_test.go`.
 
 | Seed | Cause | Rule now |
 |---|---|---|
 | 1116538, 160 segments | Two downloads took inputs from a replaced plan. A third delivered bases for those files, and each review again saw the other's demand as free. The rule against that applied only when the source stopped | It applies to every review against new content |
 | 1239314, 40 segments | Concurrent updates had different revisions of many small files. When the first finished, the other kept requesting whole files during its review | That review pauses the plan for up to 2 s, which the credits in flight cover on a slow uplink |
+| 1311983, 62 segments | A plan that never ran shared bundles with one that did, and became the source of a file's start. Only the leader stored it, so its successor lost the received rest of that file too | Such a plan is no claim |
+| 1400111, 235 segments | That fix itself. The registry takes a source without a claim for decoded, and only a peer stored the plan that depended on it. I first blamed the registry's estimate of gaps, and changed it to no effect | While the leader does not store some claimed plan, it also sends the empty claims |
+| Faults: 1523683, 1 segment, also before these changes | A leader with a full disk asked for a small plan with its parts, gave the download up, and asked again | It asks for no parts |
+
+The overlapping schedules with real processes then ran 96 faults from seed 551000, without a violation.
 
 ## Unfinished downloads as a cache
 

@@ -123,4 +123,40 @@ One run of `scenarios/large-site.toml` with 80 robots instead of 250, at a load 
 | 125 idle seconds: KB of the median robot; of the leader | 81; 197 | 137; 1,898 | 84; 1,299 |
 | The same: CPU seconds | 0.39; 0.54 | 0.42; 1.59 | 0.35; 1.13 |
 
-**A site of 250 has not been measured.** It needs 62,000 connections, and on 8 busy cores it had not formed after three minutes.
+A site of 250 needs 62,000 connections, and on 8 busy cores it had not formed after three minutes.
+
+## A site of 250
+
+With 10 cores for all 284 agents, that code formed the site after 124 s, and was stopped 70 s into the first update. I suspected the concurrent handshakes. **That was wrong:** they were
+3 to 7% of the profiles. The time went to three things:
+
+| Cause | Share of a profile | Change |
+|---|--:|---|
+| Each dial listed the network interfaces, under the kernel's one lock | 21% at the start | Only a dial that reaches the robot itself does |
+| Each arrival and each state made several goroutines sort, copy and decode all members, and the collector then scanned the stacks of all connections | 22% for one of those goroutines, and 45% for the collector | Signals are combined, members stay sorted, equal tag records and trust updates are decoded once, and buffers are reused |
+| Without a leader, every state went to every robot, and each step computed a rank in the square of the size | Not profiled | Successors, and a rank in linear time |
+
+Reading the code found a defect too. Followers' idle interval is N/2 s, but every timeout was limited to 2 minutes. So live members were suspect from 97 robots on, and removed from 240 on.
+
+| Option | Result |
+|---|---|
+| A limit on concurrent handshakes | Not built, because of the profile. Dead addresses would also occupy its slots |
+| A partial mesh, in which the leader relays states | Not built. It would save the 46 MB that the connections cost a robot, and the handshakes. But elections, holders and split LANs rely on each robot knowing whom it reaches |
+| **A full mesh in which only the leader and 8 successors are prompt** | Chosen. Sites of up to 33 robots behave as before |
+
+One run each, at load averages of 100 to 270. The changes of a row were not measured separately.
+
+| Code | Site formed | Update; with a failed leader | CPU s of a robot in an update | Idle CPU s of the leader, at 250; at 30 |
+|---|--:|--:|--:|--:|
+| Before | 124 s | | | |
+| Successors, combined signals, and only 12 robots prompt with the origin | 56 s | 66 s; 66 s | 2.53 | 2.18; 1.19 |
+| Heartbeats mark their states as lazy; reused buffers | 52 s | 49 s; 53 s | 1.56 | **2.44**; 1.10 |
+| The leader's idle interval is N/25 s | 47 s | 47 s; 55 s | 1.41 | 1.86; 1.04 |
+
+The uplink bytes were within 0.1% of the site of 4 in all three, and a failed leader added 0.42 to 0.48 MB. The first idle measurements began 70 s after the update, and showed a median of 234, 245 and
+311 KB against 137 to 145 at 30 robots. The last of those misses the target. That traffic is each follower's new state on its way to the 249 others. The scenario now has a second idle period, which had 84 KB.
+
+While the site forms on saturated cores, 66 robots requested the lease before they had reached the leader, and the lease moved once. Each such request costs a handshake on the uplink.
+
+Three sites of 48 robots then had a split LAN, a paused and a killed leader, and a silently killed one during an outage and during a split. The payload exceeded that of a site of 4 by 45 to 312 KB, and by 1.3 MB
+for the two faults of the last case. A large site on a shaped LAN, and one with agents of release 3, were not run.
