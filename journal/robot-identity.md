@@ -81,4 +81,4 @@ The revocation then covers both, because a missed disk is the worse error, and p
 
 ## Not changed
 
-A report still lists a removed robot again ([running-removed-robot-is-listed-again](bugs/running-removed-robot-is-listed-again.md)). That concerns the age of reports, not identity.
+Whether a report lists a removed robot again concerns the age of reports, not identity ([running-removed-robot-is-listed-again](bugs/running-removed-robot-is-listed-again.md)).

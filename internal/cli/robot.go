@@ -2,10 +2,14 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -14,6 +18,9 @@ const (
 	printedKeyLength = 16
 	// maxPrintedRobotCount limits the warning of a fleet whose sites use the same names.
 	maxPrintedRobotCount = 20
+	// defaultAbsenceTimeout exceeds the 30 seconds after which the leader of 250 idle robots notices that one has lost power.
+	defaultAbsenceTimeout = 45 * time.Second
+	absenceQueryInterval  = 2 * time.Second
 )
 
 func init() {
@@ -32,11 +39,32 @@ func newRobotCommand(name, summary string, run func(*cobra.Command, protocol.Rob
 }
 
 func newRobotRemoveCommand() *cobra.Command {
-	return newRobotCommand("remove", "Stop listing and counting a robot that is gone; it is listed again if it returns",
+	var isForced bool
+	var timeout time.Duration
+	command := newRobotCommand("remove", "Stop listing and counting a robot that is gone; it is listed again if it returns",
 		func(command *cobra.Command, robot protocol.RobotRequest) error {
-			_, err := callRegistry(command, protocol.RemoveRobot, robot)
-			return err
+			robot.RequiresAbsence = !isForced
+			deadline := time.Now().Add(timeout)
+			printNotice := sync.OnceFunc(func() {
+				command.PrintErrf("the site still reaches the robot; waiting up to %s for it to stop\n", timeout)
+			})
+			for {
+				_, err := callRegistry(command, protocol.RemoveRobot, robot)
+				if !protocol.HasCode(err, protocol.CodeConflict) {
+					return err
+				}
+				if time.Now().After(deadline) {
+					return fmt.Errorf("%w: switch it off first, or exclude it with 'wisp robot revoke'", err)
+				}
+				printNotice()
+				if err := notify.Sleep(command.Context(), absenceQueryInterval); err != nil {
+					return err
+				}
+			}
 		})
+	command.Flags().DurationVar(&timeout, "timeout", defaultAbsenceTimeout, "how long to wait until the site no longer reaches the robot")
+	command.Flags().BoolVar(&isForced, "force", false, "also remove a running robot, until its next report")
+	return command
 }
 
 func newRobotRevokeCommand() *cobra.Command {

@@ -179,4 +179,6 @@ type Renewal struct {
 type RobotRequest struct {
 	Site  string `cbor:"1,keyasint"`
 	Robot string `cbor:"2,keyasint"`
+	// RequiresAbsence makes RemoveRobot fail with CodeConflict if a leader of Site reaches the robot. Release 3 ignores it.
+	RequiresAbsence bool `cbor:"3,keyasint,omitempty"`
 }

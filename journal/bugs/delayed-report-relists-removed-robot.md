@@ -1,4 +1,4 @@
-# A delayed report lists a removed robot again (open)
+# A delayed report listed a removed robot again
 
 **Found by** an independent tester (a model), whose part was the cluster.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A report has no age, so its arrival counts as the robot's return. It is a variant of [running-removed-robot-is-listed-again](running-removed-robot-is-listed-again.md).
 
-**Fix.** None was written. The registry would need an answer from the site that provably follows the removal, which agents of release 2 cannot give.
+**Fix.** A session's report no longer readmits a robot. It makes the node probe the leader, whose reply provably follows the removal, and the robot is listed if that reply names it.
+Agents of release 3 need no change. The status in a refused lease request still counts at once, because its sender has no session to probe.
 
-**Test.** `TestKnownIssueDelayedReportListsARemovedRobot`.
+**Cost.** One to three probes when a removed robot is reported.
+
+**Test.** `TestDelayedReportListsNoRemovedRobot`.

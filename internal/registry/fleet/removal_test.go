@@ -1,46 +1,47 @@
 package fleet
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-func TestKnownIssueNewSessionListsARemovedRobotThatKeptRunning(t *testing.T) {
-	t.Parallel()
-	f := newTestFleet(t)
-	leader, retired := f.addRobot("leader"), f.addRobot("retired")
-	reportInNewSession := func() {
-		require.NoError(t, f.store.Robots.SyncRobots(t.Context()))
-		f.openSession(leader, 1).HandleMessage(buildReport(buildState(1), leader, retired))
-		f.flushReports()
-	}
-	reportInNewSession()
-	require.NoError(t, f.store.Robots.RemoveRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "retired"}))
-	reportInNewSession()
-
-	require.NoError(t, f.store.Robots.SyncRobots(t.Context()))
-	robot, found := findRobot(f.store.Robots.ListRobots("depot"), "retired")
-	require.True(t, found)
-	testenv.ExpectFailure(t, robot.IsRemoved, "the robot is listed")
+func answerWith(robotNames ...string) func(context.Context) ([]string, error) {
+	return func(context.Context) ([]string, error) { return robotNames, nil }
 }
 
-func TestKnownIssueDelayedReportListsARemovedRobot(t *testing.T) {
+// reportRemovedRobot delivers a report that names the robot "retired", after that robot's removal.
+func (f *testFleet) reportRemovedRobot() (*Reporter, protocol.LeaderMessage) {
+	leader, retired := f.addRobot("leader"), f.addRobot("retired")
+	session, report := f.openSession(leader, 1), buildReport(buildState(1), leader, retired)
+	require.NoError(f, f.store.Robots.RemoveRobot(f.Context(), protocol.RobotRequest{Site: "depot", Robot: "retired"}))
+	require.NoError(f, f.store.Robots.SyncRobots(f.Context()))
+	require.True(f, session.HandleMessage(report))
+	return session, report
+}
+
+func TestDelayedReportListsNoRemovedRobot(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t)
-	leader, retired := f.addRobot("leader"), f.addRobot("retired")
-	require.NoError(t, f.store.Robots.SyncRobots(t.Context()))
-	session, delayedReport := f.openSession(leader, 1), buildReport(buildState(1), leader, retired)
-	require.NoError(t, f.store.Robots.RemoveRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "retired"}))
-	require.NoError(t, f.store.Robots.SyncRobots(t.Context()))
-	session.HandleMessage(delayedReport)
-	f.flushReports()
+	session, report := f.reportRemovedRobot()
+	require.NotContains(t, f.getRobots(), "retired")
+	require.False(t, session.HandleMessage(report), "one confirmation runs at a time")
 
-	require.NoError(t, f.store.Robots.SyncRobots(t.Context()))
-	robot, found := findRobot(f.store.Robots.ListRobots("depot"), "retired")
-	require.True(t, found)
-	testenv.ExpectFailure(t, robot.IsRemoved, "the robot is listed")
+	for queryCount := 1; queryCount <= returnQueryCount; queryCount++ {
+		require.Equal(t, queryCount < returnQueryCount, session.queryReturns(t.Context(), answerWith("leader")))
+	}
+	require.NotContains(t, f.getRobots(), "retired")
+	require.True(t, session.HandleMessage(report), "a later report needs another confirmation")
+}
+
+func TestReturnedRobotThatMissesOneQueryIsListed(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	session, _ := f.reportRemovedRobot()
+	require.True(t, session.queryReturns(t.Context(), answerWith("leader")))
+	require.False(t, session.queryReturns(t.Context(), answerWith("leader", "retired")))
+	require.Equal(t, buildState(1).Images, f.getRobots()["retired"].Images)
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 const (
@@ -152,14 +151,14 @@ func (s *Service) saveTransaction(ctx context.Context, unwritten map[string]site
 	return batchSize, nil
 }
 
-// readmitRobots lists removed robots again that reports name as present.
+// readmitRobots lists removed robots again that refused lease requests name as present. Those of a session need ConfirmReturns.
 func (s *Service) readmitRobots(ctx context.Context, site string, reports siteReports) error {
 	for _, report := range reports {
 		for name, robot := range report.robots {
 			if !robot.hasReturned {
 				continue
 			}
-			if err := s.store.Robots.ReadmitRobot(metadata.WithAudit(ctx), protocol.RobotRequest{Site: site, Robot: name}); err != nil && !protocol.HasCode(err, protocol.CodeNotFound) {
+			if err := s.readmitRobot(ctx, site, name); err != nil {
 				return err
 			}
 		}

@@ -55,6 +55,9 @@ type Reporter struct {
 	agents              agentCache
 	// keysChanged reports a change of agents.
 	keysChanged notify.Signal
+	// unconfirmedReturns maps the name of a removed robot that the session has reported to the number of its remaining
+	// queries. It is nil unless ConfirmReturns runs.
+	unconfirmedReturns map[string]int
 }
 
 // OpenReporter starts the reports of the session that ctx belongs to. The caller closes the result.
@@ -120,13 +123,13 @@ func (s *Service) ReportRefusal(caller access.Principal, request protocol.LeaseR
 	}
 }
 
-// HandleMessage takes the status, the progress and the transport of message.
-func (r *Reporter) HandleMessage(message protocol.LeaderMessage) {
+// HandleMessage takes the status, the progress and the transport of message. If needsConfirmation is set, the caller must run ConfirmReturns.
+func (r *Reporter) HandleMessage(message protocol.LeaderMessage) (needsConfirmation bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	hasReport := len(message.Status) > 0 || message.Progress != nil || message.Transport.Name != ""
 	if r.isClosed || !hasReport {
-		return
+		return false
 	}
 
 	now := r.service.Now()
@@ -136,6 +139,7 @@ func (r *Reporter) HandleMessage(message protocol.LeaderMessage) {
 			activity := r.service.activity.sumActivity(r.site, now)
 			report.previousContactTime = validateTime(activity.Sessions[r.leaseKey].ContactTime, now)
 		}
+		needsConfirmation = r.deferReturnsLocked(report.robots)
 		r.service.reports.addReport(r.site, r.leaseKey, report)
 		r.hasStatus = true
 		if slices.ContainsFunc(message.Status, func(group protocol.StatusGroup) bool { return len(group.KeyIDs) > 0 }) {
@@ -151,6 +155,7 @@ func (r *Reporter) HandleMessage(message protocol.LeaderMessage) {
 
 	r.session.IsOpen, r.session.ContactTime = true, now.Unix()
 	r.publishSessionLocked()
+	return needsConfirmation
 }
 
 // NewUnlistedKeysCheck returns a check that sends protocol.RegistryMessage.UnlistedKeys whenever it changes. It fails if send does, or the

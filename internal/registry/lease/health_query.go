@@ -26,7 +26,8 @@ var healthRoute = protocol.NewRoute[healthRequest, map[string]rollout.SiteAnswer
 
 type healthRequest struct {
 	// Sites is sorted.
-	Sites []string             `cbor:"1,keyasint"`
+	Sites []string `cbor:"1,keyasint"`
+	// A zero Query asks only for the result of queryRobotNames.
 	Query protocol.HealthQuery `cbor:"2,keyasint"`
 }
 
@@ -91,22 +92,35 @@ func (s *Service) askLocalSessions(ctx context.Context, request healthRequest) (
 
 // sendHealthQuery uses a probe, which a leader of release 3 answers too.
 func (s *session) sendHealthQuery(ctx context.Context, query protocol.HealthQuery) (rollout.SiteAnswer, error) {
+	if query == (protocol.HealthQuery{}) {
+		names, err := s.queryRobotNames(ctx)
+		return rollout.SiteAnswer{RobotNames: names}, err
+	}
+	reply, err := s.exchangeProbe(ctx, &query)
+	if err != nil {
+		return rollout.SiteAnswer{}, err
+	}
+	if reply.Health != nil {
+		return rollout.SiteAnswer{RobotNames: []string{s.caller.Robot}, Health: new(truncateAnswer(*reply.Health, func(robot protocol.RobotHealth) string { return robot.Name }))}, nil
+	}
+	followers := truncateAnswer(reply.Followers, func(name string) string { return name })
+	return rollout.SiteAnswer{RobotNames: append(followers, s.caller.Robot)}, nil
+}
+
+// exchangeProbe returns a reply that the leader has made after the call. query may be nil.
+func (s *session) exchangeProbe(ctx context.Context, query *protocol.HealthQuery) (protocol.ProbeReply, error) {
 	probeID, replies := s.lastProbeID.Add(1), make(chan protocol.ProbeReply, 1)
 	s.awaitedReplies.Store(probeID, replies)
 	defer s.awaitedReplies.Delete(probeID)
-	if err := s.sendMessage(ctx, protocol.RegistryMessage{Probe: probeID, HealthQuery: &query}); err != nil {
-		return rollout.SiteAnswer{}, err
+	if err := s.sendMessage(ctx, protocol.RegistryMessage{Probe: probeID, HealthQuery: query}); err != nil {
+		return protocol.ProbeReply{}, err
 	}
 
 	select {
 	case reply := <-replies:
-		if reply.Health != nil {
-			return rollout.SiteAnswer{RobotNames: []string{s.caller.Robot}, Health: new(truncateAnswer(*reply.Health, func(robot protocol.RobotHealth) string { return robot.Name }))}, nil
-		}
-		followers := truncateAnswer(reply.Followers, func(name string) string { return name })
-		return rollout.SiteAnswer{RobotNames: append(followers, s.caller.Robot)}, nil
+		return reply, nil
 	case <-ctx.Done():
-		return rollout.SiteAnswer{}, context.Cause(ctx)
+		return protocol.ProbeReply{}, context.Cause(ctx)
 	}
 }
 
@@ -116,7 +130,7 @@ func truncateAnswer[Robot any](robots []Robot, getName func(Robot) string) []Rob
 	return append([]Robot{}, slices.DeleteFunc(robots, func(robot Robot) bool { return protocol.ValidateName("robot", getName(robot)) != nil })...)
 }
 
-// deliverReply passes reply to the sendHealthQuery that waits for it, if any does.
+// deliverReply passes reply to the exchangeProbe that waits for it, if any does.
 func (s *session) deliverReply(reply protocol.ProbeReply) {
 	if replies, found := s.awaitedReplies.LoadAndDelete(reply.ID); found {
 		replies.(chan protocol.ProbeReply) <- reply

@@ -219,7 +219,9 @@ func (s *session) handleMessage(ctx context.Context, message protocol.LeaderMess
 			return err
 		}
 	}
-	s.reporter.HandleMessage(message)
+	if s.reporter.HandleMessage(message) {
+		go s.reporter.ConfirmReturns(ctx, s.queryRobotNames)
+	}
 	if message.Yield {
 		if err := s.updateOwnLease(ctx, func(record *Record) { record.Leader, record.LeaderAddresses = "", nil }); err != nil {
 			return err

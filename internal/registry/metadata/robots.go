@@ -111,7 +111,15 @@ type RobotStore struct {
 	identities  *identityIndex
 }
 
-// RemoveRobot implements protocol.RemoveRobot.
+// RefuseRemoval answers protocol.RemoveRobot for a running robot, unless a duplicate of the request has an outcome already.
+func (s *RobotStore) RefuseRemoval(ctx context.Context, request protocol.RobotRequest) error {
+	_, err := kv.ApplyRequest(ctx, s.db, func(*kv.Transaction) (protocol.Empty, error) {
+		return protocol.Empty{}, protocol.Errorf(protocol.CodeConflict, "robot %q of site %q is running, so its next report would list it again", request.Robot, request.Site)
+	})
+	return err
+}
+
+// RemoveRobot excludes a robot from the fleet until it returns, even if it is running.
 func (s *RobotStore) RemoveRobot(ctx context.Context, request protocol.RobotRequest) error {
 	return s.setRobotRemoved(ctx, request, true)
 }

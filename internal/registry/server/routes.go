@@ -44,7 +44,6 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.GetRevokedNodes, n.getRevokedNodes)
 	access.Register(router, protocol.ReturnRevocations, withEmptyResponse(n.receiveRevocations))
 	access.Register(router, protocol.RenewIdentity, n.renewIdentity)
-	access.Register(router, protocol.RemoveRobot, withEmptyResponse(store.Robots.RemoveRobot))
 	access.Register(router, protocol.AddNode, withEmptyResponse(n.addNode))
 	access.Register(router, protocol.DrainNode, withEmptyResponse(n.drainNode))
 	access.Register(router, protocol.SetZones, withEmptyResponse(n.setZones))

@@ -108,6 +108,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	}
 	n.leases = leaseService
 	leaseService.RegisterRoutes(router)
+	access.Register(router, protocol.RemoveRobot, withEmptyResponse(leaseService.RemoveRobot))
 	n.deferStop(fleetService.StartStageController(leaseService.AskSites))
 	n.Collector.AddRootProvider(gc.ImageLister(leaseService.ListTransferredManifests))
 
