@@ -27,7 +27,7 @@ func newAuditCommand() *cobra.Command {
 					rows = append(rows, []any{formatUnixTime(entry.UnixTime), entry.Actor, cmp.Or(entry.Actor.Scope, "registry"), change.Kind + " " + change.Name, change.Detail})
 				}
 			}
-			return printResult(command, replaceNil(entries), rows...)
+			return printResult(command, protocol.ReplaceNil(entries), rows...)
 		},
 	})
 }

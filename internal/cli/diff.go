@@ -40,7 +40,7 @@ The registry encodes the update if it has not yet, and keeps the result for the 
 			return err
 		}
 
-		diff.Files, diff.Directories, diff.Savings = replaceNil(diff.Files), replaceNil(diff.Directories), replaceNil(diff.Savings)
+		diff.Files, diff.Directories, diff.Savings = protocol.ReplaceNil(diff.Files), protocol.ReplaceNil(diff.Directories), protocol.ReplaceNil(diff.Savings)
 		if err := printResult(command, diff, formatDiff(diff)...); err != nil || maxBytes == nil || diff.DownloadBytes <= *maxBytes {
 			return err
 		}

@@ -1,13 +1,9 @@
 package cli
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
@@ -55,7 +51,7 @@ func newFleetStatusCommand() *cobra.Command {
 		}
 
 		if isJSON, _ := command.Flags().GetBool("json"); isJSON {
-			return writeFleetJSON(command.OutOrStdout(), status)
+			return protocol.WriteJSON(command.OutOrStdout(), status)
 		}
 		rows := formatFleetSummary(status)
 		if !*isSummary {
@@ -130,41 +126,6 @@ func formatFleetSummary(status protocol.FleetStatus) [][]any {
 		[]any{"Sites:", fmt.Sprintf("%d (%d offline, %d stalled, %d downloading)", totals.SiteCount, totals.OfflineSiteCount, totals.StalledSiteCount, totals.DownloadingSiteCount)},
 		[]any{"Uplink:", fmt.Sprintf("%s this month, %s in all", humanize.Bytes(uint64(totals.MonthUplinkBytes)), humanize.Bytes(uint64(totals.UplinkBytes)))},
 		[]any{"Layer pulls:", humanize.Bytes(uint64(totals.LayerPullBytes))})
-}
-
-// writeFleetJSON encodes the robots concurrently: 100,000 of them are 70 MB for each tag.
-func writeFleetJSON(output io.Writer, status protocol.FleetStatus) error {
-	chunks, err := batch.MapChunks(status.Robots, robotsPerChunk, func(robots []protocol.RobotStatus) ([]byte, error) {
-		for index := range robots {
-			robots[index].Images, robots[index].Tags = replaceNil(robots[index].Images), replaceNil(robots[index].Tags)
-		}
-		return json.Marshal(robots)
-	})
-	status.Robots, status.Sites, status.Tags = protocol.RobotList{}, replaceNil(status.Sites), replaceNil(status.Tags)
-	document, documentErr := json.Marshal(status)
-	if err := errors.Join(err, documentErr); err != nil {
-		return err
-	}
-
-	// The writer keeps its first error for Flush.
-	writer, separator := bufio.NewWriter(output), ""
-	head, tail, _ := bytes.Cut(document, []byte(`"robots":[`))
-	fmt.Fprintf(writer, `%s"robots":[`, head)
-	for _, chunk := range chunks {
-		_, _ = writer.WriteString(separator)
-		_, _ = writer.Write(chunk[1 : len(chunk)-1])
-		separator = ","
-	}
-	fmt.Fprintf(writer, "%s\n", tail)
-	return writer.Flush()
-}
-
-// replaceNil gives a list that is [] in JSON, not null.
-func replaceNil[Element any](list []Element) []Element {
-	if list == nil {
-		return []Element{}
-	}
-	return list
 }
 
 func formatSites(status protocol.FleetStatus) [][]any {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strconv"
@@ -11,6 +10,8 @@ import (
 	"unicode"
 
 	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // addJSONFlag gives command the --json flag that printResult reads. It returns command.
@@ -22,7 +23,7 @@ func addJSONFlag(command *cobra.Command) *cobra.Command {
 // printResult writes result to standard output as JSON if --json is set, and otherwise writes rows as a table.
 func printResult(command *cobra.Command, result any, rows ...[]any) error {
 	if isJSON, _ := command.Flags().GetBool("json"); isJSON {
-		return json.NewEncoder(command.OutOrStdout()).Encode(result)
+		return protocol.WriteJSON(command.OutOrStdout(), result)
 	}
 	output := bufio.NewWriter(command.OutOrStdout()) // The table writes each cell separately.
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)

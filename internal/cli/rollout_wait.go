@@ -136,7 +136,7 @@ func printRolloutFailure(command *cobra.Command, status *protocol.RolloutStatus,
 	if status == nil {
 		return nil
 	}
-	status.Behind = replaceNil(status.Behind)
+	status.Behind = protocol.ReplaceNil(status.Behind)
 	return printResult(command, struct {
 		*protocol.RolloutStatus
 		Error string `json:"error"`

@@ -40,10 +40,10 @@ func (p ActivationPolicy) IsRestrictive() bool { return len(p.Windows) > 0 || p.
 
 // ActivationChange replaces those fields of a site's ActivationPolicy that are not nil.
 type ActivationChange struct {
-	Site          string    `cbor:"1,keyasint"`
-	Windows       *[]string `cbor:"2,keyasint,omitempty"`
-	TimeZone      *string   `cbor:"3,keyasint,omitempty"`
-	MaxConcurrent *int      `cbor:"4,keyasint,omitempty"`
+	Site          string    `cbor:"1,keyasint" json:"site"`
+	Windows       *[]string `cbor:"2,keyasint,omitempty" json:"windows,omitempty"`
+	TimeZone      *string   `cbor:"3,keyasint,omitempty" json:"time_zone,omitempty"`
+	MaxConcurrent *int      `cbor:"4,keyasint,omitempty" json:"max_concurrent,omitempty"`
 }
 
 // SiteActivation is a site's policy and its present effect.

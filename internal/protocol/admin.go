@@ -61,7 +61,7 @@ type DeleteRequest struct {
 
 // ListRequest selects one repository, or all if Repository is empty.
 type ListRequest struct {
-	Repository string `cbor:"1,keyasint,omitempty"`
+	Repository string `cbor:"1,keyasint,omitempty" json:"repository,omitempty"`
 }
 
 // TagEvent is one change of a tag. A deletion repeats the record that it deleted.

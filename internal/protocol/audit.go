@@ -32,7 +32,7 @@ type AuditEntry struct {
 
 // AuditChange describes the change of one record.
 type AuditChange struct {
-	// Kind is tag, version, token, robot, site, uplink, activation, retention, schedule, node or restore.
+	// Kind is tag, version, token, robot, site, uplink, activation, retention, webhook, schedule, node or restore.
 	Kind   string `cbor:"1,keyasint" json:"kind"`
 	Name   string `cbor:"2,keyasint" json:"name"`
 	Detail string `cbor:"3,keyasint" json:"detail"`

@@ -27,14 +27,14 @@ type UplinkSettings struct {
 
 // UplinkChange replaces those of a site's UplinkSettings that are not nil.
 type UplinkChange struct {
-	Site             string    `cbor:"1,keyasint"`
-	BitsPerSecond    *int64    `cbor:"2,keyasint"`
-	Windows          *[]string `cbor:"3,keyasint"`
-	TimeZone         *string   `cbor:"4,keyasint"`
-	IsPaused         *bool     `cbor:"5,keyasint"`
-	MonthlyBytes     *int64    `cbor:"6,keyasint"`
-	HeartbeatSeconds *int64    `cbor:"7,keyasint,omitempty"`
-	MaxMeteredBytes  *int64    `cbor:"42,keyasint,omitempty"`
+	Site             string    `cbor:"1,keyasint" json:"site"`
+	BitsPerSecond    *int64    `cbor:"2,keyasint" json:"bits_per_second,omitempty"`
+	Windows          *[]string `cbor:"3,keyasint" json:"windows,omitempty"`
+	TimeZone         *string   `cbor:"4,keyasint" json:"time_zone,omitempty"`
+	IsPaused         *bool     `cbor:"5,keyasint" json:"is_paused,omitempty"`
+	MonthlyBytes     *int64    `cbor:"6,keyasint" json:"monthly_bytes,omitempty"`
+	HeartbeatSeconds *int64    `cbor:"7,keyasint,omitempty" json:"heartbeat_seconds,omitempty"`
+	MaxMeteredBytes  *int64    `cbor:"42,keyasint,omitempty" json:"max_metered_bytes,omitempty"`
 }
 
 // UplinkPolicy is what a site's UplinkSettings allow now. The registry evaluates them, because robots have no

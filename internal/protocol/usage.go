@@ -10,8 +10,8 @@ const MonthLayout = "2006-01"
 
 // UsageQuery selects all sites and months, except for its nonempty fields.
 type UsageQuery struct {
-	Site  string `cbor:"1,keyasint,omitempty"`
-	Month string `cbor:"2,keyasint,omitempty"`
+	Site  string `cbor:"1,keyasint,omitempty" json:"site,omitempty"`
+	Month string `cbor:"2,keyasint,omitempty" json:"month,omitempty"`
 }
 
 // SiteUsage is the traffic of one site in one month.

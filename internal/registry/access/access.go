@@ -20,11 +20,13 @@ type Router struct {
 	isHeld       func(context.Context) (bool, error)
 	admission    admission
 	patterns     []string
+	// handlers has the typed handler of each route of Register, by path.
+	handlers map[string]any
 }
 
 // NewRouter returns a Router that serves only protocol.Ping.
 func NewRouter(authenticate Authenticator) *Router {
-	router := &Router{authenticate: authenticate, admission: admission{requestLimit: transport.GetClientLimit()}}
+	router := &Router{authenticate: authenticate, handlers: map[string]any{}, admission: admission{requestLimit: transport.GetClientLimit()}}
 	Register(router, protocol.Ping, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
 	return router
 }
@@ -32,13 +34,15 @@ func NewRouter(authenticate Authenticator) *Router {
 // Register serves a route whose request and response are single messages. It checks the repositories of a
 // protocol.RepositoryRequest.
 func Register[Request, Response any](router *Router, route protocol.Route[Request, Response], handle func(context.Context, Request) (Response, error)) {
-	handler := route.NewHandler(func(ctx context.Context, request Request) (response Response, err error) {
+	handleChecked := func(ctx context.Context, request Request) (response Response, err error) {
 		if err := CheckRequestRepositories(ctx, request); err != nil {
 			return response, err
 		}
 		return handle(ctx, request)
-	})
+	}
+	router.handlers[route.Path] = handleChecked
 
+	handler := route.NewHandler(handleChecked)
 	if route.HasRequestIDHeader {
 		handler = readRequestID(handler)
 	}
@@ -46,6 +50,12 @@ func Register[Request, Response any](router *Router, route protocol.Route[Reques
 		handler = limitAnonymousRequests(handler)
 	}
 	router.Handle(route.Pattern(), route.Scope, handler)
+}
+
+// CallRoute runs a route of Register for the caller of ctx, who has been authorized for the route's scope. requestID is as GetRequestID.
+func CallRoute[Request, Response any](ctx context.Context, router *Router, route protocol.Route[Request, Response], request Request, requestID string) (Response, error) {
+	handle := router.handlers[route.Path].(func(context.Context, Request) (Response, error))
+	return handle(context.WithValue(ctx, requestIDKey{}, requestID), request)
 }
 
 // CheckRequestRepositories fails if request is a protocol.RepositoryRequest that names a repository which the caller may not use.

@@ -53,6 +53,8 @@ type Service struct {
 	edgeReporters sync.Map
 	// failingTags is the set of the protocol.Reference values that pauseFailingRollouts must check.
 	failingTags sync.Map
+	// unannouncedTags is the same for announceFailures.
+	unannouncedTags sync.Map
 	// pauseFailures maps a protocol.Reference to its pauseFailure.
 	pauseFailures sync.Map
 }
@@ -118,6 +120,7 @@ func (s *Service) Start() (stop func()) {
 	repeat(reportInterval, func(ctx context.Context) { s.saveReports(ctx) })
 	repeat(pollInterval, s.pauseFailingRollouts)
 	repeat(pollInterval, s.removeExpiredPins)
+	repeat(pollInterval, s.announceFailures)
 	repeat(pollInterval, s.pollSockets)
 	repeat(pollInterval, func(ctx context.Context) { s.pollNodes(ctx, &running) })
 	repeat(pollInterval, s.saveActivity)

@@ -22,6 +22,7 @@ func (s *Service) observeFailures(record kv.Record[siteRecord]) {
 		for _, image := range robot.State.Images {
 			if image.HealthFailure != "" {
 				s.failingTags.Store(image.Reference, true)
+				s.unannouncedTags.Store(image.Reference, true)
 			}
 		}
 	}

@@ -32,6 +32,7 @@ const (
 // auditedKinds maps each audited table to its protocol.AuditChange.Kind.
 var auditedKinds = map[string]string{
 	"tags": "tag", "versions": "version", "tokens": "token", "robots": "robot", "revoked-robot-names": "robot", "site-uplinks": "uplink",
+	"webhooks":    "webhook",
 	"site-access": "site", "site-activation": "activation", siteLabelTable: "site", robotLabelTable: "robot",
 	"retention": "retention", "collection-schedule": "schedule", "nodes": "node", "restore": "restore",
 }

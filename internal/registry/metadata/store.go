@@ -33,6 +33,7 @@ type Store struct {
 	Backups  *BackupStore
 	Clock    *Clock
 	Counters *CounterStore
+	Events   *EventLog
 	Format   *FormatStore
 	Labels   *LabelStore
 	Nodes    *NodeStore
@@ -64,6 +65,7 @@ func Open(ctx context.Context, backend kv.Backend, options Options) (*Store, err
 	s.Backups = &BackupStore{subject: shared, restores: kv.NewTable[restoreState](db, "restore")}
 	s.Clock = &Clock{subject: shared}
 	s.Counters = &CounterStore{subject: shared, counters: kv.NewTable[uint64](db, "counters")}
+	s.Events = &EventLog{subject: shared, events: kv.NewTable[protocol.Event](db, eventTableName)}
 	s.Format = &FormatStore{subject: shared, finishedConversions: kv.NewTable[bool](db, "conversions")}
 	s.Labels = newLabelStore(shared)
 	s.Nodes = &NodeStore{subject: shared, nodes: kv.NewTable[Node](db, "nodes"), formerKeys: kv.NewTable[formerKey](db, formerKeyTableName)}
@@ -96,6 +98,9 @@ func (s *Store) openMirrors(ctx context.Context) (err error) {
 		return err
 	}
 	if s.Activation.mirror, err = kv.NewMirror(ctx, s.Activation.policies); err != nil {
+		return err
+	}
+	if s.Events.mirror, err = kv.NewMirror(ctx, s.Events.events); err != nil {
 		return err
 	}
 	if err := s.Labels.openMirrors(ctx); err != nil {

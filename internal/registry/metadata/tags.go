@@ -161,7 +161,7 @@ func (s *TagStore) DeleteTag(ctx context.Context, request protocol.DeleteRequest
 			err = protocol.Errorf(protocol.CodeConflict, "tag %s has a staged rollout or pinned sites: roll back and unpin first", request.Reference)
 		}
 		if err = cmp.Or(err, checkOwner(ctx, request.Reference, current.Owner)); err == nil {
-			s.appendTagWrites(ctx, transaction, current.buildDeletion(), "")
+			err = s.appendTagDeletion(ctx, transaction, current)
 		}
 		return protocol.TagRecord{}, err
 	})

@@ -9,8 +9,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
-// deletionBatchSize is the number of tags and versions that one transaction deletes. Each takes two writes.
-const deletionBatchSize = kv.MaxTransactionSize / 2
+// deletionBatchSize is the number of tags and versions that one transaction deletes. Each takes up to three writes.
+const deletionBatchSize = kv.MaxTransactionSize / 3
 
 // DeleteVersionsAndTags deletes the versions that selectVersions returns, and their tags. selectVersions may be called
 // several times, and may add a few conditions. Nothing is deleted unless the caller of ctx may delete everything.
@@ -87,7 +87,9 @@ func (s *VersionStore) prepareTagDeletions(ctx context.Context, versions []proto
 			return nil, err
 		}
 		deletion := kv.Transaction{If: []kv.Condition{s.store.Tags.tags.IfUnchanged(tag)}}
-		s.store.Tags.appendTagWrites(ctx, &deletion, tag.Value.buildDeletion(), "")
+		if err := s.store.Tags.appendTagDeletion(ctx, &deletion, tag.Value); err != nil {
+			return nil, err
+		}
 		deletions = append(deletions, deletion)
 	}
 	return deletions, err

@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/api"
 	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
@@ -53,7 +54,7 @@ func (n *Node) authenticateToken(request *http.Request) (access.Principal, error
 	})()
 
 	info, err := n.Metadata.Tokens.AuthenticateToken(ctx, token)
-	if errors.Is(err, kv.ErrUnavailable) && request.URL.Path == protocol.GetClusterStatus.Path {
+	if errors.Is(err, kv.ErrUnavailable) && slices.Contains([]string{protocol.GetClusterStatus.Path, api.PathPrefix + "cluster"}, request.URL.Path) {
 		// The status must be able to report a lost quorum.
 		info, err = n.Metadata.Tokens.AuthenticateCachedToken(token)
 	}

@@ -27,7 +27,7 @@ var routesWithoutRequestID = []string{
 	"ping", "node/readiness", "resolve", "tags/withdrawals", "trust", "trust/chain", "trust/revoked-nodes", "tags/list", "tags/history", "tags/describe", "images/list", "diff", "tokens/list", "audit",
 	"cluster/status", "cluster/check-metadata", "fsck", "retention/list", "fleet/status", "rollout/status", "rollout/check-soak", "backup/metadata", "backup/objects",
 	"backup/confirm", "backup/pin", "plan", "plan/compare", "plan/get", "descriptor", "page", "manifest-diff", "segments", "channel", "lease/check", "standby", "push/missing",
-	"robots/related", "activation/list",
+	"robots/related", "uplink/usage", "events", "webhooks/list", "activation/list",
 	"jobs/poll", "backup/pack", "diff/start", "fsck/start",
 	// They store content that nothing references.
 	"push/upload", "push/join", "push/prepare", "push/release", "backup/import-pack",
@@ -110,7 +110,7 @@ func (f *writeFixture) readState() map[string]string {
 	state := map[string]string{"nodes": string(protocol.Marshal(nodes))}
 	for _, record := range records {
 		table, _, _ := strings.Cut(record.Key, "/")
-		if slices.Contains([]string{"tags", "versions", "tokens", "robots", "site-access", "site-activation", "site-uplinks", "retention", "collection-schedule"}, table) {
+		if slices.Contains([]string{"tags", "versions", "tokens", "robots", "site-access", "site-activation", "site-uplinks", "webhooks", "retention", "collection-schedule"}, table) {
 			state[record.Key] = string(record.Value)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
+	"github.com/wisp-registry/wisp/internal/registry/webhook"
 )
 
 const (
@@ -45,11 +46,12 @@ func (s *replicationSurvey) getSummary(ctx context.Context, packs *packstore.Sto
 	return s.summary, nil
 }
 
-// registerMetricsRoute serves the gauges of the fleet and of the storage. Both are absent without a quorum.
-func (n *Node) registerMetricsRoute(router *access.Router) {
+// registerMetricsRoute serves the gauges of the fleet, the webhooks and the storage. They are absent without a quorum.
+func (n *Node) registerMetricsRoute(router *access.Router, webhooks *webhook.Service) {
 	var survey replicationSurvey
 	router.Handle(telemetry.MetricsPattern, protocol.ScopeFleet, telemetry.NewMetricsHandler(func(ctx context.Context, gauges *telemetry.Gauges) {
 		n.fleet.ReadGauges(ctx, gauges)
+		webhooks.ReadGauges(ctx, gauges)
 		if summary, err := survey.getSummary(ctx, n.Packs); err == nil {
 			n.addStorageGauges(gauges, summary)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/api"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
 	"github.com/wisp-registry/wisp/internal/registry/dashboard"
 	"github.com/wisp-registry/wisp/internal/registry/debuginfod"
@@ -24,6 +25,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/restart"
 	"github.com/wisp-registry/wisp/internal/registry/standby"
 	"github.com/wisp-registry/wisp/internal/registry/visibility"
+	"github.com/wisp-registry/wisp/internal/registry/webhook"
 )
 
 // openServices opens every service in dependency order and registers its routes. ctx bounds only the call.
@@ -91,7 +93,14 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	n.Metadata.Audit.StartAuditPruning()
 	fleetService.RegisterRoutes(router)
 	restart.NewService(n.Metadata, fleetService, n.credentials.Signer).RegisterRoutes(router)
-	n.registerMetricsRoute(router)
+	webhooks, err := webhook.NewService(ctx, n.Metadata, n.logger)
+	if err != nil {
+		return err
+	}
+	n.deferStop(webhooks.Start(n.member.IsLeader, fleetService.Now))
+	webhooks.RegisterRoutes(router)
+	api.RegisterRoutes(router)
+	n.registerMetricsRoute(router, webhooks)
 	dashboard.RegisterRoutes(router, fleetService.GetVisibleStatus)
 	n.Collector.AddRootProvider(gc.ImageLister(fleetService.ListReportedVersions))
 

@@ -77,6 +77,14 @@ var writeCases = map[string]func(*writeFixture) testWrite{
 	"retention/delete without a policy": func(f *writeFixture) testWrite {
 		return testWrite{bindWrite(f, protocol.DeleteRetentionPolicy, f.getName()), f.setPolicy, "no retention policy"}
 	},
+	"webhooks/set": func(f *writeFixture) testWrite {
+		return testWrite{send: bindWrite(f, protocol.SetWebhook, f.prepareWebhook()), supersede: bindChange(f, protocol.DeleteWebhook, f.getName())}
+	},
+	"webhooks/delete": func(f *writeFixture) testWrite {
+		setWebhook := bindChange(f, protocol.SetWebhook, f.prepareWebhook())
+		setWebhook()
+		return testWrite{send: bindWrite(f, protocol.DeleteWebhook, f.getName()), supersede: setWebhook}
+	},
 	"gc/schedule": func(f *writeFixture) testWrite {
 		return bindPair(f, protocol.UpdateCollectionSchedule, new(time.Hour), new(time.Duration))
 	},
@@ -243,4 +251,9 @@ func (f *writeFixture) reserveNode() protocol.AddNodeRequest {
 
 func (f *writeFixture) drainNode() {
 	bindChange(f, protocol.DrainNode, protocol.DrainNodeRequest{Name: f.getName(), IsDraining: true})()
+}
+
+// prepareWebhook selects an event that no case causes.
+func (f *writeFixture) prepareWebhook() protocol.SetWebhookRequest {
+	return protocol.SetWebhookRequest{Name: f.getName(), URL: f.proxy.URL, Patterns: []string{"robot.failed"}, Format: protocol.WebhookJSON, Secret: make([]byte, 32)}
 }

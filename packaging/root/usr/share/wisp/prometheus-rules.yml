@@ -27,6 +27,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.node }} cannot store packs. Add space, or run: wisp gc"}
+      - alert: WispWebhookFailing
+        expr: max by (webhook) (wisp_webhook_pending_events) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Webhook {{ $labels.webhook }} has {{ $value }} undelivered events. Run: wisp webhook list"}
   - name: wisp-fleet
     rules:
       - alert: WispRolloutFailed

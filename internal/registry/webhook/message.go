@@ -1,0 +1,95 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// client follows no redirect, because the signed event would go to a URL that no admin has set.
+var client = &http.Client{Timeout: 15 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+// slackEscaper keeps text from becoming a link or a mention.
+var slackEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
+
+// summaries has the text that follows the tag's name in a chat message.
+var summaries = map[protocol.EventType]string{
+	protocol.EventTagMoved:          "the tag has moved",
+	protocol.EventTagDeleted:        "the tag was deleted",
+	protocol.EventRolloutStarted:    "a rollout has started",
+	protocol.EventRolloutExpanded:   "the rollout was expanded",
+	protocol.EventRolloutCompleted:  "the rollout is complete",
+	protocol.EventRolloutPaused:     "the rollout is paused",
+	protocol.EventRolloutResumed:    "the rollout was resumed",
+	protocol.EventRolloutRolledBack: "rolled back",
+	protocol.EventRolloutPinned:     "sites or robots were pinned",
+	protocol.EventRolloutUnpinned:   "sites or robots were unpinned",
+}
+
+func describeEvent(event protocol.Event) string {
+	summary := summaries[event.Type]
+	if event.Type == protocol.EventRobotFailed {
+		summary = english.Plural(event.FailedCount, "robot has", "robots have") + " failed"
+	}
+	text := fmt.Sprintf("%s: %s. Version %.12s", event.Tag, summary, event.Version.Hex())
+	if !event.Candidate.IsZero() {
+		text += fmt.Sprintf(", candidate %.12s", event.Candidate.Hex())
+	}
+	if event.Stage > 0 {
+		text += fmt.Sprint(", stage ", event.Stage)
+	}
+	if event.Actor.TokenID != "" {
+		text += fmt.Sprint(", by ", event.Actor)
+	}
+	return strings.TrimSpace(text + ".\n" + event.Reason)
+}
+
+func encodeBody(format protocol.WebhookFormat, event protocol.Event) ([]byte, error) {
+	if format == protocol.WebhookSlack {
+		return json.Marshal(map[string]any{"text": slackEscaper.Replace(describeEvent(event)), "mrkdwn": false, "unfurl_links": false, "unfurl_media": false})
+	}
+	return json.Marshal(map[string]any{"type": event.Type, "timestamp": time.Unix(event.UnixTime, 0).UTC(), "data": event})
+}
+
+// sendEvent makes one attempt. Its error omits the URL.
+func sendEvent(ctx context.Context, webhook settings, event protocol.Event, now time.Time) error {
+	body, encodingErr := encodeBody(webhook.Format, event)
+	signer, secretErr := standardwebhooks.NewWebhookRaw(webhook.Secret)
+	if err := errors.Join(encodingErr, secretErr); err != nil {
+		return err
+	}
+	signature, err := signer.Sign(event.ID, now, body)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, webhook.URL, bytes.NewReader(body))
+	if err != nil {
+		return errors.Unwrap(err)
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(standardwebhooks.HeaderWebhookID, event.ID)
+	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
+
+	response, err := client.Do(request)
+	if failure, isFailure := errors.AsType[*url.Error](err); isFailure {
+		return failure.Err
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("the receiver answered with status %d", response.StatusCode)
+	}
+	return nil
+}
