@@ -37,7 +37,7 @@ a host-wide setting, and it alone gains time, delay and CPU. The sysctls are doc
   The price is 0.35 s for 50 KB at 5 Mbit/s. With two repair packets, **50 KB takes 1.18 bytes and 1.0 to 1.4 s, against 1.12-1.17 and 0.6 to 1.3 s in release 3.**
 - **224 KiB are pushed only to a site with one target.** Pushed plans are not compared, so two tags could have repeated that much. A pull that starts as the
   tag moves could still do so, which raised the promised bound from 64 to 224 KiB. Bytes outrank time, so leaders offer 64 KiB again, and 200 KB takes one more round trip than the figures here.
-  The registry still accepts offers of 224 KiB. A leader could make them if a pull waited for the pushed plan.
+  [First segments](path-window.md#200-kb) later saved that round trip within 64 KiB.
 - **Heartbeats are datagrams.** Without them the mapping expires: 200 KB at 5/800 took 2.6 s instead of 1.7, and 50 KB crossed a TCP connection that no download had warmed.
   They also cut an idle site from 11.3 to 7.9-8.7 KB an hour. At 15 minutes, an empty message every 285 s replaces the node's pings, which cost 240 bytes instead of 137.
 - **The erasure code is 100 lines of our own.** It solves only for the missing packets of one group.
@@ -86,5 +86,5 @@ An earlier build, run at the same time as release 3, took 0.98, 1.37, 1.79 and 1
   stay at 64 KiB, although 224 KiB saved 0.8 s there. The overshoot of a 1 MB update after a large one, and the stale rate, remain on TCP.
 - The test for a black hole first counted pings within one round trip, and took a full queue for one.
 - On a starved machine, 1/800 with a 20 ms queue had the bytes of TCP in two of five runs. Late timers probably lowered its rate until the trial of TCP won.
-- The window does not follow the path. A killed or paused leader at 2/600 cost 300 to 420 KB of IP bytes in six runs, because the node stops 0.55 s after the last report. The bound is still 1 MiB.
+- The window did not [follow the path](path-window.md) yet. A killed or paused leader at 2/600 cost 300 to 420 KB of IP bytes in six runs, because the node stops 0.55 s after the last report. The bound is still 1 MiB.
 - Not measured: a real modem, IPv6, and a satellite link's TCP proxy. A test shows only that the channel works beside a relayed TCP connection.
