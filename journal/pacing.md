@@ -79,6 +79,19 @@ two leaders in a row count as slow. The limit for a window is now at least 20 ro
 After a takeover at 2/800/3% (`leader-takeover-lossy.toml`, 12 MB), sites finish after 67.0 s on average, as before. The control sites became 1.6 s faster,
 and two of 16 sites exceeded the control site by 12 s, over that scenario's limit of 10. [takeover.md](takeover.md#with-pacing-by-rate) has the causes.
 
+## A download after an idle period
+
+1 MB after 10 MB added 510 to 590 ms of p95 delay at 5/800. The queue is empty after an idle period, so the pacer gave a remembered, full rate the allowance with which it searches for a higher one.
+If the previous download has filled the link, the rate is now limited for 4 s. Real agents with UDP blocked, 2 s queues, one run of 12 sites for each column, at load averages of 40 to 100:
+
+| Link | No limit | 1.03 times the link's rate | 1.1 times (chosen) |
+|---|---|---|---|
+| 5/800/1% | 555-564 ms; 4.1-5.1 s | 24-40 ms; 4.2-6.0 s | 47-102 ms; 4.0-5.0 s |
+| 5/800/3% | 217-588 ms; 5.4-8.2 s | 4-14 ms; 5.4-7.8 s | 67-72 ms; 4.8-6.6 s |
+| 2/600, 0 and 1% | 205-274 ms; 5.5-5.7 s | 91-162 ms; 5.4-5.7 s | 155-196 ms; 5.3-5.7 s |
+
+With 1.03, a later 10 MB took as long as without a limit. A small update still costs up to twice its bytes if the rate has fallen meanwhile behind a short queue.
+
 ## What remains
 
 **The start.** At 5/800 a first download reaches the link's rate after about 10 s. Three round trips pass before the first bundle is credited.

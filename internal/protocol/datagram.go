@@ -39,7 +39,10 @@ type FirstSegments struct {
 }
 
 // The values of Transport.Name.
-const TransportUDP, TransportTCP = "udp", "tcp"
+const (
+	TransportUDP = "udp"
+	TransportTCP = "tcp"
+)
 
 // Transport states how a client receives segments.
 type Transport struct {

@@ -36,6 +36,8 @@ const (
 	maxJitter = 100 * time.Millisecond
 	// targetTolerance is the excess in flight, as a time at the link's rate, that bursts cause.
 	targetTolerance = 100 * time.Millisecond
+	// A download that follows an idle period stays below resumptionGain times the link's rate for resumptionPeriod.
+	resumptionGain, resumptionPeriod = 1.1, 4 * time.Second
 	// correctionTime is the time in which the bytes in flight approach their target.
 	correctionTime = 200 * time.Millisecond
 	// The kernel's slow start sends trains of packets. Their rate is measured over trainTime, less the
@@ -63,6 +65,9 @@ type pacingController struct {
 	expectedRate float64
 	// uncongestedRate is linkRate when the round trip was last near the base.
 	uncongestedRate float64
+	// resumptionRate is the limit until resumptionEnd.
+	resumptionRate float64
+	resumptionEnd  time.Time
 	// plateau is the first sample since which the round trip has been constant, with the most bytes in flight since.
 	plateau linkSample
 	// The remaining fields are results of computeRate.
@@ -78,6 +83,7 @@ func newPacingController(expectedRate float64) pacingController {
 
 // computeRate returns the pacing rate after one more sample.
 func (c *pacingController) computeRate(latest linkSample) float64 {
+	c.detectResumption(latest.time)
 	c.history.addSample(latest)
 	c.followRouteChange(latest)
 	c.lowestRoundTrip = min(cmp.Or(c.lowestRoundTrip, latest.roundTripTime), latest.roundTripTime)
@@ -102,7 +108,18 @@ func (c *pacingController) computeRate(latest linkSample) float64 {
 	if latest.isShared {
 		maxRate *= 2 // The congestion window of a new stripe holds only half of its turn.
 	}
+	if latest.time.Before(c.resumptionEnd) {
+		maxRate = min(maxRate, c.resumptionRate)
+	}
 	return min(max(rate, c.linkRate*minPacingGain), maxRate, c.advanceCycle(latest.roundTripTime))
+}
+
+// detectResumption limits the rate after an idle period, if the previous download has filled the link. The queue is then
+// empty although the rate is the link's, and the allowance of an empty queue would overfill it before any sample shows that.
+func (c *pacingController) detectResumption(now time.Time) {
+	if wasLinkFull := c.emptyTime < ratePeriod; wasLinkFull && now.Sub(c.history.getEarlierSample(0).time) > pacerIdleTimeout {
+		c.resumptionEnd, c.resumptionRate = now.Add(resumptionPeriod), resumptionGain*c.linkRate
+	}
 }
 
 func (c *pacingController) isUnpaced() bool {

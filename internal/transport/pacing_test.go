@@ -103,6 +103,21 @@ func TestRateRecoversAfterLinkWasVerySlow(t *testing.T) {
 	}
 }
 
+func TestDownloadResumesNearTheRateOfALinkThatWasFull(t *testing.T) {
+	t.Parallel()
+	const linkRate, roundTrip = 600e3, 800 * time.Millisecond
+	for emptyTime, isLimited := range map[time.Duration]bool{0: true, ratePeriod: false} {
+		c := newPacingController(linkRate)
+		sample := linkSample{time: time.Unix(1e9, 0), roundTripTime: roundTrip, minRoundTripTime: roundTrip}
+		c.computeRate(sample)
+		c.emptyTime, sample.time = emptyTime, sample.time.Add(time.Minute)
+		assert.Equal(t, isLimited, c.computeRate(sample) <= resumptionGain*linkRate, "the queue was empty for %s", emptyTime)
+		sample.time = sample.time.Add(pacingInterval)
+		c.resumptionEnd = sample.time
+		assert.Greater(t, c.computeRate(sample), 1.2*linkRate)
+	}
+}
+
 func TestWindowedMaximumDiscardsOldValues(t *testing.T) {
 	t.Parallel()
 	var window windowedMaximum
