@@ -156,7 +156,8 @@ violations, so the 77,000 workloads that ran with it do not count. They still fo
 | 1400111, 235 segments | That fix itself. The registry takes a source without a claim for decoded, and only a peer stored the plan that depended on it. I first blamed the registry's estimate of gaps, and changed it to no effect | While the leader does not store some claimed plan, it also sends the empty claims |
 | Faults: 1523683, 1 segment, also before these changes | A leader with a full disk asked for a small plan with its parts, gave the download up, and asked again | It asks for no parts |
 
-The overlapping schedules with real processes then ran 96 faults from seed 551000, without a violation.
+After the last fix, 77,500 workloads of plain use and 28,000 schedules with faults ran from seed 1600000, without a violation. That is fewer than the target of 100,000 each.
+The earlier campaigns found a new cause in about every 40,000 workloads, so further ones are likely to remain. The overlapping schedules with real processes ran 96 faults from seed 551000, without a violation.
 
 ## Unfinished downloads as a cache
 
