@@ -22,7 +22,9 @@ const (
 	robotsPerPage = 20_000
 )
 
-func init() { registerGroup("fleet", "Inspect sites and robots", newFleetStatusCommand) }
+func init() {
+	registerGroup("fleet", "Inspect sites and robots", newFleetStatusCommand, newFleetFindCommand)
+}
 
 func newFleetStatusCommand() *cobra.Command {
 	command := addJSONFlag(&cobra.Command{

@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	registerGroup("image", "List and delete the versions in the registry", newImageListCommand, newImageDeleteCommand)
+	registerGroup("image", "List and delete the versions in the registry", newImageListCommand, newImageFilesCommand, newImageDeleteCommand)
 }
 
 func newImageListCommand() *cobra.Command {

@@ -17,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
+	"github.com/wisp-registry/wisp/internal/registry/inventory"
 	"github.com/wisp-registry/wisp/internal/registry/jobs"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -99,6 +100,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	}
 	n.deferStop(webhooks.Start(n.member.IsLeader, fleetService.Now))
 	webhooks.RegisterRoutes(router)
+	inventory.NewService(n.Metadata, n.Packs, fleetService.GetStatus).RegisterRoutes(router, n.jobs)
 	api.RegisterRoutes(router)
 	n.registerMetricsRoute(router, webhooks)
 	dashboard.RegisterRoutes(router, fleetService.GetVisibleStatus)
