@@ -112,7 +112,7 @@ func TestFleetPageInABrowser(t *testing.T) {
 	tab, pageURL := browser.Start(t), strings.Replace(s.cluster.Nodes[0].Endpoint, "//", "//operator:"+s.cluster.AdminToken+"@", 1)+"/fleet"
 	tab.RunActions(chromedp.Navigate(pageURL))
 	versions := first.Hex()[:12] + " " + second.Hex()[:12]
-	tab.WaitForText(`to 1 site.*at the sites that get it 1 of 2 Active 0 of 2 .*at all sites 2 of 3 Uplink since the release [0-9.]+ k?B .*stopped depot app:stable offline.*` + versions +
+	tab.WaitForText(`to 1 site.*Ready with \w+ 1 of 2 Active 0 of 2 .*with their target 2 of 3 Uplink since the release [0-9.]+ k?B .*stopped depot app:stable offline.*` + versions +
 		`.*manual depot app:stable ready, but the version awaits activation ` + versions + ` development.*depot \w+ staged 1 / 2 .*harbor \w+ 1 / 1`)
 	tab.SaveScreenshot("staged")
 

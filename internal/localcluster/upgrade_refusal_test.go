@@ -175,3 +175,21 @@ func TestKnownIssueEnrolledAgentOfRelease2IsNotRefused(t *testing.T) {
 	status := f.robots[0].waitForStatus(func(status robotStatus) bool { return isRefused(status) || slices.Contains(status.Images, release) })
 	testenv.ExpectFailure(t, isRefused(status), "the agent has received a release")
 }
+
+func TestNodeOfRelease3RefusesAConditionalRolloutChange(t *testing.T) {
+	t.Parallel()
+	cluster := startReleaseCluster(t, testenv.BuildRelease3(t), 1)
+	cluster.pushFile("one", "app:stable")
+	cluster.pushFile("two", "app:stable")
+	cluster.requireSuccess("token", "create", "--site", "depot")
+	cluster.executable = ""
+	for _, hasCandidate := range []bool{false, true} {
+		if hasCandidate {
+			cluster.pushFile("three", "app:candidate")
+			cluster.requireSuccess("rollout", "start", "app:candidate", "app:stable", "--site", "depot")
+		}
+		expected := cluster.runTagCommand("tag", "get", "app:stable")
+		cluster.requireFailure(map[bool]string{false: "no staged rollout", true: "if-sequence"}[hasCandidate], "rollout", "rollback", "app:stable", "--if-sequence", "1")
+		require.Equal(t, expected, cluster.runTagCommand("tag", "get", "app:stable"))
+	}
+}

@@ -48,6 +48,11 @@ func (s ImageStatus) IsWaiting() bool {
 	return isPending && s.HealthFailure == "" && (s.IsUpdateLocked || s.IsDeferred)
 }
 
+// IsReady reports whether Digest is neither waiting, nor before or in its health check, nor failed.
+func (s ImageStatus) IsReady() bool {
+	return s.HealthFailure == "" && !s.IsHealthCheckPending && !s.IsWaiting()
+}
+
 // RobotState is what a site leader reports about a robot.
 type RobotState struct {
 	Images []ImageStatus `cbor:"1,keyasint,omitempty" json:"images"`

@@ -92,6 +92,8 @@ type TagStatus struct {
 	Event        TagEvent      `cbor:"-" json:"-"`
 	Digest       object.Digest `cbor:"14,keyasint,omitzero" json:"digest,omitzero"`
 	NewestDigest object.Digest `cbor:"15,keyasint,omitzero" json:"newest_digest,omitzero"`
+	// RolledBackDigest is the version that a rollback has replaced with NewestDigest, or zero. It is set only within a node.
+	RolledBackDigest object.Digest `cbor:"-" json:"-"`
 	TagCounts
 	// UplinkBytes is all traffic, since the release of NewestDigest, of the sites that get it. It is nil if the node
 	// that answers has started since then.
@@ -146,13 +148,15 @@ type TagProgress struct {
 	InactiveReason string `cbor:"7,keyasint,omitempty" json:"inactive_reason,omitempty"`
 	// IsCounted reports that TargetDigest is the tag's newest version, so that RolloutCounts includes the robot.
 	IsCounted bool `cbor:"8,keyasint,omitempty" json:"is_counted"`
-	// ReadyTime is the time of the first report of ReadyDigest.
+	// ReadyTime is the element of RobotStatus.ReadyTimes for ReadyDigest.
 	ReadyTime int64 `cbor:"9,keyasint,omitempty" json:"ready_unix_time,omitempty"`
 	// IsActiveWithdrawn reports that the site has returned from ActiveDigest to an earlier version.
 	IsActiveWithdrawn bool `cbor:"10,keyasint,omitempty" json:"is_active_withdrawn,omitempty"`
 	// WithheldFailure is set if the candidate of a paused rollout has failed on the robot, and its site no longer gets that.
 	// RolloutCounts.FailedCount includes the robot, whatever its State.
 	WithheldFailure string `cbor:"11,keyasint,omitempty" json:"withheld_failure,omitempty"`
+	// IsSelected and IsPinned report that the rollout names this single robot. IsWithheld is Rollout.IsWithheld. They are set only within a node.
+	IsSelected, IsPinned, IsWithheld bool `cbor:"-" json:"-"`
 }
 
 // DownloadStatus is DownloadProgress by the registry's clock.
@@ -160,6 +164,8 @@ type DownloadStatus struct {
 	Percent         int   `cbor:"1,keyasint" json:"percent"`
 	FinishTime      int64 `cbor:"2,keyasint,omitempty" json:"estimated_finish_unix_time,omitempty"`
 	HasQueuedUpdate bool  `cbor:"3,keyasint,omitempty" json:"has_queued_update,omitempty"`
+	// ReportTime is when the site reported Percent. It is zero if a node of release 3 received that report.
+	ReportTime int64 `cbor:"4,keyasint,omitempty" json:"report_unix_time,omitempty"`
 }
 
 // FormatQueueSuffix returns the text that follows Percent.
@@ -175,7 +181,7 @@ type RobotStatus struct {
 	Name string `cbor:"101,keyasint" json:"name"`
 	Site string `cbor:"102,keyasint" json:"site"`
 	RobotState
-	// ReadyTimes has, for each of Images, the time of its first report.
+	// ReadyTimes has, for each of Images, the time of its first report or, if later, of the one that ended its wait, health check or failure.
 	ReadyTimes  []int64         `cbor:"103,keyasint,omitempty" json:"ready_unix_times,omitempty"`
 	ContactTime int64           `cbor:"104,keyasint" json:"last_contact_unix_time"`
 	Download    *DownloadStatus `cbor:"105,keyasint,omitempty" json:"download,omitempty"`

@@ -17,6 +17,8 @@ type SiteProgress struct {
 	WithheldFailureCount, AnyFailureCount int
 	// AttentionCount counts the robots with TagProgress.NeedsAttention, and without a warning.
 	AttentionCount int
+	// SelectedCount, PinnedCount and WithheldCount count the robots with the corresponding field of TagProgress.
+	SelectedCount, PinnedCount, WithheldCount int
 	// ReadyTimes has the TagProgress.ReadyTime of each robot in RolloutCounts.ReadyCount.
 	ReadyTimes []int64
 }
@@ -69,6 +71,9 @@ func (s *SiteProgress) addRobot(progress TagProgress, hasWarning bool) {
 	addOneIf(&s.WithheldFailureCount, progress.WithheldFailure != "")
 	addOneIf(&s.AnyFailureCount, progress.HasFailure())
 	addOneIf(&s.AttentionCount, progress.NeedsAttention() && !hasWarning)
+	addOneIf(&s.SelectedCount, progress.IsSelected)
+	addOneIf(&s.PinnedCount, progress.IsPinned)
+	addOneIf(&s.WithheldCount, progress.IsWithheld)
 	if !progress.IsCounted {
 		return
 	}

@@ -62,6 +62,23 @@ type RolloutChange struct {
 	Robots    []RobotRequest `cbor:"61,keyasint,omitempty"`
 	// PinDuration, unless zero, is the uptime of the cluster after which the registry unpins Robots.
 	PinDuration time.Duration `cbor:"62,keyasint,omitempty"`
+	// Condition, unless nil, has the action, and Action is rolloutConditional. A node of release 3 therefore refuses it.
+	Condition *RolloutCondition `cbor:"9,keyasint,omitempty"`
+}
+
+// rolloutConditional is the RolloutChange.Action of a change with a Condition.
+const rolloutConditional RolloutAction = "if-sequence"
+
+// RolloutCondition applies Action only to a tag that has Sequence. A mismatch fails with CodeConflict.
+type RolloutCondition struct {
+	Action   RolloutAction `cbor:"1,keyasint"`
+	Sequence uint64        `cbor:"2,keyasint"`
+}
+
+// WithCondition returns c for a tag that must have sequence.
+func (c RolloutChange) WithCondition(sequence uint64) RolloutChange {
+	c.Action, c.Condition = rolloutConditional, &RolloutCondition{Action: c.Action, Sequence: sequence}
+	return c
 }
 
 // Rollout gives some sites and single robots a version other than their tag's.
@@ -143,16 +160,6 @@ func (r Rollout) FindPin(scope string) (version object.Digest, found bool) {
 	return version, !version.IsZero()
 }
 
-// CountReceivingSites returns the number of Sites that get the candidate despite pins and a pause.
-func (r Rollout) CountReceivingSites() (count int) {
-	for _, site := range r.Sites {
-		if version, found := r.FindOverride(site); found && version == r.Candidate {
-			count++
-		}
-	}
-	return count
-}
-
 // FindOverride returns the version that scope gets instead of the tag's.
 func (r Rollout) FindOverride(scope string) (object.Digest, bool) {
 	if version, isPinned := r.FindPin(scope); isPinned {
@@ -225,6 +232,17 @@ type RolloutStatus struct {
 	PauseFailure string `cbor:"11,keyasint,omitempty" json:"pause_failure,omitempty"`
 	// NamedRobots describes the first of the robots that Tag pins, and the first of those that it selects.
 	NamedRobots []NamedRobot `cbor:"60,keyasint,omitempty" json:"named_robots,omitempty"`
+}
+
+// RolloutDetails has what the fleet page shows of a tag's event besides its TagStatus. It stays within a node.
+type RolloutDetails struct {
+	// Soak, PauseFailure and NamedRobots are as in RolloutStatus.
+	Soak         *SoakStatus
+	PauseFailure string
+	NamedRobots  []NamedRobot
+	// RollbackTarget is the version that the tag's followers get after a rollback. If it is zero, RollbackRefusal has the reason.
+	RollbackTarget  object.Digest
+	RollbackRefusal string
 }
 
 // RolloutCounts counts the enrolled robots, online or not, that follow a tag and get its newest version.

@@ -41,9 +41,12 @@ type RolloutRequest struct {
 	MaxFailureCount *int `json:"max_failures,omitempty"`
 	IsForced        bool `json:"force,omitempty"`
 	IgnoresWindow   bool `json:"ignore_window,omitempty"`
+
+	// IfSequence, unless nil, is the sequence that Tag must have.
+	IfSequence *uint64 `json:"if_sequence,omitempty"`
 }
 
-// rolloutFlags lists the flags that each action accepts.
+// rolloutFlags lists the flags that each action accepts besides --if-sequence.
 var rolloutFlags = map[RolloutAction][]string{
 	RolloutStart:    {"site", "percent", "selector", "robots-per-site", "stage", "soak", "min-active-percent", "allow-unchecked", "on-failure", "max-failures", "force"},
 	RolloutExpand:   {"site", "percent", "selector", "robots-per-site", "min-active-percent", "max-failures", "force"},
@@ -55,7 +58,9 @@ var rolloutFlags = map[RolloutAction][]string{
 }
 
 // AcceptsFlag reports whether the command of a has the flag with that name.
-func (a RolloutAction) AcceptsFlag(name string) bool { return slices.Contains(rolloutFlags[a], name) }
+func (a RolloutAction) AcceptsFlag(name string) bool {
+	return name == "if-sequence" || slices.Contains(rolloutFlags[a], name)
+}
 
 func dereference[Value any](pointer *Value, defaultValue Value) Value {
 	if pointer == nil {
@@ -117,6 +122,9 @@ func (r RolloutRequest) BuildChange(requestID string) (RolloutChange, error) {
 	}
 	change := RolloutChange{
 		RequestID: requestID, Action: r.Action, Tag: r.Tag, Source: r.Source, MaxFailureCount: r.MaxFailureCount, IsForced: r.IsForced, IgnoresWindow: r.IgnoresWindow,
+	}
+	if r.IfSequence != nil {
+		change = change.WithCondition(*r.IfSequence)
 	}
 	selection := Selection{Sites: dereference(r.Sites, nil), Percent: dereference(r.Percent, 0), Selector: dereference(r.Selector, ""), RobotsPerSite: dereference(r.RobotsPerSite, 0)}
 	if r.hasStages() {

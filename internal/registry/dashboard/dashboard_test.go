@@ -28,8 +28,14 @@ const (
 	triggerRefresh = `document.dispatchEvent(new Event("visibilitychange"))`
 )
 
+// syntheticFleet implements Source.
+type syntheticFleet struct {
+	protocol.FleetStatus
+	details protocol.RolloutDetails
+}
+
 // newSyntheticFleet describes a rollout in progress to sites of 8 robots.
-func newSyntheticFleet(siteCount int, stallReason string) StatusSource {
+func newSyntheticFleet(siteCount int, stallReason string) *syntheticFleet {
 	now, random := time.Now().Unix(), rand.New(rand.NewPCG(1, 1))
 	oldVersion, newVersion := object.ComputeDigest([]byte("old")), object.ComputeDigest([]byte("new"))
 	event := protocol.TagEvent{TagRecord: protocol.TagRecord{Repository: "robot", Tag: "stable", Sequence: 42, Version: newVersion}, UnixTime: now - 300}
@@ -49,7 +55,7 @@ func newSyntheticFleet(siteCount int, stallReason string) StatusSource {
 		case siteIndex == 90:
 			site.IsOffline, site.ContactTime, progress.Reason = true, now-7200, "offline: no connection to the registry"
 		case siteIndex%75 == 0:
-			site.Download = &protocol.DownloadStatus{Percent: 40 + random.IntN(55), FinishTime: now + 20 + random.Int64N(200)}
+			site.Download = &protocol.DownloadStatus{Percent: 40 + random.IntN(55), FinishTime: now + 20 + random.Int64N(200), ReportTime: now - 33}
 			progress.Reason = fmt.Sprintf("the site has downloaded %d%%", site.Download.Percent)
 		default:
 			progress.ActiveDigest, progress.State = newVersion, protocol.StateReady
@@ -71,17 +77,32 @@ func newSyntheticFleet(siteCount int, stallReason string) StatusSource {
 	}
 
 	status.Tags = []protocol.TagStatus{tag}
-	return func(_ context.Context, query protocol.FleetQuery) (protocol.FleetStatus, error) {
-		selected := status
-		if len(query.Sites) > 0 {
-			selected.Sites = slices.DeleteFunc(slices.Clone(status.Sites), func(site protocol.SiteStatus) bool { return !slices.Contains(query.Sites, site.Name) })
-			selected.Robots = slices.DeleteFunc(slices.Clone(status.Robots), func(robot protocol.RobotStatus) bool { return !slices.Contains(query.Sites, robot.Site) })
-		}
-		if query.Detail != protocol.DetailRobots {
-			selected.Robots = nil
-		}
-		return selected, nil
+	return &syntheticFleet{FleetStatus: status}
+}
+
+// summarizeRobots updates the counts of the sites and the tag after a change of the robots.
+func (f *syntheticFleet) summarizeRobots() {
+	f.Tags[0].TagCounts = protocol.TagCounts{}
+	for index := range f.Sites {
+		f.Sites[index].RobotSummary = protocol.SummarizeRobots(f.Robots[8*index : 8*(index+1)])
+		f.Tags[0].AddCounts(f.Sites[index].Progress[0].TagCounts, 1)
 	}
+}
+
+func (f *syntheticFleet) GetVisibleStatus(_ context.Context, query protocol.FleetQuery) (protocol.FleetStatus, error) {
+	selected := f.FleetStatus
+	if len(query.Sites) > 0 {
+		selected.Sites = slices.DeleteFunc(slices.Clone(f.Sites), func(site protocol.SiteStatus) bool { return !slices.Contains(query.Sites, site.Name) })
+		selected.Robots = slices.DeleteFunc(slices.Clone(f.Robots), func(robot protocol.RobotStatus) bool { return !slices.Contains(query.Sites, robot.Site) })
+	}
+	if query.Detail != protocol.DetailRobots {
+		selected.Robots = nil
+	}
+	return selected, nil
+}
+
+func (f *syntheticFleet) DescribeRollout(context.Context, protocol.TagEvent) (protocol.RolloutDetails, error) {
+	return f.details, nil
 }
 
 // testServer accepts the name of a scope as a token of that scope.
@@ -90,32 +111,37 @@ type testServer struct {
 	hasNoQuorum atomic.Bool
 	// isSilent leaves requests without an answer.
 	isSilent atomic.Bool
+	router   *access.Router
 }
 
-func startServer(t *testing.T, getStatus StatusSource) *testServer {
+func startServer(t *testing.T, source Source) *testServer {
 	t.Parallel()
 	server := &testServer{}
-	router := access.NewRouter(func(request *http.Request) (access.Principal, error) {
+	server.router = access.NewRouter(func(request *http.Request) (access.Principal, error) {
 		if server.hasNoQuorum.Load() {
 			return access.Principal{}, protocol.Errorf(protocol.CodeUnavailable, "metadata is unavailable")
 		}
 		_, token, _ := request.BasicAuth()
 		return access.Principal{Scope: protocol.Scope(token)}, nil
 	})
-	RegisterRoutes(router, getStatus)
+	RegisterRoutes(server.router, source)
 	server.Server = httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if server.isSilent.Load() {
 			<-request.Context().Done()
 			return
 		}
-		router.ServeHTTP(writer, request)
+		server.router.ServeHTTP(writer, request)
 	}))
 	t.Cleanup(server.Close)
 	return server
 }
 
 func (s *testServer) openPage(tab *browser.Browser, query string) {
-	tab.RunActions(chromedp.Navigate(strings.Replace(s.URL, "//", "//operator:pull@", 1) + "/fleet" + query))
+	s.openPageAs(tab, protocol.ScopePull, query)
+}
+
+func (s *testServer) openPageAs(tab *browser.Browser, scope protocol.Scope, query string) {
+	tab.RunActions(chromedp.Navigate(strings.Replace(s.URL, "//", "//operator:"+string(scope)+"@", 1) + "/fleet" + query))
 }
 
 func TestOverviewOf12500SitesNamesWhoIsBehindAndFindsAnyRobot(t *testing.T) {
@@ -126,7 +152,7 @@ func TestOverviewOf12500SitesNamesWhoIsBehindAndFindsAnyRobot(t *testing.T) {
 	require.Less(t, tab.Evaluate(`document.querySelectorAll("*").length`), 5000.0)
 	tab.SaveScreenshot("overview")
 
-	tab.RunActions(chromedp.SendKeys(chromedp.CSS("[type=search]"), "ROBOT-99999"+kb.Enter))
+	tab.RunActions(chromedp.SendKeys(chromedp.CSS("[name=search]"), "ROBOT-99999"+kb.Enter))
 	tab.WaitForText(`Robots \(1\).*robot-99999 depot-12499 robot:stable ready 11507a0e2f5e 2.0.0`)
 
 	server.openPage(tab, "?tag=robot:typo")
@@ -150,7 +176,7 @@ func TestPagesFitAPhoneAndShowReportedTextAsText(t *testing.T) {
 func TestRefreshKeepsTheFocusAndMarksOldData(t *testing.T) {
 	server, tab := startServer(t, newSyntheticFleet(3, "")), browser.Start(t)
 	server.openPage(tab, "")
-	tab.RunActions(chromedp.SendKeys(chromedp.CSS("[type=search]"), "unfinished"), chromedp.Focus(chromedp.CSS("#sites a")))
+	tab.RunActions(chromedp.SendKeys(chromedp.CSS("[name=search]"), "unfinished"), chromedp.Focus(chromedp.CSS("#sites a")))
 
 	server.hasNoQuorum.Store(true)
 	tab.Evaluate(`document.querySelector("main").prepend("first load"); ` + triggerRefresh)
@@ -160,7 +186,7 @@ func TestRefreshKeepsTheFocusAndMarksOldData(t *testing.T) {
 	server.hasNoQuorum.Store(false)
 	require.NotContains(t, tab.WaitForText(`Log out Data of`), "first load", "the timer refreshes the page")
 	require.Equal(t, "depot-000", tab.Evaluate(`document.activeElement.textContent`))
-	require.Equal(t, "unfinished", tab.Evaluate(`document.querySelector("[type=search]").value`))
+	require.Equal(t, "unfinished", tab.Evaluate(`document.querySelector("[name=search]").value`))
 
 	server.hasNoQuorum.Store(true)
 	server.openPage(tab, "")
@@ -228,25 +254,23 @@ func TestPageRefreshesAfterALogoutWithoutAnAnswer(t *testing.T) {
 }
 
 func TestPageCountsOnlyTheSitesThatGetACandidate(t *testing.T) {
-	status, err := newSyntheticFleet(3, "")(t.Context(), protocol.FleetQuery{})
-	require.NoError(t, err)
+	status := newSyntheticFleet(3, "")
 	sites := []string{"depot-000", "depot-001", "depot-002"}
 	status.Tags[0].Event.Rollout = protocol.Rollout{
 		Candidate: status.Tags[0].NewestDigest, Sites: sites, IsPaused: true, ReachedSites: sites[:2], Pins: map[string]object.Digest{sites[0]: {1}},
 	}
-	server, tab := startServer(t, func(context.Context, protocol.FleetQuery) (protocol.FleetStatus, error) { return status, nil }), browser.Start(t)
+	server, tab := startServer(t, status), browser.Start(t)
 	server.openPage(tab, "")
 	require.Contains(t, tab.WaitForText("was released"), "to 1 of its 3 sites")
 }
 
 func TestPageNamesTheFailedRobotsOfASiteThatHasReturnedToTheTag(t *testing.T) {
-	status, err := newSyntheticFleet(3, "")(t.Context(), protocol.FleetQuery{})
-	require.NoError(t, err)
+	status := newSyntheticFleet(3, "")
 	for _, index := range []int{17, 18} {
 		status.Robots[index].Tags[0].WithheldFailure = "the candidate failed here"
 	}
 	status.Sites[2].RobotSummary = protocol.SummarizeRobots(status.Robots[16:])
-	server, tab := startServer(t, func(context.Context, protocol.FleetQuery) (protocol.FleetStatus, error) { return status, nil }), browser.Start(t)
+	server, tab := startServer(t, status), browser.Start(t)
 	server.openPage(tab, "")
 	require.Regexp(t, `(?s)robot-17.*the candidate failed here.*robot-18.*the candidate failed here.*robot-0.*Sites.*depot-002.*2 failed.*depot-000`, tab.WaitForText("was released"))
 }

@@ -16,15 +16,12 @@ type plot struct {
 	StartTime, EndTime int64
 }
 
-// buildPlot sorts readyTimes.
-func buildPlot(readyTimes []int64, robotCount int, tagTime, now int64) plot {
+// buildPlot sorts readyTimes. A robot that had the version before releaseTime, as after a rollback, is ready from the start.
+func buildPlot(readyTimes []int64, robotCount int, releaseTime, now int64) plot {
 	slices.Sort(readyTimes)
-	result := plot{StartTime: min(tagTime, now) - 1, EndTime: now}
-	if len(readyTimes) > 0 {
-		result.StartTime = min(result.StartTime, readyTimes[0]-1)
-	}
+	result := plot{StartTime: min(releaseTime, now) - 1, EndTime: now}
 	if len(readyTimes) > 0 && len(readyTimes) == robotCount {
-		result.EndTime = min(now, readyTimes[len(readyTimes)-1]+1)
+		result.EndTime = min(now, max(releaseTime, readyTimes[len(readyTimes)-1])+1)
 	}
 
 	var points strings.Builder

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
 // tagAssessor compares robots with the tags that they follow. It reads each tag once, so all of its callers see the same event
@@ -53,6 +54,9 @@ func (t *tagAssessor) getTag(tag protocol.Reference) *protocol.TagStatus {
 		if found {
 			t.tags[tag] = &protocol.TagStatus{Tag: tag, Event: event, Digest: event.Version, NewestDigest: event.GetNewestVersion()}
 		}
+		if state, hasLog := event.SiteRecords.(*rollout.State); found && hasLog {
+			t.tags[tag].RolledBackDigest = state.GetRolledBackVersion()
+		}
 	}
 	return t.tags[tag]
 }
@@ -76,11 +80,20 @@ func (t *tagAssessor) assessRobot(robot *protocol.RobotStatus, member member, fo
 		if patterns := member.enrollment.Repositories; progress.State == protocol.StateBehind && !patterns.Allows(reference.Repository) {
 			progress.Reason = "the robot's site allows only the repositories " + patterns.String()
 		}
+		describeAssignment(&progress, robotID, &tag.Event.Rollout)
 		progress.WithheldFailure = t.describeWithheldFailure(robotID, member, tag.Event.Rollout)
 		if robot.Tags = append(robot.Tags, progress); progress.State != protocol.StateWaiting {
 			robot.BehindReason = cmp.Or(robot.BehindReason, progress.Reason)
 		}
 	}
+}
+
+// describeAssignment sets the fields of progress that state why the robot gets its version.
+func describeAssignment(progress *protocol.TagProgress, robotID string, current *protocol.Rollout) {
+	progress.IsWithheld = current.IsPaused && current.IsWithheld(robotID)
+	_, progress.IsSelected = slices.BinarySearch(current.Robots, robotID)
+	_, hasPin := current.Pins[robotID]
+	progress.IsPinned = hasPin && protocol.IsRobotID(robotID)
 }
 
 func (t *tagAssessor) assessProgress(robot *protocol.RobotStatus, robotID string, record robotRecord, tag *protocol.TagStatus) protocol.TagProgress {

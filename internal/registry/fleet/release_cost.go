@@ -65,7 +65,8 @@ func (m releaseMeter) addReleaseCosts(tags []protocol.TagStatus, sites []protoco
 
 		tag.UplinkBytes = new(int64)
 		for index := range sites {
-			if site := &sites[index]; site.GetProgress(tag.Tag).RobotCount > 0 || tag.Event.Rollout.IsWithheld(site.Name) {
+			site := &sites[index]
+			if progress := site.GetProgress(tag.Tag); progress.RobotCount > 0 || progress.WithheldCount > 0 || tag.Event.Rollout.IsWithheld(site.Name) {
 				*tag.UplinkBytes += max(0, site.UplinkBytes-baseline.totalBytes[site.Name])
 			}
 		}

@@ -54,7 +54,7 @@ type grantRecord struct {
 
 type robotRecord struct {
 	State protocol.RobotState `cbor:"1,keyasint"`
-	// ReadyTimes has, for each of State.Images, the Unix time of the first report of its version.
+	// ReadyTimes is protocol.RobotStatus.ReadyTimes.
 	ReadyTimes []int64 `cbor:"2,keyasint,omitempty"`
 	// ContactTime is the last contact of a robot that is offline or was refused a lease. Any other is in contact
 	// through the session of its lease.
@@ -276,7 +276,11 @@ func (r robotRecord) applyState(state protocol.RobotState, now int64, findLayers
 	next := r
 	next.State, next.ReadyTimes, next.IsReported = state, slices.Repeat([]int64{now}, len(state.Images)), true
 	for index, image := range state.Images {
-		if old, found := r.State.FindImage(image.Reference); found && r.State.Images[old].Digest == image.Digest {
+		old, found := r.State.FindImage(image.Reference)
+		if !found || r.State.Images[old].Digest != image.Digest {
+			continue
+		}
+		if hasBecomeReady := image.IsReady() && !r.State.Images[old].IsReady(); !hasBecomeReady {
 			next.ReadyTimes[index] = r.ReadyTimes[old]
 		}
 	}

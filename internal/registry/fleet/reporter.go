@@ -195,7 +195,7 @@ func convertProgress(progress protocol.DownloadProgress, now int64) *protocol.Do
 	if !progress.IsRunning {
 		return nil
 	}
-	download := &protocol.DownloadStatus{Percent: min(max(progress.Percent, 0), 100), HasQueuedUpdate: progress.HasQueuedUpdate}
+	download := &protocol.DownloadStatus{Percent: min(max(progress.Percent, 0), 100), HasQueuedUpdate: progress.HasQueuedUpdate, ReportTime: now}
 	if progress.RemainingSeconds > 0 {
 		download.FinishTime = now + min(progress.RemainingSeconds, maxRemainingSeconds)
 	}

@@ -36,6 +36,9 @@ func (s *Service) applyRolloutChange(ctx context.Context, request protocol.Rollo
 		s.waitForCurrentReports(ctx, request)
 	}
 	return s.store.Tags.ChangeRollout(ctx, request, func(event *protocol.TagEvent, state *rollout.State, source object.Digest) error {
+		if condition := request.Condition; condition != nil && condition.Sequence != event.Sequence {
+			return protocol.Errorf(protocol.CodeConflict, "tag %s has changed: expected sequence %d, actual sequence %d", request.Tag, condition.Sequence, event.Sequence)
+		}
 		fleet, err := s.describeFleetForCommand(ctx, request, event.Rollout)
 		if err != nil {
 			return err

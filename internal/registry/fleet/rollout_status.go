@@ -5,6 +5,8 @@ import (
 	"context"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
 // maxBehindCount limits protocol.RolloutStatus.Behind.
@@ -32,12 +34,33 @@ func (s *Service) getRolloutStatus(ctx context.Context, reference protocol.Refer
 			IsReady: progress.IsCounted && progress.State == protocol.StateReady,
 		})
 	}
-	if status.Soak, err = s.describeSoak(ctx, status.Tag); err != nil {
-		return status, err
-	}
-	status.PauseFailure = s.getPauseFailure(status.Tag)
-	status.NamedRobots, err = s.listNamedRobots(ctx, status.Tag)
+	details, err := s.DescribeRollout(ctx, status.Tag)
+	status.Soak, status.PauseFailure, status.NamedRobots = details.Soak, details.PauseFailure, details.NamedRobots
 	return status, cmp.Or(err, fleet.assessor.getError())
+}
+
+// DescribeRollout describes event, which is from a status that the caller of ctx has received.
+func (s *Service) DescribeRollout(ctx context.Context, event protocol.TagEvent) (details protocol.RolloutDetails, err error) {
+	if access.GetPrincipal(ctx).VisibleSite != "" { // The details cover all sites.
+		return details, nil
+	}
+	switch state, hasLog := event.SiteRecords.(*rollout.State); {
+	case !event.Rollout.Candidate.IsZero():
+		details.RollbackTarget = event.Version
+	case !hasLog:
+		details.RollbackRefusal = "the tag still has the format of release 3: use 'wisp rollout rollback'"
+	default:
+		if details.RollbackTarget, err = state.FindRollbackTarget(event.Reference()); err != nil {
+			details.RollbackRefusal = err.Error()
+		}
+	}
+
+	details.PauseFailure = s.getPauseFailure(event)
+	if details.Soak, err = s.describeSoak(ctx, event); err != nil {
+		return details, err
+	}
+	details.NamedRobots, err = s.listNamedRobots(ctx, event)
+	return details, err
 }
 
 // selectBehindSites returns enough sites for selectBehindRobots.

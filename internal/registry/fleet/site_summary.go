@@ -137,7 +137,7 @@ func describeRobot(site string, member member, activity siteActivity, now time.T
 // describeDownload omits an estimate that has passed or does not apply.
 func describeDownload(session sessionActivity, stallReason string, now time.Time) *protocol.DownloadStatus {
 	if download := session.Download; download != nil && (stallReason != "" || download.FinishTime < now.Unix()) {
-		return &protocol.DownloadStatus{Percent: download.Percent, HasQueuedUpdate: download.HasQueuedUpdate}
+		return &protocol.DownloadStatus{Percent: download.Percent, HasQueuedUpdate: download.HasQueuedUpdate, ReportTime: download.ReportTime}
 	}
 	return session.Download
 }

@@ -18,6 +18,9 @@ type changeWrapper func(event *protocol.TagEvent, applyCommand func() error) err
 
 // changeRollout implements protocol.ChangeRollout.
 func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutChange) (record protocol.TagRecord, err error) {
+	if request.Condition != nil {
+		request.Action = request.Condition.Action
+	}
 	if request.StagePlan != nil {
 		if request, err = s.selectFirstStage(ctx, request); err != nil {
 			return record, err

@@ -4,8 +4,10 @@ package fleet
 
 import (
 	"context"
+	"maps"
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 )
@@ -44,12 +46,15 @@ func (s *Service) GetVisibleStatus(ctx context.Context, query protocol.FleetQuer
 
 // omitOtherSites lists the fields that it keeps, so that a new field is hidden.
 func omitOtherSites(event protocol.TagEvent, site string) protocol.TagEvent {
-	selectSite := func(sites []string) []string {
-		return slices.DeleteFunc(slices.Clone(sites), func(other string) bool { return other != site })
-	}
-	rollout := event.Rollout
+	isAtOtherSite := func(scope string) bool { return protocol.GetScopeSite(scope) != site }
+	selectScopes := func(scopes []string) []string { return slices.DeleteFunc(slices.Clone(scopes), isAtOtherSite) }
+	rollout, pins := event.Rollout, maps.Clone(event.Rollout.Pins)
+	maps.DeleteFunc(pins, func(scope string, _ object.Digest) bool { return isAtOtherSite(scope) })
 	return protocol.TagEvent{
 		TagRecord: event.TagRecord, UnixTime: event.UnixTime, ReleaseSequence: event.ReleaseSequence, ReleaseTime: event.ReleaseTime,
-		Rollout: protocol.Rollout{Candidate: rollout.Candidate, IsPaused: rollout.IsPaused, Sites: selectSite(rollout.Sites), ReachedSites: selectSite(rollout.ReachedSites)},
+		Rollout: protocol.Rollout{
+			Candidate: rollout.Candidate, IsPaused: rollout.IsPaused, Sites: selectScopes(rollout.Sites), ReachedSites: selectScopes(rollout.ReachedSites),
+			Robots: selectScopes(rollout.Robots), ReachedRobots: selectScopes(rollout.ReachedRobots), Pins: pins,
+		},
 	}
 }

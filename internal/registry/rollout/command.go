@@ -72,7 +72,7 @@ func (c Command) ModifyEvent(event *protocol.TagEvent, state *State, source obje
 		*rollout = protocol.Rollout{Candidate: source, Pins: rollout.Pins}
 	case protocol.RolloutRollBack:
 		if rollout.Candidate.IsZero() {
-			event.Version, err = state.findRollbackTarget(c.Tag)
+			event.Version, err = state.FindRollbackTarget(c.Tag)
 		}
 		*rollout = protocol.Rollout{Pins: rollout.Pins}
 		return err
@@ -156,7 +156,7 @@ func (c Command) listReachedScopes(rollout protocol.Rollout) (sites, robots []st
 		sites, robots = rollout.ReachedSites, rollout.ReachedRobots
 	}
 	isReached := func(robot Robot) bool {
-		return robot.Image.Digest == rollout.Candidate && robot.Image.HealthFailure == "" && !robot.Image.IsHealthCheckPending && !robot.Image.IsWaiting()
+		return robot.Image.Digest == rollout.Candidate && robot.Image.IsReady()
 	}
 	return c.Fleet.selectScopes(sites, isReached), c.Fleet.selectScopes(robots, isReached)
 }

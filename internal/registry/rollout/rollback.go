@@ -21,6 +21,12 @@ func (t *transition) recordMove() {
 		s.versions[s.stage.candidate].isRolledBackCandidate = true
 	}
 	s.versions[t.next.version].isRolledBackCandidate = false
+	switch replaced := s.stage.getNewestVersion(); {
+	case isRollback && replaced != t.next.version:
+		s.rolledBackVersion = replaced
+	case t.change.IsRecreation, replaced != t.next.getNewestVersion():
+		s.rolledBackVersion = 0
+	}
 	if !t.movesTag() {
 		return
 	}
@@ -39,8 +45,11 @@ func (t *transition) recordMove() {
 	}
 }
 
-// findRollbackTarget returns the version that the tag named before its latest remaining move. A refusal names tag.
-func (s *State) findRollbackTarget(tag protocol.Reference) (object.Digest, error) {
+// GetRolledBackVersion returns the version that a rollback has replaced with the newest one, or zero.
+func (s *State) GetRolledBackVersion() object.Digest { return s.versions[s.rolledBackVersion].digest }
+
+// FindRollbackTarget returns the version that the tag named before its latest remaining move. A refusal names tag.
+func (s *State) FindRollbackTarget(tag protocol.Reference) (object.Digest, error) {
 	latest := s.moves[len(s.moves)-1]
 	if latest.replaced == 0 {
 		return object.Digest{}, protocol.Errorf(protocol.CodeConflict, "tag %s has no earlier version: select one with 'wisp tag set'", tag)

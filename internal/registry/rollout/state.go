@@ -27,6 +27,8 @@ type State struct {
 	withdrawnVersions IndexSet[VersionIndex]
 	// moves has the moves that no rollback or return has undone, oldest first. Their versions are distinct.
 	moves []move
+	// rolledBackVersion is zero unless the latest change of the newest version was a rollback.
+	rolledBackVersion VersionIndex
 
 	// sequences are those of a site that was never selected or pinned.
 	sequences protocol.SiteSequences
@@ -40,6 +42,8 @@ type stage struct {
 	isPaused           bool
 	selected, reached  IndexSet[SiteIndex]
 }
+
+func (s stage) getNewestVersion() VersionIndex { return cmp.Or(s.candidate, s.version) }
 
 type versionState struct {
 	digest object.Digest

@@ -103,7 +103,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	inventory.NewService(n.Metadata, n.Packs, fleetService.GetStatus).RegisterRoutes(router, n.jobs)
 	api.RegisterRoutes(router)
 	n.registerMetricsRoute(router, webhooks)
-	dashboard.RegisterRoutes(router, fleetService.GetVisibleStatus)
+	dashboard.RegisterRoutes(router, fleetService)
 	n.Collector.AddRootProvider(gc.ImageLister(fleetService.ListReportedVersions))
 
 	standbyService, stopStandby := standby.NewService(standby.Config{NodeName: n.config.Name, ListNodes: n.Metadata.Nodes.ListNodes, Transport: n.transport})

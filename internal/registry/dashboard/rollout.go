@@ -1,0 +1,90 @@
+package dashboard
+
+// What the templates show of the rollout of the page's tag.
+
+import (
+	"encoding/json"
+	"strings"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// maxBlockerCount limits the robots that the page names as reasons why no soak time counts.
+const maxBlockerCount = 3
+
+type stageRow struct {
+	Number int
+	// State is from protocol.TagEvent.DescribeStage.
+	Spec, State string
+	IsCurrent   bool
+}
+
+// ListStages returns nothing for a manual rollout.
+func (p *page) ListStages() (rows []stageRow) {
+	if plan := p.Tag.Event.StagePlan; plan != nil {
+		for index, spec := range plan.Stages {
+			rows = append(rows, stageRow{index + 1, spec, p.Tag.Event.DescribeStage(index), plan.IsRunning() && index == plan.StageIndex})
+		}
+	}
+	return rows
+}
+
+// ListBlockers returns the first robots that keep soak time from counting.
+func (p *page) ListBlockers() []protocol.BehindRobot {
+	return p.Soak.Blockers[:min(len(p.Soak.Blockers), maxBlockerCount)]
+}
+
+// FormatRecipients describes the sites and single robots that get the candidate, such as "1 of its 3 sites and 2 single robots".
+func (p *page) FormatRecipients() string {
+	rollout := p.Tag.Event.Rollout
+	var parts []string
+	addScopes := func(scopes []string, noun string) {
+		receivingCount := 0
+		for _, scope := range scopes {
+			if version, found := rollout.FindOverride(scope); found && version == rollout.Candidate {
+				receivingCount++
+			}
+		}
+		if receivingCount < len(scopes) {
+			parts = append(parts, formatCount(receivingCount)+" of its "+formatPlural(len(scopes), noun))
+		} else if len(scopes) > 0 {
+			parts = append(parts, formatPlural(len(scopes), noun))
+		}
+	}
+	addScopes(rollout.Sites, "site")
+	addScopes(rollout.Robots, "single robot")
+	if len(parts) == 0 {
+		return "no site"
+	}
+	return strings.Join(parts, " and ")
+}
+
+// FormatPins returns "" if the tag has no pin.
+func (p *page) FormatPins() string {
+	siteCount, robotCount := countScopes(p.Tag.Event.Rollout.Pins)
+	var parts []string
+	if siteCount > 0 {
+		parts = append(parts, formatPlural(siteCount, "site"))
+	}
+	if robotCount > 0 {
+		parts = append(parts, formatPlural(robotCount, "robot"))
+	}
+	return strings.Join(parts, " and ")
+}
+
+func countScopes(pins map[string]object.Digest) (siteCount, robotCount int) {
+	for scope := range pins {
+		if protocol.IsRobotID(scope) {
+			robotCount++
+		}
+	}
+	return len(pins) - robotCount, robotCount
+}
+
+// EncodeRequest returns the body of a request that the registry refuses once the tag differs from the one on the page.
+// The script does not build it, because a JavaScript number cannot hold every sequence.
+func (p *page) EncodeRequest(action protocol.RolloutAction, ignoresWindow bool) (string, error) {
+	encoded, err := json.Marshal(protocol.RolloutRequest{Action: action, Tag: p.Tag.Tag, IfSequence: &p.Tag.Event.Sequence, IgnoresWindow: ignoresWindow})
+	return string(encoded), err
+}
