@@ -70,7 +70,12 @@ type Config struct {
 	PublisherKeys []publisher.Key
 	// SelfUpdate, unless zero, is the element of Followed that holds the agent's binary. It needs a selfupdate.Launcher.
 	SelfUpdate protocol.Reference
+	// References apply only to the daemon, which follows them too.
+	References []ReferenceConfig
 	Logger     *slog.Logger
+
+	// repositoryKeys is set by applyReferences.
+	repositoryKeys map[string][]publisher.Key
 }
 
 func getStateDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "agent") }
@@ -106,6 +111,10 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 		return nil, err
 	}
 	requiresSignatures, err := applyPublisherKeys(config, imageStore, isTransient)
+	if err != nil {
+		return nil, err
+	}
+	hasRepositoryKeys, err := applyRepositoryKeys(config, imageStore, isTransient)
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +170,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 		ListRuntimeFailures: config.Runtimes.started.listFailures, RefreshTrust: refreshTrust,
 		Platform: config.Platform, Followed: config.Followed, PendingDirectory: getPendingDirectory(config.DataDirectory), Logger: config.Logger,
 		DiskProbePath: filepath.Join(directory, diskProbeFile), Site: r.enrollment.Site, PrefersBytes: config.PrefersBytes,
-		RequiresSignatures: requiresSignatures,
+		RequiresSignatures: requiresSignatures || hasRepositoryKeys,
 	})
 	return r, err
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/permit"
 	"github.com/wisp-registry/wisp/internal/agent/selfupdate"
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -101,6 +102,10 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("enroll with a site token: %w", err)
 	}
+	directories, err := config.applyReferences(enrolled.Enrollment.Site, func() *store.Store { return d.robot.store })
+	if err != nil {
+		return err
+	}
 	if d.robot, err = d.waitForMove(ctx, config, enrolled); err != nil {
 		return err
 	}
@@ -138,7 +143,13 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 		group.Go(func() { d.robot.keepSpaceFree(ctx, config.Logger) })
 		group.Go(func() { d.robot.keepStoreSealed(ctx, config.Runtimes.Containerd.VerifiesOnAccess) })
 		group.Go(func() { d.services.runtimes.watchFailures(ctx, d.robot.updater.PublishImages) })
+		for _, directory := range directories {
+			group.Go(func() { directory.Run(ctx, d.robot.store) })
+		}
 		runScrubs(ctx, func() {
+			for _, directory := range directories {
+				directory.RequestVerification()
+			}
 			_, err := d.robot.store.Scrub(ctx)
 			if err = errors.Join(err, d.robot.updater.RepairImages(ctx)); err != nil {
 				config.Logger.Warn("scrub the store", "error", err)

@@ -120,6 +120,7 @@ func (i *identity) enrollRobot(ctx context.Context, config Config) (*identity, e
 		return nil, fmt.Errorf("data directory %s belongs to registry cluster %s, not to cluster %s", config.DataDirectory, expected, actual)
 	}
 
+	enrollment.HasSiteData = enrollment.HasSiteData || request.Holdings.HasSiteData // A restore may have lost all site data.
 	if err := i.recordMove(config.DataDirectory, request.Holdings, enrollment); err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ func (c Config) checkReadiness(ctx context.Context) error {
 	if status.Name == "" {
 		return errors.Join(err, errors.New("the robot is not enrolled"))
 	}
-	for _, reference := range c.Followed {
+	for _, reference := range c.listFollowed(status.Site) {
 		if _, found := (protocol.RobotState{Images: status.Images}).FindImage(reference); !found {
 			err = errors.Join(err, fmt.Errorf("%s has no ready image", reference))
 		}

@@ -83,7 +83,8 @@ func (i *identity) describeHoldings(dataDirectory string) (protocol.Holdings, er
 		}
 	}
 	slices.Sort(repositories)
-	return protocol.Holdings{Site: site, Repositories: slices.Compact(repositories)}, err
+	hasSiteData := slices.ContainsFunc(repositories, protocol.IsSiteData)
+	return protocol.Holdings{Site: site, Repositories: slices.DeleteFunc(slices.Compact(repositories), protocol.IsSiteData), HasSiteData: hasSiteData}, err
 }
 
 // recordMove writes the marker if enrollment takes a robot with holdings to a site with limited access. Call it before storing
@@ -96,7 +97,8 @@ func (i *identity) recordMove(dataDirectory string, holdings protocol.Holdings, 
 		return nil
 	}
 	patterns, err := readSitePatterns(enrollment)
-	if err != nil || len(patterns) == 0 {
+	isUnlimited := len(patterns) == 0 && (!enrollment.HasSiteData || holdings.Site == "")
+	if err != nil || isUnlimited {
 		return err
 	}
 	if err := holdings.CheckMove(enrollment.Site, patterns); err != nil {
@@ -115,7 +117,7 @@ func isMoveCancelled(dataDirectory string, enrolled *identity, formerSite string
 	}
 	patterns, err := readSitePatterns(enrolled.Enrollment)
 	hasReturned := formerSite == enrolled.Enrollment.Site && readSiteName(dataDirectory) == formatSiteName(enrolled.Enrollment)
-	return hasReturned || (err == nil && len(patterns) == 0)
+	return hasReturned || (err == nil && len(patterns) == 0 && !enrolled.Enrollment.HasSiteData)
 }
 
 // removeFormerSiteContent deletes, after recordMove, the older images and the downloads, whose repositories are unknown.
@@ -128,6 +130,11 @@ func removeFormerSiteContent(ctx context.Context, dataDirectory string, enrolled
 	}
 	if isMoveCancelled(dataDirectory, enrolled, string(formerSite)) {
 		return os.Remove(markerPath)
+	}
+	if enrolled != nil {
+		if err := removeForeignSiteData(ctx, dataDirectory, enrolled.Enrollment.Site, imageStore); err != nil {
+			return err
+		}
 	}
 	if len(formerSite) > 0 { // What a robot has adopted before its first enrollment is meant for its site.
 		if err := imageStore.ReleaseAdoptedImages(); err != nil {

@@ -30,6 +30,16 @@ func applyPublisherKeys(config Config, imageStore *store.Store, isTransient bool
 	return len(keys) > 0, imageStore.SetPublisherKeys(keys)
 }
 
+// applyRepositoryKeys stores the keys of config.References. A command keeps the stored ones.
+func applyRepositoryKeys(config Config, imageStore *store.Store, isTransient bool) (hasKeys bool, err error) {
+	hasStoredKeys, err := imageStore.HasRepositoryKeys()
+	hasKeys = len(config.repositoryKeys) > 0
+	if err != nil || isTransient || (!hasStoredKeys && !hasKeys) {
+		return hasStoredKeys, err
+	}
+	return hasKeys, imageStore.SetRepositoryKeys(config.repositoryKeys)
+}
+
 // storeAgentKeys makes the keys apply to commands and container runtimes while the agent waits for its enrollment.
 func storeAgentKeys(config Config) error {
 	if len(config.PublisherKeys) == 0 {

@@ -71,7 +71,7 @@ func (r runtimeSet) registerImage(ctx context.Context, reference string) (err er
 func newReadySetter(config Config, imageStore *store.Store) func(context.Context, store.Image) error {
 	return func(ctx context.Context, image store.Image) error {
 		setReady := func() error { return imageStore.SetReady(ctx, image) }
-		if image.Reference == "" {
+		if image.Reference == "" || isDataImage(ctx, imageStore, image) {
 			return setReady()
 		}
 
@@ -145,7 +145,13 @@ func startRuntimeServices(ctx context.Context, config *Config) (*runtimeServices
 		config.Activation.Runtimes = append(config.Activation.Runtimes, runtime)
 	}
 	if len(services.runtimes) > 0 {
-		config.Activation.RegisterImage, config.Activation.TerminatorArguments = services.runtimes.registerImage, formatTerminatorArguments(config.Runtimes)
+		config.Activation.TerminatorArguments = formatTerminatorArguments(config.Runtimes)
+		config.Activation.RegisterImage = func(ctx context.Context, reference string) error {
+			if image, err := imageStore.ResolveImage(reference); err == nil && isDataImage(ctx, imageStore, image) {
+				return nil
+			}
+			return services.runtimes.registerImage(ctx, reference)
+		}
 		services.names = store.NewMemberView(imageStore, config.formatFollowed())
 	}
 	return services, nil

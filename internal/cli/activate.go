@@ -50,7 +50,7 @@ func openExistingStore(command *cobra.Command) (*store.Store, error) {
 }
 
 // addActivationFlags adds the agent's activation flags, and returns the function that reads them.
-func addActivationFlags(command *cobra.Command) func() (activation.Options, error) {
+func addActivationFlags(command *cobra.Command) func([]agent.ReferenceConfig) (activation.Options, error) {
 	var options activation.Options
 	flags := command.Flags()
 	flags.BoolVar(&options.IsManual, "manual-activation", false, "keep starting the previous image until 'wisp activate'")
@@ -62,7 +62,11 @@ func addActivationFlags(command *cobra.Command) func() (activation.Options, erro
 		fmt.Sprintf("repeat the health check at this interval after it has passed (default: every %s, and only during a soak)", activation.DefaultSoakInterval))
 	flags.IntVar(&options.HealthFailureCount, "health-failures", 3, "consecutive failures of the repeated check that are reported; during a soak, the previous image returns")
 	flags.DurationVar(&options.Timeout, "hook-timeout", 2*time.Minute, "limit for each hook, and for the attempts of a health check")
-	return func() (activation.Options, error) {
+	return func(references []agent.ReferenceConfig) (activation.Options, error) {
+		options.ReferenceActions = map[string]activation.Actions{} // The agent replaces the keys once it knows its site.
+		for _, reference := range references {
+			options.ReferenceActions[reference.Name.String()] = reference.Actions
+		}
 		if options.Timeout <= 0 {
 			return options, fmt.Errorf("invalid hook-timeout %s: expected a positive duration", options.Timeout)
 		}

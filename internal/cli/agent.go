@@ -37,6 +37,7 @@ func newAgentCommand() *cobra.Command {
 	unmeteredInterfaces := command.Flags().StringSlice("unmetered-interface", nil,
 		"`NAME` of a network interface whose traffic is free, such as wlan0 or 'wl*'; the site prefers it for downloads (repeatable)")
 	loadActivationOptions := addActivationFlags(command)
+	referenceTables := addReferenceTables(command.Flags())
 	var diskLimits store.Limits
 	addDiskLimitFlags(command, &diskLimits)
 	var runtimes agent.RuntimeOptions
@@ -62,7 +63,13 @@ func newAgentCommand() *cobra.Command {
 				config.Followed = append(config.Followed, reference)
 			}
 		}
-		if config.Activation, err = loadActivationOptions(); err != nil {
+		if own, err := protocol.ParseReference(*selfUpdate); err == nil { // runSelfUpdatingAgent reports an invalid one.
+			references = append(references, own)
+		}
+		if config.References, err = referenceTables.loadReferences(references); err != nil {
+			return err
+		}
+		if config.Activation, err = loadActivationOptions(config.References); err != nil {
 			return err
 		}
 		if config.UnmeteredInterfaces, err = parseInterfacePatterns(*unmeteredInterfaces); err != nil {

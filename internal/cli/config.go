@@ -114,6 +114,9 @@ func applyTable(flags *pflag.FlagSet, table map[string]any, directory string, ot
 
 // setFlag resolves a relative path against directory.
 func setFlag(flag *pflag.Flag, value any, directory string) (err error) {
+	if tables, isTableFlag := flag.Value.(*referenceTables); isTableFlag {
+		return tables.appendTables(value, directory)
+	}
 	_, isListFlag := flag.Value.(pflag.SliceValue)
 	switch value := value.(type) {
 	case string:

@@ -37,7 +37,8 @@ SOURCE is one of:
   docker-daemon:REFERENCE                an image in Docker
   containerd:REFERENCE                   an image in containerd
   containers-storage:REFERENCE           an image in podman
-  rootfs:DIRECTORY                       a root filesystem`,
+  rootfs:DIRECTORY                       a root filesystem
+  files:DIRECTORY                        data for every platform, such as maps`,
 		Example: "  wisp push oci:build/image:latest robot/app:candidate",
 		Args:    cobra.ExactArgs(2),
 		RunE:    runPush,
@@ -58,8 +59,11 @@ func addPlainHTTPFlag(command *cobra.Command) *cobra.Command {
 
 // openSource opens location for a command that has the flag of addPlainHTTPFlag.
 func openSource(command *cobra.Command, location, platform string) (*ociimage.Source, error) {
-	options := ociimage.SourceOptions{Platform: platform, AllowsPlainHTTP: command.Flag("plain-http").Value.String() == "true"}
-	return ociimage.OpenWithOptions(command.Context(), location, options)
+	return ociimage.OpenWithOptions(command.Context(), location, newSourceOptions(command, platform))
+}
+
+func newSourceOptions(command *cobra.Command, platform string) ociimage.SourceOptions {
+	return ociimage.SourceOptions{Platform: platform, AllowsPlainHTTP: command.Flag("plain-http").Value.String() == "true"}
 }
 
 func runPush(command *cobra.Command, arguments []string) error {
@@ -80,7 +84,14 @@ func runPush(command *cobra.Command, arguments []string) error {
 		return err
 	}
 	defer registry.Close()
-	source, err := openSource(command, arguments[0], command.Flag("platform").Value.String())
+	sourceOptions := newSourceOptions(command, command.Flag("platform").Value.String())
+	if protocol.IsSiteData(target.Repository) {
+		if err := prepareSiteData(command.Context(), registry, target); err != nil {
+			return fmt.Errorf("push %s: %w", target, err)
+		}
+		sourceOptions.DataRepository = target.Repository
+	}
+	source, err := ociimage.OpenWithOptions(command.Context(), arguments[0], sourceOptions)
 	if err != nil {
 		return err
 	}

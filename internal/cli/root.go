@@ -46,6 +46,7 @@ func NewRootCommand() *cobra.Command {
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor())
 	}
+	addSiteDataFlags(root)
 	addUsageToArgumentErrors(root)
 	return root
 }

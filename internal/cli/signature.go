@@ -102,9 +102,13 @@ func writeStatement(command *cobra.Command, target protocol.Reference, version o
 }
 
 // loadPublisherKeys reads the files of the flag that addRobotFlags adds.
-func loadPublisherKeys(command *cobra.Command) (keys []publisher.Key, err error) {
+func loadPublisherKeys(command *cobra.Command) ([]publisher.Key, error) {
 	// GetStringArray would omit an empty path, as from an unset variable, and so require no signature.
-	for _, path := range command.Flag(publisherKeyFlag).Value.(pflag.SliceValue).GetSlice() {
+	return readPublisherKeys(command.Flag(publisherKeyFlag).Value.(pflag.SliceValue).GetSlice())
+}
+
+func readPublisherKeys(paths []string) (keys []publisher.Key, err error) {
+	for _, path := range paths {
 		fileKeys, err := decodeFile(path, publisher.DecodeKeys)
 		if err != nil {
 			return nil, fmt.Errorf("invalid --%s: %w", publisherKeyFlag, err)

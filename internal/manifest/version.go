@@ -3,6 +3,7 @@ package manifest
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
@@ -17,6 +18,12 @@ import (
 
 // ArtifactPlatform is the only platform of a version that robots cannot run. Its file list is empty.
 const ArtifactPlatform = "unknown/unknown"
+
+// AnyPlatform is the platform of files that suit every robot, and AnyArchitecture the OS and architecture in their config.
+const (
+	AnyPlatform     = AnyArchitecture + "/" + AnyArchitecture
+	AnyArchitecture = "any"
+)
 
 const (
 	// MaxVersionSize is the size limit of an encoded Version.
@@ -166,7 +173,7 @@ func (v *Version) SelectPlatform(platform string) (object.Digest, error) {
 }
 
 // MatchPlatform returns the manifest that containerd would select for platform: the highest variant that the machine
-// can run. The error wraps ErrPlatformNotFound and lists v's platforms.
+// can run, or else that of AnyPlatform. The error wraps ErrPlatformNotFound and lists v's platforms.
 func (v *Version) MatchPlatform(platform string) (PlatformManifest, error) {
 	matcher := platforms.Only(splitPlatform(platform))
 	var selected *PlatformManifest
@@ -184,10 +191,24 @@ func (v *Version) MatchPlatform(platform string) (PlatformManifest, error) {
 		available = append(available, candidate.Platform)
 	}
 
+	if selected == nil && v.HasAnyPlatform() {
+		return v.MatchPlatform(AnyPlatform)
+	}
 	if selected == nil {
 		return PlatformManifest{}, fmt.Errorf("%w %q: the image has %s", ErrPlatformNotFound, platform, strings.Join(available, ", "))
 	}
 	return *selected, nil
+}
+
+// HasAnyPlatform reports whether v has a manifest for AnyPlatform.
+func (v *Version) HasAnyPlatform() bool {
+	return slices.ContainsFunc(v.Platforms, func(candidate PlatformManifest) bool { return candidate.Platform == AnyPlatform })
+}
+
+// IsDataConfig reports whether config is that of a manifest for AnyPlatform.
+func IsDataConfig(config []byte) bool {
+	var decoded struct{ Architecture string }
+	return json.Unmarshal(config, &decoded) == nil && decoded.Architecture == AnyArchitecture
 }
 
 // splitPlatform, unlike platforms.Parse, takes no missing part from this machine.

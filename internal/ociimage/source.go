@@ -33,6 +33,8 @@ type SourceOptions struct {
 	// AllowsPlainHTTP lets a docker:// source be read without TLS from hosts other than loopback. It is off because the network
 	// can then replace the image; use it for a source on a trusted network. See journal/bugs/remote-source-falls-back-to-plain-http.md.
 	AllowsPlainHTTP bool
+	// DataRepository, unless empty, is the repository of site data to which a source of files is pushed.
+	DataRepository string
 }
 
 // Open is OpenWithOptions with only SourceOptions.Platform.
@@ -47,7 +49,7 @@ func Open(ctx context.Context, location, platform string) (*Source, error) {
 //	docker-archive:FILE[:REPOSITORY:TAG]
 //	docker://REFERENCE
 //	docker-daemon:REFERENCE, containerd:REFERENCE or containers-storage:REFERENCE
-//	rootfs:DIRECTORY
+//	rootfs:DIRECTORY or files:DIRECTORY
 func OpenWithOptions(ctx context.Context, location string, options SourceOptions) (*Source, error) {
 	source, err := openTransport(ctx, location, options)
 	if err == nil {
@@ -96,8 +98,10 @@ func openTransport(ctx context.Context, location string, options SourceOptions) 
 		return exportPodmanImage(ctx, name, platform)
 	case transport == "rootfs":
 		return openDirectory(name, platform)
+	case transport == "files":
+		return openFiles(name, options)
 	}
-	return nil, errors.New("expected oci:DIRECTORY:TAG, oci-archive:FILE, docker-archive:FILE, docker://REFERENCE or rootfs:DIRECTORY, " +
+	return nil, errors.New("expected oci:DIRECTORY:TAG, oci-archive:FILE, docker-archive:FILE, docker://REFERENCE, files:DIRECTORY or rootfs:DIRECTORY, " +
 		"or docker-daemon:, containerd: or containers-storage: and a reference")
 }
 

@@ -9,15 +9,22 @@ import (
 const maxRepositoryPatternCount = 16
 
 // RepositoryPatterns limits a token. Each element is a repository, or a prefix followed by "*", which also matches
-// slashes. The empty list allows every repository.
+// slashes. The empty list allows every repository. No other matches site data, unless it starts with SiteDataPrefix.
 type RepositoryPatterns []string
 
 // Allows reports whether a pattern matches repository.
 func (p RepositoryPatterns) Allows(repository string) bool {
 	return len(p) == 0 || slices.ContainsFunc(p, func(pattern string) bool {
-		prefix, isPrefix := strings.CutSuffix(pattern, "*")
-		return pattern == repository || isPrefix && strings.HasPrefix(repository, prefix)
+		if IsSiteData(repository) {
+			return matchesSiteData(pattern, repository)
+		}
+		return matchesPattern(pattern, repository)
 	})
+}
+
+func matchesPattern(pattern, repository string) bool {
+	prefix, isPrefix := strings.CutSuffix(pattern, "*")
+	return pattern == repository || (isPrefix && strings.HasPrefix(repository, prefix))
 }
 
 // Includes reports whether p allows every repository that other allows.

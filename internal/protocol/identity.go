@@ -154,6 +154,8 @@ type Enrollment struct {
 	FormerNames []string `cbor:"8,keyasint,omitempty"`
 	// HasStoredMachine reports that the registry has stored EnrollRequest.Machine, as it does once all nodes are upgraded.
 	HasStoredMachine bool `cbor:"9,keyasint,omitempty"`
+	// HasSiteData reports that the registry has site data, so that no site may read all that another holds.
+	HasSiteData bool `cbor:"100,keyasint,omitempty"`
 	// IsKeyOfOtherMachine replaces all other fields if the request's hardware IDs contradict those that are stored for its key.
 	// The registry has changed nothing, and the sender needs a new key.
 	IsKeyOfOtherMachine bool `cbor:"13,keyasint,omitempty"`

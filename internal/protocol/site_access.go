@@ -28,6 +28,8 @@ type Holdings struct {
 	Site string `cbor:"1,keyasint"`
 	// Repositories are those of the robot's references.
 	Repositories []string `cbor:"2,keyasint,omitempty"`
+	// HasSiteData reports references to site data. Repositories omits them, because a move removes them. It is not sent.
+	HasSiteData bool `cbor:"-"`
 }
 
 // CheckMove fails with CodeConflict if site, whose patterns are given, is not h.Site and may not read all of h.Repositories.

@@ -26,7 +26,10 @@ const (
 	slowRegistrationDelay = 5 * time.Second
 )
 
-var errSlowRegistration = errors.New("containerd, Docker or podman has not yet accepted the image")
+var (
+	errSlowRegistration = errors.New("containerd, Docker or podman has not yet accepted the image")
+	errSlowCopy         = errors.New("the files are being copied to their directory")
+)
 
 // Options selects how images are activated. Commands are for sh -c; an empty one succeeds.
 type Options struct {
@@ -42,6 +45,8 @@ type Options struct {
 	HealthInterval time.Duration
 	// HealthFailureCount consecutive failures of those repetitions are a failure of the image.
 	HealthFailureCount int
+	// ReferenceActions replaces ReadyHook, ActivationHook and HealthCheck for some references.
+	ReferenceActions map[string]Actions
 	// Timeout limits each hook and each health check.
 	Timeout time.Duration
 	// RegisterImage, unless nil, gives the active image of reference to a container runtime. ActivationHook and HealthCheck
@@ -122,7 +127,7 @@ type retry struct {
 func (s *Supervisor) ConfigureStore() error {
 	var checkedReferences []string
 	for _, reference := range s.Followed {
-		if s.HealthCheck != "" || s.ActivationHook != "" || s.StepFuncs[reference.String()] != nil {
+		if actions := s.getActions(reference.String()); actions.HealthCheck != "" || actions.affectsApplication() || s.StepFuncs[reference.String()] != nil {
 			checkedReferences = append(checkedReferences, reference.String())
 		}
 	}
@@ -247,7 +252,8 @@ func (s *Supervisor) recordWait(ctx context.Context, step store.Activation, caus
 
 func (s *Supervisor) announceImage(ctx context.Context, pointer store.Pointer) error {
 	ready, failure := pointer.Current, store.ErrInterrupted
-	if s.ReadyHook == "" || s.StepFuncs[ready.Reference] != nil {
+	readyHook := s.getActions(ready.Reference).ReadyHook
+	if readyHook == "" || s.StepFuncs[ready.Reference] != nil {
 		failure = nil
 	} else if pointer.AnnouncementCount < store.MaxAttemptCount {
 		s.releaseLock()
@@ -258,7 +264,7 @@ func (s *Supervisor) announceImage(ctx context.Context, pointer store.Pointer) e
 		if err := s.Store.BeginAnnouncement(ctx, ready); err != nil {
 			return err
 		}
-		failure = s.runHook(ctx, hook{script: s.ReadyHook, mayStartDaemons: true}, ready)
+		failure = s.runHook(ctx, hook{script: readyHook, mayStartDaemons: true}, ready)
 	}
 
 	if failure != nil && ctx.Err() == nil {
@@ -305,13 +311,14 @@ func (s *Supervisor) finishStep(ctx context.Context, step store.Activation, fail
 
 // applyImage runs the activation hook. It records the result under the update lock, whose next holder may restart the agent.
 func (s *Supervisor) applyImage(ctx context.Context, step store.Activation) error {
-	if s.ActivationHook == "" { // Holding the lock would delay the activation of a concurrent update.
+	actions := s.getActions(step.Active.Reference)
+	if !actions.affectsApplication() { // Holding the lock would delay the activation of a concurrent update.
 		s.releaseLock()
 	}
 	if err := s.registerImage(ctx, step); err != nil {
 		return err
 	}
-	if s.ActivationHook == "" {
+	if !actions.affectsApplication() {
 		return s.finishStep(ctx, step, nil)
 	}
 
@@ -321,7 +328,12 @@ func (s *Supervisor) applyImage(ctx context.Context, step store.Activation) erro
 	if err := s.Store.BeginStep(ctx, step); err != nil {
 		return err
 	}
-	failure := s.runHook(ctx, hook{script: s.ActivationHook, mayStartDaemons: true, lock: s.lock.File}, step.Active)
+	if actions.PublishFiles != nil {
+		if err := actions.PublishFiles(ctx, step.Active); err != nil {
+			return s.finishStep(ctx, step, err)
+		}
+	}
+	failure := s.runHook(ctx, hook{script: actions.ActivationHook, mayStartDaemons: true, lock: s.lock.File}, step.Active)
 	if failure != nil {
 		failure = fmt.Errorf("--on-activate: %w", failure)
 		_ = notify.Sleep(ctx, stopSignalDelay) // finishStep checks ctx.
@@ -332,27 +344,41 @@ func (s *Supervisor) applyImage(ctx context.Context, step store.Activation) erro
 	return s.finishStep(ctx, step, failure)
 }
 
-// registerImage calls RegisterImage. It releases the update lock if that is slow.
+// registerImage calls RegisterImage and Actions.PrepareFiles. It releases the update lock if that is slow.
 func (s *Supervisor) registerImage(ctx context.Context, step store.Activation) error {
-	if s.RegisterImage == nil {
+	prepareFiles := s.getActions(step.Active.Reference).PrepareFiles
+	if s.RegisterImage == nil && prepareFiles == nil {
 		return nil
 	}
 	result := make(chan error, 1)
-	go func() { result <- s.RegisterImage(ctx, step.Active.Reference) }()
+	go func() {
+		var err error
+		if s.RegisterImage != nil {
+			err = s.RegisterImage(ctx, step.Active.Reference)
+		}
+		if err == nil && prepareFiles != nil {
+			err = prepareFiles(ctx, step.Active)
+		}
+		result <- err
+	}()
 
 	select {
 	case err := <-result:
 		return err
 	case <-time.After(slowRegistrationDelay):
 		s.releaseLock()
-		s.recordWait(ctx, step, errSlowRegistration)
+		if prepareFiles != nil {
+			s.recordWait(ctx, step, errSlowCopy)
+		} else {
+			s.recordWait(ctx, step, errSlowRegistration)
+		}
 		return <-result
 	}
 }
 
 // checkHealth repeats the check until the timeout, unless the image is known to fail, is replaced or must no longer start.
 func (s *Supervisor) checkHealth(ctx context.Context, step store.Activation) error {
-	if s.releaseLock(); s.HealthCheck == "" {
+	if s.releaseLock(); s.getActions(step.Active.Reference).HealthCheck == "" {
 		return s.finishStep(ctx, step, nil)
 	}
 	if err := s.registerImage(ctx, step); err != nil { // After a boot, a runtime may be down, or verify and repair its copy.

@@ -73,7 +73,7 @@ func (s *Supervisor) runCheck(ctx context.Context, image store.Image, output *la
 		_, _ = io.Copy(output, reader) // The failure of the check does not depend on its output.
 	}()
 
-	failure := s.runHook(ctx, hook{script: s.HealthCheck, output: writer}, image)
+	failure := s.runHook(ctx, hook{script: s.getActions(image.Reference).HealthCheck, output: writer}, image)
 	writer.Close()
 	if failure == nil {
 		return nil

@@ -22,7 +22,7 @@ func (o Options) ValidateRepetition() error {
 	switch {
 	case o.HealthInterval < 0:
 		return fmt.Errorf("invalid health-interval %s: expected a positive duration", o.HealthInterval)
-	case o.HealthInterval > 0 && o.HealthCheck == "":
+	case o.HealthInterval > 0 && !o.hasHealthCheck():
 		return errors.New("health-interval needs a health-check to repeat")
 	case o.HealthFailureCount < 1:
 		return fmt.Errorf("invalid health-failures %d: expected 1 or more", o.HealthFailureCount)
@@ -65,7 +65,7 @@ func (m *monitor) recordCheck(startTime time.Time, isPassed bool, options Option
 
 // repeatHealthChecks runs the checks that are due. Run calls it only while no step can proceed, so no check overlaps a hook.
 func (s *Supervisor) repeatHealthChecks(ctx context.Context) {
-	if s.HealthCheck == "" || s.storeResult != nil {
+	if !s.hasHealthCheck() || s.storeResult != nil {
 		return
 	}
 	statuses, err := s.Store.ListReferences()
@@ -91,7 +91,7 @@ func (s *Supervisor) updateMonitors(statuses map[string]store.ReferenceStatus) {
 		status := statuses[name]
 		// A failure that was reported during a soak ends only with a passed check.
 		isRepeated := s.HealthInterval > 0 || status.IsSoaking || status.RepeatedFailure != ""
-		if !isRepeated || !status.NeedsRepeatedCheck() || s.StepFuncs[name] != nil {
+		if !isRepeated || !status.NeedsRepeatedCheck() || s.StepFuncs[name] != nil || s.getActions(name).HealthCheck == "" {
 			continue
 		}
 		current := s.monitors[name]

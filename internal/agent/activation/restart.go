@@ -17,9 +17,11 @@ var errActivationCheck = errors.New("the activation check does not succeed")
 
 // ComputeRestartDuration returns permit.Config.RestartDuration.
 func (o Options) ComputeRestartDuration() (duration time.Duration) {
-	for _, script := range []string{o.ActivationHook, o.HealthCheck} {
-		if script != "" {
-			duration += o.Timeout + terminationDelay + clientExitTimeout
+	for _, actions := range o.listActions() {
+		for _, script := range []string{actions.ActivationHook, actions.HealthCheck} {
+			if script != "" {
+				duration += o.Timeout + terminationDelay + clientExitTimeout
+			}
 		}
 	}
 	return duration

@@ -120,7 +120,7 @@ func (i *Importer) importAndSetReady(ctx context.Context, image store.Image, set
 			return i.wrapError(member.Reference, err)
 		}
 	}
-	if members[0] != image {
+	if len(members) > 0 && members[0] != image {
 		if err := i.addVersionTags(ctx, members); err != nil {
 			return i.wrapError(image.Reference, err)
 		}

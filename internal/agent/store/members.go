@@ -26,6 +26,7 @@ type memberOrigin struct {
 	Origin HeldManifest
 	Name   string
 	root   object.Digest
+	isData bool
 }
 
 // NewMemberView returns a view of s. If two references need one name, those in followed have precedence.
@@ -33,7 +34,7 @@ func NewMemberView(s *Store, followed []string) *MemberView {
 	return &MemberView{store: s, followed: followed}
 }
 
-// Expand returns the members of image, or image itself.
+// Expand returns the members of image, or image itself. It omits those without a platform, which no runtime can start.
 func (v *MemberView) Expand(ctx context.Context, image Image) (images []Image, err error) {
 	members, err := v.listMembers(ctx, image.getHeldManifest())
 	if err != nil {
@@ -44,6 +45,9 @@ func (v *MemberView) Expand(ctx context.Context, image Image) (images []Image, e
 	}
 
 	for _, member := range members {
+		if member.isData {
+			continue
+		}
 		reference := formatMemberReference(image.Reference, member.Name)
 		images = append(images, Image{Reference: reference, Version: image.Version, Manifest: member.root, Sequence: image.Sequence})
 	}
@@ -59,8 +63,13 @@ func (v *MemberView) listMembers(ctx context.Context, held HeldManifest) (member
 		return nil, err
 	}
 
-	for _, name := range slices.Sorted(maps.Keys(manifest.ListMembers(config))) {
+	configs := manifest.ListMembers(config)
+	if len(configs) == 0 && manifest.IsDataConfig(config) {
+		members = []memberOrigin{{Origin: held, isData: true}}
+	}
+	for _, name := range slices.Sorted(maps.Keys(configs)) {
 		member := memberOrigin{Origin: held, Name: name, root: object.ComputeDigest(fmt.Append(nil, held.Manifest, "/", name))}
+		member.isData = manifest.IsDataConfig([]byte(configs[name]))
 		v.origins.Store(member.root, member)
 		members = append(members, member)
 	}

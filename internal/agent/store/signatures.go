@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -17,9 +18,12 @@ const recentSignatureCount = 16
 // ErrUnsigned reports a version that none of the robot's publisher keys is known to have signed.
 var ErrUnsigned = errors.New("has no signature of a --publisher-key")
 
-// publisherPolicy limits the versions that may start. Each of Signatures is valid for one of Keys. Without Keys, it allows all.
+// publisherPolicy limits the versions that may start. Each of Signatures is valid for a result of getKeys. It allows all
+// versions of a repository without keys.
 type publisherPolicy struct {
 	Keys []publisher.Key `json:"keys,omitempty"`
+	// RepositoryKeys replaces Keys for some repositories.
+	RepositoryKeys map[string][]publisher.Key `json:"repository_keys,omitempty"`
 	// Signatures is ordered from the oldest to the latest.
 	Signatures []signatureRecord `json:"signatures,omitempty"`
 }
@@ -29,14 +33,25 @@ type signatureRecord struct {
 	Signature publisher.Signature `json:"signature"`
 }
 
+func (p *publisherPolicy) getKeys(repository string) []publisher.Key {
+	if keys, found := p.RepositoryKeys[repository]; found {
+		return keys
+	}
+	return p.Keys
+}
+
+func areKeysEqual(left, right []publisher.Key) bool {
+	return slices.EqualFunc(left, right, func(first, second publisher.Key) bool { return bytes.Equal(first, second) })
+}
+
 // setKeys deletes the signatures of the keys that it removes.
-func (p *publisherPolicy) setKeys(keys []publisher.Key) (isModified bool) {
-	if slices.EqualFunc(p.Keys, keys, func(left, right publisher.Key) bool { return bytes.Equal(left, right) }) {
+func (p *publisherPolicy) setKeys(keys []publisher.Key, repositoryKeys map[string][]publisher.Key) (isModified bool) {
+	if areKeysEqual(p.Keys, keys) && maps.EqualFunc(p.RepositoryKeys, repositoryKeys, areKeysEqual) {
 		return false
 	}
-	updated := publisherPolicy{Keys: keys}
+	updated := publisherPolicy{Keys: keys, RepositoryKeys: repositoryKeys}
 	for _, record := range p.Signatures {
-		if _, isValid := record.FindSignature(keys, []publisher.Signature{record.Signature}); isValid {
+		if _, isValid := record.FindSignature(updated.getKeys(record.Repository), []publisher.Signature{record.Signature}); isValid {
 			updated.Signatures = append(updated.Signatures, record)
 		}
 	}
@@ -55,15 +70,17 @@ func (p *publisherPolicy) listSignatures(statement publisher.Statement) (signatu
 
 // checkStatement returns an error that wraps ErrUnsigned.
 func (p *publisherPolicy) checkStatement(statement publisher.Statement) error {
-	if len(p.Keys) == 0 || len(p.listSignatures(statement)) > 0 {
+	if len(p.getKeys(statement.Repository)) == 0 || len(p.listSignatures(statement)) > 0 {
 		return nil
 	}
 	return fmt.Errorf(`version %.12s of %s %w; add one with "wisp signature add"`, statement.Version.Hex(), statement.Repository, ErrUnsigned)
 }
 
-// allowsVersion is checkStatement for any repository.
+// allowsVersion is checkStatement for any repository without RepositoryKeys, which must not sign code.
 func (p *publisherPolicy) allowsVersion(version object.Digest) bool {
-	return len(p.Keys) == 0 || slices.ContainsFunc(p.Signatures, func(record signatureRecord) bool { return record.Version == version })
+	return len(p.Keys) == 0 || slices.ContainsFunc(p.Signatures, func(record signatureRecord) bool {
+		return record.Version == version && p.RepositoryKeys[record.Repository] == nil
+	})
 }
 
 func (i Image) getStatement() publisher.Statement {
@@ -104,13 +121,29 @@ func (s *state) addSignature(record signatureRecord) {
 func (s *Store) SetPublisherKeys(keys []publisher.Key) error {
 	s.publisherKeys.Store(nil)
 	defer s.publisherKeys.Store(&keys)
-	return s.updateState(func(current *state) bool { return current.Publishers.setKeys(keys) })
+	return s.updateState(func(current *state) bool { return current.Publishers.setKeys(keys, current.Publishers.RepositoryKeys) })
+}
+
+// SetRepositoryKeys durably replaces the keys that apply to single repositories, instead of those of SetPublisherKeys.
+func (s *Store) SetRepositoryKeys(keys map[string][]publisher.Key) error {
+	s.repositoryKeys.Store(nil)
+	defer s.repositoryKeys.Store(&keys)
+	return s.updateState(func(current *state) bool { return current.Publishers.setKeys(current.Publishers.Keys, keys) })
+}
+
+// HasRepositoryKeys reports whether the last SetRepositoryKeys of any process had keys.
+func (s *Store) HasRepositoryKeys() (bool, error) {
+	current, err := s.readState()
+	return err == nil && len(current.Publishers.RepositoryKeys) > 0, err
 }
 
 // restorePublisherKeys keeps a rebuilt state, or a write by a command of release 3, from removing the keys of a running agent.
 func (s *Store) restorePublisherKeys(current *state) {
 	if keys := s.publisherKeys.Load(); keys != nil && len(*keys) > 0 {
-		current.Publishers.setKeys(*keys)
+		current.Publishers.setKeys(*keys, current.Publishers.RepositoryKeys)
+	}
+	if keys := s.repositoryKeys.Load(); keys != nil && len(*keys) > 0 {
+		current.Publishers.setKeys(current.Publishers.Keys, *keys)
 	}
 }
 
@@ -131,7 +164,7 @@ func (s *Store) RecordSignature(statement publisher.Statement, candidates []publ
 		if refusal = current.Publishers.checkStatement(statement); refusal == nil {
 			return false
 		}
-		signature, found := statement.FindSignature(current.Publishers.Keys, candidates)
+		signature, found := statement.FindSignature(current.Publishers.getKeys(statement.Repository), candidates)
 		if found {
 			current.addSignature(signatureRecord{statement, signature})
 			refusal = nil

@@ -82,6 +82,8 @@ type Store struct {
 	permit atomic.Pointer[Permit]
 	// publisherKeys is the argument of SetPublisherKeys.
 	publisherKeys atomic.Pointer[[]publisher.Key]
+	// repositoryKeys is the same for SetRepositoryKeys.
+	repositoryKeys atomic.Pointer[map[string][]publisher.Key]
 }
 
 // Open opens the store of dataDirectory, and creates, migrates or repairs its directories and state files as necessary.

@@ -18,6 +18,8 @@ type Principal struct {
 	TokenID string
 	// Repositories are those of the token or, for a robot, of all robots of its site, because any of them may lead.
 	Repositories protocol.RepositoryPatterns
+	// StatedRepositories are Repositories before protocol.RepositoryPatterns.ApplySiteData. Only a core node sets them.
+	StatedRepositories protocol.RepositoryPatterns
 	// IsSuspended and VisibleSite are as in protocol.TokenInfo.
 	IsSuspended bool
 	VisibleSite string
@@ -61,7 +63,7 @@ func (p Principal) CheckScope(scope protocol.Scope) error {
 		return p.newSuspensionError(protocol.CodeForbidden)
 	case p.VisibleSite != "" && scope != protocol.ScopeSiteStatus:
 		return protocol.Errorf(protocol.CodeForbidden, "this operation covers all sites, but the token allows only %s", p.VisibleSite)
-	case (scope == protocol.ScopeFleet || scope == protocol.ScopeSiteStatus) && p.IsLimited():
+	case (scope == protocol.ScopeFleet || scope == protocol.ScopeSiteStatus) && !slices.Contains(p.Repositories.List(), "*"):
 		return protocol.Errorf(protocol.CodeForbidden, "this operation covers all repositories, but the token allows only %s", strings.Join(p.Repositories, ", "))
 	}
 	return nil

@@ -34,7 +34,9 @@ func newReleaseMeter() (m releaseMeter) {
 func (m releaseMeter) observeSite(record kv.Record[siteRecord]) {
 	for _, robot := range record.Value.Robots {
 		for _, tag := range robot.State.ListFollowedTags() {
-			m.followedTags.Add(tag, struct{}{})
+			if !protocol.IsSiteData(tag.Repository) { // Its baselines would displace those of releases.
+				m.followedTags.Add(tag, struct{}{})
+			}
 		}
 	}
 }

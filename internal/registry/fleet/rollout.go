@@ -25,7 +25,7 @@ func (s *Service) applyRolloutChange(ctx context.Context, request protocol.Rollo
 	}
 
 	guard := ingest.FollowerGuard{Metadata: s.store, ListFollowerPlatforms: s.ListFollowerPlatforms, Pages: s.config.Pages}
-	guard.FindVerifyingFollower = s.FindVerifyingFollower
+	guard.FindVerifyingFollower, guard.FindRelease3Follower = s.FindVerifyingFollower, s.FindRelease3Follower
 	if request.Action == protocol.RolloutPin {
 		guard.FindVerifyingFollower = func(tag protocol.Reference) string { return s.findVerifyingFollowerAtSites(tag, request.Sites) }
 		guard.ListFollowerPlatforms = func(ctx context.Context, tag protocol.Reference) ([]string, error) {

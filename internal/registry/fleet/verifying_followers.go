@@ -9,7 +9,7 @@ import (
 // FindVerifyingFollower returns SITE/NAME of a robot that follows tag and has publisher keys, or "". Each push calls it, so it
 // reads only this node's mirrors, and does not wait for them.
 func (s *Service) FindVerifyingFollower(tag protocol.Reference) string {
-	return s.findVerifyingFollowerAtSites(tag, s.store.Robots.ListSites())
+	return s.findVerifyingFollowerAtSites(tag, s.listFollowingSites(tag))
 }
 
 func (s *Service) findVerifyingFollowerAtSites(tag protocol.Reference, scopes []string) string {

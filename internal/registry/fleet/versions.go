@@ -56,7 +56,7 @@ func (s *Service) ListReportedVersions(ctx context.Context) ([]object.Digest, er
 
 // ListFollowerPlatforms returns the sorted platforms that the robots which follow tag have reported.
 func (s *Service) ListFollowerPlatforms(ctx context.Context, tag protocol.Reference) ([]string, error) {
-	return s.listPlatformsAtSites(ctx, tag, s.store.Robots.ListSites)
+	return s.listPlatformsAtSites(ctx, tag, func() []string { return s.listFollowingSites(tag) })
 }
 
 func (s *Service) listPlatformsAtSites(ctx context.Context, tag protocol.Reference, listScopes func() []string) ([]string, error) {

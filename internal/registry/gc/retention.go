@@ -113,11 +113,16 @@ func (r retentionInput) selectExpired() (expired []versionRecord, err error) {
 	return expired, nil
 }
 
-// findPolicy tries, for repository "a/b/c", the patterns "a/b/c", "a/b/*", "a/*" and "*".
+// findPolicy tries, for repository "a/b/c", the patterns "a/b/c", "a/b/*", "a/*" and "*". For site data, the patterns of
+// its name precede "*".
 func (r retentionInput) findPolicy(repository string) (protocol.RetentionPolicy, bool) {
 	policy, found := r.policies[repository]
 	for prefix := repository; !found && prefix != "."; {
-		prefix = path.Dir(prefix)
+		if prefix = path.Dir(prefix); prefix == "." && protocol.IsSiteData(repository) {
+			if _, name, isValid := protocol.SplitSiteData(repository); isValid {
+				return r.findPolicy(name)
+			}
+		}
 		policy, found = r.policies[path.Join(prefix, "*")]
 	}
 	return policy, found

@@ -15,6 +15,8 @@ type FollowerGuard struct {
 	ListFollowerPlatforms func(ctx context.Context, tag protocol.Reference) ([]string, error)
 	// FindVerifyingFollower is optional. It returns SITE/NAME of a follower of tag that has publisher keys, or "".
 	FindVerifyingFollower func(tag protocol.Reference) string
+	// FindRelease3Follower is optional. It returns SITE/NAME of a follower of tag whose agent is of release 3, or "".
+	FindRelease3Follower func(ctx context.Context, tag protocol.Reference) (string, error)
 	// Pages is optional. Without it, the members of releases are not compared.
 	Pages object.Source
 }

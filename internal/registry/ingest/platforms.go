@@ -21,6 +21,9 @@ func (g *FollowerGuard) checkPlatforms(ctx context.Context, tag protocol.Referen
 	current, currentErr := manifest.DecodeVersion(resolution.Version)
 	next, nextErr := manifest.DecodeVersion(encodedVersion)
 	isComparable := currentErr == nil && nextErr == nil // A newer node may have committed a format that this one cannot read.
+	if isComparable && next.HasAnyPlatform() && !current.HasAnyPlatform() {
+		return g.checkRelease3Followers(ctx, tag)
+	}
 	if !isComparable || !slices.ContainsFunc(current.ListImages(), func(p manifest.PlatformManifest) bool { return g.dropsPlatform(ctx, current, next, p.Platform) }) {
 		return nil
 	}
@@ -35,6 +38,18 @@ func (g *FollowerGuard) checkPlatforms(ctx context.Context, tag protocol.Referen
 	return err
 }
 
+// checkRelease3Followers refuses files without a platform for a tag whose followers cannot select them.
+func (g *FollowerGuard) checkRelease3Followers(ctx context.Context, tag protocol.Reference) error {
+	if g.FindRelease3Follower == nil {
+		return nil
+	}
+	robot, err := g.FindRelease3Follower(ctx, tag)
+	if robot == "" {
+		return err
+	}
+	return protocol.Errorf(protocol.CodeConflict, "robot %s follows %s with release 3, which cannot use files without a platform: upgrade it, or push rootfs:DIRECTORY", robot, tag)
+}
+
 // dropsPlatform reports whether robots of platform would get no image from next, or would newly fall back to a 32-bit
 // architecture, for the image or for a member of a release.
 func (g *FollowerGuard) dropsPlatform(ctx context.Context, current, next *manifest.Version, platform string) bool {
@@ -43,12 +58,15 @@ func (g *FollowerGuard) dropsPlatform(ctx context.Context, current, next *manife
 	if beforeErr != nil || afterErr != nil {
 		return beforeErr == nil
 	}
+	if after.Platform == manifest.AnyPlatform {
+		return false
+	}
 	architecture := getArchitecture(platform)
 	if getArchitecture(after.Platform) != architecture {
 		return getArchitecture(before.Platform) == architecture
 	}
 	for name, actual := range g.loadMemberArchitectures(ctx, after.Manifest) {
-		if actual != architecture && g.loadMemberArchitectures(ctx, before.Manifest)[name] == architecture {
+		if actual != architecture && actual != manifest.AnyArchitecture && g.loadMemberArchitectures(ctx, before.Manifest)[name] == architecture {
 			return true
 		}
 	}

@@ -38,14 +38,14 @@ type SiteStore struct {
 // GetRepositories returns the patterns that apply to token. It sees every change that completed before the
 // AuthenticateToken that returned token.
 func (s *SiteStore) GetRepositories(ctx context.Context, token protocol.TokenInfo) (protocol.RepositoryPatterns, error) {
-	if token.Site == "" {
+	if isUnlimited := token.Site == "" && token.Scope != protocol.ScopePull && len(token.Repositories) == 0; isUnlimited {
 		return token.Repositories, nil
 	}
 	err := s.accessMirror.WaitForRevision(ctx, s.store.Tokens.tokenMirror.Revision())
-	return s.GetCachedRepositories(token), err
+	return s.getEffectiveRepositories(token), err
 }
 
-// GetCachedRepositories is GetRepositories on this node's possibly stale state.
+// GetCachedRepositories returns the stated patterns of token, or of its site, from this node's possibly stale state.
 func (s *SiteStore) GetCachedRepositories(token protocol.TokenInfo) protocol.RepositoryPatterns {
 	if token.Site == "" {
 		return token.Repositories
@@ -75,7 +75,8 @@ func (s *SiteStore) NewAccessCheck(token protocol.TokenInfo, known protocol.Repo
 	return func(_ context.Context, watcher *notify.Watcher) error {
 		s.accessMirror.WatchRecord(watcher, token.Site)
 		s.store.Robots.SubscribeToRobots(watcher, token.Site)
-		if !slices.Equal(known, s.GetCachedRepositories(token)) {
+		s.accessMirror.WatchRecord(watcher, siteDataKey)
+		if !slices.Equal(known, s.getEffectiveRepositories(token)) {
 			return context.Canceled
 		}
 		return nil

@@ -125,6 +125,9 @@ func (s *VersionStore) prepareVersionCommit(ctx context.Context, transaction *kv
 	if err := protocol.ValidateRepository(commit.Repository); err != nil {
 		return record, err
 	}
+	if err := s.store.Sites.checkDataRepository(ctx, commit.Repository); err != nil {
+		return record, err
+	}
 	if len(commit.Content) > MaxVersionSize {
 		return record, protocol.Errorf(protocol.CodeInvalid, "version size %d exceeds the limit of %d bytes", len(commit.Content), MaxVersionSize)
 	}

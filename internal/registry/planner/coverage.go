@@ -62,6 +62,7 @@ func rankHistories(sites [][]protocol.Reference, repository string) (ranked [][]
 	histories, siteCounts, totalCount := map[string][]protocol.Reference{}, map[string]int{}, 0
 	for _, versions := range sites {
 		if slices.ContainsFunc(versions, func(version protocol.Reference) bool { return version.Repository == repository }) {
+			versions = slices.DeleteFunc(slices.Clone(versions), isSiteDataVersion) // It would make every history distinct.
 			versions = slices.Compact(slices.SortedFunc(slices.Values(versions), func(left, right protocol.Reference) int { return left.Digest.Compare(right.Digest) }))
 			key := string(protocol.Marshal(versions))
 			histories[key] = versions

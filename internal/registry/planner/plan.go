@@ -56,6 +56,7 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, 
 		s.config.Logger.Warn("site downloads more than necessary, because it requests fewer codecs: compare the releases in wisp fleet status",
 			"site", access.GetPrincipal(ctx).Site, "codecs", convertCodecs(request.Codecs))
 	}
+	ctx = s.excludeSiteData(ctx, &request)
 	removedBases, err := s.removeUnknownBases(ctx, &request)
 	if err != nil {
 		return response, err

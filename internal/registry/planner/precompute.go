@@ -28,6 +28,9 @@ func (s *Service) StartPrecomputation(listSiteVersions func(context.Context) ([]
 			if err != nil {
 				return
 			}
+			if protocol.IsSiteData(event.Repository) { // One site needs the plan, and requests it at once.
+				continue
+			}
 			s.updates.recordUpdate()
 			firstPulls.Store(event.Repository, protocol.Reference{Repository: event.Repository, Digest: event.Version})
 			s.logPrecomputation(ctx, event.Reference(), s.precomputeTag(ctx, event))
@@ -73,7 +76,7 @@ func (s *Service) precomputeTag(ctx context.Context, event protocol.TagEvent) er
 // stored. The encoders thus work while the push waits for its confirmation. A plan expires if its version is never
 // committed. It requires StartPrecomputation.
 func (s *Service) PrecomputeUpload(tag protocol.Reference, version *manifest.Version) {
-	if !s.precomputation.uploadSlots.TryAcquire(1) {
+	if protocol.IsSiteData(tag.Repository) || !s.precomputation.uploadSlots.TryAcquire(1) {
 		return
 	}
 	s.tasks.startTask(func(ctx context.Context) {

@@ -68,11 +68,13 @@ func (n *Node) authenticateToken(request *http.Request) (access.Principal, error
 		return access.Principal{}, err
 	}
 	patterns, err := n.Metadata.Sites.GetRepositories(ctx, info)
-	if info.Site != "" {
+	// A pull token's patterns change with the first site data, which its open streams of credits must not read.
+	if isCreditStream := request.URL.Path == protocol.StreamSegments.Path || request.URL.Path == protocol.OpenChannel.Path; info.Site != "" || (info.Scope == protocol.ScopePull && isCreditStream) {
 		n.cancelOnAccessChange(request.Context(), info, patterns)
 	}
 	return access.Principal{
 		Scope: info.Scope, Site: info.Site, Robot: info.Robot, TokenID: info.ID, IsSuspended: info.IsSuspended, VisibleSite: info.VisibleSite, Repositories: patterns,
+		StatedRepositories: n.Metadata.Sites.GetCachedRepositories(info),
 	}, err
 }
 

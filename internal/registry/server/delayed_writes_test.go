@@ -36,7 +36,7 @@ var routesWithoutRequestID = []string{
 	// A released slot ID is never granted again.
 	"activation/permit",
 	// Nothing undoes their writes.
-	"tokens/confirm", "cluster/key-numbers", "trust/return", "tags/return-withdrawals", "backup/confirm-restore",
+	"tokens/confirm", "cluster/key-numbers", "trust/return", "tags/return-withdrawals", "backup/confirm-restore", "push/site-data",
 }
 
 // writeFixture sends the requests of clients to a node through a proxy that keeps the latest.

@@ -37,14 +37,14 @@ func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) 
 		return enrollment, err
 	}
 
-	if err := request.Holdings.CheckMove(caller.Site, caller.Repositories); err != nil {
+	if err := request.Holdings.CheckMove(caller.Site, caller.StatedRepositories); err != nil {
 		return enrollment, err
 	}
 
 	if err := n.Metadata.Nodes.SyncRevokedKeys(ctx); err != nil {
 		return enrollment, err
 	}
-	robot, token, err := n.Metadata.Robots.EnrollRobot(ctx, protocol.TokenInfo{Site: caller.Site, Repositories: caller.Repositories}, request)
+	robot, token, err := n.Metadata.Robots.EnrollRobot(ctx, protocol.TokenInfo{Site: caller.Site, Repositories: caller.StatedRepositories}, request)
 	if errors.Is(err, metadata.ErrKeyOfOtherMachine) {
 		return protocol.Enrollment{IsKeyOfOtherMachine: true}, nil
 	}
@@ -52,7 +52,7 @@ func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) 
 		return enrollment, err
 	}
 	enrollment = protocol.Enrollment{Site: robot.Site, Robot: robot.Name, Token: token, FormerNames: robot.FormerNames, Update: n.Metadata.Trust.GetTrustUpdate(robot.Site)}
-	enrollment.HasStoredMachine = !robot.Machine.IsZero()
+	enrollment.HasStoredMachine, enrollment.HasSiteData = !robot.Machine.IsZero(), n.Metadata.Sites.HasSiteData()
 	// An agent of release 3 ignores the revoked keys of a list, but not their absence from its Trust.
 	enrollment.Trust = n.credentials.Trust.ApplyChain(enrollment.Update.Chain).RetireKeys(n.Metadata.Trust.ListRevokedKeys())
 	for _, peer := range n.Metadata.Robots.ListRobots(robot.Site) {

@@ -38,6 +38,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 	})
 	access.Register(router, protocol.ChangeLabels, store.Labels.ChangeLabels)
 	access.Register(router, protocol.ChangeSiteAccess, store.Sites.ChangeAccess)
+	access.Register(router, protocol.PrepareSiteData, withEmptyResponse(store.Sites.PrepareSiteData))
 	access.Register(router, protocol.ListAuditEntries, store.Audit.ListAuditEntries)
 	access.Register(router, protocol.GetTrust, n.getTrust)
 	access.Register(router, protocol.GetTrustChain, n.getTrustChain)

@@ -90,7 +90,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	n.Metadata.Clock.SetClock(fleetService.Now)
 	n.Metadata.Tokens.StartTokenPruning()
 	n.followerGuard = ingest.FollowerGuard{Metadata: n.Metadata, ListFollowerPlatforms: fleetService.ListFollowerPlatforms, Pages: n.Packs}
-	n.followerGuard.FindVerifyingFollower = fleetService.FindVerifyingFollower
+	n.followerGuard.FindVerifyingFollower, n.followerGuard.FindRelease3Follower = fleetService.FindVerifyingFollower, fleetService.FindRelease3Follower
 	n.Metadata.Audit.StartAuditPruning()
 	fleetService.RegisterRoutes(router)
 	restart.NewService(n.Metadata, fleetService, n.credentials.Signer).RegisterRoutes(router)

@@ -1,0 +1,238 @@
+// Package datadirectory keeps a copy of a reference's active image in a directory that applications read:
+//
+//	DIRECTORY/current -> .wisp-trees/TREE
+//
+// A tree gets its name after it is complete and synced, is never modified, and loses the name before it is deleted. The symlink is
+// replaced by a rename. So current names one complete version at all times, also after a power loss.
+package datadirectory
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/rootfs"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/base/durable"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	linkName  = "current"
+	treesName = ".wisp-trees"
+	// temporaryPrefix starts the name of a tree that is being written or deleted, and that of the next symlink.
+	temporaryPrefix = "temporary-"
+	// sharedOwner replaces the site in the name of a tree that is no site data.
+	sharedOwner = "shared"
+)
+
+// Config describes one directory.
+type Config struct {
+	Path      string
+	Reference protocol.Reference
+	// Member selects one image of a release.
+	Member string
+	Logger *slog.Logger
+}
+
+// Directory is safe for concurrent use. Only one may use a Path at a time.
+type Directory struct {
+	Config
+	// mutex guards the following fields and all changes below Path.
+	mutex sync.Mutex
+	// verifiedTrees has, by the result of formatTreePrefix, the tree that this process has last written or verified.
+	verifiedTrees map[string]string
+	// preparedTree, unless empty, is about to become current.
+	preparedTree string
+	// replacementTimes has the time at which this process first saw that a tree was not current.
+	replacementTimes map[string]time.Time
+}
+
+// New returns a Directory, and performs no I/O.
+func New(config Config) *Directory {
+	return &Directory{Config: config, verifiedTrees: map[string]string{}, replacementTimes: map[string]time.Time{}}
+}
+
+func (d *Directory) getTreePath(tree string) string { return filepath.Join(d.Path, treesName, tree) }
+
+// formatOwnerPrefix returns the start of the names of the trees that the robot's site may read.
+func (d *Directory) formatOwnerPrefix() string {
+	if site, _, isSiteData := protocol.SplitSiteData(d.Reference.Repository); isSiteData {
+		return fmt.Sprintf("%.16s-", object.ComputeDigest([]byte(site)).Hex())
+	}
+	return sharedOwner + "-"
+}
+
+// formatTreePrefix returns the start of the names of the copies of image.
+func (d *Directory) formatTreePrefix(image store.Image) string {
+	return fmt.Sprintf("%s%.32s-", d.formatOwnerPrefix(), object.ComputeDigest(append(image.Manifest[:], d.Member...)).Hex())
+}
+
+// readCurrentTree returns "" unless the symlink names a tree.
+func (d *Directory) readCurrentTree() string {
+	target, _ := os.Readlink(filepath.Join(d.Path, linkName)) // An unreadable symlink is replaced.
+	if tree, isTree := strings.CutPrefix(target, treesName+"/"); isTree {
+		return tree
+	}
+	return ""
+}
+
+func (d *Directory) listTrees() (trees []string, err error) {
+	entries, err := os.ReadDir(d.getTreePath(""))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		trees = append(trees, entry.Name())
+	}
+	return trees, err
+}
+
+// Prepare does the slow part of Publish, and leaves the symlink unchanged.
+func (d *Directory) Prepare(ctx context.Context, imageStore *store.Store, image store.Image) (err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.preparedTree, err = d.ensureTree(ctx, imageStore, image)
+	return d.wrapError(err)
+}
+
+// Publish durably points the symlink at a verified copy of image.
+func (d *Directory) Publish(ctx context.Context, imageStore *store.Store, image store.Image) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.publishImage(ctx, imageStore, image)
+}
+
+func (d *Directory) publishImage(ctx context.Context, imageStore *store.Store, image store.Image) error {
+	tree, err := d.ensureTree(ctx, imageStore, image)
+	if err == nil {
+		d.preparedTree, err = "", d.replaceLink(tree)
+	}
+	return d.wrapError(err)
+}
+
+func (d *Directory) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("update the directory %s: %w", d.Path, err)
+}
+
+// ensureTree returns a verified copy of image. It prefers an existing one, so that a rollback needs no disk space.
+func (d *Directory) ensureTree(ctx context.Context, imageStore *store.Store, image store.Image) (string, error) {
+	prefix := d.formatTreePrefix(image)
+	trees, err := d.listTrees()
+	if err != nil {
+		return "", err
+	}
+	isInUse := d.verifiedTrees[prefix] == d.readCurrentTree() || d.verifiedTrees[prefix] == d.preparedTree
+	if isInUse && slices.Contains(trees, d.verifiedTrees[prefix]) {
+		return d.verifiedTrees[prefix], nil
+	}
+	delete(d.verifiedTrees, prefix)
+
+	pinned, err := imageStore.OpenImage(ctx, fmt.Sprintf("%s@%s/%s", d.Reference.Repository, image.Version, image.Manifest))
+	if err != nil {
+		return "", err
+	}
+	defer pinned.Close()
+	entries, err := listDataEntries(pinned.Manifest, d.Member)
+	if err != nil {
+		return "", err
+	}
+
+	for _, tree := range trees {
+		if !strings.HasPrefix(tree, prefix) {
+			continue
+		}
+		damage := verifyTree(ctx, d.getTreePath(tree), entries)
+		if damage == nil {
+			d.verifiedTrees[prefix] = tree
+			return tree, nil
+		}
+		if ctx.Err() != nil {
+			return "", ctx.Err()
+		}
+		d.Logger.Warn("a copy of the files differs from its version, and is not used", "directory", d.getTreePath(tree), "error", damage)
+	}
+
+	tree := prefix + rand.Text()[:8]
+	if err := d.writeTree(ctx, imageStore, entries, tree); err != nil {
+		return "", err
+	}
+	d.verifiedTrees[prefix] = tree
+	return tree, nil
+}
+
+// listDataEntries applies the rules of a push of files to any image, whose publisher must not create devices or setuid programs.
+func listDataEntries(image *manifest.Manifest, member string) (entries []manifest.Entry, err error) {
+	if image, err = image.SelectMember(member); err != nil {
+		return nil, err
+	}
+	now := time.Now()
+	for _, entry := range image.Entries {
+		if entry, err = ociimage.NormalizeDataEntry(entry); err != nil {
+			return nil, err
+		}
+		entry.ModTime = now // Applications compare it to detect a change.
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+func (d *Directory) writeTree(ctx context.Context, source object.Source, entries []manifest.Entry, tree string) error {
+	if err := durable.MakeDirectory(d.getTreePath(""), 0o755); err != nil {
+		return err
+	}
+	// The agent's umask must not hide the trees from applications. The mode of an existing Path is the operator's choice.
+	if err := os.Chmod(d.getTreePath(""), 0o755); err != nil {
+		return err
+	}
+	temporaryPath, err := os.MkdirTemp(d.getTreePath(""), temporaryPrefix)
+	if err != nil {
+		return err
+	}
+	if err = rootfs.WriteDataTree(ctx, source, entries, temporaryPath); err == nil {
+		err = verifyTree(ctx, temporaryPath, entries)
+	}
+	if err == nil {
+		err = os.Rename(temporaryPath, d.getTreePath(tree))
+	}
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(temporaryPath))
+	}
+	return nil
+}
+
+// replaceLink syncs the name of tree first. It syncs also if the symlink is unchanged, because an earlier call may have failed.
+func (d *Directory) replaceLink(tree string) error {
+	if d.readCurrentTree() != tree {
+		if err := durable.SyncDirectory(d.getTreePath("")); err != nil {
+			return err
+		}
+		linkPath, temporaryPath := filepath.Join(d.Path, linkName), d.getTreePath(temporaryPrefix+rand.Text())
+		if info, err := os.Lstat(linkPath); err == nil && info.Mode().Type() != fs.ModeSymlink {
+			return fmt.Errorf("%s is not a symlink: move it away", linkPath)
+		}
+		if err := os.Symlink(filepath.Join(treesName, tree), temporaryPath); err != nil {
+			return err
+		}
+		if err := os.Rename(temporaryPath, linkPath); err != nil {
+			return errors.Join(err, os.Remove(temporaryPath))
+		}
+	}
+	delete(d.replacementTimes, tree)
+	return durable.SyncDirectory(d.Path)
+}
