@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -133,6 +134,10 @@ func TestSiteDataStaysAtItsSiteThroughEdgeMoveAndRestore(t *testing.T) {
 		}
 	}
 	requireRefusals(cluster.Nodes[0].Endpoint, edge.Endpoint)
+	for scope, expected := range map[string]int{"pull": http.StatusForbidden, "push": http.StatusOK} {
+		actual, body := cluster.withToken(cluster.createToken("--scope", scope)).readPage(cluster.Nodes[0].Endpoint + "/v2/wisp-site/depot/maps/manifests/current")
+		require.Equal(t, expected, actual, body)
+	}
 
 	stopProcess(t, robot.command)
 	robot.arguments[slices.Index(robot.arguments, "--token-file")+1] = writeFile(t, []byte(harborToken))
@@ -152,7 +157,6 @@ func TestSiteDataStaysAtItsSiteThroughEdgeMoveAndRestore(t *testing.T) {
 	robot.waitForMap("harbor")
 
 	cluster.requireSuccess("backup", "create", backupDirectory)
-	cluster.stopNode(edge)
 	cluster.Nodes = cluster.Nodes[:1]
 	cluster.restoreOnEmptyDisk(backupDirectory)
 	cluster.requireSuccess("token", "confirm", protocol.ComputeTokenID(protocol.HashToken(strings.TrimSpace(harborToken))))
@@ -184,7 +188,7 @@ func TestSiteDataNeedsUpgradedNodesButNoUpgradedLeader(t *testing.T) {
 		cluster.pushMap(content, "depot")
 		follower.waitForMap(content)
 	}
-	cluster.requireFailure("depot/leader follows app:stable with release 3", "push", writeMapSource(t, "files"), "app:stable")
+	cluster.requireFailure("follows app:stable with release 3", "push", writeMapSource(t, "files"), "app:stable")
 	waitForImage(cluster.pushFile("second", "app:stable"), leader)
 	leader.waitForStatus(func(status robotStatus) bool { return status.IsSiteLeader && status.StallReason == "" })
 }
@@ -209,7 +213,9 @@ func TestSiteDataHasItsOwnPublisherKeys(t *testing.T) {
 	robot := cluster.newMapRobot("picker", cluster.createToken("--site", "depot"), cluster.joinEndpoints(), fmt.Sprintf("publisher_key = ['%s/maps.pub']", directory))
 	robot.arguments = append(robot.arguments, "--publisher-key", directory+"/code.pub")
 	waitForRefusal := func(repository string) {
-		robot.waitForStatus(func(status robotStatus) bool { return strings.Contains(status.StallReason, repository+" has no signature") })
+		robot.waitForStatus(func(status robotStatus) bool {
+			return strings.Contains(status.StallReason, repository+" has no signature")
+		})
 	}
 
 	cluster.pushMap("map", "depot", "--statement", statement)

@@ -70,14 +70,15 @@ func (d *Directory) getTreePath(tree string) string { return filepath.Join(d.Pat
 // formatOwnerPrefix returns the start of the names of the trees that the robot's site may read.
 func (d *Directory) formatOwnerPrefix() string {
 	if site, _, isSiteData := protocol.SplitSiteData(d.Reference.Repository); isSiteData {
-		return fmt.Sprintf("%.16s-", object.ComputeDigest([]byte(site)).Hex())
+		return fmt.Sprintf("%.12s-", object.ComputeDigest([]byte(site)).Hex())
 	}
 	return sharedOwner + "-"
 }
 
-// formatTreePrefix returns the start of the names of the copies of image.
+// formatTreePrefix returns the start of the names of the copies of image. ext4 stores a symlink of under 60 bytes in its inode, so
+// short names let a rollback succeed on a full disk.
 func (d *Directory) formatTreePrefix(image store.Image) string {
-	return fmt.Sprintf("%s%.32s-", d.formatOwnerPrefix(), object.ComputeDigest(append(image.Manifest[:], d.Member...)).Hex())
+	return fmt.Sprintf("%s%.20s-", d.formatOwnerPrefix(), object.ComputeDigest(append(image.Manifest[:], d.Member...)).Hex())
 }
 
 // readCurrentTree returns "" unless the symlink names a tree.
