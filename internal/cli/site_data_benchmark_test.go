@@ -82,7 +82,6 @@ func BenchmarkSiteDataOf50000Sites(b *testing.B) {
 	initialBytes, _ := f.measureRecords()
 	f.commitSiteData(robots)
 	totalBytes, maxBytes := f.measureRecords()
-	b.Logf("metadata with reports and request IDs: %d bytes for each site; largest record of site data: %d bytes", (totalBytes-initialBytes)/dataSiteCount, maxBytes)
 
 	for name, run := range map[string]func(){
 		"push":    pushMap,
@@ -93,6 +92,8 @@ func BenchmarkSiteDataOf50000Sites(b *testing.B) {
 			for b.Loop() {
 				run()
 			}
+			b.ReportMetric(float64(totalBytes-initialBytes)/dataSiteCount, "metadata-B/site")
+			b.ReportMetric(float64(maxBytes), "max-record-B")
 		})
 	}
 }

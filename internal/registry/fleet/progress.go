@@ -61,6 +61,16 @@ func (t *tagAssessor) getTag(tag protocol.Reference) *protocol.TagStatus {
 	return t.tags[tag]
 }
 
+// setTag adds a result of another assessor's getTag.
+func (t *tagAssessor) setTag(status *protocol.TagStatus) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.tags == nil {
+		t.tags = map[protocol.Reference]*protocol.TagStatus{}
+	}
+	t.tags[status.Tag] = status
+}
+
 func (t *tagAssessor) getError() error {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()

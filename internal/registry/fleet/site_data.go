@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -10,22 +11,27 @@ import (
 // maxListedSiteDataCount limits the tags of site data in a status, and so in the metrics. Each site's status has its own.
 const maxListedSiteDataCount = 100
 
-// limitSiteData removes, from a long list, the site data that all its followers use, and then the excess.
-func limitSiteData(tags []protocol.TagStatus) []protocol.TagStatus {
-	isSiteData := func(tag protocol.TagStatus) bool { return protocol.IsSiteData(tag.Tag.Repository) }
-	var siteData []protocol.TagStatus
-	for _, tag := range tags {
-		if isSiteData(tag) {
+// selectListedTags returns all tags but the excess of site data. Of that, it prefers failed tags, and omits those that all
+// their followers use.
+func (t tagTotals) selectListedTags() (tags []protocol.Reference) {
+	var siteData []protocol.Reference
+	for tag := range t {
+		if protocol.IsSiteData(tag.Repository) {
 			siteData = append(siteData, tag)
+		} else {
+			tags = append(tags, tag)
 		}
 	}
 	if len(siteData) > maxListedSiteDataCount {
-		siteData = slices.DeleteFunc(siteData, func(tag protocol.TagStatus) bool {
-			return tag.UpToDateCount == tag.FollowerCount && tag.InactiveCount == 0
+		siteData = slices.DeleteFunc(siteData, func(tag protocol.Reference) bool {
+			counts := t[tag]
+			return counts.UpToDateCount == counts.FollowerCount && counts.InactiveCount == 0
 		})
-		slices.SortStableFunc(siteData, func(left, right protocol.TagStatus) int { return right.FailedFollowerCount - left.FailedFollowerCount })
+		slices.SortFunc(siteData, func(left, right protocol.Reference) int {
+			return cmp.Or(t[right].FailedFollowerCount-t[left].FailedFollowerCount, cmp.Compare(left.Repository, right.Repository), cmp.Compare(left.Tag, right.Tag))
+		})
 	}
-	return append(slices.DeleteFunc(tags, isSiteData), siteData[:min(len(siteData), maxListedSiteDataCount)]...)
+	return append(tags, siteData[:min(len(siteData), maxListedSiteDataCount)]...)
 }
 
 // listFollowingSites returns the sites whose robots may follow tag.

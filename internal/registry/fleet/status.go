@@ -43,7 +43,7 @@ func (s *Service) GetStatus(ctx context.Context, query protocol.FleetQuery) (sta
 	for index := range sites {
 		status.Totals.AddSite(&sites[index])
 	}
-	status.Sites, status.Tags, status.UnixTime = sites[start:end], limitSiteData(fleet.listTags()), fleet.assessor.now.Unix()
+	status.Sites, status.Tags, status.UnixTime = sites[start:end], fleet.listTags(), fleet.assessor.now.Unix()
 	s.releases.addReleaseCosts(status.Tags, sites)
 	if err := fleet.assessor.getError(); err != nil {
 		return protocol.FleetStatus{}, err

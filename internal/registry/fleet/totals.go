@@ -91,7 +91,7 @@ func (f fleetSummary) describeTag(tag protocol.Reference) protocol.TagStatus {
 
 // listTags returns the tags with the most followers first.
 func (f fleetSummary) listTags() (tags []protocol.TagStatus) {
-	for tag := range f.totals {
+	for _, tag := range f.totals.selectListedTags() {
 		tags = append(tags, f.describeTag(tag))
 	}
 	slices.SortFunc(tags, func(left, right protocol.TagStatus) int {
@@ -172,8 +172,12 @@ func (s *Service) updateSummary(previous fleetSummary, changes siteChanges, asse
 
 	changedTags := map[protocol.Reference]bool{}
 	for tag := range previous.totals {
-		before, after := previous.assessor.getTag(tag), assessor.getTag(tag)
-		if before.IsMissing != after.IsMissing || before.Event.TagRecord != after.Event.TagRecord {
+		before := previous.assessor.getTag(tag)
+		if protocol.IsSiteData(tag.Repository) && s.store.Tags.IsCachedRecord(before.Event.TagRecord) { // No cache holds the states of all sites.
+			assessor.setTag(before)
+			continue
+		}
+		if after := assessor.getTag(tag); before.IsMissing != after.IsMissing || before.Event.TagRecord != after.Event.TagRecord {
 			changedTags[tag] = true
 		}
 	}

@@ -1,8 +1,8 @@
 package metadata
 
 import (
-	"errors"
 	"context"
+	"errors"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"

@@ -144,6 +144,12 @@ func (s *TagStore) GetCachedTag(ctx context.Context, reference protocol.Referenc
 	return state.Event, state.isLive(), err
 }
 
+// IsCachedRecord reports whether GetCachedTag would return record. It does no I/O.
+func (s *TagStore) IsCachedRecord(record protocol.TagRecord) bool {
+	state := s.tagMirror.Get(record.Reference().String()).Value
+	return state.isLive() && state.Event.TagRecord == record
+}
+
 // NewTagCheck returns a check that calls report with the tag's resolution for site, once the tag exists, and then whenever its
 // sequence increases; it may skip intermediate sequences. It opens no etcd watch of its own. It fails
 // when report fails, or the node loses quorum and would therefore miss updates.

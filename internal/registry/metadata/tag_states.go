@@ -78,20 +78,25 @@ func (c *tagCache) selectBase(position tagPosition) *loadedState {
 
 // stateLoader reads the rollout.State of tags from their logs.
 type stateLoader struct {
-	logs   logTable
-	sites  *siteDirectoryStore
-	caches *lru.Cache[string, *tagCache]
+	logs  logTable
+	sites *siteDirectoryStore
+	// siteDataCaches keeps the many small states of site data from evicting the large ones of rollouts from caches.
+	caches, siteDataCaches *lru.Cache[string, *tagCache]
 }
 
 func (l stateLoader) getCache(name string) *tagCache {
-	if cache, found := l.caches.Get(name); found {
+	caches := l.caches
+	if protocol.IsSiteData(name) {
+		caches = l.siteDataCaches
+	}
+	if cache, found := caches.Get(name); found {
 		return cache
 	}
 	cache := &tagCache{loading: semaphore.NewWeighted(1)}
 	for index := range cache.states {
 		cache.states[index].Store(emptyLoadedState)
 	}
-	if concurrent, found, _ := l.caches.PeekOrAdd(name, cache); found {
+	if concurrent, found, _ := caches.PeekOrAdd(name, cache); found {
 		return concurrent
 	}
 	return cache

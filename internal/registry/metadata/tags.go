@@ -47,6 +47,7 @@ func newTagStore(shared subject) *TagStore {
 	s.states.sites = newSiteDirectoryStore(shared.db, s.states.logs)
 	// Only a count below 1 is an error.
 	s.states.caches, _ = lru.New[string, *tagCache](maxCachedTagCount)
+	s.states.siteDataCaches, _ = lru.New[string, *tagCache](maxCachedTagCount)
 	s.pinnedVersions, _ = lru.New[object.Digest, []byte](maxCachedPinCount)
 	return s
 }
