@@ -31,6 +31,10 @@ Three things would have grown with the number of sites, and are cut:
 - Every site's history would be distinct, so the precomputation would cover few sites. It ignores site data, and skips its pushes.
 - The guards of a push, the cost baselines and the tag metrics would visit or list every site.
 
+I missed a fourth until the benchmark: the fleet summary loaded every followed tag for each request, through a cache of 4,096 states. At 50,000 sites the application's
+`rollout status` took 5.8 s and the page 9.8 s. The summary now keeps unchanged tags of site data, which also have their own cache, and selects the listed tags before it
+describes them: 0.18 s and 0.45 s. The changes were measured only together, and the machine's load was lower in the second run.
+
 Equal files at two sites get different manifests, through a label, so that no plan or index entry collects sites.
 
 ## Files without a platform
