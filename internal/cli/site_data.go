@@ -36,6 +36,7 @@ func addSiteDataFlag(command *cobra.Command, referenceIndexes []int) {
 		if !command.Flags().Changed("site") { // An empty name, as from an unset variable, must not select the shared repository.
 			return run(command, arguments)
 		}
+		command.Flag("site").Changed = false // The rollout commands would otherwise take it for a selection of sites.
 		arguments = slices.Clone(arguments)
 		for _, index := range referenceIndexes {
 			reference, err := protocol.ParseReference(arguments[index])

@@ -134,6 +134,10 @@ func TestSiteDataStaysAtItsSiteThroughEdgeMoveAndRestore(t *testing.T) {
 		}
 	}
 	requireRefusals(cluster.Nodes[0].Endpoint, edge.Endpoint)
+	cluster.requireSuccess("rollout", "wait", "maps:current", "--site", "depot", "--active")
+	require.Contains(t, cluster.requireSuccess("fleet", "find", "--path", "/map"), "wisp-site/depot/maps")
+	found, _ := cluster.runWisp("fleet", "find", "--path", "/map", readers[1]) // Only the output matters.
+	require.NotContains(t, found, "wisp-site")
 	for scope, expected := range map[string]int{"pull": http.StatusForbidden, "push": http.StatusOK} {
 		actual, body := cluster.withToken(cluster.createToken("--scope", scope)).readPage(cluster.Nodes[0].Endpoint + "/v2/wisp-site/depot/maps/manifests/current")
 		require.Equal(t, expected, actual, body)
