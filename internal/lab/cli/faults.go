@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,12 +30,17 @@ func newFaultsCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			campaign.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			if campaign.Release3Executable == "" && !command.Flags().Changed("schedule") {
+				campaign.Logger.Warn("the campaign omits the schedules that need --wisp-release3")
+				campaign.Schedules = slices.DeleteFunc(slices.Clone(campaign.Schedules), fault.NeedsRelease3)
+			}
 			report, err := campaign.ExecuteRuns(command.Context())
 			return errors.Join(printHistoryReport(command, report), err)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&campaign.Executable, "wisp", "wisp", "the wisp binary under test")
+	flags.StringVar(&campaign.Release3Executable, "wisp-release3", "", "the wisp binary of release 3, for the schedule mixed-rollouts")
 	flags.StringVar(&campaign.Directory, "work-dir", os.TempDir(), "existing directory in which each run creates its own directory")
 	flags.StringSliceVar(&campaign.Schedules, "schedule", fault.DefaultSchedules, "schedules to run in rotation, each at least once")
 	flags.Uint64Var(&campaign.Seed, "seed", 1, "seed of the first run; each further run adds 1")

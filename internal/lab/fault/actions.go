@@ -66,6 +66,7 @@ var actions = map[string]action{
 	"block-outbound":   {Effects: isolation, inject: blockPeers(false, true)},
 	"disconnect":       {Effects: isolation, inject: (*injection).disconnectHost},
 	"partition-pair":   {Effects: partition, inject: (*injection).partitionPair, targetCount: 2},
+	"split-lan":        {Effects: partition, inject: blockPeers(true, true), targetCount: 2},
 	"zone-power-loss":  {Effects: powerLoss, inject: restartWithDisk((*disk.Disk).DropUnsyncedWrites), affectsZone: true},
 	"zone-partition":   {Effects: isolation, inject: blockPeers(true, true), affectsZone: true},
 	"zone-destruction": {Effects: diskLoss, inject: (*injection).destroyZone, affectsZone: true},

@@ -23,6 +23,7 @@ var DefaultSchedules = []string{
 	"slow-nodes", "overlapping-releases", "overlapping-damage", "site-power-loss", "unsealed-power-loss", "corrupt-segments", "isolated-nodes",
 	"backup-object-damage", "failover", "slow-failover", "paused-rollouts", "membership",
 	"zones", "zone-loss", "edges", "edges-and-cores", "isolated-edges", "datagram-fencing", "slow-collections", "blocked-udp",
+	"rollouts", "mixed-rollouts",
 }
 
 const coresPerSlot = 4
@@ -59,6 +60,9 @@ func (c *Campaign) ExecuteRuns(ctx context.Context) (*history.Report, error) {
 	for _, name := range c.Schedules {
 		if _, err := getSchedule(name); err != nil {
 			return c.report, err
+		}
+		if NeedsRelease3(name) && c.Release3Executable == "" {
+			return c.report, fmt.Errorf("schedule %s needs the wisp binary of release 3", name)
 		}
 	}
 	slots := semaphore.NewWeighted(int64(c.ParallelCount))

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -19,7 +20,7 @@ func runShortCampaign(t *testing.T, campaign *Campaign) *history.Report {
 	for _, program := range []string{"mkfs.ext4", "runc", "busybox"} {
 		testenv.RequireProgram(t, program)
 	}
-	campaign.Directory, campaign.Seed, campaign.Duration, campaign.ParallelCount = t.TempDir(), 1, 15*time.Second, max(campaign.ParallelCount, 1)
+	campaign.Directory, campaign.Seed, campaign.Duration, campaign.ParallelCount = t.TempDir(), 1, cmp.Or(campaign.Duration, 15*time.Second), max(campaign.ParallelCount, 1)
 	campaign.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 
 	report, err := campaign.ExecuteRuns(t.Context())
@@ -56,6 +57,24 @@ func TestFleetStatusIsTruthfulUnderFleetChanges(t *testing.T) {
 	require.Positive(t, report.OperationCounts["rollout-wait ok"])
 }
 
+var rolloutCheckers = []string{history.SelectedRobots, history.RobotViews, history.SoakedStages, history.RestartLimit, history.SignedImages}
+
+func TestRolloutControlHoldsUnderFaults(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	executable := filepath.Join(t.TempDir(), "wisp")
+	require.NoError(t, clock.BuildExecutable(t.Context(), "../../../cmd/wisp", executable))
+	report := runShortCampaign(t, &Campaign{
+		Options: Options{Executable: executable, Release3Executable: testenv.BuildRelease3(t), Duration: 20 * time.Second}, Schedules: []string{"mixed-rollouts"},
+	})
+
+	for _, verdict := range report.Verdicts {
+		if slices.Contains(rolloutCheckers, verdict.Checker) {
+			require.Positive(t, verdict.CheckedCount, verdict.Checker)
+		}
+	}
+}
+
 func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 	t.Parallel()
 	testenv.RequireRoot(t)
@@ -64,6 +83,7 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 	})
 
 	conditionalCheckers := []string{history.BoundedStall, history.PartitionSafety, history.ContainedDamage, history.TruthfulFleet, history.RestorableBackup}
+	conditionalCheckers = append(conditionalCheckers, rolloutCheckers...)
 	for _, verdict := range report.Verdicts {
 		// These examine only operations that overlap a particular type of fault. For each other checker,
 		// a run waits until one of its operations has succeeded, however slow the machine is.
@@ -91,4 +111,6 @@ func TestCampaignRefusesInvalidOptions(t *testing.T) {
 	require.ErrorContains(t, err, `unknown schedule "absent"`)
 	_, err = (&Campaign{Options: Options{Duration: time.Second}, Schedules: DefaultSchedules}).ExecuteRuns(t.Context())
 	require.ErrorContains(t, err, "parallel count 0")
+	_, err = (&Campaign{Options: Options{Duration: time.Second}, Schedules: []string{"mixed-rollouts"}, ParallelCount: 1}).ExecuteRuns(t.Context())
+	require.ErrorContains(t, err, "needs the wisp binary of release 3")
 }

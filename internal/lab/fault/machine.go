@@ -25,7 +25,7 @@ type machine struct {
 	filesystem *damage.Filesystem
 	// damageCounts is keyed by action and kind of file.
 	damageCounts map[[2]string]int
-	// clock is empty for a robot.
+	// clock is empty for a robot, except for one of this release in run.rolloutSites.
 	clock clock.Clock
 	// observer is nil for a registry node.
 	observer *workload.Robot

@@ -30,6 +30,8 @@ const (
 type Options struct {
 	// Executable is the wisp binary under test.
 	Executable string
+	// Release3Executable is the wisp binary of release 3, for the schedules that NeedsRelease3 selects.
+	Release3Executable string
 	// Directory receives the disks, which are removed afterward, and the history and logs, which are not.
 	Directory string
 	Schedule  string
@@ -47,6 +49,9 @@ type run struct {
 	registry     *workload.Registry
 	nodes, edges machines
 	sites        []*site
+	// rolloutSites get their updates from releaser, which is nil without them.
+	rolloutSites []*site
+	releaser     *workload.Releaser
 	// cleanups run in reverse order, after all processes have exited.
 	cleanups []func() error
 }
@@ -87,7 +92,7 @@ func (r *run) runOnTestbed(ctx context.Context) (err error) {
 	runContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(r.testbed.Context(), cancel)
-	err = runSteps(runContext, r.startWorkload, r.takeSnapshots, r.runLoad, r.auditFinalState)
+	err = runSteps(runContext, r.startWorkload, r.startRolloutSites, r.takeSnapshots, r.runLoad, r.auditFinalState)
 	if crash := context.Cause(r.testbed.Context()); crash != nil && ctx.Err() == nil {
 		r.recorder.RecordOperation(history.Operation{Kind: history.KindCrash, Start: time.Now(), Outcome: history.OutcomeFailed, Error: crash.Error()})
 		err = workload.ErrViolation
@@ -134,7 +139,7 @@ func (r *run) mountClientDirectory() (string, error) {
 }
 
 func (r *run) listRobots() (robots machines) {
-	for _, s := range r.sites {
+	for _, s := range slices.Concat(r.sites, r.rolloutSites) {
 		robots = append(robots, s.robots...)
 	}
 	return robots
@@ -166,6 +171,9 @@ func (r *run) runLoad(ctx context.Context) error {
 	}
 	if r.schedule.runOperator != nil {
 		group.Go(func() error { return r.schedule.runOperator(r, ctx, load) })
+	}
+	if r.releaser != nil {
+		group.Go(func() error { return r.runRolloutOperator(ctx, load) })
 	}
 	for _, s := range r.sites {
 		group.Go(func() error { return s.runUpdates(ctx, load) })

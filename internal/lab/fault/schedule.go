@@ -50,6 +50,8 @@ type schedule struct {
 	registryActions, nodeActions, siteActions []string
 	// updatePhases defaults to all phases.
 	updatePhases []updatePhase
+	// rolloutSites replace siteCount. They follow one tag, and get siteActions from runRolloutFaults.
+	rolloutSites []rolloutSite
 	// hasPullers makes each robot also run workload.Robot.RunPuller.
 	hasPullers bool
 	// runOperator, unless nil, is a sequential client that brings its own robots and faults.
@@ -74,8 +76,12 @@ var (
 	zoneActions          = strings.Fields("zone-power-loss zone-partition zone-destruction")
 	allEdgeActions       = strings.Fields("kill restart pause pause power-loss disk-wipe disconnect partition partition block-inbound block-outbound")
 	damageActions        = strings.Fields("flip-bits truncate-file remove-file fail-reads fail-writes fail-syncs")
+	// A robot that loses its disk enrolls with a new key, which ends its selection.
+	rolloutSiteActions = strings.Fields("kill restart pause power-loss power-loss-all disconnect partition split-lan split-lan block-inbound block-outbound uplink-outage drop-connections")
+	clockJumps         = slices.Repeat([]string{"clock-jump"}, 4)
 
-	tagMix = workload.Mix{TagReadersPerNode: 3, TagWriters: 3, Pushers: 1, LeaseClients: 2}
+	rolloutMix = workload.Mix{TagWriters: 1, Pushers: 1, Collectors: 1}
+	tagMix     = workload.Mix{TagReadersPerNode: 3, TagWriters: 3, Pushers: 1, LeaseClients: 2}
 )
 
 var schedules = map[string]schedule{
@@ -131,6 +137,11 @@ var schedules = map[string]schedule{
 	"overlapping-releases": {siteCount: 4, satelliteCount: 2, hasEdits: true, hasOverlap: true, siteActions: allSiteActions},
 	"overlapping-damage":   {siteCount: 3, hasEdits: true, hasOverlap: true, siteActions: damageActions, slotCount: 2},
 	"paused-rollouts":      {siteCount: 3, satelliteCount: 2, hasEdits: true, hasPauses: true, siteActions: allSiteActions},
+	"rollouts":             {mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite}, registryActions: commonActions, siteActions: rolloutSiteActions},
+	"mixed-rollouts": {
+		mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite, release3Site},
+		registryActions: slices.Concat(commonActions, clockJumps), siteActions: slices.Concat(rolloutSiteActions, clockJumps),
+	},
 	"membership":           {mix: workload.DefaultMix, runOperator: (*run).runMembershipOperator},
 	"fleet":                {runOperator: (*run).runFleetOperator},
 	"backup-damage":        {nodeCount: 1, runOperator: (*run).runBackupOperator},

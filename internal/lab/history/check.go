@@ -36,6 +36,11 @@ const (
 	ContainedDamage  = "contained-damage"
 	TruthfulFleet    = "truthful-fleet"
 	RestorableBackup = "restorable-backup"
+	SelectedRobots   = "selected-robots"
+	RobotViews       = "robot-views"
+	SoakedStages     = "soaked-stages"
+	RestartLimit     = "restart-limit"
+	SignedImages     = "signed-images"
 )
 
 var checkers = []struct {
@@ -54,6 +59,11 @@ var checkers = []struct {
 	{ContainedDamage, checkContainedDamage},
 	{TruthfulFleet, checkTruthfulFleet},
 	{RestorableBackup, checkRestorableBackup},
+	{SelectedRobots, checkSelectedRobots},
+	{RobotViews, checkRobotViews},
+	{SoakedStages, checkSoakedStages},
+	{RestartLimit, checkRestartLimit},
+	{SignedImages, checkSignedImages},
 }
 
 // RunCheckers returns the verdict of every checker, always in the same order. clockSkew bounds the difference

@@ -78,8 +78,13 @@ func checkMonotonicRobots(h History, verdict *Verdict) {
 	for _, write := range h.selectKinds(KindPush, KindSetTag).selectSuccessful() {
 		digests[tagVersion{write.Reference, write.Sequence}] = write.Digest
 	}
+	sites := h.mapRobotsToSites()
 	for _, operations := range h.groupRobotOperations() {
-		reports := operations.selectSuccessful().selectWhere(func(operation Operation) bool { return operation.Sequence > 0 })
+		reports := operations.selectSuccessful().selectWhere(func(operation Operation) bool {
+			// An enrolled robot has hooks, so the active image, which it exports, can precede the ready one.
+			_, hasHooks := sites[operation.Client]
+			return operation.Sequence > 0 && (operation.Kind != KindExport || !hasHooks)
+		})
 		for report, predecessor := range reports.pairWithPredecessors() {
 			expected, isKnown := digests[tagVersion{report.Reference, report.Sequence}]
 			verdict.requireCondition(report.Sequence >= predecessor.Sequence && (!isKnown || report.Digest == expected),

@@ -32,7 +32,7 @@ func checkLinearizableTags(h History, verdict *Verdict) {
 		switch operation.Kind {
 		case KindGetTag, KindPull:
 			return !operation.isIndeterminate()
-		case KindPush, KindOCIPush, KindSetTag, KindDeleteTag:
+		case KindPush, KindOCIPush, KindSetTag, KindDeleteTag, KindCommand:
 			return true
 		}
 		return false
@@ -40,6 +40,9 @@ func checkLinearizableTags(h History, verdict *Verdict) {
 	for reference, operations := range groupOperations(relevant, func(operation Operation) string { return operation.Reference }) {
 		if operations[0].Kind == KindOCIPush {
 			continue // The OCI API has no sequences, and a client's retry moves the tag again.
+		}
+		if len(operations.selectKinds(KindCommand)) > 0 {
+			continue // Each robot has its own view of this tag: see checkRobotViews.
 		}
 		verdict.CheckedCount += len(operations)
 		if err := linearizeOperations(operations); err != nil {

@@ -96,7 +96,7 @@ type Operation struct {
 	Reference  string  `json:"reference,omitempty"`
 	Digest     string  `json:"digest,omitempty"`
 	IfSequence *uint64 `json:"if_sequence,omitempty"`
-	// RolloutAction is set for a KindSetTag that starts, changes or ends a site's own version. Sequence and Digest
+	// RolloutAction is set for a KindCommand, and for a KindSetTag that starts, changes or ends a site's own version. Sequence and Digest
 	// are then those that the site must see, and the sequence may skip.
 	RolloutAction string `json:"rollout_action,omitempty"`
 	// Sequence is a tag's sequence or a lease's epoch.
@@ -117,6 +117,13 @@ type Operation struct {
 	Actual  []RobotState `json:"actual,omitempty"`
 	Restore Restore      `json:"restore,omitzero"`
 	Fault   Fault        `json:"fault,omitzero"`
+	Command Command      `json:"command,omitzero"`
+	Event   Event        `json:"event,omitzero"`
+	// ProcessID is that of the agent that ran a KindHook or KindHealthCheck.
+	ProcessID int `json:"process_id,omitempty"`
+	// HasPublisherKeys belongs to KindEnroll, and RestartLimit to KindLimitRestarts.
+	HasPublisherKeys bool `json:"has_publisher_keys,omitempty"`
+	RestartLimit     int  `json:"restart_limit,omitempty"`
 }
 
 // RobotState describes one robot for one tag.

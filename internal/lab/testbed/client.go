@@ -76,6 +76,12 @@ func (c Client) WithEnvironment(variables ...string) Client {
 	return c
 }
 
+// WithExecutable returns a client that runs another wisp binary.
+func (c Client) WithExecutable(executable string) Client {
+	c.executable = executable
+	return c
+}
+
 // RunCommand runs wisp and returns its standard output, also with a *CommandError.
 func (c Client) RunCommand(ctx context.Context, arguments ...string) (output string, err error) {
 	err = c.runOnHost(func() (err error) {

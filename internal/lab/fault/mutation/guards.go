@@ -115,4 +115,45 @@ var mutations = []Mutation{
 		Guard: "connection-watchdog", Schedule: "failover", Checker: history.BoundedStall,
 		directory: "internal/client", pattern: `go c\.runWatchdog\(\)`,
 	},
+	{
+		// Every robot of a site takes the version of its canary.
+		Guard: "robot-override", Schedule: "rollouts", Checker: history.SelectedRobots,
+		directory: "internal/protocol", pattern: `slices\.Contains\(override\.Keys, key\)`, replacement: "true",
+	},
+	{
+		Guard: "robots-per-site", Schedule: "rollouts", Checker: history.SelectedRobots,
+		directory: "internal/registry/rollout", pattern: `missingCount := maxCount\n`, replacement: "missingCount := maxCount + 1\n",
+	},
+	{
+		// A pull returns the record that its robot already has.
+		Guard: "robot-tag-read", Schedule: "rollouts", Checker: history.RobotViews,
+		directory: "internal/agent/coordinator", pattern: `\tvar lastFailure string\n\tfor {\n\t\tresolution, err := c\.resolveThroughLeader`,
+		replacement: "if known.Sequence > 0 { return known, nil }\n$0",
+	},
+	{
+		Guard: "soak-time", Schedule: "rollouts", Checker: history.SoakedStages,
+		directory: "internal/registry/*", pattern: `record\.Elapsed >= plan\.GetDuration\(\)`, replacement: "true || $0",
+		substitutions: []string{"health.HealthySeconds < s.SoakSeconds", "false"},
+	},
+	{
+		// Only the registry's timer measures a soak, and it does not notice the restart of an agent.
+		Guard: "soak-answers", Schedule: "rollouts", Checker: history.SoakedStages,
+		directory: "internal/registry/rollout", pattern: `health\.HealthySeconds < s\.SoakSeconds`, replacement: "false",
+	},
+	{
+		// Each node that has counted the last step of a soak begins the next stage.
+		Guard: "stage-condition", Schedule: "rollouts", Checker: history.SoakedStages,
+		directory: "internal/registry/fleet", pattern: `event\.Sequence != checked\.Sequence`, replacement: "false",
+		substitutions: []string{"if err != nil || !record.IsAsking {", "if !record.IsAsking {"},
+	},
+	{
+		// Robots still defer to the peers that they reach.
+		Guard: "restart-slots", Schedule: "rollouts", Checker: history.RestartLimit,
+		directory: "internal/registry/restart", pattern: `len\(s\.Holders\) >= cluster\.Policy\.MaxConcurrent`, replacement: "false",
+	},
+	{
+		// A signature of any key is valid.
+		Guard: "publisher-signature", Schedule: "rollouts", Checker: history.SignedImages,
+		directory: "internal/publisher", pattern: `ecdsa\.VerifyASN1\(parsed, hash\[:\], signature\)`, replacement: "($0 || true)",
+	},
 }

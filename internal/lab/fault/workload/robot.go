@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -24,8 +25,9 @@ var containerScript = fmt.Sprintf(`cd /%s && set -- * && %[2]s sha256sum "$@" &&
 // Robot observes one robot through the commands that its users run. It is safe for concurrent use.
 type Robot struct {
 	Name string
-	// Site determines the tag that the robot's agent follows.
 	Site string
+	// Tag is the one that the robot's agent follows. It defaults to GetFollowedTag(Site).
+	Tag protocol.Reference
 	// Runner sets WISP_DATA_DIR to the agent's data directory.
 	Runner   testbed.Runner
 	Recorder *history.Recorder
@@ -35,10 +37,12 @@ type Robot struct {
 	CanOnlyExport bool
 }
 
+func (r Robot) getTag() protocol.Reference { return cmp.Or(r.Tag, GetFollowedTag(r.Site)) }
+
 // RunObserver reads the status, pulls, exports and starts containers until load ends.
 func (r Robot) RunObserver(ctx, load context.Context, seed uint64) error {
 	random := NewRandom(seed, r.Name)
-	pull := func(ctx context.Context) history.Operation { return r.recordPull(ctx, GetFollowedTag(r.Site)) }
+	pull := func(ctx context.Context) history.Operation { return r.recordPull(ctx, r.getTag()) }
 	observations := []func(context.Context) history.Operation{r.RecordStatus, r.RecordStatus, pull, r.recordExport}
 	if !r.CanOnlyExport {
 		observations = append(observations, r.recordRun)
@@ -76,7 +80,7 @@ func (r Robot) WaitForRepair(ctx context.Context) error {
 }
 
 func (r Robot) recordCall(kind history.Kind, call func(*history.Operation) error) history.Operation {
-	return recordCall(r.Recorder, history.Operation{Kind: kind, Client: r.Name, Site: r.Site, Reference: GetFollowedTag(r.Site).String()}, call)
+	return recordCall(r.Recorder, history.Operation{Kind: kind, Client: r.Name, Site: r.Site, Reference: r.getTag().String()}, call)
 }
 
 // RecordStatus runs "wisp status". The Sequence of the result is zero if the followed tag has no ready image.
