@@ -23,7 +23,7 @@ const (
 func (r *run) runRegistryFaults(ctx, load context.Context) error {
 	random := workload.NewRandom(r.Seed, "registry-faults")
 	var lastDiskLoss *machine
-	return workload.RepeatUntilDone(load, random, 2*time.Second, func() error {
+	return workload.RepeatUntilDone(load, random, r.schedule.getMaxFaultGap(), func() error {
 		drawn := r.schedule.drawInjection(random, r.schedule.registryActions)
 		phase, nodeIndex := workload.PushPhase(random.IntN(int(workload.PushPhaseCount)+1)), random.IntN(len(r.nodes))
 		if actions[drawn.operation.Fault.Action].needsFilesystem() {

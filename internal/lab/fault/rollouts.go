@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// maxRolloutFaultGap leaves some soaks without a fault of their robots.
-	maxRolloutFaultGap = 8 * time.Second
+	// stagedFaultGap lets a stage pass about every 15 s. With continuous faults, one soak can outlast a run.
+	stagedFaultGap = 10 * time.Second
 	// abortedLogTimeout limits the read of the tag's history after a failure, which may have left the registry without a quorum.
 	abortedLogTimeout = 10 * time.Second
 )
@@ -130,7 +130,7 @@ func (r *run) runRolloutOperator(ctx, load context.Context) error {
 
 // runRolloutFaults selects the leader for half of the faults.
 func (s *site) runRolloutFaults(ctx, load context.Context) error {
-	return workload.RepeatUntilDone(load, s.random, maxRolloutFaultGap, func() error {
+	return workload.RepeatUntilDone(load, s.random, s.run.schedule.getMaxFaultGap(), func() error {
 		drawn := siteFault{
 			injection:  s.run.schedule.drawInjection(s.random, s.run.schedule.siteActions),
 			robotIndex: s.random.IntN(len(s.robots)), isLeaderTarget: s.random.IntN(2) == 0,

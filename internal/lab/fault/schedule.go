@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -33,6 +34,8 @@ type schedule struct {
 	hasPauses bool
 	// hasDatagramCredits sets workload.Config.HasDatagramCredits.
 	hasDatagramCredits bool
+	// hasOnlyTagMoves sets workload.Config.HasOnlyTagMoves.
+	hasOnlyTagMoves bool
 	// constantFileCount sets workload.Config.ConstantFileCount. An update that changes much of an image writes a new
 	// base layer, whose syncfs hides a missing fsync.
 	constantFileCount int
@@ -60,6 +63,8 @@ type schedule struct {
 	corruptedSubdirectory string
 	// minDuration is added to the random duration of each fault.
 	minDuration time.Duration
+	// maxFaultGap, unless zero, replaces the limit of the random time between two faults of the registry, or of one of rolloutSites.
+	maxFaultGap time.Duration
 	// stallLimit, unless zero, makes each fault wait for a healthy registry, and bounds the stall that it causes.
 	stallLimit time.Duration
 	// slotCount is how much of Campaign.ParallelCount a run occupies, if its time limits need more than one run's cores.
@@ -137,9 +142,16 @@ var schedules = map[string]schedule{
 	"overlapping-releases": {siteCount: 4, satelliteCount: 2, hasEdits: true, hasOverlap: true, siteActions: allSiteActions},
 	"overlapping-damage":   {siteCount: 3, hasEdits: true, hasOverlap: true, siteActions: damageActions, slotCount: 2},
 	"paused-rollouts":      {siteCount: 3, satelliteCount: 2, hasEdits: true, hasPauses: true, siteActions: allSiteActions},
-	"rollouts":             {mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite}, registryActions: commonActions, siteActions: rolloutSiteActions},
+	"restarts": {
+		mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite}, hasOnlyTagMoves: true, minDuration: 2 * time.Second,
+		registryActions: singleMachineActions, siteActions: rolloutSiteActions,
+	},
+	"rollouts": {
+		mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite}, maxFaultGap: stagedFaultGap,
+		registryActions: commonActions, siteActions: rolloutSiteActions,
+	},
 	"mixed-rollouts": {
-		mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite, release3Site},
+		mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite, release3Site}, maxFaultGap: stagedFaultGap,
 		registryActions: slices.Concat(commonActions, clockJumps), siteActions: slices.Concat(rolloutSiteActions, clockJumps),
 	},
 	"membership":           {mix: workload.DefaultMix, runOperator: (*run).runMembershipOperator},
@@ -193,6 +205,8 @@ func (s schedule) getUplinkConditions(siteIndex int) link.Conditions {
 	}
 	return link.Conditions{BitsPerSecond: 24e6, Delay: 20 * time.Millisecond, Queue: 200 * time.Millisecond, Loss: 0.002}
 }
+
+func (s schedule) getMaxFaultGap() time.Duration { return cmp.Or(s.maxFaultGap, 2*time.Second) }
 
 // drawInjection draws an action and a duration, which is on either side of the failure detectors' timeouts.
 func (s schedule) drawInjection(random *rand.Rand, actionNames []string) *injection {

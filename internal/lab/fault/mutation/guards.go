@@ -148,7 +148,7 @@ var mutations = []Mutation{
 	},
 	{
 		// Robots still defer to the peers that they reach.
-		Guard: "restart-slots", Schedule: "rollouts", Checker: history.RestartLimit,
+		Guard: "restart-slots", Schedule: "restarts", Checker: history.RestartLimit,
 		directory: "internal/registry/restart", pattern: `len\(s\.Holders\) >= cluster\.Policy\.MaxConcurrent`, replacement: "false",
 	},
 	{

@@ -141,8 +141,8 @@ func (r *Releaser) changePin(ctx context.Context, change protocol.RolloutChange,
 func (r *Releaser) ConfigureFleet(ctx context.Context, restartLimits map[string]int) error {
 	err := RecordWait(ctx, r.Recorder, history.Operation{Kind: history.KindRecovery, Client: r.name}, func(ctx context.Context) error {
 		status, err := r.readStatus(ctx)
-		if err == nil && status.ActiveCount < len(r.Robots) {
-			err = fmt.Errorf("%d of %d robots have reported the first build", status.ActiveCount, len(r.Robots))
+		if err == nil && status.RobotCount < len(r.Robots) {
+			err = fmt.Errorf("%d of %d robots have reported that they follow the tag", status.RobotCount, len(r.Robots))
 		}
 		return cmp.Or(err, r.checkRunning(r.Robots, r.version.Digest))
 	})

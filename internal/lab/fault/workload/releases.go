@@ -34,8 +34,12 @@ const minReleaseCount = 2
 
 // RunReleases releases one build after another until load ends. After each, all robots must run the tag's version.
 func (r *Releaser) RunReleases(ctx, load context.Context) error {
+	releases := releaseFuncs
+	if r.HasOnlyTagMoves {
+		releases = []releaseFunc{(*Releaser).releaseToAll}
+	}
 	for index := 0; index < minReleaseCount || load.Err() == nil; index++ {
-		if err := releaseFuncs[index%len(releaseFuncs)](r, ctx, load); err != nil {
+		if err := releases[index%len(releases)](r, ctx, load); err != nil {
 			return err
 		}
 		if err := r.waitForRobots(ctx, load, r.Robots, r.version); err != nil {
