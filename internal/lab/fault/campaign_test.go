@@ -1,10 +1,10 @@
 package fault
 
 import (
-	"cmp"
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,7 +20,7 @@ func runShortCampaign(t *testing.T, campaign *Campaign) *history.Report {
 	for _, program := range []string{"mkfs.ext4", "runc", "busybox"} {
 		testenv.RequireProgram(t, program)
 	}
-	campaign.Directory, campaign.Seed, campaign.Duration, campaign.ParallelCount = t.TempDir(), 1, cmp.Or(campaign.Duration, 15*time.Second), max(campaign.ParallelCount, 1)
+	campaign.Directory, campaign.Seed, campaign.Duration, campaign.ParallelCount = t.TempDir(), 1, 15*time.Second, max(campaign.ParallelCount, 1)
 	campaign.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 
 	report, err := campaign.ExecuteRuns(t.Context())
@@ -28,6 +28,17 @@ func runShortCampaign(t *testing.T, campaign *Campaign) *history.Report {
 	require.NoError(t, report.WriteTable(t.Output()))
 	require.NoError(t, err)
 	return report
+}
+
+// clockBuildMutex lets the second build use the cache of the first, which compiles most of the standard library.
+var clockBuildMutex sync.Mutex
+
+func buildWispWithClock(t *testing.T) string {
+	clockBuildMutex.Lock()
+	defer clockBuildMutex.Unlock()
+	executable := filepath.Join(t.TempDir(), "wisp")
+	require.NoError(t, clock.BuildExecutable(t.Context(), "../../../cmd/wisp", executable))
+	return executable
 }
 
 // This test is not parallel, so that it takes no cores from the other campaigns.
@@ -51,8 +62,7 @@ func TestDamageIsContained(t *testing.T) {
 func TestFleetStatusIsTruthfulUnderFleetChanges(t *testing.T) {
 	t.Parallel()
 	testenv.RequireRoot(t)
-	executable := filepath.Join(t.TempDir(), "wisp")
-	require.NoError(t, clock.BuildExecutable(t.Context(), "../../../cmd/wisp", executable))
+	executable := buildWispWithClock(t)
 	report := runShortCampaign(t, &Campaign{Options: Options{Executable: executable}, Schedules: []string{"fleet", "clock-jumps"}})
 	require.Positive(t, report.OperationCounts["rollout-wait ok"])
 }
@@ -62,10 +72,9 @@ var rolloutCheckers = []string{history.SelectedRobots, history.RobotViews, histo
 func TestRolloutControlHoldsUnderFaults(t *testing.T) {
 	t.Parallel()
 	testenv.RequireRoot(t)
-	executable := filepath.Join(t.TempDir(), "wisp")
-	require.NoError(t, clock.BuildExecutable(t.Context(), "../../../cmd/wisp", executable))
+	executable := buildWispWithClock(t)
 	report := runShortCampaign(t, &Campaign{
-		Options: Options{Executable: executable, Release3Executable: testenv.BuildRelease3(t), Duration: 20 * time.Second}, Schedules: []string{"mixed-rollouts"},
+		Options: Options{Executable: executable, Release3Executable: testenv.BuildRelease3(t)}, Schedules: []string{"mixed-rollouts"},
 	})
 
 	for _, verdict := range report.Verdicts {

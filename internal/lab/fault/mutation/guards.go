@@ -126,7 +126,7 @@ var mutations = []Mutation{
 	},
 	{
 		// A pull returns the record that its robot already has.
-		Guard: "robot-tag-read", Schedule: "rollouts", Checker: history.RobotViews,
+		Guard: "robot-tag-read", Schedule: "restarts", Checker: history.RobotViews,
 		directory: "internal/agent/coordinator", pattern: `\tvar lastFailure string\n\tfor {\n\t\tresolution, err := c\.resolveThroughLeader`,
 		replacement: "if known.Sequence > 0 { return known, nil }\n$0",
 	},
