@@ -23,7 +23,6 @@ const (
 
 // rolloutSite describes a site of the schedules that test rollout control.
 type rolloutSite struct {
-	// restartLimit is zero for a site without an activation policy.
 	restartLimit int
 	// robots lack their Name and Site.
 	robots []workload.Follower
@@ -32,7 +31,7 @@ type rolloutSite struct {
 var (
 	signingSite  = rolloutSite{restartLimit: 1, robots: []workload.Follower{{Ring: 1, HasPublisherKeys: true}, {Ring: 2}, {Ring: 3, HasPublisherKeys: true}}}
 	largeSite    = rolloutSite{restartLimit: 2, robots: []workload.Follower{{Ring: 3}, {Ring: 1}, {Ring: 2}, {Ring: 2}}}
-	release3Site = rolloutSite{robots: []workload.Follower{{Ring: 3, IsRelease3: true}, {Ring: 3}, {Ring: 3, IsRelease3: true}}}
+	release3Site = rolloutSite{restartLimit: 1, robots: []workload.Follower{{Ring: 3, IsRelease3: true}, {Ring: 3}, {Ring: 3, IsRelease3: true}, {Ring: 3}}}
 )
 
 // NeedsRelease3 reports whether a schedule runs agents of Options.Release3Executable.
@@ -51,7 +50,6 @@ func (r *run) startRolloutSites(ctx context.Context) (err error) {
 		return err
 	}
 
-	restartLimits := map[string]int{}
 	for index, described := range r.schedule.rolloutSites {
 		name, conditions := fmt.Sprintf("site%d", index+1), r.schedule.getUplinkConditions(index)
 		added, err := r.testbed.AddSite(ctx, name, link.UplinkConfig{Down: conditions, Up: conditions}, link.LANConfig{})
@@ -60,16 +58,16 @@ func (r *run) startRolloutSites(ctx context.Context) (err error) {
 		}
 		s := &site{Site: added, run: r, conditions: conditions, random: workload.NewRandom(r.Seed, name+"-faults")}
 		r.rolloutSites = append(r.rolloutSites, s)
+		if err := r.releaser.LimitRestarts(ctx, name, described.restartLimit); err != nil {
+			return err
+		}
 		for _, follower := range described.robots {
 			if err := s.startFollower(follower); err != nil {
 				return err
 			}
 		}
-		if described.restartLimit > 0 {
-			restartLimits[name] = described.restartLimit
-		}
 	}
-	return r.releaser.ConfigureFleet(ctx, restartLimits)
+	return r.releaser.LabelRobots(ctx)
 }
 
 func (s *site) startFollower(follower workload.Follower) error {

@@ -93,17 +93,24 @@ func (h History) measureHealthyTime(digest string, end time.Time) (checked, acti
 }
 
 // checkRestartLimit requires that no hook begins while the site's limit of other robots is restarting. A restart lasts from
-// a hook until the next passed health check, also across a rollback or a crash.
+// a hook until the next passed health check, also across a rollback or a crash. A robot's first image is exempt, and so is
+// an agent of release 3.
 func checkRestartLimit(h History, verdict *Verdict) {
 	steps := h.selectKinds(KindHook, KindHealthCheck).selectSuccessful()
+	isRelease3 := map[string]bool{}
+	for _, robot := range h.selectKinds(KindEnroll) {
+		isRelease3[robot.Client] = robot.IsRelease3
+	}
+
 	for _, policy := range h.selectKinds(KindLimitRestarts).selectSuccessful() {
-		restartTimes := map[string]time.Time{}
+		restartTimes, hasImage := map[string]time.Time{}, map[string]bool{}
 		for _, step := range steps {
 			switch {
-			case step.Site != policy.Site || step.Start.Before(policy.End):
+			case step.Site != policy.Site || isRelease3[step.Client]:
 			case step.Kind == KindHealthCheck:
 				delete(restartTimes, step.Client)
-			default:
+				hasImage[step.Client] = true
+			case hasImage[step.Client]:
 				restartTimes[step.Client] = step.Start
 				verdict.requireCondition(len(restartTimes) <= policy.RestartLimit,
 					"expected at most %d concurrent restarts, actual restarts %v at %s", policy.RestartLimit, restartTimes, step)

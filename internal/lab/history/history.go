@@ -121,8 +121,9 @@ type Operation struct {
 	Event   Event        `json:"event,omitzero"`
 	// ProcessID is that of the agent that ran a KindHook or KindHealthCheck.
 	ProcessID int `json:"process_id,omitempty"`
-	// HasPublisherKeys belongs to KindEnroll, and RestartLimit to KindLimitRestarts.
+	// HasPublisherKeys and IsRelease3 belong to KindEnroll, and RestartLimit to KindLimitRestarts.
 	HasPublisherKeys bool `json:"has_publisher_keys,omitempty"`
+	IsRelease3       bool `json:"is_release3,omitempty"`
 	RestartLimit     int  `json:"restart_limit,omitempty"`
 }
 

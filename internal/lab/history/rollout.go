@@ -10,7 +10,7 @@ import (
 const (
 	// KindEnroll describes the robot Client of Site, which follows the tag.
 	KindEnroll Kind = "enroll"
-	// KindLimitRestarts sets the RestartLimit of Site.
+	// KindLimitRestarts sets the RestartLimit of Site, before its robots start.
 	KindLimitRestarts Kind = "limit-restarts"
 	// KindSign adds a signature of Digest that the robots accept, and KindSignInvalidly one of another key or repository.
 	KindSign          Kind = "sign"

@@ -40,6 +40,8 @@ func newCanaryHistory(allowsUnchecked bool) History {
 		withInterval(1, 1, Operation{Kind: KindLimitRestarts, Site: "site1", RestartLimit: 1}),
 		withInterval(1, 1, Operation{Kind: KindSign, Digest: "a"}),
 		newCommand(2, "set", 1, "a", Command{}), newEvent(1, "a", "", 0),
+		newRobotOperation(3, KindHook, "canary", 1, "a"), newRobotOperation(3, KindHook, "peer", 1, "a"),
+		newRobotOperation(4, KindHealthCheck, "canary", 1, "a"), newRobotOperation(4, KindHealthCheck, "peer", 1, "a"),
 		newCommand(10, "start", 2, "b", Command{Stages: stages, Soak: 10 * time.Second, MinActivePercent: 100, AllowsUnchecked: allowsUnchecked}),
 	}
 }
@@ -92,6 +94,7 @@ func TestRolloutCheckersClassifyHistories(t *testing.T) {
 
 		"restarts follow each other":       {operations: slices.Concat(active, History{peerHook})},
 		"restarts overlap":                 {operations: slices.Concat(restarting, History{peerHook}), expected: []string{RestartLimit}},
+		"agent of release 3 restarts":      {operations: slices.Concat(restarting, History{withInterval(2, 2, Operation{Kind: KindEnroll, Client: "peer", Site: "site1", IsRelease3: true}), peerHook})},
 		"restart follows a failed check":   {operations: slices.Concat(restarting, History{failedCheck, peerHook}), expected: []string{RestartLimit}},
 		"robot with keys runs unsigned":    {operations: restarting[1:], expected: []string{SignedImages}},
 		"signature follows the hook":       {operations: slices.Concat(restarting[1:], History{withInterval(12, 13, signature)}), expected: []string{SignedImages}},

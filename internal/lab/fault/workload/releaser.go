@@ -28,7 +28,7 @@ const watchInterval = 100 * time.Millisecond
 type Releaser struct {
 	*worker
 	Tag protocol.Reference
-	// Robots must be complete before ConfigureFleet.
+	// Robots must be complete before LabelRobots.
 	Robots []Follower
 	// version is what Tag names, and fix is the source of all pins.
 	version, fix protocol.Reference
@@ -137,8 +137,8 @@ func (r *Releaser) changePin(ctx context.Context, change protocol.RolloutChange,
 	return r.recordCommand(ctx, change, history.Command{Robot: robot.Name})
 }
 
-// ConfigureFleet waits until all robots run the first build. It then labels them, and sets restartLimits, which is keyed by site.
-func (r *Releaser) ConfigureFleet(ctx context.Context, restartLimits map[string]int) error {
+// LabelRobots first waits until all robots run the first build.
+func (r *Releaser) LabelRobots(ctx context.Context) error {
 	err := RecordWait(ctx, r.Recorder, history.Operation{Kind: history.KindRecovery, Client: r.name}, func(ctx context.Context) error {
 		status, err := r.readStatus(ctx)
 		if err == nil && status.RobotCount < len(r.Robots) {
@@ -154,21 +154,22 @@ func (r *Releaser) ConfigureFleet(ctx context.Context, restartLimits map[string]
 			return err
 		}
 	}
-	for site, limit := range restartLimits {
-		if err := requireSuccess(r.recordCall(history.Operation{Kind: history.KindLimitRestarts, Site: site, RestartLimit: limit}, func(*history.Operation) error {
-			_, err := r.Admin.RunCommand(ctx, "activation", "set", site, "--max-concurrent", fmt.Sprint(limit))
-			return err
-		})); err != nil {
-			return err
-		}
-	}
 	return nil
+}
+
+// LimitRestarts must precede the start of the site's robots, because the registry refuses it for a site with an agent of release 3.
+func (r *Releaser) LimitRestarts(ctx context.Context, site string, limit int) error {
+	return requireSuccess(r.recordCall(history.Operation{Kind: history.KindLimitRestarts, Site: site, RestartLimit: limit}, func(*history.Operation) error {
+		_, err := r.Admin.RunCommand(ctx, "activation", "set", site, "--max-concurrent", fmt.Sprint(limit))
+		return err
+	}))
 }
 
 // describeRobot labels robot, and pins it for a moment to the version that it runs, because the status names the IDs of pins.
 func (r *Releaser) describeRobot(ctx context.Context, robot Follower) error {
 	r.Recorder.RecordOperation(history.Operation{
-		Kind: history.KindEnroll, Client: robot.Name, Site: robot.Site, HasPublisherKeys: robot.HasPublisherKeys, Start: time.Now(), Outcome: history.OutcomeOK,
+		Kind: history.KindEnroll, Client: robot.Name, Site: robot.Site, Start: time.Now(), Outcome: history.OutcomeOK,
+		HasPublisherKeys: robot.HasPublisherKeys, IsRelease3: robot.IsRelease3,
 	})
 	if _, err := r.Admin.RunCommand(ctx, "robot", "label", robot.Name, "--site", robot.Site, fmt.Sprint("ring=", robot.Ring)); err != nil {
 		return err
