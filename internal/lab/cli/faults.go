@@ -40,7 +40,7 @@ func newFaultsCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&campaign.Executable, "wisp", "wisp", "the wisp binary under test")
-	flags.StringVar(&campaign.Release3Executable, "wisp-release3", "", "the wisp binary of release 3, for the schedule mixed-rollouts")
+	flags.StringVar(&campaign.Release3Executable, "wisp-release3", "", "the wisp binary of release 3, for mixed-rollouts and mixed-restarts")
 	flags.StringVar(&campaign.Directory, "work-dir", os.TempDir(), "existing directory in which each run creates its own directory")
 	flags.StringSliceVar(&campaign.Schedules, "schedule", fault.DefaultSchedules, "schedules to run in rotation, each at least once")
 	flags.Uint64Var(&campaign.Seed, "seed", 1, "seed of the first run; each further run adds 1")

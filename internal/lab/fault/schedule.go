@@ -146,6 +146,10 @@ var schedules = map[string]schedule{
 		mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite}, hasOnlyTagMoves: true, minDuration: 2 * time.Second,
 		registryActions: singleMachineActions, siteActions: rolloutSiteActions,
 	},
+	"mixed-restarts": {
+		mix: rolloutMix, rolloutSites: []rolloutSite{largeSite, release3Site}, hasOnlyTagMoves: true, minDuration: 2 * time.Second,
+		registryActions: slices.Concat(singleMachineActions, clockJumps), siteActions: slices.Concat(rolloutSiteActions, clockJumps),
+	},
 	"rollouts": {
 		mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite}, maxFaultGap: stagedFaultGap,
 		registryActions: commonActions, siteActions: rolloutSiteActions,
