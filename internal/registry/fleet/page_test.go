@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/dashboard"
@@ -24,6 +25,25 @@ func TestReadyTimeIsTheEndOfAWaitOrHealthCheck(t *testing.T) {
 		record = record.applyState(state, int64(index+1), nil)
 		require.Equal(t, []int64{step.expectedTime}, record.ReadyTimes, index)
 	}
+}
+
+func TestDownloadHasTheTimeOfItsReport(t *testing.T) {
+	f := newTestFleet(t)
+	robot, startTime := f.addRobot("picker"), f.Now().Unix()
+	report := buildReport(buildState(1), robot)
+	report.Progress = &protocol.DownloadProgress{IsRunning: true, Percent: 51}
+	f.openSession(robot, 1).HandleMessage(report)
+	require.GreaterOrEqual(t, f.getStatus().Sites[0].Download.ReportTime, startTime)
+}
+
+func TestEventForOneSiteKeepsOnlyItsOwnPinsAndRobots(t *testing.T) {
+	event := protocol.TagEvent{StagePlan: &protocol.StagePlan{Stages: []string{"site=depot-2"}}, Rollout: protocol.Rollout{
+		Robots: []string{"depot-2/01", "depot/02"}, ReachedRobots: []string{"depot-2/01", "depot/02"}, PauseReason: "failed at depot-2",
+		Pins: map[string]object.Digest{"depot": {1}, "depot/03": {2}, "depot-2": {3}, "depot-2/04": {4}},
+	}}
+	expected := protocol.Rollout{Robots: []string{"depot/02"}, ReachedRobots: []string{"depot/02"}, Pins: map[string]object.Digest{"depot": {1}, "depot/03": {2}}}
+	require.Equal(t, protocol.TagEvent{Rollout: expected}, omitOtherSites(event, "depot"))
+	require.Len(t, event.Rollout.Pins, 4)
 }
 
 // BenchmarkPage renders the fleet page for 100,000 robots in 50,000 sites, during a stage that selects half of them.
