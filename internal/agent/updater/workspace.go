@@ -77,7 +77,9 @@ func (w *workspace) reserveObjects(ctx context.Context, objects []object.Info) (
 // obtainObjects makes objects readable through w. It copies what peers have even if it returns errNotAtSite.
 func (w *workspace) obtainObjects(ctx context.Context, objects []object.Info) error {
 	missing, err := w.reserveObjects(ctx, objects)
-	missing = slices.DeleteFunc(missing, func(info object.Info) bool { return w.copyStagedObject(ctx, info.Digest) })
+	if err == nil {
+		missing, err = w.copyStagedObjects(ctx, missing)
+	}
 	if err == nil && len(missing) > 0 && w.mesh != nil {
 		missing, err = w.fetchObjects(ctx, missing)
 	}
@@ -119,15 +121,36 @@ func (w *workspace) fetchObjects(ctx context.Context, objects []object.Info) (mi
 	return append(missing, slices.DeleteFunc(objects, func(info object.Info) bool { return !isAbsent[info.Digest] })...), err
 }
 
-// copyStagedObject copies an object from another workspace of this robot, such as a base that a new leader
+// copyStagedObjects copies those of objects that another workspace of this robot has, such as a base that a new leader
 // obtained as a follower from a robot that has since failed.
-func (w *workspace) copyStagedObject(ctx context.Context, digest object.Digest) (isCopied bool) {
+func (w *workspace) copyStagedObjects(ctx context.Context, objects []object.Info) (missing []object.Info, err error) {
+	var staged []object.Info
+	for _, info := range objects {
+		if w.objects.HasObject(info.Digest) {
+			staged = append(staged, info)
+		} else {
+			missing = append(missing, info)
+		}
+	}
+	if len(staged) == 0 {
+		return missing, nil
+	}
+
+	sink, err := w.reserveSpace(ctx, spaceUsage{files: computeObjectSpace(staged, nil), manifests: w.manifests})
+	if err != nil {
+		return nil, err
+	}
+	defer sink.release()
+	return append(missing, slices.DeleteFunc(staged, func(info object.Info) bool { return w.copyStagedObject(ctx, sink, info.Digest) })...), nil
+}
+
+func (w *workspace) copyStagedObject(ctx context.Context, sink object.Sink, digest object.Digest) (isCopied bool) {
 	reader, err := w.objects.OpenObject(ctx, digest)
 	if err != nil {
 		return false
 	}
 	defer reader.Close()
-	copied, err := w.PutObject(ctx, reader)
+	copied, err := sink.PutObject(ctx, reader)
 	return err == nil && copied.Digest == digest
 }
 
