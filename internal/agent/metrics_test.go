@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"os"
+	"path/filepath"
 	"regexp"
 	"testing"
 
@@ -18,6 +19,12 @@ func TestDocumentedMetricsAreServed(t *testing.T) {
 	s.pushImage(followedTag, fileSizes{"map": 1000})
 	s.runAdmin("rollout", "wait", followedTag)
 	s.waitUntil("the download is metered", func() bool { return s.getFleetStatus().Sites[0].UplinkBytes > 0 })
+	s.pushImage("app:next", fileSizes{"map": 2000})
+	s.runAdmin("rollout", "start", "app:next", followedTag, "--stage", "site=depot")
+	s.runAdmin("uplink", "set", "depot", "--monthly-budget", "1GB")
+	urlPath := filepath.Join(t.TempDir(), "url")
+	require.NoError(t, os.WriteFile(urlPath, []byte("http://"+metricsAddress), 0o600))
+	s.runAdmin("webhook", "set", "chat", "--url-file", urlPath)
 
 	_, agentMetrics := s.fetchURL("http://"+metricsAddress+"/metrics", "")
 	_, registryMetrics := s.fetchURL(s.cluster.Nodes[0].Endpoint+"/metrics", s.cluster.AdminToken)

@@ -106,7 +106,7 @@ func TestRevocationEndsAStandbyStream(t *testing.T) {
 	require.Never(t, func() bool { return len(ended) > 0 }, 3*edge.IdleCheckInterval, pollInterval)
 
 	servertest.CallRoute(t, f.admin, protocol.RevokeRobot, protocol.RobotRequest{Site: siteName, Robot: "robot"})
-	<-ended
+	require.Error(t, <-ended)
 	require.NoError(t, ctx.Err())
 }
 
