@@ -40,7 +40,10 @@ func (r *Reporter) deferReturnsLocked(reports map[string]robotReport) (needsConf
 // make that answer after the call. ConfirmReturns returns once no robot remains, or the session and thus ctx has ended.
 // The next session reports every robot again.
 func (r *Reporter) ConfirmReturns(ctx context.Context, queryRobotNames func(context.Context) ([]string, error)) {
-	for r.queryReturns(ctx, queryRobotNames) && notify.Sleep(ctx, returnQueryInterval) == nil {
+	for r.queryReturns(ctx, queryRobotNames) {
+		if notify.Sleep(ctx, returnQueryInterval) != nil {
+			return
+		}
 	}
 }
 
