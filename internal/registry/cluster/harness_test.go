@@ -33,7 +33,7 @@ const testTimeout = 2 * time.Minute
 
 // testCluster runs members without the rest of a node.
 type testCluster struct {
-	t       *testing.T
+	t       testing.TB
 	configs []Config
 	// An element of members or routers is nil while that member is stopped.
 	members []*Member
@@ -43,7 +43,7 @@ type testCluster struct {
 var nextHostNumber atomic.Uint32
 
 // findRaftAddress gives each member its own loopback address, on which no outgoing connection can take its port.
-func findRaftAddress(t *testing.T) string {
+func findRaftAddress(t testing.TB) string {
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.77.%d.%d:0", os.Getpid()%256, 1+nextHostNumber.Add(1)%254))
 	require.NoError(t, err)
 	defer listener.Close()
@@ -51,7 +51,7 @@ func findRaftAddress(t *testing.T) string {
 }
 
 // startTestCluster returns members that exclude no silent node unless options changes their Config.
-func startTestCluster(t *testing.T, memberCount int, options ...func(*Config)) *testCluster {
+func startTestCluster(t testing.TB, memberCount int, options ...func(*Config)) *testCluster {
 	c := &testCluster{t: t, members: make([]*Member, memberCount), routers: make([]atomic.Pointer[access.Router], memberCount)}
 	keys, err := credentials.GenerateCluster()
 	require.NoError(t, err)
