@@ -152,6 +152,7 @@ func (m *Member) runComparisons(ctx context.Context) {
 			instance.requestScrub()
 		}
 		m.trackSilence(ctx, statuses, silence)
+		m.isolateSilentNode(ctx)
 		m.yieldIfSlow(ctx, statuses)
 	}
 }

@@ -62,6 +62,10 @@ type etcdInstance struct {
 	isProvisional atomic.Bool
 	// requiredNames must be among those voters.
 	requiredNames []string
+	// pairLock serializes the writes of isolation and pairRecord, which are nil until a pair is formed (see isolation.go).
+	pairLock   sync.Mutex
+	isolation  atomic.Pointer[isolation]
+	pairRecord atomic.Pointer[raftlog.PairRecord]
 	// skipsTransfer stops a leader at once, because the other members are fenced too.
 	skipsTransfer           atomic.Bool
 	versionQueryFailureTime atomic.Pointer[time.Time]

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"os"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
@@ -20,26 +18,6 @@ func TestKnownIssueThirdNodeReplacesANodeOfAPair(t *testing.T) {
 	c.stopMembers(1)
 
 	err := c.startMembers(refusalTimeout, 2)
-	testenv.ExpectFailure(t, err == nil, err)
-}
-
-func TestKnownIssueLargeDatabaseSurvivesACrashWhileANodeIsDown(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 3, func(config *Config) { config.exclusionDelay = defaultExclusionDelay })
-	database := c.members[0].instance.Load().Backend()
-	transaction := database.BatchTx()
-	transaction.LockOutsideApply()
-	transaction.UnsafeCreateBucket(schema.Test)
-	transaction.UnsafePut(schema.Test, []byte("padding"), make([]byte, maxExclusionBytes))
-	transaction.Unlock()
-	database.ForceCommit()
-	c.waitUntilEqual()
-	c.stopMembers(2)
-	require.Eventually(t, c.members[0].hasSilentNode.Load, testTimeout, stepInterval)
-	time.Sleep(refusalTimeout)
-	c.stopMembers(1)
-
-	err := c.startMembers(refusalTimeout, 1)
 	testenv.ExpectFailure(t, err == nil, err)
 }
 

@@ -53,6 +53,8 @@ type modelLog struct {
 	isPairInherited, hasWrite bool
 	// isEpochInferred marks the log of a failed override of release 2.
 	isEpochInferred bool
+	// isRecordPending marks a pair whose raftlog.PairRecord is not yet valid.
+	isRecordPending bool
 }
 
 type modelDisk struct {
@@ -104,7 +106,7 @@ type lineageState struct {
 func (s *lineageState) findQuorum(index int) (members nodeMask, hasWrite bool) {
 	own := s.nodes[index].getActiveLog()
 	for other := range own.voters.iterateIndexes {
-		if log := s.nodes[other].getActiveLog(); s.nodes[other].isRunning && log.generation == own.generation {
+		if log := s.nodes[other].getActiveLog(); s.nodes[other].isRunning && log.generation == own.generation && log.voters&(1<<index) != 0 {
 			members, hasWrite = members|1<<other, hasWrite || log.hasWrite
 		}
 	}
@@ -151,6 +153,7 @@ func (m *lineageModel) buildReport(s *lineageState, index int) (state memberStat
 			Pair: raftlog.Pair{Names: n.log.pair.listNames(), IsInherited: n.log.isPairInherited}.GetState(names, len(names)),
 		}
 	}
+	log.Pair.IsValid = log.Pair.IsValid && !n.log.isRecordPending
 	if n.log.hasWrite {
 		log.Position.Index++
 	}

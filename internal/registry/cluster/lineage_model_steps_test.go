@@ -25,7 +25,7 @@ type lineageModel struct {
 	overrides []nodeMask
 	// A fault mounts a node's spare disk, or erases the stored state of a node without one.
 	maxRecoveryCount, maxFaultCount, maxHandoverCount uint8
-	hasRelease2Override                               bool
+	hasRelease2Override, allowsIsolation              bool
 	mutation                                          lineageMutation
 }
 
@@ -81,10 +81,12 @@ func (m *lineageModel) VisitSuccessors(current *lineageState, visit func(recover
 		for group := m.allNodes; group > 0; group-- {
 			if group&(1<<index) != 0 {
 				tryStep("node %[1]d commits the write on %05[2]b", m.commitWrite, index, group)
+				tryStep("node %[1]d removes the node outside %05[2]b", m.removeIsolatedMember, index, group)
 				tryStep("node %[1]d recovers with %05[2]b", m.recoverQuorum, index, group)
 				tryStep("node %[1]d starts an override of %05[2]b", m.forceQuorum, index, group)
 			}
 		}
+		tryStep("node %[1]d records its pair", m.recordPair, index, 0)
 		tryStep("node %[1]d establishes its generation", m.establishGeneration, index, 0)
 	}
 }
@@ -153,6 +155,37 @@ func (m *lineageModel) commitWrite(s *lineageState, index int, group nodeMask) b
 	return s.isServing(index) && group&^members == 0
 }
 
+// removeIsolatedMember is Member.formPair up to the removal, which commits on both nodes of pair. The third node may keep running.
+func (m *lineageModel) removeIsolatedMember(s *lineageState, index int, pair nodeMask) bool {
+	members, hasWrite := s.findQuorum(index)
+	if !m.allowsIsolation || m.allNodes.countNodes() != pairedNodeCount || pair.countNodes() != 2 || pair&^members != 0 {
+		return false
+	}
+	for member := range pair.iterateIndexes {
+		n := &s.nodes[member]
+		if !n.isEstablished {
+			return false
+		}
+		n.log.voters, n.log.hasWrite = pair, n.log.hasWrite || (hasWrite && m.mutation != withoutSharedRemoval)
+	}
+	return true
+}
+
+// recordPair is Member.writePairRecord. Each node writes its own record, which becomes valid once both have one.
+func (m *lineageModel) recordPair(s *lineageState, index int, _ nodeMask) bool {
+	n := &s.nodes[index]
+	if !m.allowsIsolation || m.allNodes.countNodes() != pairedNodeCount || !n.isEstablished || n.log.voters.countNodes() != 2 {
+		return false
+	}
+	if n.log.pair == 0 {
+		n.log.pair, n.log.isRecordPending = n.log.voters, true
+		return true
+	}
+	n.log.isRecordPending = false
+	partner := s.nodes[(n.log.voters&^(1<<index) - 1).countNodes()].log
+	return m.mutation == withoutPendingRecords || (partner.generation == n.log.generation && partner.pair == n.log.pair)
+}
+
 // joinGeneration is Member.joinAsLearner with the promotion.
 func (m *lineageModel) joinGeneration(s *lineageState, index int, through nodeMask) bool {
 	sourceIndex := (through - 1).countNodes()
@@ -164,11 +197,12 @@ func (m *lineageModel) joinGeneration(s *lineageState, index int, through nodeMa
 		return false
 	}
 	if log.voters, log.hasWrite = log.voters|1<<index, hasWrite; log.voters&^log.pair != 0 {
-		log.pair, log.isPairInherited = 0, false
+		log.pair, log.isPairInherited, log.isRecordPending = 0, false, false
 	}
 	for member := range members.iterateIndexes {
 		active := s.nodes[member].getActiveLog()
 		active.voters, active.hasWrite, active.pair, active.isPairInherited = log.voters, hasWrite, log.pair, log.isPairInherited
+		active.isRecordPending = log.isRecordPending
 	}
 	m.installLog(n, log, modelProcess{isEstablished: source.isEstablished, required: source.required, forced: source.forced * (source.forced >> index & 1)})
 	return true
@@ -253,7 +287,7 @@ func (m *lineageModel) startGeneration(s *lineageState, index int, group, forced
 
 	log := s.nodes[index].log
 	log.generation, log.epoch, log.voters = uint16(lineage.Generation), uint8(lineage.Epoch), 1<<index
-	log.pair, log.isPairInherited, log.isEpochInferred = toNodeMask(pair.Names), pair.IsInherited, false
+	log.pair, log.isPairInherited, log.isEpochInferred, log.isRecordPending = toNodeMask(pair.Names), pair.IsInherited, false, false
 	if log.isForced = forced != 0; log.isForced {
 		log.overrideNumber = s.overrideCount
 	}

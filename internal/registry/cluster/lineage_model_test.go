@@ -14,7 +14,7 @@ var (
 	extraRecoveryCount = flag.Int("extra-recoveries", 0, "how many recoveries to add to the bound of each scenario of the lineage model")
 	usesAllOverrides   = flag.Bool("all-overrides", false, "let the overrides of the lineage model have any nodes")
 	modelNodeCount     = flag.Int("nodes", 3, "number of nodes in the lineage model, at most 5")
-	tableBits          = flag.Int("table-bits", 18, "binary logarithm of the length of the lineage model's fingerprint table")
+	tableBits          = flag.Int("table-bits", 20, "binary logarithm of the length of the lineage model's fingerprint table")
 )
 
 // lineageMutation removes one guard from the model.
@@ -29,6 +29,8 @@ const (
 	withoutProvisionalLogs    lineageMutation = "without provisional logs"
 	withoutHandedOverPosition lineageMutation = "without the position of a withheld log"
 	withoutPairEnd            lineageMutation = "without the end of a withheld pair"
+	withoutPendingRecords     lineageMutation = "without pending records"
+	withoutSharedRemoval      lineageMutation = "without the removal on both disks"
 	withoutWithheldOverrides  lineageMutation = "without withholding the log of a failed override"
 	withoutWithheldRevision   lineageMutation = "without the revision of a failed override"
 )
@@ -52,6 +54,8 @@ func buildStoppedCluster(allNodes, pair nodeMask, modify func(*modelNode)) (s li
 func addWriteToPair(n *modelNode) { n.log.hasWrite = n.log.pair != 0 }
 
 func runPair(n *modelNode) { n.isRunning, n.isEstablished = n.log.pair != 0, n.log.pair != 0 }
+
+func runAll(n *modelNode) { n.isRunning, n.isEstablished = true, true }
 
 func addOldCopy(n *modelNode) { n.spareDisk = n.modelDisk }
 
@@ -88,6 +92,15 @@ func TestLineageModelLosesAWriteOnlyWithoutAGuard(t *testing.T) {
 			lineageModel{maxRecoveryCount: 2, maxFaultCount: 1, hasRelease2Override: true}, 0, runWithOldCopy,
 			[]lineageMutation{withoutWithheldOverrides, withoutWithheldRevision},
 		},
+		"recorded pair": {
+			lineageModel{maxRecoveryCount: 1, maxFaultCount: 1, allowsIsolation: true}, 0, runWithOldCopy, []lineageMutation{withoutSharedRemoval},
+		},
+		"withheld recorded pair": {
+			lineageModel{maxRecoveryCount: 2, maxFaultCount: 1, maxHandoverCount: 1, allowsIsolation: true}, 0, runWithOldCopy, []lineageMutation{withoutPairEnd, withoutPendingRecords},
+		},
+		"override beside a recorded pair": {
+			lineageModel{maxRecoveryCount: 2, overrides: []nodeMask{0b100}, allowsIsolation: true}, 0, runAll, []lineageMutation{withoutEpochs, withoutEpochCheck},
+		},
 		"two overrides":        {lineageModel{maxRecoveryCount: 2, overrides: []nodeMask{0b100, 0b001}}, 0, nil, []lineageMutation{withoutClock}},
 		"interrupted override": {lineageModel{maxRecoveryCount: 2, overrides: []nodeMask{0b100}}, 0b011, addWriteToPair, []lineageMutation{withoutProvisionalLogs}},
 		"override of two":      {lineageModel{maxRecoveryCount: 1, overrides: []nodeMask{0b00011}}, 0, nil, nil},
@@ -96,6 +109,7 @@ func TestLineageModelLosesAWriteOnlyWithoutAGuard(t *testing.T) {
 	} {
 		for _, mutation := range append(scenario.mutations, "") {
 			t.Run(name+"/"+string(cmp.Or(mutation, "all guards")), func(t *testing.T) {
+				t.Parallel()
 				model := scenario.model
 				model.allNodes, model.mutation = 1<<*modelNodeCount-1, mutation
 				model.maxRecoveryCount += uint8(*extraRecoveryCount)

@@ -57,6 +57,8 @@ type Config struct {
 
 	// exclusionDelay, unless zero, replaces defaultExclusionDelay.
 	exclusionDelay time.Duration
+	// disablesIsolation makes the member form pairs as release 3 does. Only tests set it.
+	disablesIsolation bool
 }
 
 // Member runs etcd in this process (see startup.go). It has no client port.
@@ -70,10 +72,10 @@ type Member struct {
 	// publishedState is a copy of stored for readers that must not wait for mutex.
 	publishedState atomic.Pointer[storedState]
 	lastDamage     atomic.Pointer[string]
-	// excludedName is the silent node without which this member offers to continue, or "".
+	// silentName is memberState.SilentName.
+	silentName atomic.Pointer[string]
+	// excludedName is the silent node without which this member offers to start a generation, or "".
 	excludedName atomic.Pointer[string]
-	// hasSilentNode is also set if the database is too large for that offer.
-	hasSilentNode atomic.Bool
 	// exclusionTime is when the member stopped serving to form a pair. It is nil once the member serves again.
 	exclusionTime atomic.Pointer[time.Time]
 	// quorumRoundTrip is the time.Duration of protocol.MetadataStatus.

@@ -3,11 +3,12 @@ package cluster
 // Restarts while one of three nodes is down.
 //
 // A recovery needs reports from all three nodes, because one disk may be an old copy and the third node may hold the
-// last commits. So once a node has been silent for a while, the other two start a generation that names them as a
-// pair. Until that generation admits the third node, each commit is on both of their disks, and they may recover alone.
+// last commits. So once a node has been silent for a while, the other two form a pair. Until their generation admits the
+// third node, each commit is on both of their disks, and they may recover alone.
 //
-// Only witnesses start a new pair: processes that have run since they installed their log, so that it is no old copy.
-// Removing the silent node's Raft member instead would lose writes. journal/pair-generations.md has the reasons.
+// Two serving nodes do that within their generation (isolation.go). If they have no quorum, or one runs release 3, they start
+// a generation that names them. Only witnesses do so: processes that have run since they installed their log, so that it is
+// no old copy. Merely removing the silent node's Raft member would lose writes. journal/pair-generations.md has the reasons.
 
 import (
 	"cmp"
@@ -16,11 +17,9 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
@@ -30,7 +29,7 @@ const (
 	pairedNodeCount = 3
 	// defaultExclusionDelay outlasts a restart of a node's process, and a short partition.
 	defaultExclusionDelay = 12 * time.Second
-	// maxExclusionBytes keeps the recovery that starts a pair, which stalls requests, to a few seconds.
+	// maxExclusionBytes keeps the recovery that starts a pair with a node of release 3, which stalls requests, to a few seconds.
 	maxExclusionBytes = 128 << 20
 	// stagingSpaceFactor is the free space that a join needs, in databases, with one to spare.
 	stagingSpaceFactor = 3
@@ -42,7 +41,7 @@ type witness struct {
 	establishedGeneration uint64
 	// logEnd is the end of the log on disk, unless the disk has lost entries. It has no epoch.
 	logEnd raftlog.Position
-	// pairNames is the only pair that the witness may still start, once it has been fenced for one.
+	// pairNames is the only pair that the witness may still start, once it has been fenced for one or has isolated the third node.
 	pairNames []string
 }
 
@@ -72,6 +71,7 @@ func (w *witness) recordStop(instance *etcdInstance) *witness {
 	case instance.getDamage() != nil:
 		return nil
 	case instance.isEstablished.Load():
+		stopped.pairNames = instance.getIsolation().PairNames
 		return &stopped
 	case w == nil:
 		return nil
@@ -180,29 +180,35 @@ func omitExcludedNode(states []memberState) []memberState {
 	return states
 }
 
-// getPairState ignores entries that the instance has not applied.
+// getPairState ignores removals, and entries that the instance has not applied.
 func (i *etcdInstance) getPairState() raftlog.PairState {
+	if record := i.pairRecord.Load(); record != nil {
+		return record.GetState(i.listMemberNames(), len(i.listVoterIDs()))
+	}
 	if len(i.staged.Pair.Names) == 0 {
 		return raftlog.PairState{}
 	}
 	return i.staged.Pair.GetState(i.listMemberNames(), len(i.listVoterIDs()))
 }
 
-// needsPair reports whether the instance has no valid pair, and has the space and at most maxSize bytes to start one.
-func (i *etcdInstance) needsPair(ctx context.Context, maxSize int64) bool {
+// needsPair reports whether the instance runs, and has no valid pair.
+func (i *etcdInstance) needsPair(ctx context.Context) bool {
 	isNeeded, _ := callEtcd(ctx, i, func(context.Context) (bool, error) {
-		database, unlock := checksum.LockBackend(i.EtcdServer)
-		defer unlock()
-		size := database.SizeInUse()
-		var disk unix.Statfs_t
-		if err := unix.Statfs(i.path, &disk); err != nil || size > maxSize || int64(disk.Bavail)*disk.Bsize < stagingSpaceFactor*size+maxExclusionBytes {
-			return false, err
-		}
-
-		_, removed := schema.NewMembershipBackend(i.Logger(), database).MustReadMembersFromBackend()
-		return len(removed) > 0 || !i.getPairState().IsValid, nil
+		record := cmp.Or(i.pairRecord.Load(), &raftlog.PairRecord{})
+		return i.readMembers().removedCount != record.RemovedCount || !i.getPairState().IsValid, nil
 	})
 	return isNeeded
+}
+
+// canStartPairGeneration reports whether the instance has the space for a new generation, and at most maxSize bytes.
+func (i *etcdInstance) canStartPairGeneration(ctx context.Context, maxSize int64) bool {
+	canStart, _ := callEtcd(ctx, i, func(context.Context) (bool, error) {
+		size := i.Backend().SizeInUse()
+		var disk unix.Statfs_t
+		err := unix.Statfs(i.path, &disk)
+		return err == nil && size <= maxSize && int64(disk.Bavail)*disk.Bsize >= stagingSpaceFactor*size+maxExclusionBytes, err
+	})
+	return canStart
 }
 
 // trackSilence notes for how long exactly one of three nodes has not answered the comparisons, or hangs. Once that exceeds the
@@ -220,13 +226,49 @@ func (m *Member) trackSilence(ctx context.Context, statuses map[string]protocol.
 		}
 	}
 
-	var excludedName string
-	isSilent := silence.name != "" && silence.name != m.config.Self.Name && time.Since(silence.startTime) >= cmp.Or(m.config.exclusionDelay, defaultExclusionDelay)
-	m.hasSilentNode.Store(isSilent)
-	if isSilent && m.instance.Load().needsPair(ctx, maxExclusionBytes) {
-		excludedName = silence.name
+	var silentName, excludedName string
+	if silence.name != m.config.Self.Name && time.Since(silence.startTime) >= cmp.Or(m.config.exclusionDelay, defaultExclusionDelay) {
+		silentName = silence.name
 	}
+	if instance := m.instance.Load(); silentName != "" && instance.needsPair(ctx) && instance.canStartPairGeneration(ctx, maxExclusionBytes) {
+		excludedName = silentName
+	}
+	m.silentName.Store(&silentName)
 	m.excludedName.Store(&excludedName)
+}
+
+// isolateSilentNode forms a pair if the other answering node agrees. An isolation cannot be undone, so it also finishes one.
+func (m *Member) isolateSilentNode(ctx context.Context) {
+	instance := m.instance.Load()
+	if !instance.isServing() {
+		return
+	}
+	name := instance.findUnfinishedIsolation()
+	if name == "" {
+		if name = m.getSilentName(); name == "" || !instance.needsPair(ctx) {
+			return
+		}
+		states := m.queryStatesWithout(ctx, name)
+		if !canIsolate(states) || states[0].SilentName != name || states[1].SilentName != name {
+			return
+		}
+	}
+	if err := m.formPair(ctx, instance, name); err != nil && instance.needsPair(ctx) {
+		m.config.Logger.Info("forming a pair failed and will be repeated", "silent_node", name, "error", err)
+	}
+}
+
+// canIsolate reports whether states has two nodes, which can form a pair within their generation.
+func canIsolate(states []memberState) bool {
+	return len(states) == 2 && !slices.ContainsFunc(states, func(state memberState) bool { return !state.isServing() || !state.CanIsolate })
+}
+
+// queryStatesWithout returns the reports of the two nodes other than silentName, and does not wait for that node.
+func (m *Member) queryStatesWithout(ctx context.Context, silentName string) []memberState {
+	omitSilent := func(states []memberState) []memberState {
+		return slices.DeleteFunc(slices.Clone(states), func(state memberState) bool { return state.Node.Name == silentName })
+	}
+	return omitSilent(m.queryStatesUntil(ctx, func(states []memberState) bool { return len(omitSilent(states)) == 2 }))
 }
 
 type silenceTimer struct {
@@ -243,21 +285,20 @@ func (m *Member) isFormingPair() bool {
 
 func (m *Member) getExcludedName() string { return *cmp.Or(m.excludedName.Load(), new("")) }
 
-// excludeSilentNode makes the leader start a pair, if the other answering node also offers to exclude the third.
+func (m *Member) getSilentName() string { return *cmp.Or(m.silentName.Load(), new("")) }
+
+// excludeSilentNode makes the leader start a pair's generation, if a node of release 3 also offers to exclude the third.
 func (m *Member) excludeSilentNode(ctx context.Context) error {
 	if m.getExcludedName() == "" || !m.IsLeader() || !m.instance.Load().canStopQuickly() {
 		return nil
 	}
 
 	excludedName := m.getExcludedName()
-	omitExcluded := func(states []memberState) []memberState {
-		return slices.DeleteFunc(slices.Clone(states), func(state memberState) bool { return state.Node.Name == excludedName })
-	}
-	states := omitExcluded(m.queryStatesUntil(ctx, func(states []memberState) bool { return len(omitExcluded(states)) == 2 }))
+	states := m.queryStatesWithout(ctx, excludedName)
 	isOffered := *m.excludedName.Swap(new("")) != "" // The next comparison renews the offer.
 	rule := m.getRecoveryRule()
 	isAgreed := !slices.ContainsFunc(states, func(state memberState) bool { return !state.isServing() || state.ExcludedName != excludedName })
-	if excludedName == "" || !isOffered || !isAgreed || len(rule.choosePair(states).Names) == 0 {
+	if excludedName == "" || !isOffered || !isAgreed || canIsolate(states) || len(rule.choosePair(states).Names) == 0 {
 		return nil
 	}
 

@@ -13,8 +13,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-// stopPreparationTimeout is below the 90 seconds after which systemd kills a service.
-const stopPreparationTimeout = time.Minute
+const (
+	// stopPreparationTimeout is below the 90 seconds after which systemd kills a service.
+	stopPreparationTimeout = time.Minute
+	// stopPreparationAttemptCount outlasts an election, but does not let a full disk delay the stop for long.
+	stopPreparationAttemptCount = 5
+)
 
 // PrepareStop forms a pair if the third node is down, so that this one can restart without it. The stop ends the
 // quorum anyway, so neither the size of the database nor the exclusion delay applies. The routes must still be served.
@@ -22,14 +26,25 @@ func (m *Member) PrepareStop(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, stopPreparationTimeout)
 	defer cancel()
 	rule, previous := m.getRecoveryRule(), m.instance.Load()
-	if len(rule.nodeNames) != pairedNodeCount || !previous.isServing() || !previous.needsPair(ctx, math.MaxInt64) {
+	if len(rule.nodeNames) != pairedNodeCount || !previous.isServing() || !previous.needsPair(ctx) {
 		return
 	}
 	states := m.queryStatesUntil(ctx, func([]memberState) bool { return false })
 	names := rule.choosePair(states).Names
 	absentNames, _ := classifyNodes(rule.nodeNames, states)
 	// A node that is only briefly silent may return with its vote, which a pair would discard.
-	if len(names) == 0 || !m.hasSilentNode.Load() && !errors.Is(m.probeNode(ctx, absentNames[0]), syscall.ECONNREFUSED) {
+	if len(names) == 0 || (m.getSilentName() == "" && !errors.Is(m.probeNode(ctx, absentNames[0]), syscall.ECONNREFUSED)) {
+		return
+	}
+	if canIsolate(states) {
+		for range stopPreparationAttemptCount {
+			if m.formPair(ctx, previous, absentNames[0]) == nil || notify.Sleep(ctx, electionTimeout) != nil {
+				break
+			}
+		}
+		return
+	}
+	if !previous.canStartPairGeneration(ctx, math.MaxInt64) {
 		return
 	}
 

@@ -107,6 +107,10 @@ type memberState struct {
 	HasOverride     bool    `cbor:"25,keyasint,omitempty"`
 	// CounterFloor is explained in inferred_epoch.go.
 	CounterFloor checksum.CounterFloor `cbor:"26,keyasint,omitempty"`
+	// CanIsolate is false for a node of release 3, which lacks the routes of isolation.go.
+	CanIsolate bool `cbor:"27,keyasint,omitempty"`
+	// SilentName is the node that has been silent for the exclusion delay, or "".
+	SilentName string `cbor:"28,keyasint,omitempty"`
 	// isForeign is set by normalizeStates for a node that will not join this one's history.
 	isForeign bool
 }
@@ -135,6 +139,8 @@ func (m *Member) RegisterRoutes(router *access.Router) {
 	access.Register(router, getChecksum, m.getChecksum)
 	access.Register(router, getKnownEpochs, func(context.Context, protocol.Empty) (knownEpochs, error) { return m.getKnownEpochs(), nil })
 	access.Register(router, fenceMember, m.serveFence)
+	access.Register(router, isolateMember, m.isolateMember)
+	access.Register(router, writePairRecord, m.writePairRecord)
 	access.Register(router, allowRecovery, m.allowRecovery)
 	access.Register(router, consentToEmptyStart, m.consentToEmptyStart)
 	access.Register(router, endOverride, m.endOverride)
@@ -185,7 +191,7 @@ func (m *Member) getLocalState() memberState {
 	lineage, _ := m.getLineage() // LogError has the error.
 	state := memberState{
 		Node: m.config.Self, PromisedGeneration: m.stored.PromisedGeneration, PreviousPromise: new(m.stored.PromisedGeneration), SaveDuration: m.saveDuration,
-		HasLineage: true, HistoryID: lineage.HistoryID, KnownEpochs: m.listEpochs(lineage), HasOverride: len(m.forcedNodeNames) > 0,
+		HasLineage: true, HistoryID: lineage.HistoryID, KnownEpochs: m.listEpochs(lineage), HasOverride: len(m.forcedNodeNames) > 0, CanIsolate: !m.config.disablesIsolation,
 	}
 	if instance := m.instance.Load(); instance != nil {
 		if !isClosed(instance.StoppingNotify()) {
@@ -193,6 +199,7 @@ func (m *Member) getLocalState() memberState {
 		}
 		state.IsEstablished, state.RequiredNames = instance.isEstablished.Load(), instance.requiredNames
 		state.Pair, state.IsWitness, state.ExcludedName = instance.getPairState(), state.IsEstablished, m.getExcludedName()
+		state.WitnessPairNames, state.SilentName = instance.getIsolation().PairNames, m.getSilentName()
 		state.Position, state.CounterFloor = instance.getLogEnd(), instance.checksums.GetCounterFloor()
 		if state.Position.Epoch = lineage.Epoch; len(state.Pair.Names) > 0 {
 			state.Position.Term, state.Position.Index = instance.Term(), instance.AppliedIndex() // Pair ignores the later entries too.

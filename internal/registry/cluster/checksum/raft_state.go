@@ -33,7 +33,7 @@ type RaftState struct {
 	Members      []membership.Member
 	// HaveMembersChanged reports that Members do not match the checksum of CheckedIndex.
 	HaveMembersChanged bool
-	HasRemovedMember   bool
+	RemovedMemberCount int
 	// Settings has the entries of schema.Meta.
 	Settings map[string][]byte
 
@@ -97,7 +97,7 @@ func (s *RaftState) addMember(key, value []byte) error {
 }
 
 func (s *RaftState) addRemovedMember(key, _ []byte) error {
-	s.HasRemovedMember = true
+	s.RemovedMemberCount++
 	_, err := types.IDFromString(string(key))
 	return err
 }

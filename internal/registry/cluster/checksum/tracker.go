@@ -164,12 +164,13 @@ func (t *Tracker) RunCommits() {
 		case <-time.After(commitInterval):
 		}
 		if t.needsCommit.Swap(false) {
-			t.commitDatabase()
+			t.CommitDatabase()
 		}
 	}
 }
 
-func (t *Tracker) commitDatabase() {
+// CommitDatabase makes the applied entries durable.
+func (t *Tracker) CommitDatabase() {
 	database, unlock := LockBackend(t.server)
 	defer unlock()
 	database.ForceCommit()

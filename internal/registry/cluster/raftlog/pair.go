@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,10 +28,58 @@ func readPair(state checksum.RaftState, generation uint64) (pair Pair, err error
 	if encoded := state.Settings[pairKey]; encoded != nil {
 		err = durable.DecodeJSON(encoded, &pair)
 	}
-	if pair.Generation != generation || state.HasRemovedMember {
+	if pair.Generation != generation || state.RemovedMemberCount > 0 {
 		return Pair{}, err
 	}
 	return pair, err
+}
+
+const pairRecordFileName = "pair.json"
+
+// PairRecord is a member's file about a pair that was formed within its generation. Like a Pair, it ends with the next
+// admission or removal in the member's log.
+type PairRecord struct {
+	Generation uint64   `json:"generation" cbor:"1,keyasint"`
+	Names      []string `json:"names" cbor:"2,keyasint"`
+	// RemovedCount is the number of members that the generation has removed.
+	RemovedCount int `json:"removed_count" cbor:"3,keyasint"`
+	// IsValid is set only once both nodes have a record, so that a generation of all nodes waits for both.
+	IsValid bool `json:"is_valid" cbor:"4,keyasint,omitempty"`
+}
+
+// GetState is Pair.GetState for a log that has removed RemovedCount members.
+func (r PairRecord) GetState(memberNames []string, voterCount int) PairState {
+	state := Pair{Names: r.Names}.GetState(memberNames, voterCount)
+	state.IsValid = state.IsValid && r.IsValid
+	return state
+}
+
+// WritePairRecord durably replaces the record of the member in etcd's data directory path.
+func WritePairRecord(path string, record PairRecord) error {
+	return durable.WriteJSON(filepath.Join(path, pairRecordFileName), record, 0o600)
+}
+
+// readPairRecord returns the zero value if the member in path has no record.
+func readPairRecord(path string) (record PairRecord, err error) {
+	if err := durable.ReadJSON(filepath.Join(path, pairRecordFileName), &record); !errors.Is(err, fs.ErrNotExist) {
+		return record, err
+	}
+	return PairRecord{}, nil
+}
+
+// pairRule is a Pair or a PairRecord.
+type pairRule interface {
+	GetState(memberNames []string, voterCount int) PairState
+}
+
+// readPairRule returns the Pair of the member in path, or if that has ended, its current record.
+func readPairRule(path string, state checksum.RaftState, generation uint64) (pairRule, error) {
+	pair, pairErr := readPair(state, generation)
+	record, recordErr := readPairRecord(path)
+	if len(pair.Names) == 0 && record.Generation == generation && record.RemovedCount == state.RemovedMemberCount {
+		return record, errors.Join(pairErr, recordErr)
+	}
+	return pair, errors.Join(pairErr, recordErr)
 }
 
 // PairState is what a log says about its generation's pair.

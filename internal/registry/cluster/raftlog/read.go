@@ -156,7 +156,7 @@ func (l *Log) loadDirectory(path string) error {
 	l.CounterFloor = findCounterFloor(stored.History.GetCounterFloor(), l.entries[1:])
 	l.MaxRevision = l.AppliedRevision + int64(len(l.entries)-1)
 	l.AppliedRevision = max(l.AppliedRevision, min(readRecordedRevision(path), l.MaxRevision))
-	pair, err := readPair(stored.RaftState, generation)
+	pair, err := readPairRule(path, stored.RaftState, generation)
 	return errors.Join(err, l.summarizeEntries(stored.Members, entries[getOffset(stored.Index)+1:], pair), l.applyLastChanges(entries, stored.Index))
 }
 
@@ -193,7 +193,7 @@ func getLastIndex(snapshot *walpb.Snapshot, entries []*raftpb.Entry) uint64 {
 	return snapshot.GetIndex() + uint64(len(entries))
 }
 
-// CheckFiles reads the files of the running member in path, and fails if its write-ahead log is damaged or ends before
+// CheckFiles reads the files of the running member in path, and fails if its pair record or write-ahead log is damaged, or that log ends before
 // index. It does not verify the database's content. A concurrent write can make it fail, so repeat it.
 func CheckFiles(path string, index uint64) error {
 	database, err := durable.OpenUncached(datadir.ToBackendFileName(path))
@@ -202,6 +202,9 @@ func CheckFiles(path string, index uint64) error {
 	}
 	defer database.Close()
 	if _, err := io.Copy(io.Discard, database); err != nil {
+		return err
+	}
+	if _, err := readPairRecord(path); err != nil {
 		return err
 	}
 	return checkWriteAheadLog(path, index)

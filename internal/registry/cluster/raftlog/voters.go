@@ -11,7 +11,7 @@ import (
 )
 
 // summarizeEntries advances the membership through the pending entries.
-func (l *Log) summarizeEntries(members []membership.Member, pendingEntries []*raftpb.Entry, pair Pair) error {
+func (l *Log) summarizeEntries(members []membership.Member, pendingEntries []*raftpb.Entry, pair pairRule) error {
 	isPromoted, isRemoved := map[types.ID]bool{}, map[types.ID]bool{}
 	var leavingID types.ID
 	for _, entry := range pendingEntries {

@@ -1,6 +1,9 @@
 package recoverymodel
 
-import "hash/maphash"
+import (
+	"encoding/binary"
+	"hash/maphash"
+)
 
 var fingerprintSeed = maphash.MakeSeed()
 
@@ -36,6 +39,7 @@ func (m *model) ComputeFingerprint(s *state) uint64 {
 	}
 	canRollBack := s.rollbackCount < m.maxRollbackCount || s.oldDisks != 0
 	buffer := append(make([]byte, 0, 384), renameSet(s.oldDisks), s.changeCount, s.electionCount, s.rollbackCount, s.splitCount, s.writeGeneration, convertFlags(s.isWritten, s.isAcknowledged, false))
+	buffer = append(buffer, s.isolationCount, renameSet(s.recorders), renameSet(s.agreedIsolation.target), s.agreedIsolation.generation, s.agreedIsolation.identity)
 	for _, g := range s.generations[:m.maxRecoveryCount+1] {
 		buffer = append(buffer, renameSet(g.initialVoters), renameSet(g.recoverySet), renameSet(g.required), renameSet(g.confirmed), g.committedLength, convertFlags(g.isUsed, g.isEstablished, g.isNewPair, g.followsRollback))
 	}
@@ -43,11 +47,12 @@ func (m *model) ComputeFingerprint(s *state) uint64 {
 		n := &s.nodes[index]
 		buffer = append(buffer, convertFlags(n.isRunning, n.isLeader, n.recovery.hasRestartedReporter, n.isPairEnded, n.recovery.hasLaterPromise), n.term, n.promise, n.identity, n.identityGeneration, n.joinIdentity, n.joinGeneration,
 			n.recovery.generation, renameSet(n.recovery.reporters), renameSet(n.recovery.required), renameSet(n.promisedSet))
+		buffer = binary.BigEndian.AppendUint32(append(buffer, renameSet(n.isolation.target), n.isolation.generation, n.isolation.identity), n.recordedLengths)
 		for _, log := range [2]*raftLog{&n.log, &n.overwrittenLog} {
 			if log != &n.log && !canRollBack {
 				continue
 			}
-			buffer = append(buffer, log.length, log.appliedCount)
+			buffer = append(buffer, log.length, log.appliedCount, log.recordedLength, convertFlags(log.isRecordValid))
 			for _, e := range log.entries[:log.length] {
 				if e >= admitEntry {
 					e = e.getKind() | entry(ranks[e.getArgument()])

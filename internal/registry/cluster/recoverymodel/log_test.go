@@ -35,6 +35,9 @@ func (e entry) getArgument() int { return int(e & 15) }
 type raftLog struct {
 	entries              [maxLogLength]entry
 	length, appliedCount uint8
+	// recordedLength, unless 0, is the summary.changeLength for which this disk has a pair record.
+	recordedLength uint8
+	isRecordValid  bool
 }
 
 func (l *raftLog) appendEntry(e entry) { l.entries[l.length] = e; l.length++ }
@@ -67,6 +70,8 @@ type summary struct {
 	// position orders logs by generation, term and length.
 	position        int
 	termStartLength uint8
+	// changeLength is the length of the log at its last membership entry, or else at the generation's start.
+	changeLength    uint8
 	voters, members nodeSet
 	// identities has, for each member, the length of the log at the entry that created its Raft ID.
 	identities [maxNodeCount]uint8
@@ -91,6 +96,7 @@ func (m *model) summarizeLog(s *state, l *raftLog) (r summary) {
 		return r
 	}
 	r.generation, r.termStartLength = uint8(l.entries[startIndex].getArgument()), uint8(startIndex+1)
+	r.changeLength = r.termStartLength
 	started := &s.generations[r.generation]
 	r.voters, r.members, r.recoverySet, r.possibleSet = started.initialVoters, started.initialVoters, started.recoverySet, started.recoverySet
 	r.finalVoters, r.finalMembers = r.voters, r.members
@@ -107,6 +113,9 @@ func (m *model) summarizeLog(s *state, l *raftLog) (r summary) {
 		named := nodeSet(1) << argument
 		if kind >= markerEntry {
 			r.previousKind, r.lastKind, r.removed, r.isLastApplied = r.lastKind, kind, 0, isApplied || kind == markerEntry
+		}
+		if kind >= admitEntry {
+			r.changeLength = index + 1
 		}
 		if kind == removeEntry && !isApplied {
 			r.removed = named & r.finalVoters
@@ -147,7 +156,12 @@ func (m *model) summarizeLog(s *state, l *raftLog) (r summary) {
 	r.pendingMembers = r.members | r.finalMembers
 	r.minVoterCount += r.voters.countNodes()
 	r.position = int(r.generation)<<16 | int(r.term)<<8 | int(l.length)
+	isRecordCurrent := l.recordedLength == r.changeLength || (m.ignoresPendingAdmission && l.recordedLength != 0 && r.members.countNodes() == 2)
 	switch {
+	case isRecordCurrent && l.recordedLength <= l.appliedCount:
+		if r.possibleSet = r.voters; l.isRecordValid {
+			r.recoverySet = r.voters
+		}
 	case m.exclusion == byFinalMembership && r.finalVoters == r.finalMembers && r.finalVoters.countNodes() >= m.majority:
 		r.recoverySet = r.finalVoters
 	case m.exclusion == byAppliedMembership && r.voters == r.pendingMembers && r.voters.countNodes() >= m.majority:

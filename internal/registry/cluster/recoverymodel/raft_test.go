@@ -28,6 +28,8 @@ type model struct {
 	// maxSplitCount limits the recoveries whose fences interleave with other steps. All others are atomic.
 	maxSplitCount   uint8
 	maxOldDiskCount int
+	// maxIsolationCount limits the steps in which a node isolates another. Zero disables isolation_test.go.
+	maxIsolationCount uint8
 
 	exclusion exclusionMode
 	// isExact counts voters as voter_rule.go does. A marker entry stands for appliedVoters.
@@ -43,6 +45,7 @@ type model struct {
 	// Each of these removes one guard.
 	ignoresLaterPromise                                                                                                      bool
 	allowsDelayedRemoval, allowsEarlyPair, allowsSecondPartner, allowsOutsider, trustsRestartedWitness, trustsFormingWitness bool
+	allowsIsolatedMessages, allowsOneIsolation, ignoresIsolatingWitness, ignoresPendingAdmission, allowsEarlyRecord          bool
 	// startsAsPair begins the search after pairPrefix, whose steps count toward the bounds.
 	startsAsPair bool
 	// initiallyRemovedCount nodes are not members in the initial state, which shortens a search.
@@ -75,6 +78,10 @@ type node struct {
 	// promisedSet is the union of the addressees of the fences since this node installed its log.
 	promisedSet nodeSet
 	recovery    recoveryAttempt
+	// isolation lasts until this node installs another log.
+	isolation isolation
+	// recordedLengths has a bit for each valid raftLog.recordedLength that this node has had. An old copy can have that record.
+	recordedLengths uint32
 }
 
 type generation struct {
@@ -94,6 +101,11 @@ type state struct {
 	// writeGeneration is the generation that acknowledged the write. One write suffices, because it can be any write.
 	writeGeneration           uint8
 	isWritten, isAcknowledged bool
+	// agreedIsolation is the last one that both other nodes have confirmed. Its removal and records can be delayed without limit.
+	agreedIsolation isolation
+	isolationCount  uint8
+	// recorders have written a record for agreedIsolation.
+	recorders nodeSet
 }
 
 var pairPrefix = []string{
@@ -169,6 +181,8 @@ func (m *model) VisitSuccessors(s *state, visit func(Step, *state)) {
 			e.replicateLog(index)
 			e.commitEntries(index)
 		}
+		e.isolateMember(index)
+		e.recordPair(index)
 		e.endPair(index)
 		e.electLeader(index)
 		e.installCopy(index)
@@ -182,7 +196,7 @@ func (e *expansion) listFollowers(sender int) (followers nodeSet) {
 	for index := range e.nodeCount {
 		n, own := &e.current.nodes[index], &e.summaries[index]
 		hasRemovedSender := n.log.appliedCount >= source.identity && (!own.members.hasNode(sender) || own.identities[sender] != source.identity)
-		if n.isRunning && own.generation == view.generation && view.members.hasNode(index) && view.identities[index] == n.identity && !hasRemovedSender {
+		if n.isRunning && own.generation == view.generation && view.members.hasNode(index) && view.identities[index] == n.identity && !hasRemovedSender && e.canSend(sender, index) {
 			followers |= 1 << index
 		}
 	}
@@ -190,6 +204,11 @@ func (e *expansion) listFollowers(sender int) (followers nodeSet) {
 }
 
 func (e *expansion) isQuorum(leader int, set nodeSet) bool {
+	for index := range e.nodeCount {
+		if !e.canSend(index, leader) {
+			set &^= 1 << index
+		}
+	}
 	voters := e.summaries[leader].voters
 	return (set & voters).countNodes() > voters.countNodes()/2
 }
@@ -264,7 +283,8 @@ func (e *expansion) proposeEntries(leader int) {
 			e.next.nodes[index].stopMember()
 		}
 		e.emitStep("node %[2]d restarts; node %[1]d appends remove(%[2]d)", leader, index, 0)
-		if e.exclusion != noExclusion && e.exclusion != byGeneration && isEstablished && (view.voters.countNodes() > e.majority || e.allowsDelayedRemoval) {
+		isRemovedAlone := e.exclusion != noExclusion && e.exclusion != byGeneration && isEstablished && (view.voters.countNodes() > e.majority || e.allowsDelayedRemoval)
+		if isRemovedAlone || (s.agreedIsolation.target.hasNode(index) && s.agreedIsolation.isCurrent(view)) {
 			beginChange(removeEntry | entry(index))
 			e.emitStep("node %[2]d is silent; node %[1]d appends remove(%[2]d)", leader, index, 0)
 		}
@@ -324,6 +344,7 @@ func (e *expansion) replicateLog(leader int) {
 			n := e.beginStep(index)
 			if length > commonCount {
 				n.replaceLog(source.log.copyPrefix(length, 0))
+				n.log.recordedLength, n.log.isRecordValid = log.recordedLength, log.isRecordValid
 			}
 			n.log.appliedCount, n.term, n.isLeader = appliedCount, source.term, false
 			e.handleApplied(index)
@@ -350,7 +371,7 @@ func (e *expansion) electLeader(candidate int) {
 	}
 	eligible := e.listFollowers(candidate) & view.voters
 	for index := range e.nodeCount {
-		if e.summaries[index].position > view.position {
+		if e.summaries[index].position > view.position || !e.canSend(index, candidate) {
 			eligible &^= 1 << index
 		}
 	}
@@ -381,7 +402,7 @@ func (e *expansion) installCopy(index int) {
 		n := e.beginStep(index)
 		n.stopMember()
 		n.replaceLog(source.log.copyPrefix(joiner.joinIdentity, joiner.joinIdentity))
-		n.promisedSet, n.isPairEnded = 0, false
+		n.promisedSet, n.isPairEnded, n.isolation = 0, false, isolation{}
 		if g := &e.next.generations[joiner.joinGeneration]; e.summarizeLog(&e.next, &n.log).possibleSet == e.allNodes {
 			g.required &^= 1 << index
 		}

@@ -24,6 +24,9 @@ func (e *expansion) addReport(s *state, index int, view *summary, isOld bool, at
 	if e.exclusion == byGeneration {
 		n.promisedSet |= attempt.addressees
 	}
+	if n.isolation.isCurrent(&e.summaries[index]) && !e.ignoresIsolatingWitness {
+		n.promisedSet |= e.allNodes &^ n.isolation.target
+	}
 	if n.promisedSet != attempt.addressees && !e.allowsSecondPartner {
 		isWitness = false
 	}
@@ -69,7 +72,11 @@ func (e *expansion) recoverQuorum(initiator int) {
 			committedLength := e.current.generations[log.entries[startIndex].getArgument()].committedLength
 			for appliedCount := uint8(startIndex + 1); appliedCount <= min(length, log.appliedCount, committedLength); appliedCount++ {
 				rolledBack.nodes[initiator].log = log.copyPrefix(length, appliedCount)
-				beginRecovery(&rolledBack, 0, true, Step{Format: format, Arguments: [6]int{4: int(length), 5: int(appliedCount)}})
+				arguments := [6]int{4: int(length), 5: int(appliedCount)}
+				beginRecovery(&rolledBack, 0, true, Step{Format: format, Arguments: arguments})
+				if copied := &rolledBack.nodes[initiator].log; e.restoreRecord(copied, n.recordedLengths) {
+					beginRecovery(&rolledBack, 0, true, Step{Format: format + " with its pair record", Arguments: arguments})
+				}
 			}
 		}
 	}
@@ -152,7 +159,8 @@ func (e *expansion) finishRecovery(s *state, initiator int, view *summary, attem
 	n.stopMember()
 	n.log.appendEntry(startEntry | entry(attempt.generation))
 	n.log.appliedCount, n.isRunning, n.isLeader, n.identity, n.identityGeneration = n.log.length, true, true, n.log.length, attempt.generation
-	started.committedLength, n.promisedSet = n.log.length, 0
+	started.committedLength, n.promisedSet, n.isolation = n.log.length, 0, isolation{}
+	n.log.recordedLength, n.log.isRecordValid = 0, false
 	e.next.generations[attempt.generation] = started
 	e.visit(Step{Format: step.Format + reportsFormat + "it starts generation %[2]d", Arguments: step.Arguments}, &e.next)
 }

@@ -25,6 +25,8 @@ var pairRules = model{exclusion: byGeneration, requiresConfirmation: true, requi
 
 var markerRules = model{exclusion: byMarker, requiresConfirmation: true, requiresPairMembers: true}
 
+var isolationRules = modifyRules(pairRules, func(m *model) { m.maxIsolationCount = 2 })
+
 var unstartedRules = model{requiresConfirmation: true, isExact: true, usesPromises: true, initiallyRemovedCount: 2}
 
 func modifyRules(rules model, modify func(*model)) model { modify(&rules); return rules }
@@ -35,6 +37,20 @@ var scenarios = []scenario{
 	{"small-witness-by-applied-index-3", [6]int{3, 0, 1, 0, 1, 0}, modifyRules(pairRules, func(m *model) { m.witnessCheck = byAppliedIndex }), true},
 	{"small-witness-by-first-index-3", [6]int{3, 0, 1, 0, 1, 0}, modifyRules(pairRules, func(m *model) { m.witnessCheck = byFirstIndex }), true},
 	{"small-unstarted-5", [6]int{5, 1, 1, 0, 1, 0}, unstartedRules, false},
+	{"small-isolation-3", [6]int{3, 2, 1, 0, 1, 0}, isolationRules, false},
+	{"small-isolation-reachable-3", [6]int{3, 3, 1, 0, 1, 0}, modifyRules(isolationRules, func(m *model) { m.checksReachability = true }), true},
+	{"small-isolation-with-messages-3", [6]int{3, 2, 1, 0, 1, 0}, modifyRules(isolationRules, func(m *model) { m.allowsIsolatedMessages = true }), true},
+	{"isolation-by-one-node-3", [6]int{3, 2, 1, 1, 1, 0}, modifyRules(isolationRules, func(m *model) { m.allowsOneIsolation = true }), true},
+	{"isolation-second-partner-3", [6]int{3, 3, 2, 0, 1, 0}, modifyRules(isolationRules, func(m *model) { m.ignoresIsolatingWitness = true }), true},
+	{"isolation-pending-admission-3", [6]int{3, 4, 2, 0, 1, 0}, modifyRules(isolationRules, func(m *model) { m.ignoresPendingAdmission = true }), true},
+	{"isolation-without-required-members-3", [6]int{3, 3, 2, 0, 1, 0}, modifyRules(isolationRules, func(m *model) { m.requiresPairMembers = false }), true},
+	{"isolation-early-record-3", [6]int{3, 3, 2, 0, 1, 0}, modifyRules(isolationRules, func(m *model) { m.allowsEarlyRecord = true }), true},
+	{"isolation-guarded-recoveries-3", [6]int{3, 4, 2, 0, 1, 0}, isolationRules, false},
+	{"isolation-guarded-three-recoveries-3", [6]int{3, 3, 3, 0, 1, 0}, isolationRules, false},
+	{"isolation-guarded-elections-3", [6]int{3, 3, 1, 1, 1, 0}, isolationRules, false},
+	{"isolation-guarded-twice-3", [6]int{3, 4, 1, 0, 1, 0}, modifyRules(isolationRules, func(m *model) { m.maxIsolationCount = 4 }), false},
+	{"isolation-guarded-split-fences-3", [6]int{3, 3, 2, 0, 1, 1}, isolationRules, false},
+	{"isolation-guarded-successive-old-disks-3", [6]int{3, 3, 2, 0, 2, 0}, isolationRules, false},
 	{"unstarted-without-promises-5", [6]int{5, 4, 2, 0, 1, 0}, modifyRules(unstartedRules, func(m *model) { m.ignoresLaterPromise = true }), true},
 	{"unstarted-5", [6]int{5, 4, 2, 0, 1, 0}, modifyRules(unstartedRules, func(m *model) { m.omitsOldInitiators = true }), false},
 	{"unstarted-old-initiator-5", [6]int{5, 2, 2, 0, 1, 0}, unstartedRules, false},
@@ -77,7 +93,7 @@ func TestOnlyRulesWithoutAGuardLoseAWrite(t *testing.T) {
 			m := s.rules
 			m.nodeCount, m.majority, m.allNodes, m.maxOldDiskCount = s.bounds[0], s.bounds[0]/2+1, 1<<s.bounds[0]-1, 1
 			m.maxChangeCount, m.maxRecoveryCount, m.maxElectionCount, m.maxRollbackCount = uint8(s.bounds[1]), uint8(s.bounds[2]), uint8(s.bounds[3]), uint8(s.bounds[4])
-			m.maxSplitCount, m.omitsOldInitiators = uint8(s.bounds[5]), m.omitsOldInitiators || s.isViolationExpected && !m.allowsEarlyPair
+			m.maxSplitCount, m.omitsOldInitiators = uint8(s.bounds[5]), m.omitsOldInitiators || (s.isViolationExpected && !m.allowsEarlyPair && !m.allowsEarlyRecord)
 			result := Check(&m, m.buildInitialState(), *tableBits)
 			t.Logf("%d states in %s", result.StateCount, result.Duration)
 			for _, step := range result.Trace {
