@@ -27,7 +27,8 @@ While a pair exists, the failure of either node stops the registry even if the t
 its Raft identity was gone anyway. The loss is real only for a paused or partitioned node, between its return and its admission.
 The delay of 12 s exceeds a supervised restart and the 8 s faults of the lab, and leaves time to form the pair within 30 s.
 
-Forming the pair is a recovery, which takes as long as a restart of both nodes. Above 128 MiB that would exceed the 5 s that one failed node may cost, so no pair forms.
+Forming the pair is a recovery, which takes as long as a restart of both nodes. Above 128 MiB that would exceed the 5 s that one failed node may cost, so release 3 forms no pair.
+Two later nodes [form it within their generation](pair-isolation.md) instead.
 
 ## What failed
 

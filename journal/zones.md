@@ -56,12 +56,3 @@ In a model with 3,000 sessions and two returning nodes, at most 120 move in 5 s,
 One seed in seven of the collection simulation also runs with zones, and its invariant counts zones. With a placement that ignores them, seed 49 violates it.
 The `zone-loss` schedule erases three of nine disks and runs `fsck` before they return; the same mutation failed its first run, at the second fault.
 Five runs of `zones` and `zone-loss` had no violation.
-
-## Not done: pairs without a pause
-
-Three nodes form no pair after a crash above 128 MiB of metadata, because the new generation copies the database twice while requests wait. Raising that limit would only trade
-one promise for the other. Verifying rows without copying them changed a restart of three nodes with 200,000 records from 5.3-8.9 s to 4.7-5.8 s, which is within the noise:
-the time is spread over five page checks, three scans, two rewrites and two starts of etcd.
-
-A design that needs no copy is **unchecked**: the two running nodes remove the third's voter, and once both have applied that, commit a marker. A log in which the marker is applied
-counts as a valid pair. Removal alone [loses writes](pair-generations.md#options), and the marker needs the guard that a witness serves only one pair. It must pass both models first.

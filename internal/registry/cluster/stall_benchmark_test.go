@@ -17,6 +17,7 @@ import (
 // fillDatabase writes records of 400 bytes, in no order of their keys, until member a uses size bytes.
 func (c *testCluster) fillDatabase(size int64) {
 	const writerCount, batchSize = 8, 100
+	c.execute(0, clientv3.OpPut("/wisp/v1/cluster/tables/pack-history/id", "history")) // As on a node, the lineage is then saved.
 	var writers errgroup.Group
 	for writer := range writerCount {
 		writers.Go(func() error {

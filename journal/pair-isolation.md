@@ -1,0 +1,67 @@
+# Forming a pair without a new generation
+
+## Problem
+
+[A pair](pair-generations.md) was a new generation, and requests waited for it. So no pair formed above 128 MiB, and the target fleet has up to 300 MiB.
+With one node down, a crash of a second then stopped the registry until an operator acted.
+
+With that limit lifted, writes waited 14.9 s at 300 MiB (`BenchmarkPairStall`, 580,000 records, at a load average of 60 on 32 cores):
+
+| Phase, in sequence | Seconds |
+|---|--:|
+| Both nodes read their logs and verify their databases | 2.8 |
+| The first rewrites its database, and verifies that from the disk | 2.3 |
+| It starts etcd | 3.1 |
+| The second receives, rewrites and verifies a copy | 3.4 |
+| It starts etcd | 3.2 |
+
+We had assumed that the copies dominate. But etcd rebuilds its index of keys at each start, in one goroutine, and the two starts alone exceed the 5 s that one failed node may cost.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Stage both copies before the fence | Rejected by the table: 6.3 s remain. Not built |
+| Verify rows without copying them | Tried earlier. A restart of three nodes with 200,000 records went from 5.3-8.9 s to 4.7-5.8 s, which is within the noise |
+| Remove the silent voter, and commit a marker once both have applied that | The model has this as `removal-marker-delayed-3`, and it loses a write. etcd has no conditional membership change, so a late removal can follow that of the other voter, and leave one |
+| **Stop sending to the silent member, remove it, and store a record on both disks** | Chosen. No request waits |
+
+After both nodes have paused etcd's sender for that member, every commit needs both. So no other voter can be removed, and a late removal is harmless.
+The record is a file beside the log, because a row would enter backups and the checksums. It names the number of removed members, so the next membership change ends it.
+
+etcd replaces its senders when it installs a snapshot from the leader, which would end a pause unnoticed. The nodes therefore commit one entry while paused, and
+then check that each sender is still the same. From then on neither can lack a committed entry, and Raft ignores a snapshot that the log already covers. **Neither model has snapshots**, so this step rests on that argument.
+
+## Checks
+
+Both models found the same mistake in the first design, in which each node wrote one record. If only A has written it, a generation of all nodes waits for A but not for B.
+A and C then commit a write, A's disk returns to the record, and A and B recover without the write. Now a record becomes valid only once both nodes have one.
+
+| `recoverymodel` without | Steps to a lost write |
+|---|--:|
+| The pause | 12 |
+| The other node's pause | 11 |
+| The rule that an isolating node is no witness for another pair | 17 |
+| The end of a record at an admission that is not applied | 20 |
+| The wait of a generation for each reporter with a record | 17 |
+| The second phase of the record | 15 |
+
+With every guard, and with the pairs of release 3 enabled beside it, no search lost a write:
+
+| Membership entries | Recoveries | Other faults | States |
+|--:|--:|---|--:|
+| 4 | 2 | An old disk | 19.3 million |
+| 3 | 3 | An old disk | 17.0 million |
+| 3 | 1 | An old disk and an election | 4.1 million |
+| 4 | 1 | An old disk, and two isolations by both nodes | 6.2 million |
+| 3 | 2 | An old disk, and a recovery with delayed fences | 13.8 million |
+| 3 | 2 | Two successive old disks | 3.1 million |
+
+The lineage model adds overrides and withheld logs, in up to 344,000 states. It fails without the second phase, the removal on both disks, the end of a withheld pair, epochs, or their check.
+
+Fault runs end each fault within 8 s, so they never form a pair. A build with a delay of 1 s passed `registry`, `registry-power-loss` and `overlapping-faults`, with 127 faults, but formed only three pairs.
+
+## Limits
+
+Beside a node of release 3, a pair is still a generation, with its limit. Release 3 ignores the record, so after a node of a pair is downgraded, a generation of all nodes does not wait for it.
+That can lose a write only if the other node's disk is then rolled back before the downgraded one has rejoined.
