@@ -60,4 +60,5 @@ func TestRobotBuildOmitsTheRegistry(t *testing.T) {
 	require.Contains(t, packages, "internal/agent")
 	require.NotContains(t, packages, "internal/registry")
 	require.NotContains(t, packages, "go.etcd.io/etcd")
+	require.NotRegexp(t, `go-oidc|go-jose|x/oauth2`, packages)
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -84,6 +85,7 @@ func runPush(command *cobra.Command, arguments []string) error {
 		return err
 	}
 	defer registry.Close()
+	defer startTokenRenewal(command)()
 	sourceOptions := newSourceOptions(command, command.Flag("platform").Value.String())
 	if protocol.IsSiteData(target.Repository) {
 		if err := prepareSiteData(command.Context(), registry, target); err != nil {
@@ -97,7 +99,7 @@ func runPush(command *cobra.Command, arguments []string) error {
 	}
 	defer source.Close()
 
-	if options.Cache, err = openListingCache(config.Token); err != nil {
+	if options.Cache, err = openListingCache(command.Context(), registry, config.Token); err != nil {
 		slog.Warn("the layer cache is unavailable, so every layer is scanned", "error", err)
 	}
 	result, err := push.PublishImages(command.Context(), registry, source.Images, target, options)
@@ -125,12 +127,17 @@ func parsePushOptions(command *cobra.Command) (push.Options, error) {
 	return options, err
 }
 
-func openListingCache(token string) (ociimage.ListingCache, error) {
+// openListingCache returns the cache of token or, if that is from a login, of its identity.
+func openListingCache(ctx context.Context, registry *client.Client, token string) (ociimage.ListingCache, error) {
+	secret := token
 	directory, err := os.UserCacheDir()
+	if err == nil && protocol.IsLoginToken(token) {
+		secret, err = client.Call(ctx, registry, protocol.GetLayerCacheSecret, protocol.Empty{})
+	}
 	if err != nil {
 		return nil, err
 	}
-	return ociimage.OpenDiskCache(filepath.Join(directory, "wisp", "layers"), token)
+	return ociimage.OpenDiskCache(filepath.Join(directory, "wisp", "layers"), secret)
 }
 
 // newProgressMeter prints a line when a phase starts, about every second, and when it reaches totalSize. Whole

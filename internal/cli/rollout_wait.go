@@ -43,6 +43,7 @@ func newRolloutWaitCommand() *cobra.Command {
 			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("timeout of %s reached", timeout))
 			defer cancel()
 			command.SetContext(ctx)
+			defer startTokenRenewal(command)()
 			status, err := waitForRollout(command, tag, goal)
 			if err != nil {
 				return errors.Join(err, printRolloutFailure(command, status, err))

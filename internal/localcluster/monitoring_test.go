@@ -50,13 +50,17 @@ func (c *clusterProcess) withToken(token string) *clusterProcess {
 }
 
 func (c *clusterProcess) readPage(url string) (status int, body string) {
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, url, nil)
+	require.NoError(c.t, err)
+	request.SetBasicAuth("user", c.AdminToken)
+	return c.sendRequest(request)
+}
+
+func (c *clusterProcess) sendRequest(request *http.Request) (status int, body string) {
 	authorities, err := os.ReadFile(c.CAFile)
 	require.NoError(c.t, err)
 	roots, err := transport.ParseAuthorities(authorities)
 	require.NoError(c.t, err)
-	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, url, nil)
-	require.NoError(c.t, err)
-	request.SetBasicAuth("user", c.AdminToken)
 
 	response, err := (&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}).RoundTrip(request)
 	require.NoError(c.t, err)

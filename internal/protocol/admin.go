@@ -128,4 +128,6 @@ type TokenInfo struct {
 	RobotKey object.Digest `cbor:"16,keyasint,omitzero" json:"robot_key,omitzero"`
 	// VisibleSite limits a status token. Unlike Site, it does not make the caller a member of that site.
 	VisibleSite string `cbor:"30,keyasint,omitempty" json:"visible_site,omitempty"`
+	// Identity is set for the token of a login.
+	Identity Identity `cbor:"110,keyasint,omitzero" json:"identity,omitzero"`
 }

@@ -1,5 +1,7 @@
 package protocol
 
+import "cmp"
+
 // ListAuditEntries returns the retained changes, oldest first.
 var ListAuditEntries = NewRoute[Empty, []AuditEntry]("audit", ScopeAdmin)
 
@@ -9,18 +11,17 @@ type Actor struct {
 	Scope   Scope  `cbor:"2,keyasint,omitempty" json:"scope,omitempty"`
 	// Description is that of the token, which may since have been deleted.
 	Description string `cbor:"3,keyasint,omitempty" json:"description,omitempty"`
+	// Identity is RULE:SUBJECT if the token is from a login. Description is then the Identity.Name.
+	Identity string `cbor:"110,keyasint,omitempty" json:"identity,omitempty"`
 }
 
-// String returns the token's ID and description, or "-".
+// String returns the identity or else the token's ID, and the description, or "-".
 func (a Actor) String() string {
-	switch {
-	case a.TokenID == "":
-		return "-"
-	case a.Description == "":
-		return a.TokenID
-	default:
-		return a.TokenID + " (" + a.Description + ")"
+	name := cmp.Or(a.Identity, a.TokenID, "-")
+	if a.Description == "" {
+		return name
 	}
+	return name + " (" + a.Description + ")"
 }
 
 // AuditEntry describes one transaction.
@@ -32,7 +33,7 @@ type AuditEntry struct {
 
 // AuditChange describes the change of one record.
 type AuditChange struct {
-	// Kind is tag, version, token, robot, site, uplink, activation, retention, webhook, schedule, node or restore.
+	// Kind is tag, version, token, oidc, robot, site, uplink, activation, retention, webhook, schedule, node or restore.
 	Kind   string `cbor:"1,keyasint" json:"kind"`
 	Name   string `cbor:"2,keyasint" json:"name"`
 	Detail string `cbor:"3,keyasint" json:"detail"`

@@ -25,6 +25,8 @@ type StagePlan struct {
 	RollbackReason string `cbor:"6,keyasint,omitempty" json:"rollback_reason,omitempty"`
 	// TokenID names the token that last started, expanded or resumed the rollout. Each step has its rights.
 	TokenID string `cbor:"7,keyasint,omitempty" json:"token_id,omitempty"`
+	// Identity is that of the token, if it is from a login. The steps then have the identity's rights, also after the token has expired.
+	Identity Identity `cbor:"110,keyasint,omitzero" json:"identity,omitzero"`
 	// SoakID identifies the current soak. It is the tag's sequence before the latest start, expansion or resumption.
 	SoakID uint64 `cbor:"8,keyasint,omitempty" json:"-"`
 	// CounterFloor is the cluster's at that change. A higher one means that later changes may have been lost.

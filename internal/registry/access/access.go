@@ -47,7 +47,7 @@ func Register[Request, Response any](router *Router, route protocol.Route[Reques
 		handler = readRequestID(handler)
 	}
 	if _, isEmpty := any(*new(Request)).(protocol.Empty); route.Scope == protocol.ScopePublic && !isEmpty {
-		handler = limitAnonymousRequests(handler)
+		handler = LimitAnonymousRequests(handler)
 	}
 	router.Handle(route.Pattern(), route.Scope, handler)
 }

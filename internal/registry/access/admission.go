@@ -33,8 +33,8 @@ func (a *admission) serveRequest(writer http.ResponseWriter, request *http.Reque
 	a.serveWithinLimits(writer, request, handler)
 }
 
-// limitAnonymousRequests gives handler its own limit, so that its callers cannot displace those with a token.
-func limitAnonymousRequests(handler http.Handler) http.Handler {
+// LimitAnonymousRequests gives handler its own limit, so that its callers cannot displace those with a token.
+func LimitAnonymousRequests(handler http.Handler) http.Handler {
 	limiter := &admission{requestLimit: maxAnonymousRequests}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		limiter.serveWithinLimits(writer, request, handler)

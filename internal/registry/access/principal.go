@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -16,6 +17,9 @@ type Principal struct {
 	Robot string
 	// TokenID is empty for a node.
 	TokenID string
+	// Identity is as in protocol.TokenInfo. With OutlivesToken, the registry acts for it, whether or not the token has expired.
+	Identity      protocol.Identity
+	OutlivesToken bool
 	// Repositories are those of the token or, for a robot, of all robots of its site, because any of them may lead.
 	Repositories protocol.RepositoryPatterns
 	// StatedRepositories are Repositories before protocol.RepositoryPatterns.ApplySiteData. Only a core node sets them.
@@ -38,6 +42,9 @@ func GetPrincipal(ctx context.Context) Principal {
 	principal, _ := ctx.Value(principalKey{}).(Principal)
 	return principal
 }
+
+// GetOwnerID returns the ID to which p's tags, images and uploads belong: that of its identity, or else of its token.
+func (p Principal) GetOwnerID() string { return cmp.Or(p.Identity.ID, p.TokenID) }
 
 // IsLimited reports whether p has access to only some repositories.
 func (p Principal) IsLimited() bool { return len(p.Repositories) > 0 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/login"
 )
 
 // Source returns only what the caller of its context may see.
@@ -27,8 +28,8 @@ type handler struct {
 }
 
 // RegisterRoutes serves the pages at /fleet. The handler checks the scope itself, because a failure needs a page too.
-func RegisterRoutes(router *access.Router, source Source) {
-	router.Handle("GET /fleet", protocol.ScopePublic, gzhttp.GzipHandler(handler{router, source}))
+func RegisterRoutes(router *access.Router, source Source, logins *login.Service) {
+	router.Handle("GET /fleet", protocol.ScopePublic, gzhttp.GzipHandler(registerLoginRoutes(router, logins, handler{router, source})))
 	router.Handle("GET /{$}", protocol.ScopePublic, http.RedirectHandler("fleet", http.StatusFound))
 }
 

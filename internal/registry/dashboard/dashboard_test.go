@@ -124,7 +124,7 @@ func startServer(t *testing.T, source Source) *testServer {
 		_, token, _ := request.BasicAuth()
 		return access.Principal{Scope: protocol.Scope(token)}, nil
 	})
-	RegisterRoutes(server.router, source)
+	RegisterRoutes(server.router, source, nil)
 	server.Server = httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if server.isSilent.Load() {
 			<-request.Context().Done()

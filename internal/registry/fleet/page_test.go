@@ -61,7 +61,7 @@ func BenchmarkPage(b *testing.B) {
 	require.NoError(b, err)
 
 	router := access.NewRouter(func(*http.Request) (access.Principal, error) { return admin, nil })
-	dashboard.RegisterRoutes(router, f.Service)
+	dashboard.RegisterRoutes(router, f.Service, nil)
 	for name, query := range map[string]string{"overview": "", "site": "site=" + formatTargetSite(0), "selector": "selector=!role", "search": "search=picker-49999"} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -26,7 +26,8 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 			return record, err
 		}
 	}
-	operator := rollout.Operator{TokenID: access.GetPrincipal(ctx).TokenID}
+	caller := access.GetPrincipal(ctx)
+	operator := rollout.Operator{TokenID: caller.TokenID, Identity: caller.Identity}
 	if operator.CounterFloor, err = s.store.Counters.GetCounterFloor(ctx); err != nil {
 		return record, err
 	}
@@ -70,7 +71,7 @@ func (s *Service) authorizeStagePlan(ctx context.Context, tag protocol.Reference
 	if counterFloor != plan.CounterFloor {
 		return nil, protocol.Errorf(protocol.CodeConflict, "the registry has lost writes, as in a restore, which may include a pause or a rollback")
 	}
-	principal, err := s.store.Tokens.GetPrincipal(ctx, plan.TokenID)
+	principal, err := s.store.Tokens.GetPrincipal(ctx, plan.TokenID, plan.Identity)
 	if err == nil {
 		err = errors.Join(principal.CheckScope(protocol.ScopePush), principal.CheckRepositories(tag.Repository))
 	}

@@ -46,7 +46,7 @@ func startStages(t *testing.T, soakSeconds int64, failurePolicy protocol.Failure
 func (f *stageFleet) changeWithNewToken(change protocol.RolloutChange) error {
 	token, err := f.store.Tokens.CreateToken(f.Context(), protocol.CreateTokenRequest{Hash: protocol.HashToken(rand.Text()), Scope: protocol.ScopePush})
 	require.NoError(f, err)
-	principal, err := f.store.Tokens.GetPrincipal(f.Context(), token.ID)
+	principal, err := f.store.Tokens.GetPrincipal(f.Context(), token.ID, protocol.Identity{})
 	require.NoError(f, err)
 	f.tokenID, change.RequestID, change.Tag = token.ID, protocol.GenerateRequestID(), stableTag
 	_, err = f.changeRollout(access.WithPrincipal(f.Context(), principal), change)

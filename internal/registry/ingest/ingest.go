@@ -113,7 +113,7 @@ func selectMembers(digests []object.Digest, isMember map[object.Digest]bool) []o
 func (s *Service) newWriter(ctx context.Context) *packstore.Writer {
 	writer := s.packs.NewWriter()
 	if caller := access.GetPrincipal(ctx); caller.IsLimited() {
-		writer.Uploader = caller.TokenID
+		writer.Uploader = caller.GetOwnerID()
 	} else {
 		writer.SkipsStoredChunks = true
 	}

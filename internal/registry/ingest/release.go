@@ -68,7 +68,7 @@ type pageSink struct {
 func (s pageSink) Reserve(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
 	caller, isUnusable := access.GetPrincipal(ctx), map[object.Digest]bool{}
 	if caller.IsLimited() {
-		isOwn, err := s.service.packs.FindUploads(ctx, digests, caller.TokenID)
+		isOwn, err := s.service.packs.FindUploads(ctx, digests, caller.GetOwnerID())
 		if err != nil {
 			return nil, err
 		}

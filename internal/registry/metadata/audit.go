@@ -34,7 +34,7 @@ var auditedKinds = map[string]string{
 	"tags": "tag", "versions": "version", "tokens": "token", "robots": "robot", "revoked-robot-names": "robot", "site-uplinks": "uplink",
 	"webhooks":    "webhook",
 	"site-access": "site", "site-activation": "activation", siteLabelTable: "site", robotLabelTable: "robot",
-	"retention": "retention", "collection-schedule": "schedule", "nodes": "node", "restore": "restore",
+	"retention": "retention", "collection-schedule": "schedule", "nodes": "node", "restore": "restore", loginRuleTableName: "oidc",
 }
 
 // auditDescriber is a value that describes its own write. An empty result is not audited. Other values appear as JSON.
@@ -63,6 +63,9 @@ func (s *AuditLog) getActor(ctx context.Context) protocol.Actor {
 	caller := access.GetPrincipal(ctx)
 	if caller.TokenID == "" {
 		return protocol.Actor{}
+	}
+	if identity := caller.Identity; !identity.IsZero() {
+		return protocol.Actor{TokenID: caller.TokenID, Scope: caller.Scope, Description: identity.Name, Identity: identity.String()}
 	}
 	return protocol.Actor{TokenID: caller.TokenID, Scope: caller.Scope, Description: s.store.Tokens.tokenMirror.Get(caller.TokenID).Value.Info.Description}
 }

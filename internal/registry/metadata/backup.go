@@ -48,7 +48,7 @@ func (s *BackupStore) ExportRecords(ctx context.Context) (exported []protocol.Me
 		if creation, isVersion := creations[record.Key]; isVersion {
 			record = kv.EditRecord(record, func(version *Version) { version.Creation = creation })
 		}
-		if !isClusterLocal(record.Key) && !isSuperseded[record.Key] {
+		if !isClusterLocal(record.Key) && !isSuperseded[record.Key] && !isTransientTokenRecord(record) {
 			exported = append(exported, record)
 		}
 	}

@@ -31,22 +31,33 @@ func (s *Store) interceptCommit(ctx context.Context, transaction kv.Transaction,
 
 // commitAuthorized makes the caller's token a condition, so that no delay lets a write commit after its revocation.
 func (s *TokenStore) commitAuthorized(ctx context.Context, transaction kv.Transaction, send kv.CommitFunc) (int64, error) {
-	tokenID := access.GetPrincipal(ctx).TokenID
-	if tokenID == "" {
+	caller, checkToken := access.GetPrincipal(ctx), s.checkToken
+	if caller.TokenID == "" {
 		return send(ctx, transaction)
 	}
+	if !caller.Identity.IsZero() {
+		send = s.store.Logins.requireGrant(caller.Identity, send)
+	}
+	if caller.OutlivesToken {
+		checkToken = tokenState.checkRevocation
+	}
+	return commitWhileValid(ctx, transaction, send, s.tokens, s.tokenMirror, caller.TokenID, checkToken)
+}
+
+// commitWhileValid commits transaction only if check accepts the record of key as it is at the commit.
+func commitWhileValid[V any](ctx context.Context, transaction kv.Transaction, send kv.CommitFunc, table *kv.Table[V], mirror *kv.Mirror[V], key string, check func(V) error) (int64, error) {
 	for {
-		token, authorized := s.tokenMirror.Get(tokenID), transaction
-		if err := s.checkToken(token.Value); err != nil {
+		record, authorized := mirror.Get(key), transaction
+		if err := check(record.Value); err != nil {
 			return 0, err
 		}
-		authorized.If = append(slices.Clip(transaction.If), s.tokens.IfRevision(tokenID, token.Revision))
+		authorized.If = append(slices.Clip(transaction.If), table.IfUnchanged(record))
 		revision, err := send(ctx, authorized)
 		if !errors.Is(err, kv.ErrConflict) {
 			return revision, err
 		}
-		// Enrollments and restores rewrite valid tokens, which is no conflict for the caller.
-		if err := s.tokenMirror.Sync(kv.AtRevision(ctx, 0)); err != nil || s.tokenMirror.Get(tokenID).Revision == token.Revision {
+		// Enrollments, renewals and restores rewrite valid records, which is no conflict for the caller.
+		if err := mirror.Sync(kv.AtRevision(ctx, 0)); err != nil || mirror.Get(key).Revision == record.Revision {
 			return 0, cmp.Or(err, kv.ErrConflict)
 		}
 	}

@@ -9,15 +9,15 @@ import (
 
 // deriveOwner returns the Owner of the state that follows t, which the caller of ctx writes.
 func (t tagState) deriveOwner(ctx context.Context) string {
-	if tokenID := access.GetPrincipal(ctx).TokenID; !t.isLive() || t.Owner == tokenID {
-		return tokenID
+	if ownerID := access.GetPrincipal(ctx).GetOwnerID(); !t.isLive() || t.Owner == ownerID {
+		return ownerID
 	}
 	return ""
 }
 
 // checkOwner keeps a push token from deleting what it does not own.
 func checkOwner(ctx context.Context, reference protocol.Reference, owner string) error {
-	if caller := access.GetPrincipal(ctx); caller.Scope == protocol.ScopePush && caller.TokenID != owner {
+	if caller := access.GetPrincipal(ctx); caller.Scope == protocol.ScopePush && caller.GetOwnerID() != owner {
 		return protocol.Errorf(protocol.CodeForbidden, "deleting %s needs scope admin, because another token has created or changed it", reference)
 	}
 	return nil

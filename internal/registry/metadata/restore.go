@@ -100,6 +100,9 @@ func (s *BackupStore) buildRestoreWrites(ctx context.Context, records []protocol
 	if err := errors.Join(CheckRestorable(records), CheckRestoringToken(records, access.GetPrincipal(ctx).TokenID), s.store.Tokens.tokenMirror.Sync(ctx)); err != nil {
 		return nil, err
 	}
+	if !access.GetPrincipal(ctx).Identity.IsZero() {
+		return nil, protocol.Errorf(protocol.CodeForbidden, "a restore replaces the OIDC rules, so it needs an admin token that is not from a login")
+	}
 	// Earlier releases ignore the hold.
 	if err := s.store.Format.RequireUpgradedNodes(ctx, max(Release4FormatVersion, kv.FindValue[int](records, formatVersionRecordKey))); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -37,12 +38,18 @@ func (s *TagStore) ListTagsWithRunningStages() (tags []protocol.Reference) {
 	return tags
 }
 
-// GetPrincipal returns the current rights of the token with the given ID, or fails as AuthenticateToken does.
-func (s *TokenStore) GetPrincipal(ctx context.Context, tokenID string) (access.Principal, error) {
-	if err := s.tokenMirror.Sync(ctx); err != nil {
+// GetPrincipal returns the current rights of the token with the given ID, or fails as AuthenticateToken does. For the token of
+// a login, it returns those of identity, which outlast the token's expiry but not its revocation.
+func (s *TokenStore) GetPrincipal(ctx context.Context, tokenID string, identity protocol.Identity) (access.Principal, error) {
+	if err := cmp.Or(s.tokenMirror.Sync(ctx), s.store.Logins.waitForRule(ctx, identity)); err != nil {
 		return access.Principal{}, err
 	}
 	token := s.tokenMirror.Get(tokenID).Value
+	if !identity.IsZero() {
+		rule := s.store.Logins.ruleMirror.Get(identity.Rule).Value
+		principal := access.Principal{Scope: rule.Scope, TokenID: tokenID, Identity: identity, OutlivesToken: true, Repositories: rule.Repositories}
+		return principal, cmp.Or(token.checkRevocation(), rule.checkGrant(identity))
+	}
 	if err := s.checkToken(token); err != nil {
 		return access.Principal{}, err
 	}

@@ -36,6 +36,7 @@ type Store struct {
 	Events   *EventLog
 	Format   *FormatStore
 	Labels   *LabelStore
+	Logins   *LoginStore
 	Nodes    *NodeStore
 	Robots   *RobotStore
 	Sites    *SiteStore
@@ -68,6 +69,7 @@ func Open(ctx context.Context, backend kv.Backend, options Options) (*Store, err
 	s.Events = &EventLog{subject: shared, events: kv.NewTable[protocol.Event](db, eventTableName)}
 	s.Format = &FormatStore{subject: shared, finishedConversions: kv.NewTable[bool](db, "conversions")}
 	s.Labels = newLabelStore(shared)
+	s.Logins = &LoginStore{subject: shared, rules: kv.NewTable[LoginRule](db, loginRuleTableName)}
 	s.Nodes = &NodeStore{subject: shared, nodes: kv.NewTable[Node](db, "nodes"), formerKeys: kv.NewTable[formerKey](db, formerKeyTableName)}
 	s.Robots = &RobotStore{subject: shared, tokenKey: options.RobotTokenKey, robots: kv.NewTable[Robot](db, "robots")}
 	s.Sites = &SiteStore{subject: shared, access: kv.NewTable[siteAccess](db, "site-access"), siteTokens: newSiteTokenIndex()}
@@ -101,6 +103,9 @@ func (s *Store) openMirrors(ctx context.Context) (err error) {
 		return err
 	}
 	if s.Events.mirror, err = kv.NewMirror(ctx, s.Events.events); err != nil {
+		return err
+	}
+	if err := s.Logins.openMirror(ctx); err != nil {
 		return err
 	}
 	if err := s.Labels.openMirrors(ctx); err != nil {

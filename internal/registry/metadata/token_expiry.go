@@ -13,7 +13,7 @@ import (
 const (
 	// expiredTokenRetention is how long an expired token is listed, and named in the refusal of its requests.
 	expiredTokenRetention = 7 * 24 * time.Hour
-	tokenPruningInterval  = time.Hour
+	tokenPruningInterval  = 10 * time.Minute
 )
 
 func (s *TokenStore) isExpired(token tokenState) bool {
@@ -51,8 +51,12 @@ func (s *TokenStore) StartTokenPruning() {
 // PruneTokens deletes the tokens that have expired both by the clock and, expiredTokenRetention ago, by the cluster's
 // uptime, so that no wrong clock deletes one. Revoked tokens stay, because robots hold their revocations.
 func (s *TokenStore) PruneTokens(ctx context.Context, uptime time.Duration) error {
-	for _, record := range s.tokenMirror.List() {
-		if token := record.Value; s.isExpired(token) && !token.Info.IsRevoked && uptime-token.ExpiryUptime > expiredTokenRetention {
+	for _, record := range s.tokenMirror.ListUnordered() {
+		token, retention := record.Value, expiredTokenRetention
+		if token.isTransient() {
+			retention = expiredLoginRetention
+		}
+		if s.isExpired(token) && !token.Info.IsRevoked && uptime-token.ExpiryUptime > retention {
 			transaction := kv.Transaction{If: []kv.Condition{s.tokens.IfUnchanged(record)}, Then: []kv.Operation{s.tokens.Delete(record.Key)}}
 			if _, err := s.db.Commit(ctx, transaction); err != nil && !errors.Is(err, kv.ErrConflict) {
 				return err

@@ -9,6 +9,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
@@ -37,11 +38,20 @@ type tokenState struct {
 	HasDeferredRevocation bool `cbor:"15,keyasint,omitempty"`
 	// IsCreatedDuringRestore distinguishes the cluster's own token from those that its unfinished restore has written.
 	IsCreatedDuringRestore bool `cbor:"16,keyasint,omitempty"`
+	// Renewal is set if Info.Identity is.
+	Renewal loginRenewal `cbor:"110,keyasint,omitzero"`
 }
 
 var errUnknownToken = protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: the token is not valid for this registry")
 
 func (t tokenState) isDisabled() bool { return t.Info.IsRevoked || t.IsRetired }
+
+func (t tokenState) checkRevocation() error {
+	if t.Info.IsRevoked {
+		return protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: token %s is revoked", t.Info.ID)
+	}
+	return nil
+}
 
 func getTokenID(hash object.Digest) string { return protocol.ComputeTokenID(hash) }
 
@@ -61,6 +71,9 @@ type TokenStore struct {
 func (s *TokenStore) CreateToken(ctx context.Context, request protocol.CreateTokenRequest) (protocol.TokenInfo, error) {
 	if err := validateTokenRequest(request); err != nil {
 		return protocol.TokenInfo{}, err
+	}
+	if request.Lifetime == 0 && !access.GetPrincipal(ctx).Identity.IsZero() {
+		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeForbidden, "a token that a login creates outlasts that login and its OIDC rule, so it needs --expires")
 	}
 	if request.Scope == protocol.ScopeStatus { // A node of release 3 would refuse the token on every route.
 		if err := s.store.Format.RequireUpgradedNodes(ctx, Release4FormatVersion); err != nil {
@@ -134,7 +147,7 @@ func validateTokenRequest(request protocol.CreateTokenRequest) error {
 // AuthenticateToken describes token, or fails with protocol.CodeUnauthenticated. It sees every creation
 // and revocation that completed before the call.
 func (s *TokenStore) AuthenticateToken(ctx context.Context, token string) (protocol.TokenInfo, error) {
-	if err := s.tokenMirror.Sync(ctx); err != nil {
+	if _, err := s.readToken(ctx, protocol.HashToken(token)); err != nil {
 		return protocol.TokenInfo{}, err
 	}
 	info, refusal := s.AuthenticateCachedToken(token)
@@ -145,6 +158,15 @@ func (s *TokenStore) AuthenticateToken(ctx context.Context, token string) (proto
 		return protocol.TokenInfo{}, err
 	}
 	return info, nil
+}
+
+// readToken returns the current record with the ID of hash. checkToken of it is then as current.
+func (s *TokenStore) readToken(ctx context.Context, hash object.Digest) (kv.Record[tokenState], error) {
+	if err := s.tokenMirror.Sync(ctx); err != nil {
+		return kv.Record[tokenState]{}, err
+	}
+	token := s.tokenMirror.Get(getTokenID(hash))
+	return token, s.store.Logins.waitForRule(ctx, token.Value.Info.Identity)
 }
 
 // AuthenticateCachedToken is AuthenticateToken on this node's possibly stale state. It needs no quorum.
@@ -166,14 +188,14 @@ func (s *TokenStore) checkToken(state tokenState) error {
 	case state.Hash.IsZero():
 		return errUnknownToken
 	case state.Info.IsRevoked:
-		return protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: token %s is revoked", state.Info.ID)
+		return state.checkRevocation()
 	case s.isExpired(state):
 		return protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: token %s expired at %s",
 			state.Info.ID, time.Unix(state.Info.ExpiryTime, 0).UTC().Format(time.RFC3339))
 	case state.IsRetired:
 		return protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: robot %s of site %s was removed or enrolled again", state.Info.Robot, state.Info.Site)
 	default:
-		return nil
+		return s.store.Logins.checkCachedGrant(state.Info.Identity)
 	}
 }
 
@@ -181,7 +203,7 @@ func (s *TokenStore) checkToken(state tokenState) error {
 func (s *TokenStore) NewRevocationCheck(token string) notify.Check {
 	id := getTokenID(protocol.HashToken(token))
 	return func(_ context.Context, watcher *notify.Watcher) error {
-		if s.tokenMirror.WatchRecord(watcher, id).Value.isDisabled() {
+		if record := s.tokenMirror.WatchRecord(watcher, id); record.Value.isDisabled() || s.store.Logins.watchGrant(watcher, record) {
 			return context.Canceled
 		}
 		return nil
@@ -192,15 +214,16 @@ func (s *TokenStore) isRevoked(tokenID string) bool {
 	return s.tokenMirror.Get(tokenID).Value.Info.IsRevoked
 }
 
-// ListTokens returns all tokens, including revoked ones, in ID order.
+// ListTokens returns all tokens, including revoked ones, in ID order. It omits the tokens of logins that have ended otherwise.
 func (s *TokenStore) ListTokens(ctx context.Context) ([]protocol.TokenInfo, error) {
 	states, err := kv.ListValues(ctx, s.tokens, "")
 	if err == nil {
-		err = s.store.Sites.accessMirror.Sync(ctx)
+		err = cmp.Or(s.store.Sites.accessMirror.Sync(ctx), s.store.Logins.ruleMirror.Sync(ctx))
 	}
 	infos := []protocol.TokenInfo{}
 	for _, state := range states {
-		if !state.Hash.IsZero() && !state.IsRetired {
+		isEndedLogin := state.isTransient() && s.checkToken(state) != nil
+		if !state.Hash.IsZero() && !state.IsRetired && !isEndedLogin {
 			state.Info.Repositories = s.store.Sites.GetCachedRepositories(state.Info)
 			infos = append(infos, state.Info)
 		}

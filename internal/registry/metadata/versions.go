@@ -142,7 +142,7 @@ func (s *VersionStore) prepareVersionCommit(ctx context.Context, transaction *kv
 		if s.db.IsFull() {
 			return record, errQuotaExceeded
 		}
-		version.UnixTime, version.Owner = time.Now().Unix(), access.GetPrincipal(ctx).TokenID
+		version.UnixTime, version.Owner = time.Now().Unix(), access.GetPrincipal(ctx).GetOwnerID()
 		if version.Creation, err = s.store.Clock.getInstant(ctx); err != nil {
 			return record, err
 		}

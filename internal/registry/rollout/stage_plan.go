@@ -106,7 +106,8 @@ func ValidateSoakPolicy(policy protocol.SoakPolicy) error {
 
 // Operator is the caller of a Command.
 type Operator struct {
-	TokenID string
+	TokenID  string
+	Identity protocol.Identity
 	// CounterFloor is the cluster's at the call.
 	CounterFloor uint64
 }
@@ -136,7 +137,7 @@ func FollowCommand(event *protocol.TagEvent, change protocol.RolloutChange, oper
 	}
 
 	plan := *event.StagePlan
-	plan.TokenID, plan.CounterFloor = operator.TokenID, operator.CounterFloor
+	plan.TokenID, plan.Identity, plan.CounterFloor = operator.TokenID, operator.Identity, operator.CounterFloor
 	if change.MinActivePercent != 0 {
 		plan.MinActivePercent = change.MinActivePercent
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/api"
 	"github.com/wisp-registry/wisp/internal/registry/cluster"
+	"github.com/wisp-registry/wisp/internal/registry/dashboard"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
@@ -74,7 +76,7 @@ func (n *Node) authenticateToken(request *http.Request) (access.Principal, error
 	}
 	return access.Principal{
 		Scope: info.Scope, Site: info.Site, Robot: info.Robot, TokenID: info.ID, IsSuspended: info.IsSuspended, VisibleSite: info.VisibleSite, Repositories: patterns,
-		StatedRepositories: n.Metadata.Sites.GetCachedRepositories(info),
+		StatedRepositories: n.Metadata.Sites.GetCachedRepositories(info), Identity: info.Identity,
 	}, err
 }
 
@@ -90,23 +92,27 @@ func (n *Node) authenticateStartupRequest(request *http.Request) (principal acce
 	return principal, err
 }
 
-// getToken returns the bearer token, or the password of basic authentication.
+// getToken returns the bearer token, or else the session of a browser, or else the password of basic authentication.
 func getToken(request *http.Request) string {
-	if _, password, isBasic := request.BasicAuth(); isBasic {
-		return password
-	}
 	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		return token
 	}
-	return ""
+	_, password, _ := request.BasicAuth()
+	if request.URL.Path == "/fleet" || strings.HasPrefix(request.URL.Path, api.PathPrefix) {
+		return cmp.Or(dashboard.GetSessionToken(request), password)
+	}
+	return password
 }
+
+// revokingPaths are the routes that can disable the caller's own token.
+var revokingPaths = []string{protocol.RevokeToken.Path, protocol.ConfirmTokens.Path, protocol.ApplyRestoreStep.Path, protocol.SetLoginRule.Path, protocol.DeleteLoginRule.Path}
 
 // cancelOnRevocation returns a context that also ends when the request's token is revoked, so that
 // revocation ends site sessions and downloads.
 func (n *Node) cancelOnRevocation(ctx context.Context, request *http.Request) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	// A request that revokes its own token must still report its success.
-	if token := getToken(request); token != "" && !slices.Contains([]string{protocol.RevokeToken.Path, protocol.ConfirmTokens.Path, protocol.ApplyRestoreStep.Path}, request.URL.Path) {
+	if token := getToken(request); token != "" && !slices.Contains(revokingPaths, request.URL.Path) {
 		notify.StartWatcher(ctx, cancel, n.Metadata.Tokens.NewRevocationCheck(token))
 	}
 	return context.WithValue(ctx, cancelRequestKey{}, cancel), func() { cancel(nil) }

@@ -29,10 +29,13 @@ var routesWithoutRequestID = []string{
 	"backup/confirm", "backup/pin", "plan", "plan/compare", "plan/get", "descriptor", "page", "manifest-diff", "segments", "channel", "lease/check", "standby", "push/missing",
 	"robots/related", "uplink/usage", "events", "images/files", "fleet/find", "fleet/find/start", "webhooks/list", "activation/list",
 	"jobs/poll", "backup/pack", "diff/start", "fsck/start",
+	"oidc/list", "login/begin", "login/cache-secret",
 	// They store content that nothing references.
 	"push/upload", "push/join", "push/prepare", "push/release", "backup/import-pack",
 	// Epochs and step numbers order their writes, and a collection may run at any time.
 	"session", "backup/restore", "gc/run", "gc/run/start",
+	// A token's hash and its expiry time identify their writes: see TestDelayedDuplicatesOfALoginHaveNoEffect.
+	"login/exchange", "login/renew",
 	// A released slot ID is never granted again.
 	"activation/permit",
 	// Nothing undoes their writes.
@@ -110,7 +113,7 @@ func (f *writeFixture) readState() map[string]string {
 	state := map[string]string{"nodes": string(protocol.Marshal(nodes))}
 	for _, record := range records {
 		table, _, _ := strings.Cut(record.Key, "/")
-		if slices.Contains([]string{"tags", "versions", "tokens", "robots", "site-access", "site-activation", "site-uplinks", "webhooks", "retention", "collection-schedule"}, table) {
+		if slices.Contains([]string{"tags", "versions", "tokens", "oidc-rules", "robots", "site-access", "site-activation", "site-uplinks", "webhooks", "retention", "collection-schedule"}, table) {
 			state[record.Key] = string(record.Value)
 		}
 	}

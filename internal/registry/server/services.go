@@ -20,6 +20,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/inventory"
 	"github.com/wisp-registry/wisp/internal/registry/jobs"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
+	"github.com/wisp-registry/wisp/internal/registry/login"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 	"github.com/wisp-registry/wisp/internal/registry/planner"
@@ -103,7 +104,10 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	inventory.NewService(n.Metadata, n.Packs, fleetService.GetStatus).RegisterRoutes(router, n.jobs)
 	api.RegisterRoutes(router)
 	n.registerMetricsRoute(router, webhooks)
-	dashboard.RegisterRoutes(router, fleetService)
+	logins := login.NewService(n.Metadata.Logins, fleetService.Now, n.logger)
+	n.deferStop(logins.Close)
+	logins.RegisterRoutes(router)
+	dashboard.RegisterRoutes(router, fleetService, logins)
 	n.Collector.AddRootProvider(gc.ImageLister(fleetService.ListReportedVersions))
 
 	standbyService, stopStandby := standby.NewService(standby.Config{NodeName: n.config.Name, ListNodes: n.Metadata.Nodes.ListNodes, Transport: n.transport})

@@ -85,6 +85,14 @@ var writeCases = map[string]func(*writeFixture) testWrite{
 		setWebhook()
 		return testWrite{send: bindWrite(f, protocol.DeleteWebhook, f.getName()), supersede: setWebhook}
 	},
+	"oidc/set": func(f *writeFixture) testWrite {
+		return testWrite{send: bindWrite(f, protocol.SetLoginRule, f.prepareLoginRule()), supersede: bindChange(f, protocol.DeleteLoginRule, f.getName())}
+	},
+	"oidc/delete": func(f *writeFixture) testWrite {
+		setRule := bindChange(f, protocol.SetLoginRule, f.prepareLoginRule())
+		setRule()
+		return testWrite{send: bindWrite(f, protocol.DeleteLoginRule, f.getName()), supersede: setRule}
+	},
 	"gc/schedule": func(f *writeFixture) testWrite {
 		return bindPair(f, protocol.UpdateCollectionSchedule, new(time.Hour), new(time.Duration))
 	},
@@ -256,4 +264,11 @@ func (f *writeFixture) drainNode() {
 // prepareWebhook selects an event that no case causes.
 func (f *writeFixture) prepareWebhook() protocol.SetWebhookRequest {
 	return protocol.SetWebhookRequest{Name: f.getName(), URL: f.proxy.URL, Patterns: []string{"robot.failed"}, Format: protocol.WebhookJSON, Secret: make([]byte, 32)}
+}
+
+// prepareLoginRule names an issuer that no case contacts.
+func (f *writeFixture) prepareLoginRule() protocol.SetLoginRuleRequest {
+	return protocol.SetLoginRuleRequest{Rule: protocol.LoginRule{
+		Name: f.getName(), Issuer: f.proxy.URL, Audience: "wisp", Claims: []string{"sub=job"}, Scope: protocol.ScopePull, MaxDuration: time.Hour,
+	}}
 }

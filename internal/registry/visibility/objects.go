@@ -43,7 +43,7 @@ func (x *Index) FindHiddenObjects(ctx context.Context, digests []object.Digest, 
 	s := newSearch(x.pages, digests, statedSizes)
 	s.searchVersions(ctx, versions[:requiredCount], func() bool { return true })
 
-	isOwn, err := x.packs.FindUploads(ctx, slices.Collect(maps.Keys(s.isPending)), caller.TokenID)
+	isOwn, err := x.packs.FindUploads(ctx, slices.Collect(maps.Keys(s.isPending)), caller.GetOwnerID())
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ type Pack struct {
 	Replicas []Replica    `cbor:"4,keyasint"`
 	// MayUseReserve is set while a collection uploads the pack: see replica.WriteRequest.
 	MayUseReserve bool `cbor:"5,keyasint,omitempty"`
-	// Uploader is the ID of the token that supplied the content of every object in the pack, or empty.
+	// Uploader is the ID of the token or identity that supplied the content of every object in the pack, or empty.
 	Uploader string `cbor:"6,keyasint,omitempty"`
 	// IsUpdate is set while the planner uploads the pack: see replica.WriteRequest.
 	IsUpdate bool `cbor:"7,keyasint,omitempty"`
