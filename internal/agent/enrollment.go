@@ -90,7 +90,8 @@ func computeSettingsDigest(config Config) object.Digest {
 }
 
 func (i *identity) needsEnrollment(config Config) bool {
-	return !i.isEnrolled() || i.isDuplicate() || config.Registry.Token != "" && i.SettingsDigest != computeSettingsDigest(config)
+	hasNewSettings := config.Registry.Token != "" && i.SettingsDigest != computeSettingsDigest(config)
+	return !i.isEnrolled() || i.isDuplicate() || hasNewSettings
 }
 
 // enrollRobot returns the identity that results from an enrollment with the token and name of config.

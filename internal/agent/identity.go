@@ -126,7 +126,8 @@ func decodeIdentity(data []byte) (*identity, error) {
 	if err := wire.CheckFormatVersion(identityFormatVersion, decoded.FormatVersion, err); err != nil {
 		return nil, err
 	}
-	if len(decoded.KeySeed) != ed25519.SeedSize || decoded.isDuplicate() && len(decoded.NextKeySeed) != ed25519.SeedSize {
+	hasInvalidNextKey := decoded.isDuplicate() && len(decoded.NextKeySeed) != ed25519.SeedSize
+	if len(decoded.KeySeed) != ed25519.SeedSize || hasInvalidNextKey {
 		return nil, fmt.Errorf("expected key size %d, actual key sizes %d and %d", ed25519.SeedSize, len(decoded.KeySeed), len(decoded.NextKeySeed))
 	}
 

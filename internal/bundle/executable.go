@@ -91,7 +91,8 @@ func (s Spec) MeasureLabels(ctx context.Context, source object.Source) (size int
 	}
 	item := s.Items[0]
 	bases := listBaseFiles(item, s.OtherBases)
-	if len(bases) != 1 || item.Target.Length < item.TargetSize && item.Target.Length <= MaxContentSize {
+	isSmallExtent := item.Target.Length < item.TargetSize && item.Target.Length <= MaxContentSize
+	if len(bases) != 1 || isSmallExtent {
 		return 0, false
 	}
 

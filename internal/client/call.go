@@ -144,5 +144,6 @@ func IsUntrusted(err error) bool { return errors.As(err, new(*tls.CertificateVer
 func isPermanent(err error) bool {
 	_, isMarked := errors.AsType[*backoff.PermanentError](err)
 	_, isRefusal := findRefusal(err)
-	return isMarked || IsUntrusted(err) || isRefusal && !protocol.IsRetryable(err)
+	isPermanentRefusal := isRefusal && !protocol.IsRetryable(err)
+	return isMarked || IsUntrusted(err) || isPermanentRefusal
 }

@@ -144,7 +144,8 @@ func (m *windowModel) codeHeader(f *fileCoder, coder *arith.Coder, matchCount in
 
 // containsDerivation reports whether table is absent, or lies within w together with its source.
 func (w Window) containsDerivation(table executable.Derivation) bool {
-	return table.Size == 0 || int(min(table.Start, table.SourceStart)) >= w.Start && int(table.Start)+table.PendingSize() <= w.End
+	isInside := int(min(table.Start, table.SourceStart)) >= w.Start && int(table.Start)+table.PendingSize() <= w.End
+	return table.Size == 0 || isInside
 }
 
 // unitHeader describes one unit, which starts where the previous one ends.

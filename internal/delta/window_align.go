@@ -149,7 +149,8 @@ func (m *windowModel) appendMatch(next match.Match) {
 	}
 	next.Length = min(next.Length, int32(m.files[index].end)-next.BaseStart)
 	isOutside := func(start, end int) bool { return end <= m.Start || start >= m.End }
-	if next.Length <= 0 || next.Length < minOuterMatchLength && isOutside(int(next.TargetStart), next.TargetEnd()) {
+	isShortOuterMatch := next.Length < minOuterMatchLength && isOutside(int(next.TargetStart), next.TargetEnd())
+	if next.Length <= 0 || isShortOuterMatch {
 		return
 	}
 

@@ -128,7 +128,8 @@ func mergeNodes(lower, upper *node) *node {
 
 	for name, child := range upper.children {
 		// Until the end of its layer, hardlinks may name the files of a directory such as ".wh..wh.plnk" of AUFS.
-		if child.isWhiteout() || child.isImplicit && strings.HasPrefix(name, whiteoutPrefix) {
+		isWhiteoutDirectory := child.isImplicit && strings.HasPrefix(name, whiteoutPrefix)
+		if child.isWhiteout() || isWhiteoutDirectory {
 			delete(merged.children, name)
 		} else {
 			merged.children[name] = mergeNodes(lowerChildren[name], child)

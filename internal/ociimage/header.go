@@ -37,7 +37,8 @@ func escapesRoot(name string) bool {
 
 // parseChange converts the header of a layer member. The digest of a regular file remains zero.
 func parseChange(header *tar.Header) (Change, error) {
-	if escapesRoot(header.Name) || header.Typeflag == tar.TypeLink && escapesRoot(header.Linkname) {
+	hasEscapingTarget := header.Typeflag == tar.TypeLink && escapesRoot(header.Linkname)
+	if escapesRoot(header.Name) || hasEscapingTarget {
 		return Change{}, newInvalidError("the path or hardlink target escapes the root directory")
 	}
 	memberPath := cleanPath(header.Name)
@@ -107,7 +108,9 @@ func IsPortableXattr(name string, fileType manifest.Type) bool {
 	case "security":
 		return key != "selinux"
 	case "system":
-		return key == "posix_acl_access" && fileType != manifest.TypeSymlink || key == "posix_acl_default" && fileType == manifest.TypeDirectory
+		isAccessACL := key == "posix_acl_access" && fileType != manifest.TypeSymlink
+		isDefaultACL := key == "posix_acl_default" && fileType == manifest.TypeDirectory
+		return isAccessACL || isDefaultACL
 	case "trusted":
 		return !strings.HasPrefix(key, "overlay.")
 	}

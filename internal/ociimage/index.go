@@ -102,7 +102,8 @@ func (w *indexWalker) visitChild(ctx context.Context, child v1.Descriptor) error
 var legacyConfigTypes = []string{"application/octet-stream", "application/json", "text/html", ""}
 
 func isImageConfig(config v1.Descriptor) bool {
-	return types.MediaType(config.MediaType).IsConfig() || config.Digest != "" && slices.Contains(legacyConfigTypes, config.MediaType)
+	isLegacyConfig := config.Digest != "" && slices.Contains(legacyConfigTypes, config.MediaType)
+	return types.MediaType(config.MediaType).IsConfig() || isLegacyConfig
 }
 
 // IsManifest reports whether a child of an index is a manifest or an index. BuildKit's cache indexes list blobs.
@@ -114,9 +115,10 @@ func IsManifest(child v1.Descriptor) bool {
 // isArtifactLayer detects artifacts that have an image config, such as the signatures of cosign, and layers that
 // are no tar archives, such as those of Nydus.
 func isArtifactLayer(layer v1.Descriptor) bool {
-	isArchive := strings.HasPrefix(layer.MediaType, "application/vnd.oci.image.layer.") && strings.Contains(layer.MediaType, ".tar") ||
-		strings.HasPrefix(layer.MediaType, "application/vnd.docker.image.rootfs.")
-	return layer.MediaType != "" && !isArchive || strings.HasSuffix(layer.MediaType, "+encrypted")
+	isOCIArchive := strings.HasPrefix(layer.MediaType, "application/vnd.oci.image.layer.") && strings.Contains(layer.MediaType, ".tar")
+	isArchive := isOCIArchive || strings.HasPrefix(layer.MediaType, "application/vnd.docker.image.rootfs.")
+	hasOtherType := layer.MediaType != "" && !isArchive
+	return hasOtherType || strings.HasSuffix(layer.MediaType, "+encrypted")
 }
 
 func (w *indexWalker) visitManifest(ctx context.Context, document *v1.Manifest, platform v1.Platform) error {
@@ -131,7 +133,8 @@ func (w *indexWalker) visitManifest(ctx context.Context, document *v1.Manifest, 
 	if platform.OS != "" && platform.Architecture != "" {
 		config.Platform = platform // Runtimes select by the index.
 	}
-	if config.OS != "" && config.OS != "linux" || hasPlatform(w.images, formatPlatform(config.Platform)) {
+	isOtherOS := config.OS != "" && config.OS != "linux"
+	if isOtherOS || hasPlatform(w.images, formatPlatform(config.Platform)) {
 		return nil
 	}
 	image, err := config.newImage(rawConfig, len(document.Layers), func(index int, layer *BlobLayer) (err error) {

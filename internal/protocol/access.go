@@ -29,8 +29,11 @@ func matchesPattern(pattern, repository string) bool {
 
 // Includes reports whether p allows every repository that other allows.
 func (p RepositoryPatterns) Includes(other RepositoryPatterns) bool {
+	if len(p) == 0 {
+		return true
+	}
 	// Only a prefix matches the final "*" of a pattern.
-	return len(p) == 0 || len(other) > 0 && !slices.ContainsFunc(other, func(pattern string) bool { return !p.Allows(pattern) })
+	return len(other) > 0 && !slices.ContainsFunc(other, func(pattern string) bool { return !p.Allows(pattern) })
 }
 
 // List returns the patterns as an operator states them.

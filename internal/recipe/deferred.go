@@ -61,7 +61,8 @@ func (g *grouper) shouldEndBundle(last piece) bool {
 
 // splitIntoWindows divides an encoded piece into equal ones of at most maxBundleCapacity.
 func splitIntoWindows(whole piece) (windows []piece) {
-	if whole.Kind != bundle.KindEncoded && whole.Kind != bundle.KindExecutable || whole.Target.Length <= maxBundleCapacity {
+	isIndivisible := whole.Kind != bundle.KindEncoded && whole.Kind != bundle.KindExecutable
+	if isIndivisible || whole.Target.Length <= maxBundleCapacity {
 		return []piece{whole}
 	}
 	for _, extent := range divideExtent(bundle.Extent{Offset: whole.Target.Offset, Length: whole.Target.Length}, maxBundleCapacity) {

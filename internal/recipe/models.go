@@ -151,7 +151,8 @@ func (s *modelSearch) selectBase(ctx context.Context, current *file, candidates 
 // splitUnchangedRanges returns pieces, in order, for the ranges in which chunks find much that pair would send again: the
 // rows of resized tensors, and the tensors of other files than pairBase. regions has their bases.
 func (s splitter) splitUnchangedRanges(ctx context.Context, current *file, pairBase object.Info, pair weights.Pair) (pieces []piece, regions []region) {
-	if current.base.Size == 0 || current.base == pairBase && !current.hasOtherBases() && pair.IsComplete() {
+	isFullyPaired := current.base == pairBase && !current.hasOtherBases() && pair.IsComplete()
+	if current.base.Size == 0 || isFullyPaired {
 		return nil, nil
 	}
 

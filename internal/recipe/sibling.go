@@ -30,7 +30,8 @@ func separateDependents(files []*file, pieces []piece) (independent, dependent [
 	}
 	for _, current := range pieces {
 		hasOtherSibling := slices.ContainsFunc(current.otherBases, func(base object.Info) bool { return isMissing[base.Digest] })
-		if hasOtherSibling || isMissing[current.Base.Digest] && current.Base.Digest != current.Target.Digest {
+		hasSiblingBase := isMissing[current.Base.Digest] && current.Base.Digest != current.Target.Digest
+		if hasOtherSibling || hasSiblingBase {
 			isDependent[current.Target.Digest] = true
 		}
 	}

@@ -119,7 +119,10 @@ func (s splitter) splitFiles(ctx context.Context, files []*file) []piece {
 }
 
 func (s splitter) isExpensiveDelta(ctx context.Context, current *file) bool {
-	return current.newSize >= typicalZstdRatio*minExpensiveSize || current.newSize >= minExpensiveSize && hasIncompressibleSample(ctx, s.source, current)
+	if current.newSize >= typicalZstdRatio*minExpensiveSize {
+		return true
+	}
+	return current.newSize >= minExpensiveSize && hasIncompressibleSample(ctx, s.source, current)
 }
 
 // measureWindowTable bounds the bytes that the pieces of one file add to the item table, beyond those of one item.

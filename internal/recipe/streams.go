@@ -56,7 +56,8 @@ func (s splitter) splitContainer(ctx context.Context, current *file, isExecutabl
 
 	size, expandedSize := max(current.Size, current.base.Size), max(target.ExpandedSize(), base.ExpandedSize())
 	isIndivisible := isExecutable || target.MaxFrameSize() > maxWholeSize
-	if max(size, expandedSize) <= maxWholeArchiveSize || isIndivisible && expandedSize <= bundle.MaxExpandedSize && size+expandedSize <= bundle.DecoderMemory {
+	mustStayWhole := isIndivisible && expandedSize <= bundle.MaxExpandedSize && size+expandedSize <= bundle.DecoderMemory
+	if max(size, expandedSize) <= maxWholeArchiveSize || mustStayWhole {
 		return []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: target.ExpandedSize()}}
 	}
 	// A few small streams, such as embedded icons, do not justify the loss of whole-file prediction, and nor does a

@@ -110,7 +110,8 @@ func (c *rateCeiling) addSample(latest linkSample, link *pacingController) {
 // measureQueue ignores the few late acknowledgments that follow an outage.
 func (c *rateCeiling) measureQueue(latest linkSample, link *pacingController) {
 	c.delayedBytes += min(latest.deliveredBytes-c.previous.deliveredBytes, link.linkRate*pacingInterval.Seconds())
-	if link.queueDelay < delayNoise || link.queueDelay < deepQueueDelay && !c.hasDeepQueue() {
+	isQueueShallow := link.queueDelay < deepQueueDelay && !c.hasDeepQueue()
+	if link.queueDelay < delayNoise || isQueueShallow {
 		c.delayedBytes = 0
 	}
 	if c.delayedBytes > minDelayedBytes {

@@ -77,7 +77,8 @@ func (p *pacer) isShared(now time.Time) bool { return now.Sub(p.switchTime) < sh
 
 // needsSample is always true for a single socket, on which responses that are not paced matter most.
 func (p *pacer) needsSample(connection *net.TCPConn, now time.Time) bool {
-	return connection == p.lastSocket && !p.isShared(now) || !p.sockets[connection].isInfoCurrent(now)
+	isOnlySocket := connection == p.lastSocket && !p.isShared(now)
+	return isOnlySocket || !p.sockets[connection].isInfoCurrent(now)
 }
 
 func (p *pacer) addSocket(connection *net.TCPConn, bursts *burstPacer) {

@@ -94,7 +94,10 @@ type Rank struct{ Priority, Sequence uint64 }
 
 // Precedes reports whether r is more urgent than other.
 func (r Rank) Precedes(other Rank) bool {
-	return r.Priority < other.Priority || r.Priority == other.Priority && r.Sequence < other.Sequence
+	if r.Priority != other.Priority {
+		return r.Priority < other.Priority
+	}
+	return r.Sequence < other.Sequence
 }
 
 // Sender paces the writes of one stream. A nil Sender, that of a local network, admits every write.

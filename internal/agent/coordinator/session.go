@@ -245,7 +245,8 @@ func (c *Coordinator) sendReports(ctx context.Context, leaseEnded <-chan struct{
 		message.Progress = reporter.progress.buildReport(listReportedPlans(snapshot), func() bool { return hasQueuedUpdate(snapshot) }, c.config.Transfers.EstimateSize)
 		message.Transport = reporter.takeTransportChange(c.config.Registry.GetTransport())
 		hasChanges = hasChanges || message.Progress != nil || message.Transport.Name != ""
-		if (hasChanges || isYielding) && session.Send(message) != nil || isYielding {
+		hasSendFailed := (hasChanges || isYielding) && session.Send(message) != nil
+		if hasSendFailed || isYielding {
 			return
 		}
 		if isStatusDue = false; statusTimer == nil && len(reporter.listStatusChanges(snapshot)) > 0 {

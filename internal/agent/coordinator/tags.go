@@ -138,10 +138,14 @@ func (c *Coordinator) selectProof(known, next Release) *Release {
 // replaces one that peers may refuse, because its key is retired or it names no recipient.
 func (c *Coordinator) isSuperseded(known, next Release) bool {
 	if next.Record.Sequence != known.Sequence {
-		return next.Record.Sequence > known.Sequence && (known.Record.Site == "" || next.isForSite || next.proof != nil && next.proof.Sequence > known.Sequence)
+		hasNewerProof := next.proof != nil && next.proof.Sequence > known.Sequence
+		return next.Record.Sequence > known.Sequence && (known.Record.Site == "" || next.isForSite || hasNewerProof)
 	}
-	return next.Record.Version == known.Digest &&
-		(c.isSignedForSite(next.Record) && !c.isSignedForSite(known.Record) || !known.isSignedBy(c.config.Trust.GetTrust()))
+	if next.Record.Version != known.Digest {
+		return false
+	}
+	addsSiteSignature := c.isSignedForSite(next.Record) && !c.isSignedForSite(known.Record)
+	return addsSiteSignature || !known.isSignedBy(c.config.Trust.GetTrust())
 }
 
 // recordResolution verifies the result of a read that began when known was the tag's record. It persists a tag

@@ -33,8 +33,12 @@ func (s storage) allocateReserve() {
 // releaseReserve removes one file of the reserve if the filesystem is nearly full.
 func (s storage) releaseReserve() {
 	var filesystem unix.Statfs_t
-	if unix.Statfs(s.getImageDirectory(), &filesystem) != nil ||
-		int64(filesystem.Bavail)*filesystem.Frsize >= reserveFileSize && (filesystem.Files == 0 || filesystem.Ffree > 0) {
+	if unix.Statfs(s.getImageDirectory(), &filesystem) != nil {
+		return
+	}
+	hasFreeBytes := int64(filesystem.Bavail)*filesystem.Frsize >= reserveFileSize
+	hasFreeInodes := filesystem.Files == 0 || filesystem.Ffree > 0
+	if hasFreeBytes && hasFreeInodes {
 		return
 	}
 	for index := range reserveFileCount {

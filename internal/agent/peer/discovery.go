@@ -178,7 +178,8 @@ func selectInterfaceIPs(networkInterface net.Interface, listenIP netip.Addr) (ip
 		if err != nil || ip.IsLoopback() || networkInterface.Flags&net.FlagUp == 0 {
 			continue
 		}
-		if ip == listenIP || listenIP.IsUnspecified() && networkInterface.Flags&net.FlagLoopback == 0 && (ip.Is4() || ip.IsGlobalUnicast()) {
+		matchesWildcard := listenIP.IsUnspecified() && networkInterface.Flags&net.FlagLoopback == 0 && (ip.Is4() || ip.IsGlobalUnicast())
+		if ip == listenIP || matchesWildcard {
 			ips = append(ips, ip)
 		}
 	}

@@ -143,7 +143,8 @@ func (f *fetcher[Key]) assignItems(now time.Time, missing iter.Seq2[Key, int64])
 	}
 
 	for key, size := range missing {
-		if scannedSize >= maxScannedSize || len(f.requests) >= limit && !slices.ContainsFunc(started, (*Request[Key]).hasCapacity) {
+		isAtRequestLimit := len(f.requests) >= limit && !slices.ContainsFunc(started, (*Request[Key]).hasCapacity)
+		if scannedSize >= maxScannedSize || isAtRequestLimit {
 			break
 		}
 		if f.isRequested[key] {

@@ -245,7 +245,8 @@ func (m *Mesh) applyUpdate(member *liveMember, next update) {
 	member.detector.recordHeartbeat(min(next.Timeout, maxTimeout))
 
 	// A new leader needs current states, and the faster heartbeats that it is due.
-	if next.NeedsReply || next.IsLeader && !member.isLeader {
+	isNewLeader := next.IsLeader && !member.isLeader
+	if next.NeedsReply || isNewLeader {
 		m.wakeSelectedSubscribersLocked(func(name string) bool { return name == member.Name })
 	}
 	if next.IsLeader != member.isLeader {

@@ -47,7 +47,8 @@ func (m *Mesh) configureTrustChain(server *http.Server, config *tls.Config) {
 // isCertificateRefusal reports whether this end has refused a certificate, or the other has sent a TLS alert.
 func isCertificateRefusal(err error) bool {
 	operation, isOperation := errors.AsType[*net.OpError](err)
-	return isOperation && operation.Op == "remote error" || errors.As(err, new(*tls.CertificateVerificationError))
+	isRemoteAlert := isOperation && operation.Op == "remote error"
+	return isRemoteAlert || errors.As(err, new(*tls.CertificateVerificationError))
 }
 
 // fetchTrustChain passes the chain of the agent at address to Config.HandleTrustChain.

@@ -58,8 +58,10 @@ func applyXattrs(path string, entry *manifest.Entry) (kept []manifest.Xattr, fai
 
 		err := unix.Lsetxattr(path, xattr.Name, []byte(xattr.Value), 0)
 		isTooLarge := totalSize > ociimage.PortableXattrsSize && slices.Contains([]error{unix.ENOSPC, unix.E2BIG, unix.ERANGE}, err)
-		isMalformed := errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EOPNOTSUPP) && !strings.HasPrefix(xattr.Value, aclHeader)
-		if isMalformed || (isTooLarge || errors.Is(err, unix.EOPNOTSUPP)) && !strings.HasPrefix(xattr.Name, "system.") {
+		isInvalidACL := errors.Is(err, unix.EOPNOTSUPP) && !strings.HasPrefix(xattr.Value, aclHeader)
+		isMalformed := errors.Is(err, unix.EINVAL) || isInvalidACL
+		canOmit := (isTooLarge || errors.Is(err, unix.EOPNOTSUPP)) && !strings.HasPrefix(xattr.Name, "system.")
+		if isMalformed || canOmit {
 			slog.Warn("omitting an xattr that the filesystem cannot store", "path", entry.Path, "name", xattr.Name, "size", len(xattr.Value))
 			continue
 		}

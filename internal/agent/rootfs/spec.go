@@ -170,7 +170,7 @@ func addVolume(spec *specs.Spec, volume string) error {
 	if len(fields) == 2 {
 		fields = append(fields, "rw")
 	}
-	if len(fields) != 3 || !path.IsAbs(fields[1]) || fields[2] != "ro" && fields[2] != "rw" {
+	if len(fields) != 3 || !path.IsAbs(fields[1]) || !slices.Contains([]string{"ro", "rw"}, fields[2]) {
 		return errors.New("expected HOST_PATH:CONTAINER_PATH[:ro] with an absolute CONTAINER_PATH")
 	}
 	if _, err := os.Stat(fields[0]); err != nil {

@@ -66,7 +66,8 @@ func (w *treeWriter) createInodes(ctx context.Context, entries []manifest.Entry)
 		case w.isOmitted(entry):
 			slog.Warn("omitting a device node, which only root can create", "path", entry.Path)
 		case !entry.IsHardlink():
-			if len(siblings) == maxSiblingCount || siblingBytes >= maxSiblingBytes || len(siblings) > 0 && path.Dir(siblings[0].Path) != path.Dir(entry.Path) {
+			isInOtherDirectory := len(siblings) > 0 && path.Dir(siblings[0].Path) != path.Dir(entry.Path)
+			if len(siblings) == maxSiblingCount || siblingBytes >= maxSiblingBytes || isInOtherDirectory {
 				flushSiblings()
 			}
 			siblings, siblingBytes = append(siblings, entry), siblingBytes+entry.Size

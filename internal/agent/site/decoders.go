@@ -14,8 +14,8 @@ type Decoders []string
 // It uses mostly state that precedes the update, so that robots agree although they learn of requests late.
 func (v View) ListDecoders(reference protocol.Reference, plan protocol.Plan) Decoders {
 	return append(v[1:].selectNames(func(peer Member) bool {
-		isInstalling := slices.Contains(peer.FollowedTags, reference) && peer.Agent.Platform == v[0].Agent.Platform ||
-			len(View{peer}.ListRequests(plan.Manifest)) > 0
+		isFollower := slices.Contains(peer.FollowedTags, reference) && peer.Agent.Platform == v[0].Agent.Platform
+		isInstalling := isFollower || len(View{peer}.ListRequests(plan.Manifest)) > 0
 		hasBases := !slices.ContainsFunc(plan.Bases, func(base object.Digest) bool { return base != plan.Manifest && !peer.HasManifest(base) })
 		return isInstalling && hasBases && !peer.IsStalled() && !peer.IsDistrusted
 	}), v[0].Name)

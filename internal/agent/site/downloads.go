@@ -103,7 +103,9 @@ func (l *leader) activateDownloads() {
 	for index := range l.view {
 		for _, successor := range l.view[index].Successors {
 			d, current := l.findDownload(successor.Target.Manifest), l.findDownload(successor.Predecessor)
-			isNeeded := current != nil && current.isRequested || d != nil && d.isAccepted
+			isPredecessorRequested := current != nil && current.isRequested
+			isSuccessorAccepted := d != nil && d.isAccepted
+			isNeeded := isPredecessorRequested || isSuccessorAccepted
 			if isNeeded && (d == nil || !d.isRequested) && !l.view.HasManifest(successor.Target.Manifest) {
 				l.activateDownload(successor.Target).predecessor = successor.Predecessor
 			}

@@ -53,8 +53,9 @@ func (v View) ShouldCancelUpdate(current, latest object.Digest) bool {
 	hasFailed := slices.ContainsFunc(v[:1].ListRequests(current), func(request Request) bool { return request.Failure != "" })
 	isStarted := v.HasManifest(current) || len(v.ListPlans(current)) > 0
 	leader, _ := v.FindLeader()
+	isStalledByError := isStalled && !stall.IsHold && !stall.IsOutage
 	return v.HasManifest(latest) || slices.Contains(leader.Lease.AcceptedManifests, latest) || slices.Contains(leader.Lease.ObsoleteManifests, current) ||
-		!isStarted || isStalled && !stall.IsHold && !stall.IsOutage || hasFailed
+		!isStarted || isStalledByError || hasFailed
 }
 
 // HasSkippedImage reports whether the site lacks image, and a robot of the platform of view[0] has a later one of its tag.
@@ -86,7 +87,8 @@ func (v View) ShouldAbandonPlan(manifest, planID object.Digest) bool {
 	}
 	downloaded, isDownloaded := v.FindDownload(manifest)
 	leader, _ := v.FindLeader()
-	return v.HasManifest(manifest) || isDownloaded && downloaded != planID || slices.Contains(leader.Lease.DroppedPlans, Download{manifest, planID})
+	isDownloadedByOtherPlan := isDownloaded && downloaded != planID
+	return v.HasManifest(manifest) || isDownloadedByOtherPlan || slices.Contains(leader.Lease.DroppedPlans, Download{manifest, planID})
 }
 
 // HasAllFiles reports whether a member holds manifest, or the leader's search has found each of its files at the site.

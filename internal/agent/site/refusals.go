@@ -81,5 +81,6 @@ func (v View) GetRequestID(manifest object.Digest) uint64 {
 func (v View) FindStallAfter(manifest object.Digest, earlierRequestID uint64) (Stall, bool) {
 	stall, found := v.FindStall(manifest)
 	requestID := v.GetRequestID(manifest)
-	return stall, found && (len(stall.RefusedRequestIDs) == 0 || requestID > earlierRequestID && stall.RefusedRequestIDs[v[0].Name] == requestID)
+	isRequestRefused := requestID > earlierRequestID && stall.RefusedRequestIDs[v[0].Name] == requestID
+	return stall, found && (len(stall.RefusedRequestIDs) == 0 || isRequestRefused)
 }

@@ -70,7 +70,8 @@ func (o snapshotOwners) assignName(image target) target {
 	owner, isTaken := o[image.getSnapshotName()]
 	image.hasManifestInName = true
 	_, exists := o[image.getSnapshotName()]
-	image.hasManifestInName = exists || isTaken && owner != image.Manifest.String()
+	hasOtherOwner := isTaken && owner != image.Manifest.String()
+	image.hasManifestInName = exists || hasOtherOwner
 	o[image.getSnapshotName()] = image.Manifest.String()
 	return image
 }

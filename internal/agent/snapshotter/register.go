@@ -48,7 +48,8 @@ const (
 // succeeds once CRI starts that image too.
 func (s *Service) RegisterImage(ctx context.Context, reference string) error {
 	imageIDs, err := s.registerImages(ctx, func(image target) bool {
-		return image.Reference == reference || image.isShared && store.IsNameOf(image.name, reference)
+		isSharedName := image.isShared && store.IsNameOf(image.name, reference)
+		return image.Reference == reference || isSharedName
 	}, map[string]error{})
 	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
 	defer cancel()

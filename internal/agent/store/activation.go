@@ -185,7 +185,8 @@ func (s *state) rejectActive(p *Pointer, reason string) {
 // recordDamageChange updates the activations after held has been marked as damaged or as repaired.
 func (s *state) recordDamageChange(held HeldManifest) {
 	for reference, p := range s.Pointers {
-		p.WasDamaged = p.WasDamaged || p.Phase != PhaseHealthy && p.Active.getHeldManifest() == held
+		affectsActivation := p.Phase != PhaseHealthy && p.Active.getHeldManifest() == held
+		p.WasDamaged = p.WasDamaged || affectsActivation
 		s.removeRepairedRejections(&p)
 		s.Pointers[reference] = p
 	}

@@ -61,7 +61,8 @@ type Inventory struct {
 // retrySequence is that of the tag's highest record. A registry of release 2 may leave it 0.
 func (p *Pointer) isReleasedAgain(image Image, retrySequence uint64) bool {
 	if image.Version == p.Current.Version {
-		return image.Manifest != p.Current.Manifest || p.Current.Sequence < retrySequence && retrySequence <= image.Sequence
+		isRetried := p.Current.Sequence < retrySequence && retrySequence <= image.Sequence
+		return image.Manifest != p.Current.Manifest || isRetried
 	}
 	lastSequence := p.getRejection(image).Sequence
 	if image.Version == p.Previous.Version {

@@ -114,7 +114,8 @@ func (v *MemberView) expandPointer(ctx context.Context, source Pointer) (map[str
 // selectOwner returns the one of two pointers that gets name. first may be zero.
 func (v *MemberView) selectOwner(name string, first, second NamedPointer) NamedPointer {
 	isContested := second.Active != Image{}
-	if first.Active == (Image{}) || isContested && v.rankOwner(name, second.Owner) > v.rankOwner(name, first.Owner) {
+	hasSecondHigherRank := isContested && v.rankOwner(name, second.Owner) > v.rankOwner(name, first.Owner)
+	if first.Active == (Image{}) || hasSecondHigherRank {
 		first, second = second, first
 	}
 	first.Displaced = slices.Concat(first.Displaced, second.Displaced)

@@ -73,7 +73,8 @@ func (s *Store) readStateCopies() (copies stateCopies) {
 		if second.err == nil && (first.err != nil || first.state.Generation != 0 && first.state.Generation < second.state.Generation) {
 			return stateCopies{second, first}
 		}
-		if first.err == nil || previous[0].path != "" && bytes.Equal(first.content, previous[0].content) && bytes.Equal(second.content, previous[1].content) {
+		isUnchanged := previous[0].path != "" && bytes.Equal(first.content, previous[0].content) && bytes.Equal(second.content, previous[1].content)
+		if first.err == nil || isUnchanged {
 			return copies
 		}
 	}

@@ -25,7 +25,8 @@ var errPartialLog = errors.New("read descriptor")
 func (s *Store) loadTransfers() {
 	logErr := visitFiles(s.planDirectory, func(path string) error {
 		err := s.loadLog(path)
-		if err == nil || errors.Is(err, errPartialLog) || errors.As(err, new(*os.PathError)) && !errors.Is(err, syscall.EISDIR) {
+		isIOError := errors.As(err, new(*os.PathError)) && !errors.Is(err, syscall.EISDIR)
+		if err == nil || errors.Is(err, errPartialLog) || isIOError {
 			return err
 		}
 		s.logger.Warn("discard stored plan", "path", path, "error", err)

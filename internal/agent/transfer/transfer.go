@@ -227,5 +227,10 @@ func (t *Transfer) recordWriteLocked(err error) error {
 // hasItemLocked reports whether this robot holds a descriptor or segment.
 func (t *Transfer) hasItemLocked(key item) bool {
 	described := t.parts[key.Part]
-	return described != nil && (key.Segment == descriptorSegment && !described.isRetired || key.Segment >= 0 && described.present.Test(uint(key.Segment)))
+	if described == nil {
+		return false
+	}
+	hasDescriptor := key.Segment == descriptorSegment && !described.isRetired
+	hasSegment := key.Segment >= 0 && described.present.Test(uint(key.Segment))
+	return hasDescriptor || hasSegment
 }

@@ -43,8 +43,11 @@ func (u *Updater) LoadArchive(ctx context.Context, source *archive.Archive) (sta
 	}
 	defer output.Close()
 	isReplaced := func(other site.Image) bool {
-		return other.Manifest == image.Manifest ||
-			other.Status.Reference == release.Reference && other.Status.Sequence < release.Sequence && u.coordinator.CanImport(release.Record)
+		if other.Manifest == image.Manifest {
+			return true
+		}
+		isEarlier := other.Status.Reference == release.Reference && other.Status.Sequence < release.Sequence
+		return isEarlier && u.coordinator.CanImport(release.Record)
 	}
 	ctx, resumeAttempts := context.WithCancel(ctx)
 	defer resumeAttempts()

@@ -39,7 +39,8 @@ func (u *Updater) watchDisk(ctx context.Context) {
 			return
 		}
 		hasProgressed := func() bool { return u.downloadedBytes.Load() != downloadedBytes }
-		if hasProgressed() && u.coordinator.Snapshot().View[0].DiskFailure == "" || !needsDiskProbe(u.coordinator.Snapshot()) {
+		isWritingWithoutFailure := hasProgressed() && u.coordinator.Snapshot().View[0].DiskFailure == ""
+		if isWritingWithoutFailure || !needsDiskProbe(u.coordinator.Snapshot()) {
 			continue
 		}
 		if err := u.probeDisk(ctx, hasProgressed); err == nil {

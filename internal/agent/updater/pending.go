@@ -48,7 +48,8 @@ func (u *Updater) isAfterReadyImage(release coordinator.Release) bool {
 		return false
 	}
 	status, found := references[release.Reference.String()]
-	return !found || status.Current.Sequence != 0 && status.Current.Sequence < release.Sequence
+	isNewer := status.Current.Sequence != 0 && status.Current.Sequence < release.Sequence
+	return !found || isNewer
 }
 
 func readPendingResolution(path string) (resolution protocol.Resolution, err error) {

@@ -135,7 +135,8 @@ func (l *layout) isInCompressedSection(start int, streamFraming framing) bool {
 	if streamFraming != framingZstd {
 		return hasSignature(l.data, start-elfStreamPrefixSize, "\x01\x00\x00\x00")
 	}
-	return hasSignature(l.data, start-elfCompressionHeaderSize, "\x02\x00\x00\x00") || len(l.streams) > 0 && l.streams[len(l.streams)-1].getEndOffset() == start
+	followsStream := len(l.streams) > 0 && l.streams[len(l.streams)-1].getEndOffset() == start
+	return hasSignature(l.data, start-elfCompressionHeaderSize, "\x02\x00\x00\x00") || followsStream
 }
 
 // addStream adds the valid blocks at the position of inflater to parent.streams, unless they are

@@ -166,7 +166,8 @@ func (c *entryCoder) codePieces() error {
 		}
 
 		size := c.codeSize(&plan, &bases)
-		if size <= 0 || size > min(len(c.target.plain)-offset, plan.class.getMaxSize()) || plan.class == classCode && size%bundleSize != 0 || index >= 4*maxPieceCount {
+		isMisaligned := plan.class == classCode && size%bundleSize != 0
+		if size <= 0 || size > min(len(c.target.plain)-offset, plan.class.getMaxSize()) || isMisaligned || index >= 4*maxPieceCount {
 			return newCorruptError("piece %d of class %d has size %d", index, plan.class, size)
 		}
 		if err := c.codeContent(offset, size, &plan, &bases); err != nil {

@@ -99,7 +99,8 @@ func (t *fseTable) build(d Distribution, symbolCount int) error {
 }
 
 func (t *fseTable) countStates(d Distribution, symbolCount int) error {
-	if d.Log != 0 && (d.Log < minDistributionLog || d.Log > MaxDistributionLog) || len(d.Counts) > symbolCount {
+	hasInvalidLog := d.Log != 0 && (d.Log < minDistributionLog || d.Log > MaxDistributionLog)
+	if hasInvalidLog || len(d.Counts) > symbolCount {
 		return newInvalidError("distribution has accuracy %d and %d symbols", d.Log, len(d.Counts))
 	}
 	clear(t.stateCounts[:])

@@ -89,7 +89,8 @@ func (r *lz4Reader) readBlock(kind BlockKind, block []byte) error {
 			length, sequenceCount = length+4, sequenceCount+1
 		}
 
-		if length > 0 && (distance == 0 || distance > r.position || offset >= len(block)) || r.position+length > r.maxPlainSize {
+		isInvalidMatch := length > 0 && (distance == 0 || distance > r.position || offset >= len(block))
+		if isInvalidMatch || r.position+length > r.maxPlainSize {
 			return newInvalidError("match of %d bytes at offset %d and distance %d is out of range", length, r.position, distance)
 		}
 		if r.visit != nil {

@@ -83,7 +83,8 @@ func readZstdBlock(data []byte) (block zstdBlock, err error) {
 	} else if rest[0] >= 128 {
 		block.sequenceCount, countSize = int(rest[0]-128)<<8+next&0xFF, 2
 	}
-	if block.sequenceCount > 0 && countSize >= len(rest) || block.sequenceCount > MaxZstdBlockSize/3 {
+	isTruncated := block.sequenceCount > 0 && countSize >= len(rest)
+	if isTruncated || block.sequenceCount > MaxZstdBlockSize/3 {
 		return block, newInvalidError("block cannot hold %d sequences", block.sequenceCount)
 	}
 	block.sequencesSection = rest[min(countSize, len(rest)):]

@@ -259,8 +259,8 @@ func (c *streamCoder) codeBlockRange(block *lz.Block) error {
 		block.End = block.Start + c.mixer.CodeNumber(block.End-block.Start, groupBlock, selectorSize, 0)
 	}
 	kind := c.mixer.CodeNumber(int(block.Kind), groupBlock, selectorKind, 0, bits.Len(uint(block.End-block.Start)))
-	if block.End < block.Start || block.End > len(c.Plain) || kind > int(lz.BlockCompressed) ||
-		c.Format == lz.FormatZstd && block.End-block.Start > lz.MaxZstdBlockSize {
+	exceedsZstdLimit := c.Format == lz.FormatZstd && block.End-block.Start > lz.MaxZstdBlockSize
+	if block.End < block.Start || block.End > len(c.Plain) || kind > int(lz.BlockCompressed) || exceedsZstdLimit {
 		return fmt.Errorf("%w: block of kind %d from offset %d to %d", lz.ErrInvalid, kind, block.Start, block.End)
 	}
 	block.Kind, m.lastBlockSize = lz.BlockKind(kind), max(block.End-block.Start, m.lastBlockSize)

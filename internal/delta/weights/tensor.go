@@ -144,7 +144,8 @@ func visitFields(file io.ReaderAt, start, end int64, visit func(number protowire
 		}
 		value, valueSize := protowire.ConsumeVarint(data[tagSize:])
 		offset := start + int64(tagSize+valueSize)
-		if valueSize < 0 || wireType == protowire.BytesType && value > uint64(end-offset) {
+		exceedsMessage := wireType == protowire.BytesType && value > uint64(end-offset)
+		if valueSize < 0 || exceedsMessage {
 			return
 		}
 

@@ -211,7 +211,8 @@ func (s *site) waitForTrigger(ctx context.Context, drawn siteFault, update *work
 	}
 	for {
 		phase, progress := s.measurePhase(s.robots[drawn.robotIndex], update)
-		if phase == phaseReady || phase >= drawn.phase && progress >= minProgress || notify.Sleep(waitContext, phasePollInterval) != nil {
+		hasReachedProgress := phase >= drawn.phase && progress >= minProgress
+		if phase == phaseReady || hasReachedProgress || notify.Sleep(waitContext, phasePollInterval) != nil {
 			break
 		}
 	}

@@ -41,7 +41,8 @@ func checkDurablePush(h History, verdict *Verdict) {
 
 func isAbsenceAllowed(push, fetch Operation, deletions History) bool {
 	return !push.End.Before(fetch.Start) || slices.ContainsFunc(deletions, func(deletion Operation) bool {
-		mayFollowPush := deletion.isIndeterminate() || deletion.Outcome == OutcomeOK && deletion.End.After(push.Start)
+		succeedsAfterPushStart := deletion.Outcome == OutcomeOK && deletion.End.After(push.Start)
+		mayFollowPush := deletion.isIndeterminate() || succeedsAfterPushStart
 		return mayFollowPush && deletion.Start.Before(fetch.End)
 	})
 }

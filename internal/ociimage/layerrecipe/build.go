@@ -95,7 +95,8 @@ func (r *recipe) splitArchive(ctx context.Context, input io.Reader, framing io.W
 			return err
 		}
 		members, counter.size = append(members, member{counter.size, file}), 0
-		if len(members) == maxPageLength || len(members) >= 64 && file.Digest[0] == 0 {
+		isContentBoundary := len(members) >= 64 && file.Digest[0] == 0
+		if len(members) == maxPageLength || isContentBoundary {
 			if err := r.storePage(ctx, members, sink); err != nil {
 				return err
 			}

@@ -34,7 +34,8 @@ func (s *Service) listReferrersOfUnexportedVersions(ctx context.Context, g recor
 			}
 			sourcesByRepository[reference.Repository] = isSource
 		}
-		if subject.isUnknown && len(isSource) > 0 || slices.ContainsFunc(subject.sources, func(source object.Digest) bool { return isSource[source] }) {
+		mayNameAnySource := subject.isUnknown && len(isSource) > 0
+		if mayNameAnySource || slices.ContainsFunc(subject.sources, func(source object.Digest) bool { return isSource[source] }) {
 			referrers = append(referrers, reference.Digest)
 		}
 	}
@@ -106,7 +107,8 @@ func (s *Service) recordDeletedSubjects(ctx context.Context, deleted []kv.Record
 	}
 	for _, stored := range records {
 		subject, _ := splitLinkKey(stored.Key)
-		if !strings.HasPrefix(stored.Key, referrerPrefix) || isDeleted[stored.Key] || !isDeleted[subject] && len(sourcesByKey[subject]) == 0 {
+		isSubjectUnaffected := !isDeleted[subject] && len(sourcesByKey[subject]) == 0
+		if !strings.HasPrefix(stored.Key, referrerPrefix) || isDeleted[stored.Key] || isSubjectUnaffected {
 			continue
 		}
 		if _, err := s.rewriteRecord(ctx, stored.Key, func(link *record) {

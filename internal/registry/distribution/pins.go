@@ -24,7 +24,8 @@ func (s *Service) selectManifestHolder(ctx context.Context, repository string, c
 }
 
 func (r *record) isPinned(uptime time.Duration) bool {
-	return r.hasRelease1Pin() || r.PinCount > 0 && uptime-r.PinUptime < pinDuration
+	hasRecentPin := r.PinCount > 0 && uptime-r.PinUptime < pinDuration
+	return r.hasRelease1Pin() || hasRecentPin
 }
 
 // hasRelease1Pin reports a pin whose age is unknown until convertRelease1Pins.

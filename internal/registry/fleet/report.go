@@ -82,7 +82,8 @@ type robotRecord struct {
 
 // matchesRobot reports whether r is about the key of enrolled, and not about an earlier robot with its name.
 func (r robotRecord) matchesRobot(enrolled metadata.Robot) bool {
-	return r.IsReported && (r.KeyID == enrolled.KeyID || r.KeyID == 0 && enrolled.FollowedTags == nil)
+	predatesKeyIDs := r.KeyID == 0 && enrolled.FollowedTags == nil
+	return r.IsReported && (r.KeyID == enrolled.KeyID || predatesKeyIDs)
 }
 
 // robotReport is one report about one robot.

@@ -61,7 +61,8 @@ func (s *Store) joinHistory(ctx context.Context) error {
 // checkOwnership looks for other evidence than the history ID that the local packs belong to the metadata.
 func (s *Store) checkOwnership(ctx context.Context, saved history) error {
 	files, err := s.cluster.local.ListFiles()
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(files) == 0 {
+	isEmpty := err == nil && len(files) == 0
+	if errors.Is(err, fs.ErrNotExist) || isEmpty {
 		return nil
 	}
 	generation, generationErr := s.metadata.Versions.GetGeneration(ctx)
@@ -71,7 +72,8 @@ func (s *Store) checkOwnership(ctx context.Context, saved history) error {
 
 	// The file is absent after release 1, and after damage.
 	hasStoredPacks := len(s.catalog.List()) > 0 || generation.Number > 0
-	if saved.ID == uuid.Nil && hasStoredPacks || slices.ContainsFunc(files, s.isListed) {
+	isHistoryMissing := saved.ID == uuid.Nil && hasStoredPacks
+	if isHistoryMissing || slices.ContainsFunc(files, s.isListed) {
 		return nil
 	}
 	return fmt.Errorf("%w (%d files), which are unchanged: if the metadata's disk is not mounted, mount it on every node and start again; "+
