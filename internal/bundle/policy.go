@@ -51,7 +51,7 @@ type selection struct {
 
 // mayZstdBeShorter assumes that the best level of zstd saves at most a quarter of the fastest level's output.
 func (s selection) mayZstdBeShorter(size int) bool {
-	return s.codec != CodecWeights && size > s.zstdSize*3/4 || size > s.zstdSize
+	return (s.codec != CodecWeights && size > s.zstdSize*3/4) || size > s.zstdSize
 }
 
 // selectZstdEffort avoids the set-up time of the stronger levels for incompressible content.
@@ -110,7 +110,7 @@ func (e *encoder) prepareSelection(ctx context.Context, selected *selection) (is
 		selected.codec, selected.zstdSize = CodecWeights, estimateZstdSize(selected.content)
 		return false, nil
 	}
-	if !e.isOffered(CodecDelta) || !hasBase && e.effort != EffortFull {
+	if !e.isOffered(CodecDelta) || (!hasBase && e.effort != EffortFull) {
 		return false, nil
 	}
 	e.expandInputs(ctx, selected.inputs)
@@ -171,7 +171,7 @@ func (e *encoder) evaluateDelta(ctx context.Context, selected selection) (isAcce
 		return false, nil
 	}
 	cost := selected.estimateCost(delta.LevelFast)
-	if cost.IncompressibleBytes == size || e.effort != EffortFull && cost.MatchedBytes < size/minMatchedDivisor {
+	if cost.IncompressibleBytes == size || (e.effort != EffortFull && cost.MatchedBytes < size/minMatchedDivisor) {
 		return false, nil
 	}
 	// Modelling a stream that stays compressed, such as one of bzip2 or brotli, would save about 2%.

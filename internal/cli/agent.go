@@ -159,7 +159,7 @@ func addRobotFlags(command *cobra.Command, listenAddress string, logLevel slog.L
 func verifyRobotFlags(config agent.Config) error {
 	for index, address := range append([]string{config.ListenAddress}, config.Peers...) {
 		_, portText, _ := net.SplitHostPort(address) // It is empty after an error.
-		if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port == 0 && index > 0 {
+		if port, err := strconv.ParseUint(portText, 10, 16); err != nil || (port == 0 && index > 0) {
 			return fmt.Errorf("invalid address %q in --listen or --peers: expected HOST:PORT, with a port from 1 to 65535", address)
 		}
 	}

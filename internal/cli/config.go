@@ -76,7 +76,7 @@ func applyConfig(command *cobra.Command, content []byte, directory string) error
 		if err := errors.Join(err, applyTable(agentCommand.LocalFlags(), agentTable, directory)); err != nil {
 			return fmt.Errorf("in [%s]: %w", agentTableName, err)
 		}
-		if command != agentCommand && command.Flag("peers") != nil || command.Name() == "adopt" {
+		if (command != agentCommand && command.Flag("peers") != nil) || command.Name() == "adopt" {
 			if err := applyRobotKeys(command.LocalFlags(), agentTable, directory); err != nil {
 				return err
 			}
@@ -132,7 +132,7 @@ func setFlag(flag *pflag.Flag, value any, directory string) (err error) {
 		return flag.Value.Set(value)
 	case bool, int64, float64:
 		// A robot's name may be a number.
-		if _, isInteger := value.(int64); !strings.HasPrefix(flag.Value.Type(), "string") || isInteger && flag.Name == "name" {
+		if _, isInteger := value.(int64); !strings.HasPrefix(flag.Value.Type(), "string") || (isInteger && flag.Name == "name") {
 			return flag.Value.Set(fmt.Sprint(value))
 		}
 	case []any:

@@ -129,7 +129,7 @@ func (h *hedgedDial) recordOverdueTargets(winner target) {
 
 // selectDialError prefers an untrusted certificate, and then a node that accepted the connection.
 func selectDialError(previous, latest error) error {
-	if latest == nil || isPermanent(previous) || errors.Is(previous, errNoResponse) && !isPermanent(latest) {
+	if latest == nil || isPermanent(previous) || (errors.Is(previous, errNoResponse) && !isPermanent(latest)) {
 		return previous
 	}
 	return latest

@@ -88,7 +88,7 @@ func (c *connection) extendSilence(s *silence, hasStripeProgressed bool) error {
 	}
 	isReplaced := s.replacement != nil && s.replacement.isDone() && s.replacement.err == nil
 	switch {
-	case s.duration > minTimeout && (isReplaced || owner == nil && s.evidenceDuration > overdueTime):
+	case s.duration > minTimeout && (isReplaced || (owner == nil && s.evidenceDuration > overdueTime)):
 		return fmt.Errorf("%w for %s", errNoResponse, s.duration)
 	case s.duration > minTimeout+max(c.options.config.RetryTimeout, defaultRetryTimeout):
 		return fmt.Errorf("%w for %s", errPathSilent, s.duration)

@@ -124,7 +124,7 @@ func (f *fileCoder) selectReference(field uint32, proposals *candidates, aligned
 
 func (f *fileCoder) codeMissedReference(field, estimate uint32, aligned *executable.Instruction, address, confidence uint32) uint32 {
 	kind := uint32(aligned.Kind)
-	if distance := aligned.SignExtend(aligned.Field()); aligned.Kind == executable.KindShortJump || confidence < 2 && max(distance, -distance) < 1024 && aligned.Kind <= executable.KindJump {
+	if distance := aligned.SignExtend(aligned.Field()); aligned.Kind == executable.KindShortJump || (confidence < 2 && max(distance, -distance) < 1024 && aligned.Kind <= executable.KindJump) {
 		estimate = aligned.Field()
 	}
 	difference := aligned.SignExtend(field - estimate)
@@ -181,7 +181,7 @@ func (f *fileCoder) codeTarget(field uint32, instruction *executable.Instruction
 	kind := uint32(instruction.Kind)
 	if instruction.Kind <= executable.KindJump {
 		distance := instruction.SignExtend(field)
-		if instruction.Kind == executable.KindShortJump || f.isARM64() && f.codeControlFlag(max(distance, -distance) < 48, fieldNearReference, kind<<8) {
+		if instruction.Kind == executable.KindShortJump || (f.isARM64() && f.codeControlFlag(max(distance, -distance) < 48, fieldNearReference, kind<<8)) {
 			return uint32(f.symbols.CodeSigned(f.coder, distance, groupDistance, kind, uint32(instruction.Opcode), arith.Hash(uint32(instruction.Opcode), f.hashes[0]))) & instruction.FieldMask()
 		}
 	}

@@ -113,7 +113,7 @@ func (f *fileCoder) predictReferences(start, limit int) int {
 		if f.baseLayout.Decode(&instruction, f.base, offset, uint32(offset)+baseBias); offset+int(instruction.Length) > limit {
 			return offset
 		}
-		if instruction.Kind == executable.KindNone || instruction.Kind <= executable.KindData && instruction.Target-matchAddress < uint32(f.current.Length) {
+		if instruction.Kind == executable.KindNone || (instruction.Kind <= executable.KindData && instruction.Target-matchAddress < uint32(f.current.Length)) {
 			continue
 		}
 		shift, isLearned := f.findShift(f.getTargetKey(instruction.Target, 0))

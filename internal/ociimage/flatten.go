@@ -218,7 +218,7 @@ func (l *unpackedLayer) applyChange(change *Change) error {
 	case OperationOpaque, OperationWhiteout:
 		// Some builders list the former content of a directory that the layer replaces with a file or symlink.
 		isReplaced := func(step component) bool { return step.node != nil && !step.node.hasType(manifest.TypeDirectory) }
-		if slices.ContainsFunc(directory, isReplaced) || symlinkCount > 0 && directory.getNode() == nil {
+		if slices.ContainsFunc(directory, isReplaced) || (symlinkCount > 0 && directory.getNode() == nil) {
 			return nil
 		}
 		return l.hideLowerFiles(directory, name, change.Operation)

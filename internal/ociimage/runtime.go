@@ -118,7 +118,7 @@ func exportPodmanImage(ctx context.Context, name, platform string) (*Source, err
 			return runClient(ctx, io.Discard, buildCommand("manifest", "push", "--quiet", "--all", "--", name, "dir:"+directory)...)
 		})
 	}
-	if exit, hasExited := errors.AsType[*exec.ExitError](err); err != nil && (!hasExited || exit.ExitCode() != 1 && !strings.Contains(err.Error(), "not a manifest list")) {
+	if exit, hasExited := errors.AsType[*exec.ExitError](err); err != nil && (!hasExited || (exit.ExitCode() != 1 && !strings.Contains(err.Error(), "not a manifest list"))) {
 		return nil, err
 	}
 

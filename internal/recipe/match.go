@@ -61,7 +61,7 @@ func (s sizeIndex) findNearest(size int64, rank int) (nearest object.Info) {
 	above, _ := slices.BinarySearchFunc(s, object.Info{Size: size}, compareBySize)
 	below := above - 1
 	for range rank + 1 {
-		if below < 0 || above < len(s) && s[above].Size-size <= size-s[below].Size {
+		if below < 0 || (above < len(s) && s[above].Size-size <= size-s[below].Size) {
 			nearest, above = s[above], above+1
 		} else {
 			nearest, below = s[below], below-1

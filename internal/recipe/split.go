@@ -169,14 +169,14 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	var chunks []alignedChunk
 	if isExecutable && s.canSplitExecutable(current) && (size > maxWholeSize || len(current.listOtherBases()) > 0) {
 		pieces = splitExecutable(current, bundle.Extent{Length: current.Size})
-	} else if size <= maxWholeSize || isExecutable && size <= bundle.MaxBaseSize {
+	} else if size <= maxWholeSize || (isExecutable && size <= bundle.MaxBaseSize) {
 		pieces = []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: s.measureWholeWork(ctx, current)}}
 	} else if pieces, chunks, err = s.splitByChunks(ctx, current); err != nil {
 		return nil, err
 	}
 	// In a mostly unchanged archive, chunks align the changed members better than container.Split does.
-	isMostlyChanged := measureWork(pieces) > size/2 || isArchive && chunks == nil
-	if canExpand && (isArchive || isExecutable && (size > maxWholeSize || hasOtherBases)) && isMostlyChanged {
+	isMostlyChanged := measureWork(pieces) > size/2 || (isArchive && chunks == nil)
+	if canExpand && (isArchive || (isExecutable && (size > maxWholeSize || hasOtherBases))) && isMostlyChanged {
 		return s.splitContainer(ctx, current, isExecutable, pieces), nil
 	}
 	if canExpand && chunks != nil {

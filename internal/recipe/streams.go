@@ -31,7 +31,7 @@ func (s splitter) loadIndexes(ctx context.Context, current *file) (base, target 
 
 // measureWholeWork returns the workSize of current as one item. The items of a bundle share one budget for expansion.
 func (s splitter) measureWholeWork(ctx context.Context, current *file) int64 {
-	if !s.canExpand || !slices.Contains(archiveTypes, current.fileType) && !slices.Contains(measuredTypes, current.fileType) {
+	if !s.canExpand || (!slices.Contains(archiveTypes, current.fileType) && !slices.Contains(measuredTypes, current.fileType)) {
 		return current.estimateWorkSize()
 	}
 	// An unreadable file fails the encoding of its bundle.

@@ -36,7 +36,7 @@ func (r *Recipe) encodeSubsets(ctx context.Context, target *manifest.Chunked, ba
 	output.WriteString(string(subsets.Layout))
 	// Entries that only replace others gain nothing from the omitted ones.
 	isReplacement := len(bases) == 1 && slices.EqualFunc(subsets.Target.Entries, subsets.Bases[0].Entries, func(left, right manifest.Entry) bool { return left.Path == right.Path })
-	if output.WriteRaw(inner); len(output) <= maxSubsetOverhead || isReplacement && len(subsets.Layout) <= maxSubsetOverhead {
+	if output.WriteRaw(inner); len(output) <= maxSubsetOverhead || (isReplacement && len(subsets.Layout) <= maxSubsetOverhead) {
 		return output, nil
 	}
 	whole, err := encodeWhole()

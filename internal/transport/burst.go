@@ -40,7 +40,7 @@ func (p *pacer) allowsBursts() bool {
 // minLinkRate, only BBR limits that queue.
 func (p *pacer) toleratesBursts() bool {
 	return p.getMaxRate() == maxSocketRate && p.ceiling.randomLoss < maxBurstLoss &&
-		(p.ceiling.hasDeepQueue() && p.controller.linkRate > minLinkRate || p.permit.isThrottled())
+		((p.ceiling.hasDeepQueue() && p.controller.linkRate > minLinkRate) || p.permit.isThrottled())
 }
 
 // burstPacer paces a socket's writes in place of the kernel, whose timer interrupt for every second packet costs a

@@ -103,7 +103,7 @@ func (p *pacer) selectStriping() protocol.Striping {
 	switch {
 	case p.ceiling.limit > 0:
 		return protocol.StripingOff
-	case p.fastTime >= minFastTime || p.fastTime > 0 && p.ceiling.hasDeepQueue():
+	case p.fastTime >= minFastTime || (p.fastTime > 0 && p.ceiling.hasDeepQueue()):
 		return protocol.StripingOn
 	default:
 		return 0
@@ -262,7 +262,7 @@ func (p *pacer) needsRestart(socket *pacedSocket, now time.Time) bool {
 	}
 
 	isSlow := float64(socket.info.Pacing_rate) < min(0.98*float64(socket.info.Max_pacing_rate), minStartupGain*link.deliveryRate)
-	return age > restartInterval || age > 2*link.baseRoundTrip && isSlow && !p.isShared(now)
+	return age > restartInterval || (age > 2*link.baseRoundTrip && isSlow && !p.isShared(now))
 }
 
 // readSample updates p.latest, and returns the bytes that the kernel has yet to send and the number of sockets

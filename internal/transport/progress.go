@@ -50,7 +50,7 @@ func (m *progressMonitor) stopMonitoring() {
 func (m *progressMonitor) abortRequest(isRead bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.isFinished || isRead && m.isFlushed {
+	if m.isFinished || (isRead && m.isFlushed) {
 		return
 	}
 

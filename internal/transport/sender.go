@@ -162,7 +162,7 @@ func (q *turnQueue) selectNext() (next *Sender) {
 	for _, candidate := range q.senders {
 		// The subtraction wraps, so the first client after latestGroupID has the lowest distance.
 		distance := candidate.groupID - q.latestGroupID - 1
-		if next == nil || distance < next.groupID-q.latestGroupID-1 || candidate.groupID == next.groupID && candidate.rank.Precedes(next.rank) {
+		if next == nil || distance < next.groupID-q.latestGroupID-1 || (candidate.groupID == next.groupID && candidate.rank.Precedes(next.rank)) {
 			next = candidate
 		}
 	}

@@ -154,7 +154,7 @@ func (s *session) waitForContent(ctx context.Context, index int, decode func(io.
 			err = current.err
 		case s.lifetime.Err() != nil:
 			err = protocol.Errorf(protocol.CodeNotFound, "this robot has not decoded bundle %d", index)
-		case decode != nil || s.runningCount < maxRunningDecodes && !s.Update.HasSiblingBase(index):
+		case decode != nil || (s.runningCount < maxRunningDecodes && !s.Update.HasSiblingBase(index)):
 			s.startDecodeLocked(index, decode)
 		}
 		return decoded.file != nil || err != nil

@@ -105,7 +105,7 @@ func selectPlan(plans []layerPlan, isShared map[object.Digest]bool, limit spaceL
 	efficient := plans[slices.IndexFunc(plans, func(plan layerPlan) bool {
 		// An unrelated image must not depend on layers that it hardly uses.
 		usesLowerLayers := plan.diskBytes <= imageBytes-imageBytes/overheadDivisor
-		return plan.lowerLayers == nil || usesLowerLayers && plan.sumOwnBytes(isShared) <= imageBytes+overheadBytes
+		return plan.lowerLayers == nil || (usesLowerLayers && plan.sumOwnBytes(isShared) <= imageBytes+overheadBytes)
 	})]
 	if limit.getSpareBytes(efficient) >= 0 {
 		return efficient, nil

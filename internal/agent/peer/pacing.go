@@ -25,7 +25,7 @@ const (
 func (m *Mesh) paceResponse(ctx context.Context, name string, socket *net.TCPConn) {
 	for {
 		info, err := transport.ReadTCPInfo(socket)
-		if err != nil || ctx.Err() != nil && info.Notsent_bytes == 0 {
+		if err != nil || (ctx.Err() != nil && info.Notsent_bytes == 0) {
 			return
 		}
 

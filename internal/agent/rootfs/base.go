@@ -141,7 +141,7 @@ func computeLayer(ctx context.Context, base layerStack, request layerRequest) (l
 	}
 
 	maxEntryCount := origin.EntryCount / rebaseDivisor
-	if len(base) > maxPatchCount || len(base) > 1 && maxEntryCount < maxThinEntryCount {
+	if len(base) > maxPatchCount || (len(base) > 1 && maxEntryCount < maxThinEntryCount) {
 		maxEntryCount = maxThinEntryCount
 	}
 	lower, upper := layerdiff.NewTree(changes.Old), layerdiff.NewTree(changes.New)

@@ -86,7 +86,7 @@ func (i Installer) RunStep(ctx context.Context, step store.Activation) (failure,
 		return nil, i.confirmBinary(ctx, directory, current, binary)
 	case hasFailed && (step.Failure == "" || current.Trial.isInterrupted()):
 		return fmt.Errorf("the new agent: %w", current.Trial.getFailure()), nil
-	case (hasFailed || current.Confirmed == binary && !current.Trial.isRunning()) && time.Since(i.StartTime) < retryDelay:
+	case (hasFailed || (current.Confirmed == binary && !current.Trial.isRunning())) && time.Since(i.StartTime) < retryDelay:
 		return nil, fmt.Errorf("the agent's binary has failed, and is started again after %s", retryDelay)
 	case hasFailed && current.Trial.NeedsLeader && !hasLeader:
 		return nil, errors.New("the agent's binary has failed, and is started again once the site has a leader")

@@ -104,7 +104,7 @@ func (m *Machine) stepRequests() {
 			current := m.view.describeSources(manifest)
 			// A local failure ends the download. Taking that for a change would restart it at once, without end.
 			isPostponed := r.Failure != "" && len(current.holderNames)+len(current.usablePlans) == 0
-			if isUnchanged := reflect.DeepEqual(current, r.sources); !isUnchanged && !isPostponed || m.isDue(r.retryTime) {
+			if isUnchanged := reflect.DeepEqual(current, r.sources); (!isUnchanged && !isPostponed) || m.isDue(r.retryTime) {
 				m.lastID++
 				r.running, r.sources, r.ExhaustedPlans = Installation{m.lastID, isUnchanged}, current, nil
 				if !isUnchanged {

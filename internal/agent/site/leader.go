@@ -175,7 +175,7 @@ func (l *leader) updateGroup() {
 func (l *leader) expectsChallenge() bool {
 	maps.DeleteFunc(l.departureTimes, func(_ string, departureTime time.Duration) bool { return l.isDue(departureTime + l.challengeTimeout) })
 	hasShrunk := len(l.view) <= l.election.requestPeerCount && l.hasAbsentHolders()
-	return len(l.departureTimes) > len(l.group) || (l.wasRefused || hasShrunk) && !l.isDue(l.grantTime+l.challengeTimeout)
+	return len(l.departureTimes) > len(l.group) || ((l.wasRefused || hasShrunk) && !l.isDue(l.grantTime+l.challengeTimeout))
 }
 
 func (l *leader) hasAbsentHolders() bool {

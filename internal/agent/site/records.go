@@ -429,5 +429,5 @@ func (v View) isNeeded(manifest object.Digest) bool {
 }
 
 func (t Target) mayShareFiles(transfer protocol.Transfer) bool {
-	return transfer.Manifest == t.Manifest || transfer.Series == t.computeSeries() && !transfer.IsStale
+	return transfer.Manifest == t.Manifest || (transfer.Series == t.computeSeries() && !transfer.IsStale)
 }

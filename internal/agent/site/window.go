@@ -76,7 +76,7 @@ func (l *leader) countExposedBytes(d *download) (byteCount int64) {
 			for _, name := range record.Holders {
 				byteCount = max(byteCount, p.countLag(name))
 			}
-		case !l.view.HasManifest(record.Manifest) || !record.Plan.IsZero() || needsHolders && len(record.Holders) == 0:
+		case !l.view.HasManifest(record.Manifest) || !record.Plan.IsZero() || (needsHolders && len(record.Holders) == 0):
 			byteCount = max(byteCount, p.state.countBytes(p.credited))
 		default:
 			byteCount = max(byteCount, l.countFinishedLag(d, update.Transfers))
@@ -95,7 +95,7 @@ func (l *leader) countFinishedLag(d *download, transfers []protocol.Transfer) (b
 		for _, name := range transfer.Holders {
 			member, isInGroup := l.group.findMember(name)
 			if lag := d.progress.countLag(name); lag > byteCount &&
-				(!isInGroup || !member.HasManifest(d.target.Manifest) && !l.isDue(d.endTime+l.challengeTimeout)) {
+				(!isInGroup || (!member.HasManifest(d.target.Manifest) && !l.isDue(d.endTime+l.challengeTimeout))) {
 				byteCount = lag
 			}
 		}
@@ -130,14 +130,14 @@ func (l *leader) occupiesWindow(d *download) bool {
 
 	// A successor without the only holder may repeat a window of this download, so limitUnrecordedBytes still applies.
 	isUnreplicated := p.isRecorded && len(l.view.ListHolders(manifest)) == 1 && len(l.view.ListRequests(manifest)) > 0
-	return isUnreplicated || !p.inFlight.IsEmpty() || (p.isRecorded || l.view.HasManifest(manifest)) && l.countExposedBytes(d) > 0
+	return isUnreplicated || !p.inFlight.IsEmpty() || ((p.isRecorded || l.view.HasManifest(manifest)) && l.countExposedBytes(d) > 0)
 }
 
 // updateHolders maintains the records of the plans that this leader downloads.
 func (l *leader) updateHolders() {
 	for _, d := range l.downloads {
 		p := d.progress
-		if p == nil || l.view.HasManifest(d.target.Manifest) || !p.isRecorded && !l.needsRecord(d) {
+		if p == nil || l.view.HasManifest(d.target.Manifest) || (!p.isRecorded && !l.needsRecord(d)) {
 			continue
 		}
 		if !p.isRecorded {
@@ -181,7 +181,7 @@ func (l *leader) limitUnrecordedBytes(d *download, freeBytes int64) int64 {
 	}
 	isConfirmed := func(other *download) bool { return other.isRecorded() && !isUnrecorded(other) }
 	isOtherRunning := func(transfer protocol.Transfer) bool { return isRunningRecord(transfer) && transfer.Plan != d.planID }
-	if !isUnrecorded(d) || !slices.ContainsFunc(l.downloads, isConfirmed) && !slices.ContainsFunc(l.possibleRecords[0].Transfers, isOtherRunning) {
+	if !isUnrecorded(d) || (!slices.ContainsFunc(l.downloads, isConfirmed) && !slices.ContainsFunc(l.possibleRecords[0].Transfers, isOtherRunning)) {
 		return freeBytes
 	}
 
@@ -242,7 +242,7 @@ func (l *leader) replaceHolders(d *download, record *protocol.Transfer) {
 		}
 	}
 
-	if len(holders) == 0 || len(p.formerHolders) > 0 && p.credited.IsEmpty() {
+	if len(holders) == 0 || (len(p.formerHolders) > 0 && p.credited.IsEmpty()) {
 		return
 	}
 	for _, name := range record.Holders {

@@ -70,7 +70,7 @@ func (s *Store) readStateCopies() (copies stateCopies) {
 		second := readStateCopy(s.getPath(stateFiles[1]), first)
 		copies = stateCopies{first, second}
 		// A first copy of release 1 has no generation. It is authoritative until a migration has replaced it.
-		if second.err == nil && (first.err != nil || first.state.Generation != 0 && first.state.Generation < second.state.Generation) {
+		if second.err == nil && (first.err != nil || (first.state.Generation != 0 && first.state.Generation < second.state.Generation)) {
 			return stateCopies{second, first}
 		}
 		isUnchanged := previous[0].path != "" && bytes.Equal(first.content, previous[0].content) && bytes.Equal(second.content, previous[1].content)

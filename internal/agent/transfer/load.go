@@ -103,7 +103,7 @@ func (t *Transfer) loadDescriptors(input *bufio.Reader, trust protocol.Trust) er
 		if err != nil {
 			return err
 		}
-		if existing := t.parts[descriptor.Index]; descriptor.Plan != t.ID() || descriptor.Index >= t.plan.PartCount || existing != nil && existing.descriptor.Part != descriptor.Part {
+		if existing := t.parts[descriptor.Index]; descriptor.Plan != t.ID() || descriptor.Index >= t.plan.PartCount || (existing != nil && existing.descriptor.Part != descriptor.Part) {
 			return fmt.Errorf("unexpected part %d of plan %s", descriptor.Index, descriptor.Plan)
 		}
 		t.attachPartLocked(descriptor, signed)

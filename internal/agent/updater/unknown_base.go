@@ -39,7 +39,7 @@ func (d *download) requestPlan(ctx context.Context, request protocol.PlanRequest
 		}
 
 		var better protocol.PlanResponse
-		if better, err = client.Call(ctx, d.config.Registry, protocol.CreatePlan, candidate); err == nil && outlineSize == 0 || err != nil && protocol.IsRetryable(err) {
+		if better, err = client.Call(ctx, d.config.Registry, protocol.CreatePlan, candidate); (err == nil && outlineSize == 0) || (err != nil && protocol.IsRetryable(err)) {
 			return better, err
 		}
 		if err == nil && getRecipeSize(better) < getRecipeSize(response) {

@@ -38,7 +38,7 @@ func computeOptimalLengths(lengths []uint8, frequencies []int32, maxLength int, 
 	for level := range maxLength {
 		merged, leafIndex := weights[level&1][:0], 0
 		for leafIndex < len(leaves) || len(lower) >= 2 {
-			if len(lower) < 2 || leafIndex < len(leaves) && leaves[leafIndex]>>16 < lower[0]+lower[1]+tieBreaker {
+			if len(lower) < 2 || (leafIndex < len(leaves) && leaves[leafIndex]>>16 < lower[0]+lower[1]+tieBreaker) {
 				merged = append(merged, leaves[leafIndex]>>16)
 				leafIndex++
 			} else {

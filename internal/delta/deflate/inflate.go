@@ -54,7 +54,7 @@ type block struct {
 
 // hasMatches reports whether the block's tokens are predicted, rather than known to be literals.
 func (b *block) hasMatches() bool {
-	return b.blockType == blockFixed || b.blockType == blockDynamic && len(b.tokens) < b.end-b.start
+	return b.blockType == blockFixed || (b.blockType == blockDynamic && len(b.tokens) < b.end-b.start)
 }
 
 // TrimHistory turns Plain into history and shortens it to less than 64 KiB, in place.

@@ -40,7 +40,7 @@ func decodeAMD64(i *Instruction, window *[amd64WindowSize]byte) {
 		offset++
 	}
 	opcode := uint16(window[offset])
-	if format == 'x' || format == 'v' && offset < 2 {
+	if format == 'x' || (format == 'v' && offset < 2) {
 		offset, opcode, format = decodeEscape(window, offset)
 	}
 	offset++
@@ -65,7 +65,7 @@ func decodeAMD64(i *Instruction, window *[amd64WindowSize]byte) {
 	case 'w':
 		immediateSize = 2
 	case 'z', 'q', 'o':
-		if immediateSize = operandSize; format == 'o' || format == 'q' && isWide {
+		if immediateSize = operandSize; format == 'o' || (format == 'q' && isWide) {
 			immediateSize = 8
 		}
 	case 'j':

@@ -57,7 +57,7 @@ func (a *aligner) findAlignment(c *byteCursor) (source, shift int) {
 // scoreAlignment returns the best score of a prefix: its equal bytes, less a penalty for each unequal one.
 func scoreAlignment(c *byteCursor, source, sourceOffset int) (best int) {
 	const mismatchPenalty, maxDrop = 4, 16
-	if sourceOffset < 0 || sourceOffset >= len(c.sources[source]) || source == sourceSelf && sourceOffset >= c.offset {
+	if sourceOffset < 0 || sourceOffset >= len(c.sources[source]) || (source == sourceSelf && sourceOffset >= c.offset) {
 		return 0
 	}
 	base, target := c.sources[source][sourceOffset:], c.target[c.offset:min(c.offset+scoredLength, len(c.target))]

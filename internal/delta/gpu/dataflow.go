@@ -93,7 +93,7 @@ func (x *instruction) countResults() byte {
 	if x[0] >= firstLoad && x[0] <= lastLoad && x[1]&1 != 0 {
 		return [8]byte{1, 1, 1, 1, 1, 2, 4, 4}[x[9]>>1&7]
 	}
-	return 1 + byte(arith.ToInt(x[0] == wideMultiply || x[0] >= firstDouble && x[0] <= lastDouble))
+	return 1 + byte(arith.ToInt(x[0] == wideMultiply || (x[0] >= firstDouble && x[0] <= lastDouble)))
 }
 
 // describeRegister returns a context below 32.

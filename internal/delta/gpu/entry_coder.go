@@ -248,7 +248,7 @@ func (c *entryCoder) codeContent(offset, size int, plan *piecePlan, bases *[slot
 			return
 		}
 		anchor := recompress.Anchor{Offset: int32(offset + pieceOffset), Shift: int32(bases[slot].start + baseOffset - offset - pieceOffset)}
-		if count := len(c.anchors[slot]); count == 0 || c.anchors[slot][count-1].Shift != anchor.Shift && count < maxAnchorCount {
+		if count := len(c.anchors[slot]); count == 0 || (c.anchors[slot][count-1].Shift != anchor.Shift && count < maxAnchorCount) {
 			c.anchors[slot] = append(c.anchors[slot], anchor)
 		}
 	}

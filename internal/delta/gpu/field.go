@@ -67,10 +67,10 @@ func (m *kernelModel) countMismatches(f *fieldState, rank, index int) {
 	value := f.known[f.field]
 	for _, t := range m.trackers {
 		if t.predicted[f.field] == value || t.mismatchCount == opcodeMismatch ||
-			rank < reorderingFieldCount && t.mismatchCount == 0 && t.findReordered(&f.known, rank+1, index) {
+			(rank < reorderingFieldCount && t.mismatchCount == 0 && t.findReordered(&f.known, rank+1, index)) {
 			continue
 		}
-		if t.mismatchCount = min(t.mismatchCount+1, 2); rank == 0 || rank == 1 && t.predicted.getOpcode() != f.opcode {
+		if t.mismatchCount = min(t.mismatchCount+1, 2); rank == 0 || (rank == 1 && t.predicted.getOpcode() != f.opcode) {
 			t.mismatchCount = opcodeMismatch
 		}
 	}

@@ -187,7 +187,7 @@ func (m *kernelModel) getEarlier(index, distance int) *instruction {
 func (m *kernelModel) learnInstruction(index, architecture, leaderScore int) {
 	x := &m.target[index]
 	if !x.isBranch() {
-		hasSecondSource := x.hasSecondSource() || architecture < firstWideArchitecture && x[0]>>4 == narrowRegisterOpcodeGroup
+		hasSecondSource := x.hasSecondSource() || (architecture < firstWideArchitecture && x[0]>>4 == narrowRegisterOpcodeGroup)
 		m.registers[x.getOpcode()] |= uint16(min(x[destinationByte], 1))<<destinationByte | uint16(min(x[firstSourceByte], 1))<<firstSourceByte |
 			uint16(arith.ToInt(x[secondSourceByte] != 0 && hasSecondSource))<<secondSourceByte | uint16(min(x[thirdSourceByte], 1))<<thirdSourceByte
 	}

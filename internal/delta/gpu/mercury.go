@@ -133,7 +133,7 @@ func (m *mercuryModel) codeRecord() (kind recordKind, _ error) {
 	}
 	kind = m.codeKind(kind, x)
 	size := kind.getSize()
-	if m.offset+size > len(m.section) || size == 0 && (isMember || kind != kindNone) {
+	if m.offset+size > len(m.section) || (size == 0 && (isMember || kind != kindNone)) {
 		return 0, newCorruptError("record of kind %#x does not fit at offset %d", kind, m.offset)
 	}
 	record := m.section[m.offset:][:size]

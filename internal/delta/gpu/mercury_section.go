@@ -60,7 +60,7 @@ func visitRecords(section []byte, visit func(mercuryRecord)) bool {
 	}
 	headerSize, itemCount := parseMercuryHeader(section)
 	offset := headerSize + getBitmapSize(itemCount)
-	if offset > len(section) || itemCount%32 != 0 && littleEndian.Uint32(section[offset-4:])>>(itemCount%32) != 0 {
+	if offset > len(section) || (itemCount%32 != 0 && littleEndian.Uint32(section[offset-4:])>>(itemCount%32) != 0) {
 		return false
 	}
 

@@ -84,7 +84,7 @@ func (p *entryPlan) planPiece(index int) (result piecePlan) {
 	}
 	for slot, base := range bases {
 		// Beside a copy, only the paired entries are of use: they predict the compressor's matches.
-		if base != nil && (result.copySlot < 0 || slot == result.copySlot || slot < pairedSlotCount && base.owner == p.paired[slot]) {
+		if base != nil && (result.copySlot < 0 || slot == result.copySlot || (slot < pairedSlotCount && base.owner == p.paired[slot])) {
 			result.references[slot] = reference{base.owner.entry, int(base.index)}
 		}
 	}

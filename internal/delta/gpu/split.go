@@ -45,7 +45,7 @@ func splitRun(base *Library, entries []*entry) []Unit {
 
 		// The entries of one fatbin are each other's best bases.
 		isFull := last.WorkSize+workSize > 2*unitWorkSize || e.getEnd()-last.Offset > unitSize
-		if index > 0 && (isFull || last.WorkSize >= unitWorkSize && e.fatbinIndex != entries[index-1].fatbinIndex) {
+		if index > 0 && (isFull || (last.WorkSize >= unitWorkSize && e.fatbinIndex != entries[index-1].fatbinIndex)) {
 			last.Length = min(e.offset-last.Offset, MaxUnitSize)
 			units = append(units, Unit{Offset: e.offset})
 			last = &units[len(units)-1]

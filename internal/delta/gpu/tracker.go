@@ -139,7 +139,7 @@ func (t *tracker) findReordered(x *instruction, fieldCount, index int) bool {
 	previous := t.candidate
 	for _, distance := range &reorderingDistances {
 		candidate := t.next + int(distance)
-		if uint(candidate) >= uint(len(t.code)) || t.code[candidate][0] != x[0] || candidate == previous || !t.isSelf && t.shifts[candidate] != unknownShift {
+		if uint(candidate) >= uint(len(t.code)) || t.code[candidate][0] != x[0] || candidate == previous || (!t.isSelf && t.shifts[candidate] != unknownShift) {
 			continue
 		}
 		// The first four fields are neither registers nor an offset, so they need no adaptation.

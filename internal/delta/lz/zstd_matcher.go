@@ -165,7 +165,7 @@ func (m *zstdMatcher) searchWrappedBlock(ringStart int) {
 // isWrappedRepeat is isRepeated for a source that must not span ringStart, unless that is zero.
 func (m *zstdMatcher) isWrappedRepeat(position, distance, ringStart int) bool {
 	source := position - distance
-	return (ringStart == 0 || source >= m.lowLimit && (source >= ringStart || source+4 <= ringStart)) && m.isRepeated(position, distance)
+	return (ringStart == 0 || (source >= m.lowLimit && (source >= ringStart || source+4 <= ringStart))) && m.isRepeated(position, distance)
 }
 
 // addRepeat adds a match at the first repeated distance, and returns its end.

@@ -139,7 +139,7 @@ func listZstdMatchers(frame *Frame) (ids []MatcherID) {
 func newZstdMatcher(id MatcherID, plain []byte) (Matcher, error) {
 	m := &zstdMatcher{zstdParameters: zstdParameters{id.getZstdLevel(), inputMode(id >> 1 & 3), id&1 != 0}, plain: plain}
 	switch {
-	case m.windowLog < minZstdWindowLog || m.windowLog > maxExtendedWindowLog || m.longLog < minZstdTableLog || m.minMatch != 4 && m.minMatch != 5 || m.mode == modeCount:
+	case m.windowLog < minZstdWindowLog || m.windowLog > maxExtendedWindowLog || m.longLog < minZstdTableLog || (m.minMatch != 4 && m.minMatch != 5) || m.mode == modeCount:
 	case m.strategy != strategyDoubleFast:
 		if lazy := newLazyMatcher(m); lazy != nil {
 			return lazy, nil

@@ -107,7 +107,7 @@ func (m *matcher) advanceStates(offset int) {
 	for index := 0; index < len(m.beam); index++ {
 		c := &m.beam[index]
 		baseOffset := offset + c.Diagonal()
-		if baseOffset >= len(m.base) || c.cost > m.best.cost+m.switchCost && !m.restartCandidate(c, offset) {
+		if baseOffset >= len(m.base) || (c.cost > m.best.cost+m.switchCost && !m.restartCandidate(c, offset)) {
 			*c, m.beam = m.beam[len(m.beam)-1], m.beam[:len(m.beam)-1]
 			index--
 			continue

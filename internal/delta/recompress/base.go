@@ -65,7 +65,7 @@ func (b *baseCursor) findSequence(position int32) (_ lz.Sequence, baseDistance i
 	for limit := min(index+maxStepCount, len(sequences)); index < limit && sequences[index].Start < offset; {
 		index++
 	}
-	if index < len(sequences) && sequences[index].Start < offset || index > 0 && sequences[index-1].Start >= offset {
+	if (index < len(sequences) && sequences[index].Start < offset) || (index > 0 && sequences[index-1].Start >= offset) {
 		index = sort.Search(len(sequences), func(index int) bool { return sequences[index].Start >= offset })
 	}
 	if b.sequenceIndex = index; index == len(sequences) {

@@ -128,11 +128,11 @@ func (c *streamCoder) codeStream(ctx context.Context, output []byte) ([]byte, er
 		}
 		err := c.codeBlock(&block)
 		isLast = c.Format == lz.FormatLZ4Block ||
-			block.End == len(c.Plain) && c.mixer.CodeFlag(index == len(c.frame.Blocks)-1, groupBlock, selectorIsLast, selectorIsLast)
+			(block.End == len(c.Plain) && c.mixer.CodeFlag(index == len(c.frame.Blocks)-1, groupBlock, selectorIsLast, selectorIsLast))
 		if err == nil {
 			err = c.writeBlock(writer, &block, isLast)
 		}
-		if err == nil && (index == lz.MaxBlockCount || c.mixer.Decoding() && len(writer.Output) > cap(output)) {
+		if err == nil && (index == lz.MaxBlockCount || (c.mixer.Decoding() && len(writer.Output) > cap(output))) {
 			err = fmt.Errorf("%w: stream exceeds its size", lz.ErrInvalid)
 		}
 		if err = cmp.Or(ctx.Err(), c.mixer.Err(), err); err != nil {

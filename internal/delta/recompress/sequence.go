@@ -124,7 +124,7 @@ func (m *sequenceModel) codeSequences(block *lz.Block) error {
 			break
 		}
 		if s.Length < m.format.MinMatchLength() || s.Length > m.blockEnd-s.Start || s.Distance <= 0 || s.Distance > s.Start ||
-			m.Decoding() && index == cap(block.Sequences) {
+			(m.Decoding() && index == cap(block.Sequences)) {
 			return fmt.Errorf("%w: sequence %d is out of range: %+v", lz.ErrInvalid, index, s)
 		}
 

@@ -204,7 +204,7 @@ func (c *matrixCoder) predictRow(row rowParameters) {
 			vectors[count], weights[count] = c.basis[index*c.rowLength:], float64(coefficient)*precision
 			count++
 		}
-		if count == len(vectors) || count > 0 && index == len(row.coefficients)-1 {
+		if count == len(vectors) || (count > 0 && index == len(row.coefficients)-1) {
 			for ; count < len(vectors); count++ {
 				vectors[count], weights[count] = vectors[0], 0
 			}

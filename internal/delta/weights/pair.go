@@ -160,7 +160,7 @@ func (p Pair) Split(minSize, maxSize int64, maxTensorCount int) (parts []Range) 
 		if tensor.End-start > maxSize {
 			cutAt(tensor.Start)
 		}
-		if tensorCount++; tensorCount == maxTensorCount || tensor.End-start >= minSize && p.target.size-tensor.End >= minSize/4 {
+		if tensorCount++; tensorCount == maxTensorCount || (tensor.End-start >= minSize && p.target.size-tensor.End >= minSize/4) {
 			cutAt(tensor.End)
 			tensorCount = 0
 		}

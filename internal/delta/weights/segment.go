@@ -161,7 +161,7 @@ func (s *segmenter) describeBlock(position, end int) (block segment, isNumeric b
 		id, offset = s.previous.formatID, 0
 	}
 	size := min(blockSize, end-position-offset) &^ (formats[id].size - 1)
-	if size == 0 || !isClassified && (!isAdjacent || end-position >= blockSize || end < len(s.target)) {
+	if size == 0 || (!isClassified && (!isAdjacent || end-position >= blockSize || end < len(s.target))) {
 		return segment{}, false
 	}
 	block = segment{start: position + offset, end: position + offset + size}

@@ -105,7 +105,7 @@ func listZipMembers(file io.ReaderAt, size int64) (tensors []Tensor) {
 	for _, member := range archive.File {
 		// PyTorch names the top directory after the file.
 		_, name, isCheckpointData := strings.Cut(member.Name, "/data/")
-		if member.Method != zip.Store || !isCheckpointData && !strings.HasSuffix(member.Name, ".npy") {
+		if member.Method != zip.Store || (!isCheckpointData && !strings.HasSuffix(member.Name, ".npy")) {
 			continue
 		}
 		if start, err := member.DataOffset(); err == nil {
@@ -139,7 +139,7 @@ func visitFields(file io.ReaderAt, start, end int64, visit func(number protowire
 	for count := 0; start < end && count < 4*maxTensorCount; count++ {
 		data := readRange(file, start, min(2*binary.MaxVarintLen64, end-start))
 		number, wireType, tagSize := protowire.ConsumeTag(data)
-		if tagSize < 0 || wireType != protowire.VarintType && wireType != protowire.BytesType {
+		if tagSize < 0 || (wireType != protowire.VarintType && wireType != protowire.BytesType) {
 			return
 		}
 		value, valueSize := protowire.ConsumeVarint(data[tagSize:])

@@ -129,7 +129,7 @@ func (s *shaper) schedulePacket(p packet, now time.Time) (time.Time, bool) {
 	}
 
 	counters.PayloadBytes += s.sequences.countNewPayload(p)
-	if s.drawLoss() || phase.Loss > 0 && s.random.Float64() < phase.Loss {
+	if s.drawLoss() || (phase.Loss > 0 && s.random.Float64() < phase.Loss) {
 		counters.LostPackets++
 		return time.Time{}, false
 	}

@@ -80,7 +80,7 @@ func (s *stream) serveCredits(ctx context.Context, input *bufio.Reader, frames [
 
 // readFrames returns one frame, and those that have arrived with it.
 func readFrames(input *bufio.Reader) (frames []protocol.CreditFrame, err error) {
-	for len(frames) == 0 || input.Buffered() > 0 && len(frames) < protocol.MaxStreamCredits {
+	for len(frames) == 0 || (input.Buffered() > 0 && len(frames) < protocol.MaxStreamCredits) {
 		var frame protocol.CreditFrame
 		if err := protocol.ReadLimitedFrame(input, &frame, protocol.StreamSegments.MaxRequestSize); err != nil {
 			return nil, err

@@ -92,7 +92,7 @@ func newChunkReader(request *http.Request, offset int64) (*chunkReader, error) {
 func (r *chunkReader) Read(buffer []byte) (int, error) {
 	count, err := r.body.Read(buffer)
 	switch r.offset += int64(count); {
-	case r.offset > r.maxEnd || errors.Is(err, io.EOF) && r.offset < r.minEnd:
+	case r.offset > r.maxEnd || (errors.Is(err, io.EOF) && r.offset < r.minEnd):
 		return 0, ocihttp.Errorf(ocihttp.SizeInvalid, "expected the chunk to end at offset %d, actual offset %d", r.maxEnd, r.offset)
 	case err != nil && !errors.Is(err, io.EOF):
 		return 0, ocihttp.Errorf(ocihttp.BlobUploadInvalid, "read chunk at offset %d: %v", r.offset, err)

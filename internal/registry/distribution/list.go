@@ -73,7 +73,7 @@ func (s *Service) serveReferrers(ctx context.Context, e exchange) error {
 		if err != nil && !isUnknown(err) {
 			return err
 		}
-		if err != nil || artifactType != "" && descriptor.ArtifactType != artifactType {
+		if err != nil || (artifactType != "" && descriptor.ArtifactType != artifactType) {
 			continue
 		}
 		encoded, _ := json.Marshal(descriptor) // A descriptor has only encodable fields.

@@ -75,7 +75,7 @@ func (s *Service) FindAwaitedRobot(ctx context.Context, nodes []protocol.NodeSta
 			name, isEarlierRobot := site+"/"+robot.enrollment.Name, robot.enrollment.PatternsVersion < counterFloor
 			hasUnprovenKeys := slices.ContainsFunc(nodes, func(node protocol.NodeStatus) bool { return slices.Contains(node.RobotsWithUnprovenKeys, name) })
 			hasUnprovenKeys = hasUnprovenKeys || s.store.Trust.IsChainUnproven(robot.record.UnprovenChainLength)
-			if hasUnprovenKeys || robot.record.IsOutdated || isEarlierRobot && !robot.record.IsReported {
+			if hasUnprovenKeys || robot.record.IsOutdated || (isEarlierRobot && !robot.record.IsReported) {
 				return name, nil
 			}
 		}

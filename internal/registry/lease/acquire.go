@@ -49,7 +49,7 @@ func (s *Service) requestLease(ctx context.Context, caller access.Principal, req
 
 	if previous.NeedsProbe(caller.Robot) {
 		reply, err := s.probeLeader(ctx, robotID{caller.Site, previous.Leader}, caller.Robot, request)
-		if err != nil || reply != nil && !previous.IsOutranked(*reply, caller.Robot, request) {
+		if err != nil || (reply != nil && !previous.IsOutranked(*reply, caller.Robot, request)) {
 			result.record, result.decision = previous, previous.DescribeRefusal()
 			return result, err
 		}

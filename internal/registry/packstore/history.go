@@ -40,7 +40,7 @@ func (s *Store) joinHistory(ctx context.Context) error {
 
 	table := kv.NewTable[uuid.UUID](s.metadata.KV, "pack-history")
 	current, err := table.Get(ctx, historyKey)
-	if err != nil || current.Exists() && current.Value == saved.ID {
+	if err != nil || (current.Exists() && current.Value == saved.ID) {
 		return err
 	}
 	if err := s.checkOwnership(ctx, saved); err != nil {

@@ -26,7 +26,7 @@ func (s *Service) authorizePart(ctx context.Context, request protocol.PartReques
 	}
 
 	stored, err := s.loadVisiblePlan(ctx, request.Plan)
-	if err != nil || request.Index == 0 && request.Part == stored.Recipe {
+	if err != nil || (request.Index == 0 && request.Part == stored.Recipe) {
 		return err
 	}
 	if request.Index > 0 && request.Index <= len(stored.Bundles) {

@@ -106,7 +106,7 @@ func (s *Service) listFileCosts(ctx context.Context, stored *storedPlan, parts [
 			if !isCounted[descriptor.Part.Digest] {
 				file.DownloadBytes += cost.Size
 			}
-			file.digest, file.hasBase = item.Target.Digest, file.hasBase || item.HasBase() && item.Base.Digest != item.Target.Digest
+			file.digest, file.hasBase = item.Target.Digest, file.hasBase || (item.HasBase() && item.Base.Digest != item.Target.Digest)
 			if baseIndex, isOld := baseIndexes[item.Base.Digest]; cost.UsesBase && isOld {
 				file.BasePath = base.Entries[baseIndex].Path
 			} else if cost.UsesBase {

@@ -52,7 +52,7 @@ func findSimilarFiles(ctx context.Context, source object.Source, files, candidat
 
 		for rank, candidate := range candidates {
 			isNearest := rank < similarCandidateCount
-			if measureDistance(candidate) > file.Size/2 || !isNearest && (!areShards(file, candidate) || samples.isFull()) {
+			if measureDistance(candidate) > file.Size/2 || (!isNearest && (!areShards(file, candidate) || samples.isFull())) {
 				break
 			}
 			if samples.areEqual(ctx, file, candidate) {
