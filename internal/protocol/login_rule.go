@@ -55,7 +55,11 @@ func (r LoginRule) Validate() error {
 func (r LoginRule) Includes(other LoginRule) bool {
 	hasSameClient := r.Issuer == other.Issuer && r.Audience == other.Audience && (r.AllowsBrowser || !other.AllowsBrowser)
 	hasFurtherClaim := slices.ContainsFunc(r.Claims, func(claim string) bool { return !slices.Contains(other.Claims, claim) })
-	includesRights := r.Scope.Includes(other.Scope) && r.Repositories.Includes(other.Repositories) && (r.VisibleSite == "" || r.VisibleSite == other.VisibleSite)
+	includesRepositories := r.Repositories.Includes(other.Repositories)
+	if r.Scope == ScopePull { // Without patterns, it gets no site data.
+		includesRepositories = r.Repositories.ApplySiteData(ScopePull, "").Includes(other.Repositories.ApplySiteData(ScopePull, ""))
+	}
+	includesRights := r.Scope.Includes(other.Scope) && includesRepositories && (r.VisibleSite == "" || r.VisibleSite == other.VisibleSite)
 	return hasSameClient && !hasFurtherClaim && includesRights && r.MaxDuration >= other.MaxDuration
 }
 

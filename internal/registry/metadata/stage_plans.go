@@ -47,12 +47,13 @@ func (s *TokenStore) GetPrincipal(ctx context.Context, tokenID string, identity 
 	token := s.tokenMirror.Get(tokenID).Value
 	if !identity.IsZero() {
 		rule := s.store.Logins.ruleMirror.Get(identity.Rule).Value
-		principal := access.Principal{Scope: rule.Scope, TokenID: tokenID, Identity: identity, OutlivesToken: true, Repositories: rule.Repositories}
+		patterns := s.store.Sites.getEffectiveRepositories(protocol.TokenInfo{Scope: rule.Scope, Repositories: rule.Repositories})
+		principal := access.Principal{Scope: rule.Scope, TokenID: tokenID, Identity: identity, OutlivesToken: true, Repositories: patterns}
 		return principal, cmp.Or(token.checkRevocation(), rule.checkGrant(identity))
 	}
 	if err := s.checkToken(token); err != nil {
 		return access.Principal{}, err
 	}
 	info := token.Info
-	return access.Principal{Scope: info.Scope, TokenID: info.ID, IsSuspended: info.IsSuspended, Repositories: info.Repositories}, nil
+	return access.Principal{Scope: info.Scope, TokenID: info.ID, IsSuspended: info.IsSuspended, Repositories: s.store.Sites.getEffectiveRepositories(info)}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -340,4 +341,79 @@ func TestLoginFollowsNoRedirectAndReadsNoLargeResponse(t *testing.T) {
 		require.ErrorContains(t, f.exchangeOnce(issuer.SignIDToken(nil)), expected)
 	}
 	require.Zero(t, f.issuer.RequestCount.Load())
+}
+
+func TestRuleWithoutItsSiteDataPatternIsNarrower(t *testing.T) {
+	f := startLoginFixture(t, 1, protocol.ScopePull)
+	withSiteData := f.rule
+	withSiteData.Repositories = []string{"*", protocol.SiteDataPrefix + "depot/*"}
+	token, _ := f.logIn(nil)
+	require.NoError(t, f.setRule(withSiteData))
+	require.NoError(t, checkToken(t, f.Cluster, token))
+
+	token, _ = f.logIn(nil)
+	require.NoError(t, f.setRule(f.rule))
+	require.ErrorContains(t, checkToken(t, f.Cluster, token), "narrowed")
+}
+
+// requestCode logs in at the issuer, after removing the parameters omitted from the URL of the login.
+func (f *loginFixture) requestCode(omitted ...string) protocol.ExchangeLoginRequest {
+	code := &protocol.AuthorizationCode{Verifier: protocol.GenerateCodeVerifier(), RedirectURL: "http://127.0.0.1/callback"}
+	begun := servertest.CallRoute(f.t, f.anonymous, protocol.BeginLogin, protocol.BeginLoginRequest{RedirectURL: code.RedirectURL, Challenge: code.Verifier.ComputeChallenge()})
+	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, begun.URL, nil)
+	require.NoError(f.t, err)
+	query := request.URL.Query()
+	for _, name := range omitted {
+		query.Del(name)
+	}
+	request.URL.RawQuery = query.Encode()
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	require.NoError(f.t, err)
+	require.NoError(f.t, response.Body.Close())
+	location, err := url.Parse(response.Header.Get("Location"))
+	require.NoError(f.t, err)
+
+	code.ClientRule, code.Code = begun.ClientRule, location.Query().Get("code")
+	exchange := newExchangeRequest(rand.Text(), "")
+	exchange.Code = code
+	return exchange
+}
+
+func TestAuthorizationCodeNeedsItsVerifierAndCountsOnce(t *testing.T) {
+	f := startLoginFixture(t, 1, protocol.ScopePush)
+	rule := f.issuer.NewJobRule("people", protocol.ScopeStatus)
+	rule.Audience, rule.AllowsBrowser, rule.Claims, rule.VisibleSite = f.issuer.ClientID, true, []string{"groups=design"}, "depot"
+	servertest.CallRoute(t, f.admin, protocol.SetLoginRule, protocol.SetLoginRuleRequest{Rule: rule, ClientSecret: f.issuer.ClientSecret})
+	exchange := func(request protocol.ExchangeLoginRequest) (protocol.TokenInfo, error) {
+		return client.Call(t.Context(), f.anonymous, protocol.ExchangeLogin, request)
+	}
+
+	request := f.requestCode()
+	for range 2 { // The first response may be lost.
+		info, err := exchange(request)
+		require.NoError(t, err)
+		require.Equal(t, "depot", info.VisibleSite)
+	}
+	request.Hash = protocol.HashToken("another token")
+	_, err := exchange(request)
+	require.ErrorContains(t, err, "login refused")
+
+	for expected, request := range map[string]protocol.ExchangeLoginRequest{
+		"has answered the authorization code": f.requestCode(), "nonce of another login": f.requestCode("code_challenge", "code_challenge_method"),
+	} {
+		request.Code.Verifier = protocol.GenerateCodeVerifier()
+		_, err = exchange(request)
+		require.ErrorContains(t, err, expected)
+	}
+
+	// mockoidc has no client without a secret, so the test adds it to the request.
+	require.NoError(t, f.setRule(rule))
+	request = f.requestCode()
+	f.issuer.Override.Store(new(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		assert.Empty(t, request.FormValue("client_secret")+request.Header.Get("Authorization"))
+		request.Form.Set("client_secret", f.issuer.ClientSecret)
+		f.issuer.Token(writer, request)
+	})))
+	_, err = exchange(request)
+	require.NoError(t, err)
 }
