@@ -124,13 +124,6 @@ type presenceResponse struct {
 // checkPresence asks all nodes in parallel which listed replicas of records they hold now. It stops waiting
 // once every pack has holders in sufficientCount failure domains. It fails only if ctx ends.
 func (s *Store) checkPresence(ctx context.Context, records []catalog.Record, sufficientCount int) (presence, error) {
-	return s.queryReplicas(ctx, records, sufficientCount, replica.Node.CheckFiles)
-}
-
-// replicaQuery reports for each of some files whether a node counts as its holder.
-type replicaQuery func(replica.Node, context.Context, []replica.File) ([]bool, error)
-
-func (s *Store) queryReplicas(ctx context.Context, records []catalog.Record, sufficientCount int, query replicaQuery) (presence, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	filesByNode := groupFilesByNode(records)
@@ -139,7 +132,7 @@ func (s *Store) queryReplicas(ctx context.Context, records []catalog.Record, suf
 		go func() {
 			response := presenceResponse{nodeName: nodeName, files: files}
 			response.err = s.cluster.callNode(nodeName, func(node replica.Node) (err error) {
-				response.isPresent, err = query(node, ctx, files)
+				response.isPresent, err = node.CheckFiles(ctx, files)
 				return err
 			})
 			responses <- response

@@ -1,13 +1,12 @@
 package packstore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/google/uuid"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
@@ -16,8 +15,6 @@ import (
 )
 
 const (
-	// maxPendingChecks exceeds replica.MaxConcurrentContentChecks, so that a disk is not idle for a round trip after each pack.
-	maxPendingChecks = 4 * replica.MaxConcurrentContentChecks
 	// A pack is read whole, which needs only its checksum, if minWholeCheckPercent of its bytes are needed.
 	minWholeCheckPercent = 92
 	// maxSelectedChunkCount keeps the request for a check within the limits of a message.
@@ -54,23 +51,13 @@ func (v verifiedContent) addEntries(record catalog.Record, entries []*index.Loca
 // verifyPacks replaces the holders of packIDs in found with the nodes that read their selections intact from their disks. It stops
 // waiting once every pack has such nodes in quorum failure domains. It fails if a pack has none, and a former holder did not answer.
 func (s *Store) verifyPacks(ctx context.Context, found *inventory, packIDs []uuid.UUID, selections verifiedContent, quorum int) error {
-	records, recordsByID := []catalog.Record{}, map[uuid.UUID]catalog.Record{}
+	// A commit then reads in the order of its preparation.
+	slices.SortFunc(packIDs, func(left, right uuid.UUID) int { return bytes.Compare(left[:], right[:]) })
+	var records []catalog.Record
 	for _, packID := range packIDs {
-		records, recordsByID[packID] = append(records, found.records[packID]), found.records[packID]
+		records = append(records, found.records[packID])
 	}
-	selectionsByID := maps.Clone(selections) // The checks of a slow node outlive the call.
-	verified, err := s.queryReplicas(ctx, records, quorum, func(node replica.Node, ctx context.Context, files []replica.File) ([]bool, error) {
-		isIntact := make([]bool, len(files))
-		checks, ctx := errgroup.WithContext(ctx)
-		checks.SetLimit(maxPendingChecks)
-		for index, file := range files {
-			checks.Go(func() (err error) {
-				isIntact[index], err = s.checkContent(ctx, node, recordsByID[file.PackID], file, selectionsByID[file.PackID])
-				return err
-			})
-		}
-		return isIntact, checks.Wait()
-	})
+	verified, err := s.checkQuorums(ctx, records, selections, quorum)
 	isUnreachable := func(name string) bool { return slices.Contains(verified.unreachableNodes, name) }
 	for _, packID := range packIDs {
 		if err == nil && len(verified.holders[packID]) == 0 && slices.ContainsFunc(found.holders[packID], isUnreachable) {
