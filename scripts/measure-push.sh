@@ -1,9 +1,10 @@
 #!/bin/bash
 # Measures pushes. To compare releases, run an action with each WISP in turn.
-# Usage: measure-push.sh generate LAYOUT CORPUS         links a corpus into LAYOUT, and adds the tag "typical"
+# Usage: measure-push.sh generate LAYOUT CORPUS         links a corpus into LAYOUT, and adds the tags typical-1 to typical-3
 #        measure-push.sh push LAYOUT WISP               times pushes of one changed file and of the typical build
-#        measure-push.sh rollout LAYOUT WISP WISP_LAB   times the typical build from its push until it runs on 4 robots
+#        measure-push.sh rollout LAYOUT WISP WISP_LAB   times those three builds from their push until they run on 4 robots
 #        measure-push.sh series BUILD_COUNT WISP        counts what a node reads for a push after many builds
+# CORPUS is from "wisp-lab corpus --builds 3 --only-code".
 # NODE_COUNT (default 3) sets the size of the registry for push and series. Data is stored in TMPDIR.
 # Requires jq, umoci and python3; rollout also requires root and containerd.
 set -euo pipefail
@@ -13,9 +14,9 @@ cluster_pid=
 trap '[ -z "$cluster_pid" ] || { kill "$cluster_pid"; wait "$cluster_pid" || true; }; rm -rf "$directory"' EXIT
 export XDG_CACHE_HOME=$directory/cache
 
-# generate_layout LAYOUT CORPUS adds to build-1 a line in 3% of the files: whole directories of sources, as a package upgrade changes.
+# generate_layout LAYOUT CORPUS adds to each build a line in 3% of the files: whole directories of sources, as a package upgrade changes.
 generate_layout() {
-  local manifest file_count
+  local manifest file_count build
   cp -al "$2" "$1"
   cp --remove-destination "$2/index.json" "$1"
   manifest=$(jq -r '.manifests[] | select(.annotations["org.opencontainers.image.ref.name"] == "build-1").digest[7:]' "$1/index.json")
@@ -24,11 +25,21 @@ generate_layout() {
   jq -r '.layers[].digest[7:]' "$1/blobs/sha256/$manifest" | xargs -P 8 -I '{}' \
     tar -xzf "$1/blobs/sha256/{}" -C "$directory/tree" --wildcards '*.py' '*.h' '*.hpp' 2>/dev/null || true
   file_count=$(($(du -sLm "$1/blobs" | cut -f 1) > 3000 ? 5360 : 536))
-  python3 - "$directory/tree" "$file_count" >"$directory/changed" <<'PYTHON'
+  for build in 1 2 3; do
+    edit_sources "$file_count" "$build" >"$directory/changed"
+    tar -cf "$directory/layer.tar" --owner=0 --group=0 --mtime=@170000000"$build" -C "$directory/tree" -T "$directory/changed"
+    umoci raw add-layer --image "$1:build-$build" --tag "typical-$build" "$directory/layer.tar"
+  done
+}
+
+# edit_sources FILE_COUNT SEED edits and prints the same files for each SEED.
+edit_sources() {
+  python3 - "$directory/tree" "$@" <<'PYTHON'
 import os, pathlib, random, sys
 os.chdir(sys.argv[1])
 generator, directories = random.Random(1), sorted(os.walk("usr"))
 generator.shuffle(directories)
+generator.seed(int(sys.argv[3]))
 paths = [pathlib.Path(parent, name) for parent, _, names in directories for name in sorted(names)]
 for path in [path for path in paths if not path.is_symlink() and path.stat().st_nlink == 1][:int(sys.argv[2])]:
     lines = path.read_bytes().splitlines(True)
@@ -36,8 +47,6 @@ for path in [path for path in paths if not path.is_symlink() and path.stat().st_
     path.write_bytes(b"".join(lines))
     print(path)
 PYTHON
-  tar -cf "$directory/layer.tar" --owner=0 --group=0 --mtime=@1700000000 -C "$directory/tree" -T "$directory/changed"
-  umoci raw add-layer --image "$1:build-1" --tag typical "$directory/layer.tar"
 }
 
 start_cluster() {
@@ -78,13 +87,14 @@ measure_pushes() {
   measure_replica_read 2>&1
   measure_push one-file "oci:$1:one-file"
   sleep 3 # The registry plans the update meanwhile.
-  measure_push typical "oci:$1:typical"
+  measure_push typical "oci:$1:typical-1"
 }
 
 measure_rollout() {
   "$2" run "$(dirname "$0")/../scenarios/typical-build.toml" "$1" --json --wisp "$wisp" --work-dir "$directory" 2>"$directory/log" |
-    jq -er '(.steps | [.[0].action_seconds, .[0].sites[0].last_ready_seconds, .[1].action_seconds] | map(. * 100 | round / 100)) as $times |
-      "push \($times[0]) s, ready \($times[1]) s, start \($times[2]) s, total \($times | add) s, ip bytes \(.steps[0].sites[0].ip_bytes)"' ||
+    jq -er 'def seconds: . * 100 | round / 100;
+      .steps | range(1; length; 2) as $index | .[$index:$index + 2] | [.[0].action_seconds, .[0].sites[0].last_ready_seconds, .[1].action_seconds] as $times |
+      "push \($times[0] | seconds) s, ready \($times[1] | seconds) s, start \($times[2] | seconds) s, total \($times | add | seconds) s, ip bytes \(.[0].sites[0].ip_bytes)"' ||
     { tail "$directory/log"; exit 1; }
 }
 

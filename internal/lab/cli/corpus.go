@@ -34,9 +34,10 @@ func newCorpusCommand() *cobra.Command {
 	flags.StringVar(&options.Size, "size", "small", "small (50 MB), medium (1.2 GB, 18,000 files) or large (12 GB, 180,000 files)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the changes")
 	flags.IntVar(&options.BuildCount, "builds", 20, "number of builds after build-0")
+	flags.BoolVar(&options.EditsOnlyCode, "only-code", false, "edit C++, Go and Python in each build, and make no other change")
 	flags.StringSliceVar(&options.Variants, "variants", corpus.ListVariants(), "extra tags that differ from build-0 by one change")
 	flags.IntVar(&smallFileCount, "small-files", 0, "generate this many synthetic files of about 100 bytes instead of real software")
-	for _, name := range []string{"size", "seed", "builds", "variants"} {
+	for _, name := range []string{"size", "seed", "builds", "only-code", "variants"} {
 		command.MarkFlagsMutuallyExclusive("small-files", name)
 	}
 	return command

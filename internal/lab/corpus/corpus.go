@@ -32,6 +32,8 @@ type Options struct {
 	Seed uint64
 	// BuildCount is the number of builds after the first. They are tagged build-0 to build-BuildCount.
 	BuildCount int
+	// EditsOnlyCode makes each build edit C++, Go and Python, as the first one does, instead of following the cycle of changes.
+	EditsOnlyCode bool
 	// Variants names extra tags that differ from build-0 by one change; see ListVariants.
 	Variants []string
 	// OutputDirectory receives the OCI layout.
@@ -102,7 +104,11 @@ func (g *generator) writeSeries(ctx context.Context) error {
 		g.manifests = variant.manifests
 	}
 	for index := range g.options.BuildCount {
-		if err := g.writeBuild(ctx, fmt.Sprint("build-", index+1), changeCycle[index%len(changeCycle)]); err != nil {
+		next := changeCycle[index%len(changeCycle)]
+		if g.options.EditsOnlyCode {
+			next = changeCode
+		}
+		if err := g.writeBuild(ctx, fmt.Sprint("build-", index+1), next); err != nil {
 			return err
 		}
 	}
