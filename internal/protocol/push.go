@@ -56,6 +56,9 @@ type JoinRequest struct {
 type PrepareRequest struct {
 	RequestID string    `cbor:"1,keyasint"`
 	Target    Reference `cbor:"2,keyasint"`
+	// Version, unless zero, has all its pages uploaded. The node then reads no replica, but validates it while its files
+	// arrive, and returns when it has started to encode its updates.
+	Version object.Digest `cbor:"3,keyasint,omitzero"`
 }
 
 // CommitRequest completes a push.

@@ -12,6 +12,9 @@ import (
 // defaultMaxReadAge is how long after its end the reads of a preparation, or of an attempt of the commit, count for the next attempt.
 const defaultMaxReadAge = time.Minute
 
+// minAnnouncedSize is the size of the missing files from which their upload takes longer than a separate batch of pages.
+const minAnnouncedSize = 2 * minBatchSize
+
 // preparation is a call of protocol.PrepareCommit that runs beside the scan and the upload.
 type preparation struct {
 	requestID string
@@ -29,6 +32,14 @@ func startPreparation(ctx context.Context, registry *client.Client, target proto
 		p.endTime.Store(new(time.Now()))
 	}()
 	return p
+}
+
+// announceVersion lets the registry validate version, whose pages it has, while the files are uploaded.
+func (s *session) announceVersion(ctx context.Context) {
+	request := protocol.PrepareRequest{RequestID: s.preparation.requestID, Target: s.target, Version: s.imported.Version}
+	go func() {
+		_, _ = client.Call(ctx, s.registry, protocol.PrepareCommit, request) // After a failure, the commit starts the encoders.
+	}()
 }
 
 // selectRequestID returns the ID for all attempts of the commit. A new one makes the registry read every replica again.

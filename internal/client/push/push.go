@@ -165,10 +165,30 @@ func (s *session) uploadObjects(ctx context.Context, digests []object.Digest) er
 	}
 	files, fileSize := takePendingObjects(s.imported.Files, isPending)
 	pages, pageSize := takePendingObjects(s.pages.infos, isPending)
-	if 2*fileSize > measureObjects(s.imported.Files) {
+	isUpdate := 2*fileSize <= measureObjects(s.imported.Files)
+	if !isUpdate {
 		s.preparation.cancel() // The registry is reading an unrelated version.
 	}
-	uploader := newUploader(ctx, s.registry, fileSize+pageSize, s.options.BeginPhase("upload", fileSize+pageSize), &s.uploadedBytes)
+	meter := s.options.BeginPhase("upload", fileSize+pageSize)
+	group, uploadContext := errgroup.WithContext(ctx)
+	if isUpdate && len(pages) > 0 && fileSize >= minAnnouncedSize {
+		earlyPages := pages
+		pages = nil
+		group.Go(func() error {
+			err := s.sendObjects(newUploader(uploadContext, s.registry, pageSize, meter, &s.uploadedBytes), earlyPages, nil)
+			if err == nil {
+				s.announceVersion(ctx)
+			}
+			return err
+		})
+	}
+	group.Go(func() error {
+		return s.sendObjects(newUploader(uploadContext, s.registry, fileSize+pageSize, meter, &s.uploadedBytes), pages, files)
+	})
+	return group.Wait()
+}
+
+func (s *session) sendObjects(uploader *uploader, pages, files []object.Digest) error {
 	return uploader.runProducer(func(ctx context.Context) error {
 		for _, digest := range pages {
 			page, err := s.pages.OpenObject(ctx, digest)
@@ -178,6 +198,9 @@ func (s *session) uploadObjects(ctx context.Context, digests []object.Digest) er
 			if err := uploader.addObject(object.Info{Digest: digest, Size: page.Size()}, page); err != nil {
 				return err
 			}
+		}
+		if len(files) == 0 {
+			return nil
 		}
 		return s.imported.ReadFiles(ctx, files, uploader.addObject)
 	})

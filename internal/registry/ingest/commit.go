@@ -112,13 +112,18 @@ func (s *Service) listObjects(ctx context.Context, request protocol.CommitReques
 	}
 	defer s.validations.Release(1)
 
-	listed := &versionObjects{statedSizes: map[object.Digest]int64{}}
-	walker := manifest.Walker{Source: pageSource{s.packs}, VisitPages: listed.addPages, VisitObjects: listed.addObjects}
-	walkErr := walker.Walk(ctx, request.Version) // It may describe a hidden page.
+	listed, walkErr := walkVersion(ctx, pageSource{s.packs}, request.Version) // It may describe a hidden page.
 	if err := cmp.Or(s.checkVisibility(ctx, request, listed), walkErr); err != nil {
 		return nil, err
 	}
 	return listed, nil
+}
+
+// walkVersion also returns, with an error, the objects that it has listed until then.
+func walkVersion(ctx context.Context, pages object.Source, version object.Digest) (*versionObjects, error) {
+	listed := &versionObjects{statedSizes: map[object.Digest]int64{}}
+	walker := manifest.Walker{Source: pages, VisitPages: listed.addPages, VisitObjects: listed.addObjects}
+	return listed, walker.Walk(ctx, version)
 }
 
 // validateVersion returns the encoded version if all its manifests are valid. It must follow listObjects.

@@ -44,6 +44,7 @@ type Service struct {
 	uploads      *semaphore.Weighted
 	validations  *semaphore.Weighted
 	preparations *semaphore.Weighted
+	uploadWaits  *semaphore.Weighted
 	pending      pendingUploads
 }
 
@@ -55,6 +56,7 @@ func New(metadataStore *metadata.Store, packs *packstore.Store) *Service {
 		uploads:      semaphore.NewWeighted(maxConcurrentUploads),
 		validations:  semaphore.NewWeighted(maxConcurrentValidations),
 		preparations: semaphore.NewWeighted(maxConcurrentPreparations),
+		uploadWaits:  semaphore.NewWeighted(maxConcurrentPreparations),
 		pending:      pendingUploads{pushes: map[context.Context]*pendingPush{}},
 	}
 }
