@@ -15,6 +15,8 @@ const (
 	// descriptorLookahead is the number of parts whose descriptors are requested ahead of their segments, so a
 	// part boundary costs no round trip.
 	descriptorLookahead = 8
+	// smallPartLookahead replaces it while all known bundles are small.
+	smallPartLookahead = 32
 	// deferredLookaheadBytes shortens that for protocol.Plan.HasDeferredParts. A part of unknown size counts as half.
 	deferredLookaheadBytes = 2 << 20
 	// overheadPercent converts payload to the IP bytes that an uplink policy limits.
@@ -69,8 +71,9 @@ func (l *leader) requestDescriptors(next demand) {
 
 	var parts []int
 	var lookaheadBytes int64
+	lookaheadCount := selectLookaheadCount(p.state.PartSizes)
 	for segments := range next.segments.Intersection(p.listRequestable()).Ranges(p.state.PartSizes) {
-		if parts = slices.Compact(append(parts, segments.Part)); len(parts) == descriptorLookahead {
+		if parts = slices.Compact(append(parts, segments.Part)); len(parts) == lookaheadCount {
 			break
 		}
 		if partSize := p.state.PartSizes[segments.Part]; partSize >= 0 {
@@ -83,6 +86,24 @@ func (l *leader) requestDescriptors(next demand) {
 		}
 	}
 	l.fetchDescriptors(d, parts)
+}
+
+// selectLookaheadCount returns how many descriptors to request ahead, given the part sizes of a plan, which are negative if
+// unknown. The deltas of a build are so small that descriptorLookahead of them would not fill a round trip.
+func selectLookaheadCount(partSizes []int64) int {
+	var knownCount int
+	for _, size := range partSizes[min(len(partSizes), 1):] {
+		if size > WindowSize/descriptorLookahead {
+			return descriptorLookahead
+		}
+		if size >= 0 {
+			knownCount++
+		}
+	}
+	if knownCount == 0 {
+		return descriptorLookahead
+	}
+	return smallPartLookahead
 }
 
 // measureWithheld requests the descriptor that is needed next to tell whether the withheld segments of d are few.
