@@ -27,6 +27,7 @@ const (
 // runNode serves until ctx ends. A full or failing disk delays or restarts the node, but does not end the process.
 func runNode(ctx context.Context, config server.Config, dataDirectory string, logger *slog.Logger) error {
 	limitMemory(computeNodeMemoryLimit(measureMachineMemory()))
+	config.MemoryLimit = debug.SetMemoryLimit(-1)
 	debug.SetGCPercent(nodeGCPercent)
 	// A node dials only other nodes and etcd. etcd's transports have no proxy setting, and read this variable.
 	if err := os.Setenv("NO_PROXY", "*"); err != nil {

@@ -36,7 +36,7 @@ const (
 	// One sketch counts as its object's size, within these bounds.
 	minReadCost, maxReadCost = 16 << 10, 4 << 20
 
-	readConcurrency = 8
+	readConcurrency = 16
 )
 
 // selectFileBases sets the base of each file for which bases has a related content.

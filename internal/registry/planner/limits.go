@@ -92,7 +92,7 @@ func (s *Service) runBounded(ctx context.Context, task boundedTask) (jobOutput, 
 
 // runTier makes one attempt. It raises the memory estimate of task if the encoder needs more.
 func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingTier) (jobOutput, error) {
-	budget := task.queue.memoryBudget
+	budget := min(task.queue.memoryBudget, encoderMemory)
 	estimate := [...]*int64{tierFull: &task.memory, tierReduced: &task.memory, tierUnexpanded: &task.unexpandedMemory, tierPlain: &task.plainMemory}[tier]
 	checkMemory := func() error {
 		if tier < tierPlain && *estimate > budget {
@@ -106,7 +106,7 @@ func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingT
 
 	memory := *estimate
 	if tier == tierReduced {
-		memory = budget
+		memory = task.queue.memoryBudget
 	}
 	worker, err := task.queue.acquireWorker(ctx, task.job, memory)
 	if err != nil {

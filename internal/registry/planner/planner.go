@@ -35,8 +35,19 @@ const (
 	entrySize = 256
 )
 
-// encoderMemory is the budget for the bundle.Spec.EstimateEncoderMemory of all running jobs.
-const encoderMemory = 1536 << 20
+const (
+	// encoderMemory limits the bundle.Spec.EstimateEncoderMemory of one job on every node, and that of all running jobs on a small one.
+	encoderMemory = 1536 << 20
+	// A larger node gives its jobs 1/encoderMemoryDivisor of its memory, and up to workerMemory for each worker.
+	encoderMemoryDivisor, workerMemory = 3, 512 << 20
+	maxWorkerCount                     = 16
+)
+
+// newBundleScheduler leaves one core for requests.
+func newBundleScheduler(coreCount int, memoryLimit int64) *scheduler {
+	workerCount := min(max(coreCount-1, 1), maxWorkerCount)
+	return newScheduler(workerCount, max(encoderMemory, min(memoryLimit/encoderMemoryDivisor, int64(workerCount)*workerMemory)))
+}
 
 // Config holds the dependencies of a Service.
 type Config struct {
@@ -47,6 +58,8 @@ type Config struct {
 	Visibility *visibility.Index
 	// SpoolDirectory holds the temporary files of encoders. It must be on a disk, which os.TempDir() often is not.
 	SpoolDirectory string
+	// MemoryLimit is the bytes that the process may use, or zero for a small node.
+	MemoryLimit int64
 	// Transport carries requests to other nodes.
 	Transport http.RoundTripper
 	// CheckEpoch refuses a robot that does not hold its site's lease at epoch.
@@ -58,7 +71,7 @@ type Config struct {
 type Service struct {
 	config Config
 	tasks  *taskGroup
-	// workers leaves one core for requests while bundles are encoded.
+	// workers encodes bundles.
 	workers *scheduler
 	// planners is separate from workers, so that a plan does not queue behind bundles.
 	planners      *scheduler
@@ -102,7 +115,7 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 		precomputation: newPrecomputation(),
 		sharedPacks:    newSharedPackWriter(tasks, config.Packs),
 		tasks:          tasks,
-		workers:        newScheduler(min(max(runtime.GOMAXPROCS(0)-1, 1), 8), encoderMemory),
+		workers:        newBundleScheduler(runtime.GOMAXPROCS(0), config.MemoryLimit),
 		planners:       newScheduler(2, 0),
 		artifactTable:  artifactTable,
 		recordedPlans:  recordedPlans,

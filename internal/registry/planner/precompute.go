@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -12,6 +13,16 @@ import (
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	typicalBundleMemory = 300 << 20
+	// maxConcurrentBundleCount keeps the jobs of several plans well below the length of a queue.
+	maxConcurrentBundleCount = 48
+	// A short plan has at most maxShortPlanRoundCount bundles for each concurrent job.
+	maxShortPlanRoundCount = 4
+	// minEarlyWorkSize is the capacity of a bundle of several files.
+	minEarlyWorkSize = 16 << 20
 )
 
 // StartPrecomputation encodes, after each tag update, the plans from the tag's previous version and from the
@@ -168,6 +179,28 @@ func (s *Service) computePlan(ctx context.Context, planJob job, compute func(con
 	return result, stored, err
 }
 
+// countConcurrentBundles returns the number of one plan's jobs that fills the workers of all nodes, if they are like this one.
+func (s *Service) countConcurrentBundles(ctx context.Context) int {
+	nodes, _ := s.config.Metadata.Nodes.ListNodes(ctx) // The jobs report the error.
+	nodeCapacity := min(s.workers.workerCount, int(s.workers.memoryBudget/typicalBundleMemory))
+	return min(max(len(nodes.ListCoreNodes())*nodeCapacity, encodeAheadCount), maxConcurrentBundleCount)
+}
+
+// orderParts returns the part indexes of bundles in the order in which their jobs start. A short plan is ready when its slowest
+// bundle is, so its largest deltas take up to a third of the first concurrency jobs. A long one must stay ahead of the uplink.
+func orderParts(bundles []bundle.Spec, concurrency int) []int {
+	var indexes, early []int
+	for index, spec := range bundles {
+		indexes = append(indexes, index+1)
+		if spec.WorkSize > minEarlyWorkSize && spec.Items[0].HasBase() && len(bundles) <= maxShortPlanRoundCount*concurrency {
+			early = append(early, index+1)
+		}
+	}
+	slices.SortStableFunc(early, func(left, right int) int { return cmp.Compare(bundles[right-1].WorkSize, bundles[left-1].WorkSize) })
+	early = early[:min(len(early), concurrency/3)]
+	return slices.Concat(early, slices.DeleteFunc(indexes, func(index int) bool { return slices.Contains(early, index) }))
+}
+
 // computeAllParts returns the plan of planJob and the artifact of each of its parts. If no client waits for them, it
 // leaves the deferred bundles to the background.
 func (s *Service) computeAllParts(ctx context.Context, planJob job, compute func(context.Context, job) (artifact, error)) (*storedPlan, []artifact, error) {
@@ -178,8 +211,9 @@ func (s *Service) computeAllParts(ctx context.Context, planJob job, compute func
 	parts := make([]artifact, stored.Plan.PartCount)
 	parts[0] = result
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(encodeAheadCount)
-	for index := 1; index < len(parts); index++ {
+	concurrency := s.countConcurrentBundles(ctx)
+	group.SetLimit(concurrency)
+	for _, index := range orderParts(stored.Bundles, concurrency) {
 		if planJob.IsPrecomputed && stored.Bundles[index-1].IsDeferred() {
 			s.startDeferredBundles(stored, 0)
 			continue

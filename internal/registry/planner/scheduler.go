@@ -25,12 +25,14 @@ const (
 	// A job may exceed the workers by maxExtraWorkerCount, and the memory by a third, if the plans of all running jobs
 	// are minPlanSizeRatio times as large as its own. One of those can take a minute.
 	maxExtraWorkerCount, minPlanSizeRatio = 2, 4
+	maxDeferredCount                      = 4
 )
 
 // scheduler admits jobs within a number of workers and a memory budget. A job that a client waits for
 // precedes every other, and a precomputed job gains that priority when a client asks for it. A deferred job starts only
 // when no other waits. It takes no worker from them, and at most half of the memory.
 type scheduler struct {
+	workerCount  int
 	memoryBudget int64
 	changed      notify.Signal
 
@@ -58,7 +60,7 @@ type worker struct {
 }
 
 func newScheduler(workerCount int, memoryBudget int64) *scheduler {
-	return &scheduler{memoryBudget: memoryBudget, freeWorkers: workerCount, freeDeferredCount: (workerCount + 1) / 2, freeMemory: memoryBudget, demandCounts: map[object.Digest]int{}}
+	return &scheduler{workerCount: workerCount, memoryBudget: memoryBudget, freeWorkers: workerCount, freeDeferredCount: min((workerCount+1)/2, maxDeferredCount), freeMemory: memoryBudget, demandCounts: map[object.Digest]int{}}
 }
 
 func (s *scheduler) updateState(update func()) {

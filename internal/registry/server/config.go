@@ -49,6 +49,8 @@ type Config struct {
 
 	// MarkerDirectories precede the default directories for the marker of the first start. See first_start.go.
 	MarkerDirectories []string `toml:"-"`
+	// MemoryLimit is as in planner.Config.
+	MemoryLimit int64 `toml:"-"`
 	// HandleFatalError is as in cluster.Config.
 	HandleFatalError func() `toml:"-"`
 

@@ -129,7 +129,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 
 	plannerService, err := planner.NewService(ctx, planner.Config{
 		NodeName: n.config.Name, Signer: n.credentials.Signer, Metadata: n.Metadata, Packs: n.Packs, SpoolDirectory: n.dataDirectory,
-		Transport: n.transport, CheckEpoch: leaseService.CheckEpoch, Visibility: n.visibility, Logger: n.logger,
+		Transport: n.transport, CheckEpoch: leaseService.CheckEpoch, Visibility: n.visibility, Logger: n.logger, MemoryLimit: n.config.MemoryLimit,
 	})
 	if err != nil {
 		return err
