@@ -11,9 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
@@ -107,4 +110,42 @@ func TestCommitDoesNotRelyOnAnOldPreparation(t *testing.T) {
 	require.Equal(t, "prepared", prepared.selectRequestID())
 	prepared.endTime.Store(new(time.Now().Add(-2 * defaultMaxReadAge)))
 	require.NotEqual(t, "prepared", prepared.selectRequestID())
+}
+
+func TestRegistryPlansAnUpdateBeforeItsCommit(t *testing.T) {
+	t.Parallel()
+	for name, repositories := range map[string][]string{"unlimited token": nil, "limited token": {"robot/*"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := servertest.Start(t, 1)
+			mayCommit := make(chan struct{})
+			config := newInterceptedConfig(t, cluster, protocol.CommitVersion.Path, func(requestNumber int32, writer http.ResponseWriter, forward func(http.ResponseWriter)) {
+				if requestNumber > 1 {
+					select {
+					case <-mayCommit:
+					case <-t.Context().Done():
+					}
+				}
+				forward(writer)
+			})
+			config.Token = cluster.CreateLimitedToken(protocol.CreateTokenRequest{Scope: protocol.ScopePush, Repositories: repositories})
+			registry, err := client.New(config)
+			require.NoError(t, err)
+			defer registry.Close()
+			base := buildRandomLayer(t, 1, 2, minAnnouncedSize)
+			pushAndVerify(t, cluster, registry, ocitest.BuildSource(t, base))
+
+			location, results := ocitest.BuildSource(t, base, buildRandomLayer(t, 2, 1, minAnnouncedSize)), make(chan error, 1)
+			go func() {
+				_, err := pushLocation(t.Context(), registry, location, testTarget, Options{})
+				results <- err
+			}()
+			testenv.WaitUntil(t, func() bool {
+				records, _, _ := kv.NewTable[any](cluster.Nodes[0].Metadata.KV, "artifacts").List(t.Context(), "")
+				return len(records) > 0
+			})
+			close(mayCommit)
+			require.NoError(t, <-results)
+		})
+	}
 }

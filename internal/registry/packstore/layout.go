@@ -13,7 +13,7 @@ import (
 
 // Both constants count failure domains (see metadata.Node.GetFailureDomain): zones, or nodes in a cluster without zones.
 const (
-	replicationFactor = 3
+	ReplicationFactor = 3
 	writeQuorum       = 2
 )
 
@@ -38,7 +38,7 @@ func newLayout(all metadata.Topology) *layout {
 		l.domains[node.Name] = node.GetFailureDomain()
 	}
 	l.writeQuorum = min(writeQuorum, max(1, len(l.nodes.GroupByFailureDomain())))
-	l.replicationFactor = min(replicationFactor, max(1, len(l.nodes.ListActiveNodes().GroupByFailureDomain())))
+	l.replicationFactor = min(ReplicationFactor, max(1, len(l.nodes.ListActiveNodes().GroupByFailureDomain())))
 	return l
 }
 

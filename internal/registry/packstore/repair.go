@@ -103,7 +103,7 @@ func (s *Store) repairPacks(ctx context.Context, records []catalog.Record) error
 }
 
 // planRepair returns this node's next action for a pack, or nil. An assigned node fetches its own replica. Once
-// replicationFactor assigned nodes have confirmed theirs, the first of them unlists all other replicas. Until
+// ReplicationFactor assigned nodes have confirmed theirs, the first of them unlists all other replicas. Until
 // then, a node unlists only its own duplicates, which an interrupted copy leaves.
 func (s *Store) planRepair(record catalog.Record, confirmed []catalog.Replica) func(context.Context) error {
 	localName, holders := s.cluster.localName, listHolders(confirmed)
@@ -112,11 +112,11 @@ func (s *Store) planRepair(record catalog.Record, confirmed []catalog.Replica) f
 	if slices.Contains(assigned, localName) && !slices.Contains(holders, localName) {
 		return func(ctx context.Context) error { return s.fetchReplica(ctx, record) }
 	}
-	if len(record.Value.Replicas) == len(holders) && len(holders) <= replicationFactor {
+	if len(record.Value.Replicas) == len(holders) && len(holders) <= ReplicationFactor {
 		return nil
 	}
 	kept := selectNewestReplicas(confirmed, assigned...)
-	if len(kept) < replicationFactor || assigned[0] != localName {
+	if len(kept) < ReplicationFactor || assigned[0] != localName {
 		local := selectNewestReplicas(confirmed, localName)
 		kept = slices.DeleteFunc(slices.Clone(record.Value.Replicas), func(listed catalog.Replica) bool {
 			return len(local) > 0 && listed.Node == localName && listed != local[0]

@@ -38,7 +38,7 @@ func TestRepairSpreadsExistingPacksOverNewZones(t *testing.T) {
 
 	startMaintenance(nodes...)
 	testenv.WaitUntil(t, func() bool {
-		return !slices.ContainsFunc(nodes[0].listPacks(t), func(record catalog.Record) bool { return len(record.Value.Replicas) != replicationFactor }) &&
+		return !slices.ContainsFunc(nodes[0].listPacks(t), func(record catalog.Record) bool { return len(record.Value.Replicas) != ReplicationFactor }) &&
 			nodes[0].getSummary(t).UnderReplicatedCount == 0
 	})
 	for _, node := range nodes[2:] {

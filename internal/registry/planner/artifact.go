@@ -53,6 +53,8 @@ type job struct {
 	Inputs []claimedFile `cbor:"40,keyasint,omitempty"`
 	// isChoice marks a bundle with choiceFirstReady. Any node decides that itself.
 	isChoice bool
+	// isDelta marks a bundle whose items all have a base.
+	isDelta bool
 	// isLastResort means that no node could compute the job as specified.
 	isLastResort bool
 	// planSize is the protocol.Plan.OutputSize of Plan.
@@ -136,6 +138,11 @@ func (s *Service) rankNodes(ctx context.Context, job job) ([]metadata.Node, erro
 	nodes = nodes.ListCoreNodes()
 	computeRank := func(node metadata.Node) object.Digest { return object.ComputeDigest(append(job.Key[:], node.Name...)) }
 	slices.SortFunc(nodes, func(left, right metadata.Node) int { return computeRank(left).Compare(computeRank(right)) })
+
+	// Nodes that disagree about the slow ones compute a job twice. A plan or a delta is small, and a node with all packs reads it locally.
+	if isSmall := job.isDelta || job.Request != nil; isSmall && len(nodes) <= packstore.ReplicationFactor {
+		return nodes, err
+	}
 
 	// A slow node comes last, because it would delay every plan by the transfer of its share of the bundles.
 	var fastNodes, slowNodes []metadata.Node

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
@@ -90,6 +91,7 @@ func (p *storedPlan) newBundleJob(partIndex int) job {
 	choice := p.getChoice(partIndex)
 	return job{
 		Key: p.bundleKeys[partIndex-1], Plan: cmp.Or(p.parent, p).Plan.ID, Index: partIndex, IsQuick: choice == choiceQuick, isChoice: choice == choiceFirstReady,
+		isDelta: !slices.ContainsFunc(p.Bundles[partIndex-1].Items, func(item bundle.Item) bool { return !item.HasBase() }),
 	}
 }
 
