@@ -25,7 +25,7 @@ replaced before it ran: the flush sleeps, and a node writes at most four such pa
 ## Encoding during the push
 
 A plan reads samples of every changed file to choose its base, and the keys of its bundles depend on all of them. So no bundle can be encoded before the last file has arrived,
-without a second way to divide files. Encoding instead starts when the commit has validated the manifests and found every object stored. That hides the rest of the confirmation, which is
+without a second way to divide files. Encoding instead starts when the manifests are validated and every object is stored, which [a preparation waits for](push-to-start.md) during the upload. That hides the rest of the confirmation, which is
 most of a push on a slow disk. It must not start earlier: an encoder treats an unreadable file as absent, and its larger result would be recorded for every site.
 
 ## Measurements

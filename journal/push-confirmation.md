@@ -50,3 +50,8 @@ Three nodes that share one disk need 5 s to read their replicas, which is now ne
 
 The typical build takes 0.65 of release 3's time by the medians, and the target was half. On that loaded machine the replicas took 3 s to read and no longer add to it. What remains is in sequence: scanning the new
 layers, flattening, inflating those layers again for the upload, and the commit's walk and lookup of 190,000 objects. Not tried: keeping new files from the scan, and looking up only the objects that the early check lacked.
+
+## Two replicas instead of three
+
+All three holders read every pack, although the commit waited for two. Each pack now has two primary replicas, in rendezvous order, so that a preparation and its commit agree. A node that has finished its own
+reads the others' from the end, which replaces a hedging timeout. The reads took 3.6 and 4.2 s instead of 5.3 s twice; two thirds would be 3.5 s. The results of a node that fails meanwhile are discarded.
