@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: packaging/build.sh OUTPUT_DIRECTORY
-# Builds static binaries and Debian packages for amd64 and arm64. VERSION overrides the version.
+# Builds static binaries and Debian packages for amd64 and arm64, a container image for both, and the Helm chart. VERSION overrides the version.
 # The wisp-robot binaries omit the registry.
 set -euo pipefail
 umask 022
@@ -16,6 +16,13 @@ for architecture in amd64 arm64; do
       -ldflags "-s -w -X $(go list -m)/internal/cli.releaseVersion=$version" ./cmd/wisp
   done
 done
+
+go run ./packaging/image "$output_directory/wisp-image-$version.tar" "$version" LICENSE \
+  amd64="$output_directory/wisp-linux-amd64" arm64="$output_directory/wisp-linux-arm64"
+
+cp -r --dereference --no-preserve=mode packaging/chart "$root/wisp"
+sed -i -E "s/^(version|appVersion): .*/\1: \"$version\"/" "$root/wisp/Chart.yaml"
+tar --create --gzip --owner 0 --group 0 --remove-files --directory "$root" --file "$output_directory/wisp-chart-$version.tgz" wisp
 
 cp -r --no-preserve=mode packaging/root/. "$root"
 chmod 755 "$root" "$root"/DEBIAN/{postinst,prerm,postrm}

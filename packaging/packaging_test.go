@@ -24,8 +24,9 @@ func runProgram(t *testing.T, directory string, arguments ...string) string {
 
 func TestInstalledPackageRunsTheDemo(t *testing.T) {
 	testenv.RequireRoot(t)
-	testenv.RequireProgram(t, "dpkg")
-	testenv.RequireProgram(t, "systemd-analyze")
+	for _, program := range []string{"dpkg", "helm", "openssl", "skopeo", "systemd-analyze", "umoci"} {
+		testenv.RequireProgram(t, program)
+	}
 	t.Setenv("VERSION", "1.2.3")
 	outputDirectory, root := t.TempDir(), t.TempDir()
 	runProgram(t, "", "./build.sh", outputDirectory)
@@ -36,7 +37,15 @@ func TestInstalledPackageRunsTheDemo(t *testing.T) {
 		require.Nil(t, binary.Section(".interp"), "the binary must be static")
 		require.NoError(t, binary.Close())
 		require.Equal(t, architecture+"\n", runProgram(t, outputDirectory, "dpkg-deb", "--field", "wisp_1.2.3_"+architecture+".deb", "Architecture"))
+
+		image := unpackImage(t, filepath.Join(outputDirectory, "wisp-image-1.2.3.tar"), architecture)
+		runProgram(t, image, "cmp", "rootfs/usr/bin/wisp", filepath.Join(outputDirectory, "wisp-linux-"+architecture))
+		require.Contains(t, runProgram(t, image, "openssl", "storeutl", "-noout", "-text", "-certs", "rootfs/etc/ssl/certs/ca-certificates.crt"), "Amazon Root CA 1")
 	}
+	rendered := runProgram(t, outputDirectory, "helm", "template", "wisp-chart-1.2.3.tgz", "--set",
+		"name=wisp,image.repository=example.com/wisp,nodes.a.role=core,nodes.a.secretName=a,monitoring.tokenSecret=status")
+	require.Contains(t, rendered, "example.com/wisp:1.2.3")
+	require.Contains(t, rendered, "WispQuorumLost")
 
 	runProgram(t, root, "sh", "-c", "mkdir -p etc var/lib/dpkg && touch etc/passwd etc/group")
 	runProgram(t, outputDirectory, "dpkg", "--root", root, "--log", os.DevNull, "--force-depends", "--force-script-chrootless", "--install", "wisp_1.2.3_"+runtime.GOARCH+".deb")

@@ -13,12 +13,14 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kubernetes"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 )
 
 const drainPollInterval = 2 * time.Second
 
 // addClusterDirectoryFlag makes command call run with the directory and the status of the running cluster.
+// It then rewrites the directory's files for Kubernetes, if it has any.
 func addClusterDirectoryFlag(command *cobra.Command, run func(server.ClusterDirectory, protocol.ClusterStatus) error) *cobra.Command {
 	directory := command.Flags().String("cluster-dir", "", "directory that 'wisp registry init' created")
 	cobra.CheckErr(command.MarkFlagRequired("cluster-dir"))
@@ -30,7 +32,14 @@ func addClusterDirectoryFlag(command *cobra.Command, run func(server.ClusterDire
 		if !status.HasQuorum {
 			return errors.New("the cluster has no quorum: see 'wisp cluster status'")
 		}
-		return run(server.ClusterDirectory(*directory), status)
+		installationName, err := kubernetes.ReadInstallationName(server.ClusterDirectory(*directory))
+		if err == nil {
+			err = run(server.ClusterDirectory(*directory), status)
+		}
+		if err != nil {
+			return err
+		}
+		return writeManifests(command, server.ClusterDirectory(*directory), installationName)
 	}
 	return command
 }
@@ -38,7 +47,7 @@ func addClusterDirectoryFlag(command *cobra.Command, run func(server.ClusterDire
 func newAddNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "add NAME=HOST:PORT[,RAFT_HOST:RAFT_PORT] --cluster-dir DIRECTORY",
-		Short: "Add a node to a running cluster, and write the directory with which to start it",
+		Short: "Add a node to a running cluster, and write the directory with which to start it; on Kubernetes, give only NAME",
 		Args:  cobra.ExactArgs(1),
 	}
 	zone := command.Flags().String("zone", "", "zone of the node; required exactly if the other nodes have zones")
@@ -51,7 +60,11 @@ func newAddNodeCommand() *cobra.Command {
 		if len(status.ListCoreNodes()) == 1 && role == protocol.RoleCore {
 			return errors.New("a cluster of 1 node cannot grow: back it up and restore it into a larger cluster")
 		}
-		node, err := server.ParseNodeAddress(command.Flags().Arg(0))
+		installationName, err := kubernetes.ReadInstallationName(directory)
+		if err != nil {
+			return err
+		}
+		node, err := parseNodeAddress(command.Flags().Arg(0), installationName)
 		if err != nil {
 			return err
 		}

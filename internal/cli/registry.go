@@ -18,14 +18,16 @@ import (
 )
 
 func init() {
-	registerGroup("registry", "Set up and run registry nodes on separate machines", newRegistryInitCommand, newRegistryServeCommand, newForceQuorumCommand, newStartEmptyCommand)
+	registerGroup("registry", "Set up and run registry nodes on separate machines", newRegistryInitCommand, newRegistryServeCommand, newForceQuorumCommand, newStartEmptyCommand,
+		newRegistryCheckCommand, newWriteManifestsCommand, newRestartPodsCommand)
 }
 
 func newRegistryInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "init --output-dir DIRECTORY --node NAME=HOST:PORT...",
 		Short:   "Create a cluster's credentials and one configuration directory per node",
-		Example: "  wisp registry init --output-dir cluster --node a=10.0.0.1:7443 --node b=10.0.0.2:7443 --node c=10.0.0.3:7443",
+		Example: "  wisp registry init --output-dir cluster --node a=10.0.0.1:7443 --node b=10.0.0.2:7443 --node c=10.0.0.3:7443\n" +
+			"  wisp registry init --output-dir cluster --kubernetes wisp --host registry.example.com",
 		Args:    cobra.NoArgs,
 	}
 	outputDirectory := command.Flags().String("output-dir", "", "empty or new directory for the generated files")
@@ -37,13 +39,24 @@ func newRegistryInitCommand() *cobra.Command {
 	// Announcing keys allows a restore without spare ones. It is off because an outdated directory forks the trust chain; use it with the
 	// latest copy only. See journal/node-keys.md.
 	announcesKeys := command.Flags().Bool("announce-keys", false, "with --keys-from: announce further signing keys if too few are left; that directory must have the latest key change")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("output-dir"), command.MarkFlagRequired("node")))
+	installationName := command.Flags().String("kubernetes", "", "also write Secrets and Helm values for resources that start with `NAME`; each --node is then only a name (default a, b and c)")
+	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
+	command.MarkFlagsOneRequired("node", "kubernetes")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *installationName != "" {
+			if len(*extraHosts) == 0 && *keySource == "" {
+				return errors.New("--kubernetes needs a --host, because the names of pods do not resolve outside their namespace")
+			}
+			if len(*nodeTexts) == 0 {
+				*nodeTexts = []string{"a", "b", "c"}
+			}
+			*extraHosts = append(*extraHosts, *installationName) // Prometheus verifies all nodes by this name.
+		}
 		directory := server.ClusterDirectory(*outputDirectory)
 		rows := [][]any{{"CA file:", directory.CAPath()}, {"Admin token file:", directory.AdminTokenPath()}}
 		var nodes []server.NodeAddress
 		for _, text := range *nodeTexts {
-			node, err := server.ParseNodeAddress(text)
+			node, err := parseNodeAddress(text, *installationName)
 			if err != nil {
 				return err
 			}
@@ -67,7 +80,7 @@ func newRegistryInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, nil, rows...)
+		return errors.Join(printResult(command, nil, rows...), writeManifests(command, directory, *installationName))
 	}
 	return command
 }

@@ -54,6 +54,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.ApplyRestoreStep, n.Metadata.Backups.ApplyRestoreStep)
 	access.Register(router, protocol.Enroll, n.enrollRobot)
 	access.Register(router, protocol.GetClusterStatus, n.getClusterStatus)
+	access.Register(router, getOwnClusterStatus, n.getClusterStatus)
 	access.Register(router, protocol.CheckMetadata, n.checkMetadata)
 	access.Register(router, GetReadiness, getReadiness)
 }

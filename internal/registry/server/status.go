@@ -26,6 +26,13 @@ const replicationRecheckDelay = time.Second
 
 var getNodeStatus = protocol.NewRoute[protocol.Empty, protocol.NodeStatus]("node/status", protocol.ScopeNode)
 
+var getOwnClusterStatus = protocol.NewRoute[protocol.Empty, protocol.ClusterStatus]("node/cluster-status", protocol.ScopeNode)
+
+// GetOwnClusterStatus is protocol.GetClusterStatus with the certificate of the running node of config in place of a token.
+func GetOwnClusterStatus(ctx context.Context, config Config) (protocol.ClusterStatus, error) {
+	return callOwnNode(ctx, config, getOwnClusterStatus)
+}
+
 // GetReadiness fails with protocol.CodeUnavailable until the node has joined a quorum and opened its services.
 var GetReadiness = protocol.NewRoute[protocol.Empty, Readiness]("node/readiness", protocol.ScopePublic)
 

@@ -1,0 +1,1 @@
+../root/usr/share/wisp/prometheus-rules.yml
