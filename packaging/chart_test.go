@@ -18,6 +18,15 @@ import (
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
+// requireChart requires helm. It also opens the chart's directories, so that the go command runs the test again after a change to them.
+func requireChart(t *testing.T) {
+	testenv.RequireProgram(t, "helm")
+	for _, directory := range []string{"chart", "chart/templates"} {
+		_, err := os.ReadDir(directory)
+		require.NoError(t, err)
+	}
+}
+
 // decodeObjects returns the documents of one kind by their names.
 func decodeObjects[Object any](t *testing.T, documents, kind string) map[string]Object {
 	objects := map[string]Object{}
@@ -37,7 +46,7 @@ func decodeObjects[Object any](t *testing.T, documents, kind string) map[string]
 
 func TestChartGivesEachNodeItsOwnKeysZoneAndService(t *testing.T) {
 	t.Parallel()
-	testenv.RequireProgram(t, "helm")
+	requireChart(t)
 	directory := t.TempDir()
 	runProgram(t, directory, append([]string{testenv.BuildWisp(t)}, strings.Fields("registry init --output-dir . --kubernetes wisp --host registry.example.com "+
 		"--node a --node b --node no --node edge1 --role edge1=edge --zone a=east --zone b=west --zone no=1 --zone edge1=east")...)...)

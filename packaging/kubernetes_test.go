@@ -10,8 +10,10 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	batchv1 "k8s.io/api/batch/v1"
 	corev1 "k8s.io/api/core/v1"
@@ -28,7 +30,8 @@ type installation struct {
 
 // installChart returns nil in the process that has run the test in a network namespace. It does not form the cluster.
 func installChart(t *testing.T, helmArguments ...string) *installation {
-	for _, program := range []string{"etcd", "helm", "kube-apiserver", "kube-controller-manager", "nsenter", "openssl", "runc", "skopeo", "umoci"} {
+	requireChart(t)
+	for _, program := range []string{"etcd", "kube-apiserver", "kube-controller-manager", "nsenter", "openssl", "runc", "skopeo", "umoci"} {
 		testenv.RequireProgram(t, program)
 	}
 	const imageVariable = "WISP_TEST_IMAGE"
@@ -96,26 +99,25 @@ func (i *installation) waitForEmptyNodes() {
 	i.t.Helper()
 	for _, podName := range []string{"wisp-a-0", "wisp-b-0", "wisp-c-0"} {
 		testenv.WaitUntil(i.t, func() bool {
-			output, err := i.executeInPod(podName, "wisp", "registry", "check", "--config", "/etc/wisp/node/config.toml")
+			output, err := i.checkNode(podName)
 			return err != nil && strings.Contains(output, "every node has an empty data directory")
 		})
 	}
+}
+
+func (i *installation) checkNode(podName string) (string, error) {
+	return i.executeInPod(podName, "wisp", "registry", "check", "--config", "/etc/wisp/node/config.toml")
+}
+
+func (i *installation) evictPod(name string) error {
+	eviction := map[string]any{"apiVersion": "policy/v1", "kind": "Eviction", "metadata": map[string]string{"name": name}}
+	return i.Call(i.t.Context(), http.MethodPost, corePath+"pods/"+name+"/eviction", eviction, nil)
 }
 
 func (i *installation) pushRelease(content string) {
 	directory := i.t.TempDir()
 	require.NoError(i.t, os.WriteFile(filepath.Join(directory, "release"), []byte(content), 0o644))
 	i.runWisp("push rootfs:" + directory + " app:stable")
-}
-
-func (i *installation) listPackIDs(nodeName string) (packIDs []string) {
-	paths, err := filepath.Glob(i.getClaimDirectory("data-wisp-"+nodeName+"-0") + "/data/packs/replicas/*.pack")
-	require.NoError(i.t, err)
-	for _, path := range paths {
-		packID, _, _ := strings.Cut(filepath.Base(path), ".")
-		packIDs = append(packIDs, packID)
-	}
-	return packIDs
 }
 
 func TestChartFormsAClusterThatServesARobotThroughAnEdge(t *testing.T) {
@@ -163,19 +165,40 @@ func TestChartRestartsOneNodeAtATime(t *testing.T) {
 	i.formCluster(i.applyManifests("install"))
 	i.pushRelease("1")
 
-	// The upgrade ends only when the node with the empty volume has its replicas again.
-	i.runWisp("cluster replace b --cluster-dir @")
-	require.NoError(t, os.Rename(i.getClaimDirectory("data-wisp-b-0"), i.getClaimDirectory("deleted")))
-	i.applyManifests("upgrade")
-	require.NotEmpty(t, i.listPackIDs("c"))
-	require.Equal(t, i.listPackIDs("c"), i.listPackIDs("b"))
-	require.Equal(t, []string{"wisp-b-0 with 3 ready"}, i.takeStops())
-
 	i.runWisp("keys rotate --cluster-dir @")
 	i.applyManifests("upgrade")
 	require.Equal(t, []string{"wisp-a-0 with 3 ready", "wisp-b-0 with 3 ready", "wisp-c-0 with 3 ready", "wisp-edge1-0 with 3 ready"}, i.takeStops())
 	i.runWisp("cluster status")
 	i.runWisp("keys retire --cluster-dir @") // It refuses unless every node runs with the new keys.
+}
+
+func TestChartWaitsForTheReplicasOfAReplacedNode(t *testing.T) {
+	i := installChart(t)
+	if i == nil {
+		return
+	}
+	i.formCluster(i.applyManifests("install"))
+	i.pushRelease("1")
+
+	// The new volume's directory for replicas belongs to root at first, so the node votes but stores no pack.
+	i.runWisp("cluster replace a --cluster-dir @")
+	volume := i.getClaimDirectory("data-wisp-a-0")
+	runProgram(t, "", "sh", "-c", `mv "$0" "$0.deleted" && mkdir -p "$0/data/packs/replicas" && chown 65532 "$0/data" "$0/data/packs"`, volume)
+	var upgrade sync.WaitGroup
+	defer upgrade.Wait()
+	upgrade.Go(func() { i.applyManifests("upgrade") })
+	testenv.WaitUntil(t, func() bool {
+		output, err := i.checkNode("wisp-a-0")
+		return err != nil && strings.Contains(output, "packs are under-replicated") && !strings.Contains(output, "has state")
+	})
+	assert.Equal(t, []string{"wisp-a-0 with 3 ready"}, i.takeStops())
+	assert.Equal(t, 3, i.countReadyPods())
+	assert.ErrorContains(t, i.evictPod("wisp-b-0"), "disruption budget")
+
+	runProgram(t, volume, "chown", "65532", "data/packs/replicas")
+	upgrade.Wait()
+	i.runWisp("cluster status")
+	testenv.WaitUntil(t, func() bool { return i.evictPod("wisp-b-0") == nil })
 }
 
 func TestChartMovesANode(t *testing.T) {
@@ -188,7 +211,7 @@ func TestChartMovesANode(t *testing.T) {
 
 	i.runWisp("cluster add d --zone east --cluster-dir @")
 	// A node that is absent fails the startup probe of the others, although they have a quorum.
-	output, err := i.executeInPod("wisp-b-0", "wisp", "registry", "check", "--config", "/etc/wisp/node/config.toml")
+	output, err := i.checkNode("wisp-b-0")
 	require.Error(t, err)
 	require.Contains(t, output, "d has state unreachable")
 	i.applyManifests("upgrade")
@@ -203,14 +226,4 @@ func TestChartMovesANode(t *testing.T) {
 	testenv.WaitUntil(t, func() bool { return i.countReadyPods() == 4 })
 	require.Equal(t, []string{"wisp-a-0 with 4 ready"}, i.takeStops())
 	i.runWisp("cluster status")
-
-	// The budget refuses a second eviction until the first node has returned.
-	const eviction = `{"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": "@"}}`
-	evictPod := func(name string) error {
-		return i.Call(t.Context(), http.MethodPost, corePath+"pods/"+name+"/eviction", json.RawMessage(strings.Replace(eviction, "@", name, 1)), nil)
-	}
-	i.mutex.Lock() // No pod becomes ready meanwhile.
-	defer i.mutex.Unlock()
-	testenv.WaitUntil(t, func() bool { return evictPod("wisp-d-0") == nil })
-	require.ErrorContains(t, evictPod("wisp-b-0"), "disruption budget")
 }

@@ -24,11 +24,11 @@ func init() {
 
 func newRegistryInitCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "init --output-dir DIRECTORY --node NAME=HOST:PORT...",
-		Short:   "Create a cluster's credentials and one configuration directory per node",
+		Use:   "init --output-dir DIRECTORY --node NAME=HOST:PORT...",
+		Short: "Create a cluster's credentials and one configuration directory per node",
 		Example: "  wisp registry init --output-dir cluster --node a=10.0.0.1:7443 --node b=10.0.0.2:7443 --node c=10.0.0.3:7443\n" +
 			"  wisp registry init --output-dir cluster --kubernetes wisp --host registry.example.com",
-		Args:    cobra.NoArgs,
+		Args: cobra.NoArgs,
 	}
 	outputDirectory := command.Flags().String("output-dir", "", "empty or new directory for the generated files")
 	nodeTexts := command.Flags().StringArray("node", nil, "NAME=HOST:PORT[,RAFT_HOST:RAFT_PORT] of one node; the default Raft port is PORT+1 (repeatable)")
