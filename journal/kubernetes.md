@@ -23,6 +23,9 @@ The budget has `minAvailable`, because `maxUnavailable` derives its total from t
 | A status token for the hook | It does not cover drains, and needs a token before the first upgrade |
 | **A startup probe, `wisp registry check`** | It runs until its first success, with the node's certificate. It ignores edges |
 
+A first test replaced a node with an empty volume, and compared the packs afterwards. It passed without the probe too, because repair copied its one pack at once.
+`TestChartWaitsForTheReplicasOfAReplacedNode` therefore keeps the new node from storing packs for a while, and fails without the probe.
+
 A pod can then be unready for hours, or until another node returns, while it serves. So all Services publish unready addresses. That loses little:
 each address belongs to one node, as on separate machines, and clients fail over by themselves.
 

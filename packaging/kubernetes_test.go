@@ -185,8 +185,9 @@ func TestChartWaitsForTheReplicasOfAReplacedNode(t *testing.T) {
 	volume := i.getClaimDirectory("data-wisp-a-0")
 	runProgram(t, "", "sh", "-c", `mv "$0" "$0.deleted" && mkdir -p "$0/data/packs/replicas" && chown 65532 "$0/data" "$0/data/packs"`, volume)
 	var upgrade sync.WaitGroup
-	defer upgrade.Wait()
+	t.Cleanup(upgrade.Wait)
 	upgrade.Go(func() { i.applyManifests("upgrade") })
+	testenv.WaitUntil(t, func() bool { return i.countReadyPods() == 3 })
 	testenv.WaitUntil(t, func() bool {
 		output, err := i.checkNode("wisp-a-0")
 		return err != nil && strings.Contains(output, "packs are under-replicated") && !strings.Contains(output, "has state")
