@@ -151,7 +151,10 @@ func TestChartFormsAClusterThatServesARobotThroughAnEdge(t *testing.T) {
 
 	// A new installation with the same Secrets and with empty volumes must wait again.
 	runProgram(t, "", "helm", "uninstall", "wisp")
-	testenv.WaitUntil(t, func() bool { return i.countReadyPods() == 0 })
+	testenv.WaitUntil(t, func() bool { // A node that still runs would give its metadata to the new ones.
+		containerIDs, err := i.newRuncCommand("list", "--quiet").Output()
+		return err == nil && len(containerIDs) == 0
+	})
 	require.NoError(t, os.Rename(i.getClaimDirectory(""), filepath.Join(t.TempDir(), "claims")))
 	i.applyManifests("install")
 	i.waitForEmptyNodes()
