@@ -21,7 +21,7 @@ All 209,710 states keep both invariants: no credit that arrives after the takeov
 
 The last rule is new. On a core node, the read and the log are microseconds apart, and a closed log stays for a minute. Between an edge and a core node, that minute would have been a clock in the safety argument.
 
-The model assumes that a leader's new session states every credit issued until then, as `Record.Continue` does. It omits one timing assumption that core nodes already had: a closed, empty log
+The model assumes that a leader's new session states every credit issued until then, as `Record.AddSession` does. It omits one timing assumption that core nodes already had: a closed, empty log
 is deleted after an idle minute also if its takeover has not committed, because an abandoned takeover must not block the epoch for good.
 
 ## Decisions

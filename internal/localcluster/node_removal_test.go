@@ -265,13 +265,13 @@ func TestKnownIssueRestoreLocksOutALostRobotOfAReplacedNode(t *testing.T) {
 	waitForImage(image, robot)
 	stopProcess(t, robot.command)
 	cluster.replaceOnlyNode(directory)
-	witness := cluster.startRobot("witness", cluster.requireSuccess("token", "create", "--site", "harbor"))
-	waitForImage(image, witness)
+	observer := cluster.startRobot("observer", cluster.requireSuccess("token", "create", "--site", "harbor"))
+	waitForImage(image, observer)
 
 	_, err := cluster.restoreWithKeysFrom(directory, backupDirectory)
 	require.NoError(t, err)
 	image = cluster.pushFile("two", "app:stable")
-	waitForImage(image, witness)
+	waitForImage(image, observer)
 	robot.startAgent()
 	robot.expectStall("authentication failed", image)
 }

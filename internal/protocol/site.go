@@ -115,15 +115,15 @@ type LeaseRequest struct {
 	PolicyRevision uint64 `cbor:"40,keyasint,omitempty"`
 	// Status reports the robot and its Peers after a refusal, because no leader reports them.
 	Status []StatusGroup `cbor:"21,keyasint,omitempty"`
-	// Instance is random for each process. The request fails with CodeConflict if a later process with the same key
-	// and a lower Instance has had the lease, unless IsDuplicate states that the robot knows of its copy.
-	Instance    uint32 `cbor:"22,keyasint,omitempty"`
-	IsDuplicate bool   `cbor:"23,keyasint,omitempty"`
+	// ProcessNonce is random for each process. The request fails with CodeConflict if a later process with the same key
+	// and a lower ProcessNonce has had the lease, unless IsDuplicate states that the robot knows of its copy.
+	ProcessNonce uint32 `cbor:"22,keyasint,omitempty"`
+	IsDuplicate  bool   `cbor:"23,keyasint,omitempty"`
 	// IsUnmetered reports that the session's connection has UnmeteredHeader.
 	IsUnmetered bool `cbor:"42,keyasint,omitempty"`
 }
 
-// KnownCopyReason is part of the conflict of LeaseRequest.Instance if the other process has stated IsDuplicate.
+// KnownCopyReason is part of the conflict of LeaseRequest.ProcessNonce if the other process has stated IsDuplicate.
 const KnownCopyReason = "and has no site token to enroll separately"
 
 // LeaseGrant proves to the robots of a site that one of them has obtained the lease.

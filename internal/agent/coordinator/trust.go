@@ -55,9 +55,9 @@ func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseReq
 	request.TrustVersion = trustStore.GetUpdate().Version()
 	request.PolicyRevision = c.activation.getPolicy().Revision
 	snapshot := c.Snapshot()
-	request.Instance, request.IsDuplicate = peer.ProcessInstance, snapshot.View[0].Agent.IsDuplicate
+	request.ProcessNonce, request.IsDuplicate = peer.ProcessNonce, snapshot.View[0].Agent.IsDuplicate
 	if c.requests.hasKnownCopy {
-		request.Instance = 0
+		request.ProcessNonce = 0
 	}
 	if trustStore.IsReplacingKey() { // A request would make the other robot give up the key too.
 		return nil, errors.New("duplicate identity: the robot is enrolling with a new key")

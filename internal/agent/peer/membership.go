@@ -42,7 +42,7 @@ type Member struct {
 // replaced and never modified, IsSuspect, RoundTrip, Health and the fields after evict.
 type liveMember struct {
 	Member
-	instance              string          // differs for each process
+	nonce                 string          // differs for each process
 	lifetime              context.Context // ends when the member leaves
 	transport             *robotTransport
 	evict                 context.CancelCauseFunc
@@ -119,7 +119,7 @@ func (m *Mesh) runSubscription(ctx context.Context, address string) (wasConnecte
 
 	transport := m.newRobotTransport()
 	defer transport.CloseIdleConnections()
-	response, err := subscribeRoute.Open(ctx, transport, formatURL(address), subscribeRequest{m.instance, m.listenAddress.String(), true})
+	response, err := subscribeRoute.Open(ctx, transport, formatURL(address), subscribeRequest{m.nonce, m.listenAddress.String(), true})
 	if err != nil {
 		return false, err
 	}
@@ -130,16 +130,16 @@ func (m *Mesh) runSubscription(ctx context.Context, address string) (wasConnecte
 	switch {
 	case err != nil:
 		return false, err
-	case next.Instance == m.instance:
+	case next.Nonce == m.nonce:
 		return false, errOwnAddress
 	case name == m.name:
 		m.logger.Warn("another agent has this robot's name, so the two cannot share data", "name", name, "address", address)
 		if m.config.HandleNamesake != nil {
-			m.config.HandleNamesake(transport.certificate.Load().RawSubjectPublicKeyInfo, next.IsDuplicate || m.instance < next.Instance)
+			m.config.HandleNamesake(transport.certificate.Load().RawSubjectPublicKeyInfo, next.IsDuplicate || m.nonce < next.Nonce)
 		}
 		return false, errOwnAddress
 	}
-	member := &liveMember{Member: Member{Name: name, Address: address, States: next.States}, instance: next.Instance, lifetime: ctx, transport: transport, evict: cancel}
+	member := &liveMember{Member: Member{Name: name, Address: address, States: next.States}, nonce: next.Nonce, lifetime: ctx, transport: transport, evict: cancel}
 	next.States = nil // addMember reports them.
 	member.detector = failureDetector{
 		lock:          &m.mutex,
@@ -163,7 +163,7 @@ func (m *Mesh) runSubscription(ctx context.Context, address string) (wasConnecte
 // waitBeforeRedial waits until m leaves, or at most namesakeRedialDelay if other is another process, which may be renamed.
 func (m *liveMember) waitBeforeRedial(other *liveMember) {
 	var timeout <-chan time.Time
-	if other.instance != m.instance {
+	if other.nonce != m.nonce {
 		timeout = time.After(namesakeRedialDelay)
 	}
 	select {

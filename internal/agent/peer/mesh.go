@@ -60,7 +60,7 @@ type Mesh struct {
 	uploads       uploadTable
 	config        Config
 	name, site    string
-	instance      string // distinguishes this process from earlier ones of the same robot
+	nonce         string // distinguishes this process from earlier ones of the same robot
 	logger        *slog.Logger
 	debugLog      *log.Logger // for libraries
 	listener      net.Listener
@@ -99,7 +99,7 @@ func Listen(config Config) (*Mesh, error) {
 	}
 	logger := cmp.Or(config.Logger, slog.Default())
 	m := &Mesh{
-		config: config, name: name, site: site, instance: generateInstance(),
+		config: config, name: name, site: site, nonce: generateMeshNonce(),
 		logger: logger, debugLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		listener: listener, listenAddress: netip.MustParseAddrPort(listener.Addr().String()), routes: http.NewServeMux(),
 		newCandidates: make(chan *candidate, maxCandidateCount), candidates: map[string]*candidate{},

@@ -15,7 +15,7 @@ var subscribeRoute = protocol.NewRoute[subscribeRequest, protocol.Stream]("peer/
 
 // subscribeRequest lets the publisher subscribe to the caller in return.
 type subscribeRequest struct {
-	Instance      string `cbor:"1,keyasint"`
+	Nonce         string `cbor:"1,keyasint"`
 	ListenAddress string `cbor:"2,keyasint"`
 	// CanProbeLeader means that the caller understands update.IsUnwatched, and timeouts above 2 minutes. Release 3 does not.
 	CanProbeLeader bool `cbor:"3,keyasint,omitempty"`
@@ -25,7 +25,7 @@ type subscribeRequest struct {
 // IsLeader, IsUnwatched and IsNoSuccessor.
 type update struct {
 	Timeout   time.Duration     `cbor:"1,keyasint"`
-	Instance  string            `cbor:"2,keyasint,omitempty"`
+	Nonce     string            `cbor:"2,keyasint,omitempty"`
 	States    map[string][]byte `cbor:"3,keyasint,omitempty"`
 	Addresses []string          `cbor:"4,keyasint,omitempty"` // of the publisher's new members
 	RoundTrip time.Duration     `cbor:"5,keyasint,omitempty"`
@@ -40,7 +40,7 @@ type update struct {
 	DepartedNames []string `cbor:"10,keyasint,omitempty"`
 	// IsLazy means that only the heartbeat interval has caused this update, so that its States are not urgent.
 	IsLazy bool `cbor:"11,keyasint,omitempty"`
-	// IsDuplicate is the result of Config.IsDuplicate. It comes with Instance.
+	// IsDuplicate is the result of Config.IsDuplicate. It comes with Nonce.
 	IsDuplicate bool `cbor:"20,keyasint,omitempty"`
 }
 
@@ -137,10 +137,10 @@ func (m *Mesh) serveSubscription(ctx context.Context, request subscribeRequest, 
 	}()
 
 	readRoundTrip := m.newRoundTripReader(ctx)
-	for instance, isLazy := m.instance, false; ; instance = "" {
+	for nonce, isLazy := m.nonce, false; ; nonce = "" {
 		next, interval := m.buildUpdate(target, readRoundTrip())
 		next.IsLazy = isLazy && len(next.States) > 0
-		next.Instance, next.IsDuplicate = instance, instance != "" && m.config.IsDuplicate != nil && m.config.IsDuplicate()
+		next.Nonce, next.IsDuplicate = nonce, nonce != "" && m.config.IsDuplicate != nil && m.config.IsDuplicate()
 		if err := output.SendFrame(next); err != nil {
 			return err
 		}
@@ -197,7 +197,7 @@ func (m *Mesh) subscribeToCaller(caller Caller, request subscribeRequest) {
 		return
 	}
 	if member := m.findMember(caller.Name); member != nil {
-		if member.instance == request.Instance {
+		if member.nonce == request.Nonce {
 			return
 		}
 		member.evict(errors.New("peer restarted"))

@@ -160,7 +160,7 @@ func (s *simulation) retryUntilConnected(r *robot, deadline, latency time.Durati
 func (s *simulation) answerLeaseRequest(r *robot, sender *process, request protocol.LeaseRequest) {
 	node := &s.registry
 	if node.record.IsHeldBy(r.name, request.Epoch) {
-		node.record = node.record.Continue(request, node.process)
+		node.record = node.record.AddSession(request, node.process)
 		s.sendDecision(r, sender, node.record.DescribeGrant(true))
 		return
 	}
@@ -174,7 +174,7 @@ func (s *simulation) answerLeaseRequest(r *robot, sender *process, request proto
 	}
 
 	s.schedule(latency, func() {
-		if node.record.SessionCount != probed.SessionCount || reply != nil && !probed.IsOutranked(*reply, r.name, request) {
+		if node.record.SessionCount != probed.SessionCount || reply != nil && !probed.ShouldTransferLease(*reply, r.name, request) {
 			s.sendDecision(r, sender, node.record.DescribeRefusal())
 			return
 		}

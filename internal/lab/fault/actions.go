@@ -154,13 +154,13 @@ func runSteps(ctx context.Context, steps ...func(context.Context) error) error {
 	return nil
 }
 
-// formStaleMajority lets the target and a witness commit writes while the third node is down. It then stops
-// the witness, and runs the third node and the rolled-back target: a majority that lacks those writes.
+// formStaleMajority lets the target and a second node commit writes while the third node is down. It then stops
+// the second node, and runs the third node and the rolled-back target: a majority that lacks those writes.
 func (i *injection) formStaleMajority(ctx context.Context) error {
-	target, witness, lagging := i.targets[0], i.others[0], i.others[1]
-	return runSteps(ctx, lagging.Kill, i.holdFault, i.holdFault, witness.Kill,
+	target, upToDate, lagging := i.targets[0], i.others[0], i.others[1]
+	return runSteps(ctx, lagging.Kill, i.holdFault, i.holdFault, upToDate.Kill,
 		func(ctx context.Context) error { return target.powerOff(ctx, (*disk.Disk).RestoreSnapshot) },
-		target.restartDaemon, lagging.restartDaemon, i.holdFault, i.holdFault, witness.restartDaemon)
+		target.restartDaemon, lagging.restartDaemon, i.holdFault, i.holdFault, upToDate.restartDaemon)
 }
 
 func (i *injection) holdBetween(ctx context.Context, start, end func() error) error {

@@ -7,9 +7,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// deduplicate returns the stored form of r, in which robots with equal states refer to the first of them. That is
+// deduplicateRobots returns the stored form of r, in which robots with equal states refer to the first of them. That is
 // most robots of a site, and a release rewrites the record of every site.
-func (r siteRecord) deduplicate() siteRecord {
+func (r siteRecord) deduplicateRobots() siteRecord {
 	r.Robots = maps.Clone(r.Robots)
 	templates := map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(r.Robots)) {
@@ -24,7 +24,7 @@ func (r siteRecord) deduplicate() siteRecord {
 	return r
 }
 
-// Expand implements metadata.Expander. It reverses deduplicate.
+// Expand implements metadata.Expander. It reverses deduplicateRobots.
 func (r siteRecord) Expand() {
 	for name, robot := range r.Robots {
 		if template := robot.Template; template != "" {

@@ -20,7 +20,7 @@ func TestStoredSiteHasEachDistinctStateOnce(t *testing.T) {
 			PreviousVersions: []protocol.Reference{{Repository: "app", Digest: digest}}, Agent: protocol.AgentInfo{Platform: "linux/arm64"}, KeyID: protocol.KeyID(index),
 		}
 	}
-	stored := protocol.Marshal(expected.deduplicate())
+	stored := protocol.Marshal(expected.deduplicateRobots())
 	require.Less(t, len(stored), len(protocol.Marshal(expected))/2)
 
 	var actual siteRecord

@@ -65,9 +65,9 @@ func (f *testFleet) addRobot(name string) testRobot {
 	return f.enrollRobot(newTestRobot("depot", name))
 }
 
-func (f *testFleet) openSession(leader testRobot, instance uint32) *Reporter {
+func (f *testFleet) openSession(leader testRobot, nonce uint32) *Reporter {
 	f.sessionCount++
-	return f.OpenReporter(f.Context(), leader.Principal, Grant{Key: leader.Site, Epoch: 1, SessionCount: f.sessionCount}, protocol.LeaseRequest{Instance: instance})
+	return f.OpenReporter(f.Context(), leader.Principal, Grant{Key: leader.Site, Epoch: 1, SessionCount: f.sessionCount}, protocol.LeaseRequest{ProcessNonce: nonce})
 }
 
 // buildState describes a robot that holds the given version of stableTag.

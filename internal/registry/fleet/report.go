@@ -46,10 +46,10 @@ func (r siteRecord) adjustToFloor(counterFloor uint64) siteRecord {
 }
 
 type grantRecord struct {
-	_        struct{} `cbor:",toarray"`
-	Order    grantOrder
-	TokenID  string
-	Instance uint32
+	_            struct{} `cbor:",toarray"`
+	Order        grantOrder
+	TokenID      string
+	ProcessNonce uint32
 }
 
 type robotRecord struct {
@@ -144,7 +144,7 @@ func mergeGrants(left, right []grantRecord) (merged []grantRecord) {
 	slices.SortFunc(grants, func(left, right grantRecord) int { return left.Order.compare(right.Order) })
 	for _, grant := range grants {
 		merged = slices.DeleteFunc(merged, func(other grantRecord) bool {
-			return other.TokenID == grant.TokenID && other.Instance == grant.Instance
+			return other.TokenID == grant.TokenID && other.ProcessNonce == grant.ProcessNonce
 		})
 		merged = append(merged, grant)
 	}

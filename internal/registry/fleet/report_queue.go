@@ -123,12 +123,12 @@ func (s *Service) saveTransaction(ctx context.Context, unwritten map[string]site
 			return 0, err
 		}
 		stored := s.sites.mirror.Get(site)
-		record := s.applyReports(site, stored.Value.adjustToFloor(counterFloor), reports, findLayers, findRecords).deduplicate()
+		record := s.applyReports(site, stored.Value.adjustToFloor(counterFloor), reports, findLayers, findRecords).deduplicateRobots()
 		switch encoded := protocol.Marshal(record); {
 		case len(encoded) > maxSiteRecordSize:
 			s.config.Logger.Warn("a site's status exceeds the limit and was not saved", "site", site, "size", len(encoded), "limit", maxSiteRecordSize)
 			sizes[site] = len(encoded)
-		case slices.Equal(encoded, protocol.Marshal(stored.Value.deduplicate())):
+		case slices.Equal(encoded, protocol.Marshal(stored.Value.deduplicateRobots())):
 			sizes[site] = 0
 		default:
 			transaction.If, transaction.Then = append(transaction.If, s.sites.table.IfUnchanged(stored)), append(transaction.Then, s.sites.table.Put(site, record))

@@ -17,8 +17,8 @@ const (
 	maxReportedRobotCount = 1024
 	maxAgentTextLength    = 64
 	maxCodecCount         = 64
-	// knownCopyInstance is the lowest. Its process could not enroll again, so any other with its key should.
-	knownCopyInstance = 1
+	// knownCopyNonce is the lowest. Its process could not enroll again, so any other with its key should.
+	knownCopyNonce = 1
 	// maxRemainingSeconds limits the estimate of a download to a year.
 	maxRemainingSeconds = 365 * 24 * 3600
 )
@@ -69,20 +69,20 @@ func (s *Service) OpenReporter(ctx context.Context, caller access.Principal, gra
 		s.edgeReporters.Store(callerID{caller.Site, caller.Robot}, r)
 	}
 	if request.IsDuplicate {
-		request.Instance = knownCopyInstance
+		request.ProcessNonce = knownCopyNonce
 	}
-	s.reports.addReport(caller.Site, grant.Key, leaseReport{grants: []grantRecord{{Order: r.session.Order, TokenID: caller.TokenID, Instance: request.Instance}}})
+	s.reports.addReport(caller.Site, grant.Key, leaseReport{grants: []grantRecord{{Order: r.session.Order, TokenID: caller.TokenID, ProcessNonce: request.ProcessNonce}}})
 	return r
 }
 
-// CheckInstance fails with protocol.CodeConflict if a later process has had a lease with the token of caller. A data
-// directory has one process at a time, so the two processes run on copies of it. The lower instance keeps the key.
+// CheckProcessNonce fails with protocol.CodeConflict if a later process has had a lease with the token of caller. A data
+// directory has one process at a time, so the two processes run on copies of it. The lower nonce keeps the key.
 // It also has the errors of checkSupersession.
-func (s *Service) CheckInstance(ctx context.Context, caller access.Principal, request protocol.LeaseRequest) error {
+func (s *Service) CheckProcessNonce(ctx context.Context, caller access.Principal, request protocol.LeaseRequest) error {
 	if err := s.checkSupersession(ctx, caller); err != nil {
 		return err
 	}
-	if request.Instance == 0 || request.IsDuplicate {
+	if request.ProcessNonce == 0 || request.IsDuplicate {
 		return nil
 	}
 	if err := s.sites.mirror.Sync(ctx); err != nil {
@@ -91,12 +91,12 @@ func (s *Service) CheckInstance(ctx context.Context, caller access.Principal, re
 
 	for _, grants := range s.sites.mirror.Get(caller.Site).Value.Grants {
 		grants = slices.DeleteFunc(slices.Clone(grants), func(grant grantRecord) bool { return grant.TokenID != caller.TokenID })
-		index := slices.IndexFunc(grants, func(grant grantRecord) bool { return grant.Instance == request.Instance })
+		index := slices.IndexFunc(grants, func(grant grantRecord) bool { return grant.ProcessNonce == request.ProcessNonce })
 		switch {
 		case index < 0:
-		case slices.ContainsFunc(grants[index+1:], func(later grantRecord) bool { return later.Instance == knownCopyInstance }):
+		case slices.ContainsFunc(grants[index+1:], func(later grantRecord) bool { return later.ProcessNonce == knownCopyNonce }):
 			return protocol.Errorf(protocol.CodeConflict, "duplicate identity: another robot has the key of robot %s, %s", caller.Robot, protocol.KnownCopyReason)
-		case slices.ContainsFunc(grants[index+1:], func(later grantRecord) bool { return later.Instance < request.Instance }):
+		case slices.ContainsFunc(grants[index+1:], func(later grantRecord) bool { return later.ProcessNonce < request.ProcessNonce }):
 			return protocol.Errorf(protocol.CodeConflict, "duplicate identity: another robot has the key of robot %s", caller.Robot)
 		}
 	}

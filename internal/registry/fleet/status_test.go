@@ -143,25 +143,25 @@ func TestProcessThatReturnsAfterItsSuccessorIsACopy(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t)
 	robot, other := f.addRobot("robot"), f.addRobot("other")
-	checkInstance := func(request protocol.LeaseRequest) error {
+	checkNonce := func(request protocol.LeaseRequest) error {
 		f.flushReports()
-		return f.CheckInstance(t.Context(), robot.Principal, request)
+		return f.CheckProcessNonce(t.Context(), robot.Principal, request)
 	}
 	f.openSession(robot, 5)
 	f.openSession(other, 2)
-	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 5}))
-	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 9}))
+	require.NoError(t, checkNonce(protocol.LeaseRequest{ProcessNonce: 5}))
+	require.NoError(t, checkNonce(protocol.LeaseRequest{ProcessNonce: 9}))
 
 	f.openSession(robot, 9)
-	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 9}))
-	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 5}), "one of the copies keeps the key")
+	require.NoError(t, checkNonce(protocol.LeaseRequest{ProcessNonce: 9}))
+	require.NoError(t, checkNonce(protocol.LeaseRequest{ProcessNonce: 5}), "one of the copies keeps the key")
 
 	f.openSession(robot, 5)
-	require.ErrorContains(t, checkInstance(protocol.LeaseRequest{Instance: 9}), "duplicate identity")
-	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 9, IsDuplicate: true}))
+	require.ErrorContains(t, checkNonce(protocol.LeaseRequest{ProcessNonce: 9}), "duplicate identity")
+	require.NoError(t, checkNonce(protocol.LeaseRequest{ProcessNonce: 9, IsDuplicate: true}))
 
-	f.OpenReporter(t.Context(), robot.Principal, Grant{Key: "depot", Epoch: 2}, protocol.LeaseRequest{Instance: 9, IsDuplicate: true})
-	require.ErrorContains(t, checkInstance(protocol.LeaseRequest{Instance: 5}), "duplicate identity", "the other copy has no site token")
+	f.OpenReporter(t.Context(), robot.Principal, Grant{Key: "depot", Epoch: 2}, protocol.LeaseRequest{ProcessNonce: 9, IsDuplicate: true})
+	require.ErrorContains(t, checkNonce(protocol.LeaseRequest{ProcessNonce: 5}), "duplicate identity", "the other copy has no site token")
 }
 
 func TestOfflineRobotKeepsItsLastContactAndShowsNoProgress(t *testing.T) {

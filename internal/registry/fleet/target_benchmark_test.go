@@ -51,7 +51,7 @@ func buildTargetSite(store *metadata.Store, siteIndex int) (writes []kv.Operatio
 			PreviousVersions: []protocol.Reference{{Repository: tag.Repository, Digest: object.Digest{2, version}}},
 		}
 	}
-	return append(writes, kv.NewTable[siteRecord](store.KV, "site-status").Put(site, record.deduplicate()))
+	return append(writes, kv.NewTable[siteRecord](store.KV, "site-status").Put(site, record.deduplicateRobots()))
 }
 
 func storeTargetFleet(b *testing.B, backend kv.Backend) {

@@ -38,7 +38,7 @@ func (s *Service) requestLease(ctx context.Context, caller access.Principal, req
 	var isContinued bool
 	previous, err := s.updater.Update(ctx, result.key, func(current Record) Record {
 		if isContinued = current.IsHeldBy(caller.Robot, request.Epoch); isContinued {
-			return current.Continue(request, s.getSendingProcess(caller)).AddEdge(caller.Edge.Name)
+			return current.AddSession(request, s.getSendingProcess(caller)).AddEdge(caller.Edge.Name)
 		}
 		return current
 	})
@@ -49,7 +49,7 @@ func (s *Service) requestLease(ctx context.Context, caller access.Principal, req
 
 	if previous.NeedsProbe(caller.Robot) {
 		reply, err := s.probeLeader(ctx, robotID{caller.Site, previous.Leader}, caller.Robot, request)
-		if err != nil || (reply != nil && !previous.IsOutranked(*reply, caller.Robot, request)) {
+		if err != nil || (reply != nil && !previous.ShouldTransferLease(*reply, caller.Robot, request)) {
 			result.record, result.decision = previous, previous.DescribeRefusal()
 			return result, err
 		}

@@ -50,8 +50,8 @@ func (r Record) IsHeldBy(robot string, epoch uint64) bool {
 // NeedsProbe reports whether the leader must be probed before challenger can get the lease.
 func (r Record) NeedsProbe(challenger string) bool { return r.Leader != "" && r.Leader != challenger }
 
-// IsOutranked reports whether challenger takes the lease from a leader that has answered a probe with reply.
-func (r Record) IsOutranked(reply protocol.ProbeReply, challenger string, request protocol.LeaseRequest) bool {
+// ShouldTransferLease reports whether challenger takes the lease from a leader that has answered a probe with reply.
+func (r Record) ShouldTransferLease(reply protocol.ProbeReply, challenger string, request protocol.LeaseRequest) bool {
 	if reply.IsStalled != request.IsStalled {
 		return reply.IsStalled
 	}
@@ -70,9 +70,9 @@ func (r Record) IsOutranked(reply protocol.ProbeReply, challenger string, reques
 	return slices.ContainsFunc(reply.AwaitedHolders, func(name string) bool { return name == challenger || slices.Contains(group, name) })
 }
 
-// Continue returns the lease after its leader has opened another session, on the node of process. The request states
+// AddSession returns the lease after its leader has opened another session, on the node of process. The request states
 // all that was sent until then, so the earlier senders need not answer a later takeover.
-func (r Record) Continue(request protocol.LeaseRequest, process ProcessID) Record {
+func (r Record) AddSession(request protocol.LeaseRequest, process ProcessID) Record {
 	if request.Transfers.ID > r.UpdateID { // Otherwise the request was delayed, and more may have been sent since.
 		r = r.replaceTransfers(request.Transfers)
 		r.Senders, r.Edges = nil, nil

@@ -30,7 +30,7 @@ func TestLeaseLeavesALiveLeaderOnlyForABetterGroup(t *testing.T) {
 		"awaited holder":            {protocol.ProbeReply{AwaitedHolders: names("challenger")}, protocol.LeaseRequest{}, true},
 		"holder in a smaller group": {protocol.ProbeReply{Followers: names("a"), AwaitedHolders: names("challenger")}, protocol.LeaseRequest{}, false},
 	} {
-		require.Equal(t, test.expected, Record{Leader: "leader"}.IsOutranked(test.reply, "challenger", test.request), name)
+		require.Equal(t, test.expected, Record{Leader: "leader"}.ShouldTransferLease(test.reply, "challenger", test.request), name)
 	}
 }
 
@@ -53,11 +53,11 @@ func TestTakeoverKnowsTheSentSegmentsOnlyIfEverySenderAnswers(t *testing.T) {
 func TestDelayedReconnectionKeepsLaterSendersAndTransfers(t *testing.T) {
 	t.Parallel()
 	request := protocol.LeaseRequest{Transfers: protocol.TransferUpdate{ID: 5, Transfers: make([]protocol.Transfer, 1)}}
-	record := Record{UpdateID: 4, Senders: []ProcessID{1}}.Continue(request, 2)
+	record := Record{UpdateID: 4, Senders: []ProcessID{1}}.AddSession(request, 2)
 	require.Equal(t, []ProcessID{2}, record.Senders)
 
 	request.Transfers.Transfers = nil
-	record = record.Continue(request, 3)
+	record = record.AddSession(request, 3)
 	require.Equal(t, []ProcessID{2, 3}, record.Senders)
 	require.Len(t, record.Transfers, 1)
 }

@@ -67,7 +67,7 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	if first.Version == 0 {
 		return protocol.Errorf(protocol.CodeInvalid, "%s", protocol.UnsupportedAgentReason)
 	}
-	if err := s.config.Fleet.CheckInstance(ctx, caller, *first.Lease); err != nil {
+	if err := s.config.Fleet.CheckProcessNonce(ctx, caller, *first.Lease); err != nil {
 		return err
 	}
 	current := &session{service: s, caller: caller, outgoing: make(chan protocol.RegistryMessage), isWatched: map[protocol.Reference]bool{}}
@@ -277,7 +277,7 @@ func (s *session) newLeaseCheck() notify.Check {
 		case record.Epoch != s.granted.Epoch:
 			return s.sendRevocation(ctx, record)
 		case record.SessionCount != s.granted.SessionCount:
-			return errSessionEnded // If this robot still runs, the later session is that of a copy: CheckInstance tells it.
+			return errSessionEnded // If this robot still runs, the later session is that of a copy: CheckProcessNonce tells it.
 		default:
 			return nil
 		}

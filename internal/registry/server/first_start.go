@@ -177,7 +177,7 @@ func (n *Node) formEmptyCluster(ctx context.Context) error {
 		return err
 	}
 	for n.useServices(ctx, stopAwaitingRestore) != nil {
-		if notify.Sleep(ctx, overridePollInterval) != nil {
+		if notify.Sleep(ctx, forcedQuorumPollInterval) != nil {
 			return protocol.Errorf(protocol.CodeUnavailable, "no cluster has formed within %s: %s", emptyStartTimeout, n.getWaitReason())
 		}
 	}

@@ -20,8 +20,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
-// overrideQuorum repeats force-quorum until the node at index accepts it.
-func overrideQuorum(t *testing.T, cluster *servertest.Cluster, index int) {
+// requireForcedQuorum repeats force-quorum until the node at index accepts it.
+func requireForcedQuorum(t *testing.T, cluster *servertest.Cluster, index int) {
 	require.Eventually(t, func() bool {
 		_, err := server.ForceQuorum(t.Context(), cluster.Configs[index])
 		return err == nil
@@ -31,7 +31,7 @@ func overrideQuorum(t *testing.T, cluster *servertest.Cluster, index int) {
 // startForced starts the stopped node at index alone.
 func startForced(t *testing.T, cluster *servertest.Cluster, index int) {
 	waitUntilServing := cluster.LaunchNodes(index)
-	overrideQuorum(t, cluster, index)
+	requireForcedQuorum(t, cluster, index)
 	waitUntilServing()
 }
 
@@ -113,9 +113,9 @@ func TestForcedNodeServesOnlyAdvancedSequences(t *testing.T) {
 	stopNodes(cluster, 1, 2)
 
 	waitUntilServing := cluster.LaunchNodes(0)
-	var override sync.WaitGroup
-	override.Go(func() { overrideQuorum(t, cluster, 0) })
-	defer override.Wait()
+	var forcedQuorum sync.WaitGroup
+	forcedQuorum.Go(func() { requireForcedQuorum(t, cluster, 0) })
+	defer forcedQuorum.Wait()
 	waitUntilServing()
 	tags, err := cluster.Nodes[0].Metadata.Tags.ListTags(t.Context(), "app")
 	require.NoError(t, err)
@@ -130,7 +130,7 @@ func TestRunningNodeAdvancesSequencesOncePerForcedQuorum(t *testing.T) {
 	cluster := servertest.Start(t, 3)
 	registry := createTag(t, cluster)
 	stopNodes(cluster, 1, 2)
-	overrideQuorum(t, cluster, 0)
+	requireForcedQuorum(t, cluster, 0)
 	sequence := advanceTag(t, registry)
 	require.Greater(t, sequence, uint64(1e15))
 

@@ -13,12 +13,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
-const overridePollInterval = 10 * time.Millisecond
+const forcedQuorumPollInterval = 10 * time.Millisecond
 
 var forceQuorum = protocol.NewRoute[protocol.Empty, []string]("members/force-quorum", protocol.ScopeNode)
 
 // forceQuorum returns once this node serves the new epoch, and so has advanced the counters. A caller that disconnects
-// before the epoch is established cancels the override.
+// before the epoch is established cancels the forced quorum.
 func (n *Node) forceQuorum(ctx context.Context, _ protocol.Empty) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, cluster.OverrideTimeout)
 	defer cancel()
@@ -27,7 +27,7 @@ func (n *Node) forceQuorum(ctx context.Context, _ protocol.Empty) ([]string, err
 		return nil, err
 	}
 	for {
-		if err := n.useServices(ctx, n.checkQuorum); err == nil || notify.Sleep(ctx, overridePollInterval) != nil {
+		if err := n.useServices(ctx, n.checkQuorum); err == nil || notify.Sleep(ctx, forcedQuorumPollInterval) != nil {
 			return nodeNames, err
 		}
 	}
