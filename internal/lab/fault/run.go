@@ -109,7 +109,7 @@ func (r *run) startWorkload(ctx context.Context) error {
 		Admin: r.testbed.Admin, Recorder: r.recorder, Directory: directory, Seed: r.Seed, Mix: r.schedule.mix, HasEdits: r.schedule.hasEdits,
 		HasRetention: r.schedule.hasRetention, HasOverlap: r.schedule.hasOverlap, HasPauses: r.schedule.hasPauses,
 		ConstantFileCount: r.schedule.constantFileCount, EdgeEndpoints: testbed.ListEndpoints(r.testbed.Edges),
-		HasDatagramCredits: r.schedule.hasDatagramCredits, HasOnlyTagMoves: r.schedule.hasOnlyTagMoves,
+		HasDatagramCredits: r.schedule.hasDatagramCredits, ReleaseMix: r.schedule.releaseMix,
 	}
 	if r.registry, err = workload.NewRegistry(ctx, config); err != nil {
 		return err

@@ -34,8 +34,8 @@ type schedule struct {
 	hasPauses bool
 	// hasDatagramCredits sets workload.Config.HasDatagramCredits.
 	hasDatagramCredits bool
-	// hasOnlyTagMoves sets workload.Config.HasOnlyTagMoves.
-	hasOnlyTagMoves bool
+	// releaseMix sets workload.Config.ReleaseMix.
+	releaseMix workload.ReleaseMix
 	// constantFileCount sets workload.Config.ConstantFileCount. An update that changes much of an image writes a new
 	// base layer, whose syncfs hides a missing fsync.
 	constantFileCount int
@@ -143,12 +143,17 @@ var schedules = map[string]schedule{
 	"overlapping-damage":   {siteCount: 3, hasEdits: true, hasOverlap: true, siteActions: damageActions, slotCount: 2},
 	"paused-rollouts":      {siteCount: 3, satelliteCount: 2, hasEdits: true, hasPauses: true, siteActions: allSiteActions},
 	"restarts": {
-		mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite}, hasOnlyTagMoves: true, minDuration: 2 * time.Second,
+		mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite}, releaseMix: workload.OnlyTagMoves, minDuration: 2 * time.Second,
 		registryActions: singleMachineActions, siteActions: rolloutSiteActions,
 	},
 	"mixed-restarts": {
-		mix: rolloutMix, rolloutSites: []rolloutSite{largeSite, release3Site}, hasOnlyTagMoves: true, minDuration: 2 * time.Second,
+		mix: rolloutMix, rolloutSites: []rolloutSite{largeSite, release3Site}, releaseMix: workload.OnlyTagMoves, minDuration: 2 * time.Second,
 		registryActions: slices.Concat(singleMachineActions, clockJumps), siteActions: slices.Concat(rolloutSiteActions, clockJumps),
+	},
+	// The registry's timer does not notice a short restart of an agent.
+	"stages": {
+		mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite}, releaseMix: workload.OnlyStages, maxFaultGap: stagedFaultGap / 2,
+		siteActions: []string{"kill", "restart", "power-loss-all"},
 	},
 	"rollouts": {
 		mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite}, maxFaultGap: stagedFaultGap,

@@ -121,7 +121,7 @@ var mutations = []Mutation{
 		directory: "internal/protocol", pattern: `slices\.Contains\(override\.Keys, key\)`, replacement: "true",
 	},
 	{
-		Guard: "robots-per-site", Schedule: "rollouts", Checker: history.SelectedRobots,
+		Guard: "robots-per-site", Schedule: "stages", Checker: history.SelectedRobots,
 		directory: "internal/registry/rollout", pattern: `missingCount := maxCount\n`, replacement: "missingCount := maxCount + 1\n",
 	},
 	{
@@ -131,18 +131,18 @@ var mutations = []Mutation{
 		replacement: "if known.Sequence > 0 { return known, nil }\n$0",
 	},
 	{
-		Guard: "soak-time", Schedule: "rollouts", Checker: history.SoakedStages,
+		Guard: "soak-time", Schedule: "stages", Checker: history.SoakedStages,
 		directory: "internal/registry/*", pattern: `record\.Elapsed >= plan\.GetDuration\(\)`, replacement: "true || $0",
 		substitutions: []string{"health.HealthySeconds < s.SoakSeconds", "false"},
 	},
 	{
 		// Only the registry's timer measures a soak, and it does not notice the restart of an agent.
-		Guard: "soak-answers", Schedule: "rollouts", Checker: history.SoakedStages,
+		Guard: "soak-answers", Schedule: "stages", Checker: history.SoakedStages,
 		directory: "internal/registry/rollout", pattern: `health\.HealthySeconds < s\.SoakSeconds`, replacement: "false",
 	},
 	{
 		// Each node that has counted the last step of a soak begins the next stage.
-		Guard: "stage-condition", Schedule: "rollouts", Checker: history.SoakedStages,
+		Guard: "stage-condition", Schedule: "stages", Checker: history.SoakedStages,
 		directory: "internal/registry/fleet", pattern: `event\.Sequence != checked\.Sequence`, replacement: "false",
 		substitutions: []string{"if err != nil || !record.IsAsking {", "if !record.IsAsking {"},
 	},

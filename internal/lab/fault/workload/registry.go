@@ -57,9 +57,8 @@ type Config struct {
 	// HasOverlap releases a second build during every update of a site, instead of during one in ten.
 	HasOverlap bool
 	// HasPauses makes each release a staged rollout that is paused and resumed.
-	HasPauses bool
-	// HasOnlyTagMoves makes a Releaser give each build to all robots at once, so that they compete for restart slots.
-	HasOnlyTagMoves bool
+	HasPauses  bool
+	ReleaseMix ReleaseMix
 	// ConstantFileCount is the number of empty files that every build of a site contains.
 	ConstantFileCount int
 }

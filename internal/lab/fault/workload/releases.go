@@ -23,21 +23,33 @@ const (
 // releaseFunc releases one build. Afterward the tag has no rollout and no pin.
 type releaseFunc func(r *Releaser, ctx, load context.Context) error
 
-// releaseFuncs are used in this order, so that a short run has one of each of the first. Repeating an element raises its weight.
-var releaseFuncs = []releaseFunc{
-	(*Releaser).releaseInStages, (*Releaser).releaseUnsigned, (*Releaser).releaseDefect,
-	(*Releaser).releaseWithCommands, (*Releaser).releaseToAll, (*Releaser).releaseWithCommands,
+// ReleaseMix selects the releases of a Releaser.
+type ReleaseMix int
+
+// The values of ReleaseMix.
+const (
+	AllReleases ReleaseMix = iota
+	// OnlyTagMoves gives each build to all robots at once, so that they compete for restart slots.
+	OnlyTagMoves
+	OnlyStages
+)
+
+// releaseFuncs are used in rotation, so that a short run has one of each of the first. Repeating an element raises its weight.
+var releaseFuncs = map[ReleaseMix][]releaseFunc{
+	AllReleases: {
+		(*Releaser).releaseInStages, (*Releaser).releaseUnsigned, (*Releaser).releaseDefect,
+		(*Releaser).releaseWithCommands, (*Releaser).releaseToAll, (*Releaser).releaseWithCommands,
+	},
+	OnlyTagMoves: {(*Releaser).releaseToAll},
+	OnlyStages:   {(*Releaser).releaseInStages},
 }
 
-// minReleaseCount of the releaseFuncs run even after the end of the load.
+// minReleaseCount releases run even after the end of the load.
 const minReleaseCount = 2
 
 // RunReleases releases one build after another until load ends. After each, all robots must run the tag's version.
 func (r *Releaser) RunReleases(ctx, load context.Context) error {
-	releases := releaseFuncs
-	if r.HasOnlyTagMoves {
-		releases = []releaseFunc{(*Releaser).releaseToAll}
-	}
+	releases := releaseFuncs[r.ReleaseMix]
 	for index := 0; index < minReleaseCount || load.Err() == nil; index++ {
 		if err := releases[index%len(releases)](r, ctx, load); err != nil {
 			return err
