@@ -23,7 +23,7 @@ var DefaultSchedules = []string{
 	"slow-nodes", "overlapping-releases", "overlapping-damage", "site-power-loss", "unsealed-power-loss", "corrupt-segments", "isolated-nodes",
 	"backup-object-damage", "failover", "slow-failover", "paused-rollouts", "membership",
 	"zones", "zone-loss", "edges", "edges-and-cores", "isolated-edges", "datagram-fencing", "slow-collections", "blocked-udp",
-	"rollouts", "mixed-rollouts", "restarts", "mixed-restarts", "stages",
+	"rollouts", "mixed-rollouts", "restarts", "mixed-restarts", "stages", "edge-rollouts",
 }
 
 const coresPerSlot = 4

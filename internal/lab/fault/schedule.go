@@ -155,6 +155,10 @@ var schedules = map[string]schedule{
 		mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite}, releaseMix: workload.OnlyStages, maxFaultGap: stagedFaultGap / 2,
 		siteActions: []string{"kill", "restart", "power-loss-all"},
 	},
+	"edge-rollouts": {
+		mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite}, satelliteCount: 1, edgeCount: 2, maxFaultGap: stagedFaultGap,
+		edgeActions: allEdgeActions, siteActions: slices.Concat(rolloutSiteActions, slices.Repeat([]string{"disk-full"}, 4)),
+	},
 	"rollouts": {
 		mix: rolloutMix, rolloutSites: []rolloutSite{signingSite, largeSite}, maxFaultGap: stagedFaultGap,
 		registryActions: commonActions, siteActions: rolloutSiteActions,

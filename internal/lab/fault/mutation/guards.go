@@ -141,10 +141,10 @@ var mutations = []Mutation{
 		directory: "internal/registry/rollout", pattern: `health\.HealthySeconds < s\.SoakSeconds`, replacement: "false",
 	},
 	{
-		// Each node that has counted the last step of a soak begins the next stage.
+		// Each advance is made twice, as by two nodes. Only its condition on the sequence refuses the second.
 		Guard: "stage-condition", Schedule: "stages", Checker: history.SoakedStages,
 		directory: "internal/registry/fleet", pattern: `event\.Sequence != checked\.Sequence`, replacement: "false",
-		substitutions: []string{"if err != nil || !record.IsAsking {", "if !record.IsAsking {"},
+		substitutions: []string{"if err = s.advanceStage(", "_ = s.advanceStage(ctx, after.event)\nif err = s.advanceStage("},
 	},
 	{
 		// Robots still defer to the peers that they reach.
