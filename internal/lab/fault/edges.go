@@ -3,7 +3,6 @@ package fault
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/wisp-registry/wisp/internal/lab/fault/workload"
 )
@@ -12,7 +11,7 @@ import (
 // partitioned from the other nodes keeps its sites' connections.
 func (r *run) runEdgeFaults(ctx, load context.Context) error {
 	random := workload.NewRandom(r.Seed, "edge-faults")
-	return workload.RepeatUntilDone(load, random, 2*time.Second, func() error {
+	return workload.RepeatUntilDone(load, random, r.schedule.getMaxFaultGap(), func() error {
 		drawn := r.schedule.drawInjection(random, r.schedule.edgeActions)
 		drawn.operation.Fault.Phase = anyPushPhase
 		return r.injectFault(ctx, drawn, slices.Concat(r.edges, r.nodes), random.IntN(len(r.edges)))

@@ -63,7 +63,7 @@ type schedule struct {
 	corruptedSubdirectory string
 	// minDuration is added to the random duration of each fault.
 	minDuration time.Duration
-	// maxFaultGap, unless zero, replaces the limit of the random time between two faults of the registry, or of one of rolloutSites.
+	// maxFaultGap, unless zero, replaces the limit of the random time between two faults of the registry, of the edges, or of one of rolloutSites.
 	maxFaultGap time.Duration
 	// stallLimit, unless zero, makes each fault wait for a healthy registry, and bounds the stall that it causes.
 	stallLimit time.Duration
