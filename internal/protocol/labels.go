@@ -8,10 +8,10 @@ type Labels map[string]string
 
 // LabelChange edits the labels of a robot of Site or, if Robot is empty, those of Site.
 type LabelChange struct {
-	Site        string   `cbor:"1,keyasint" json:"site"`
-	Robot       string   `cbor:"2,keyasint,omitempty" json:"robot,omitempty"`
-	Added       Labels   `cbor:"3,keyasint,omitempty" json:"add,omitempty"`
-	RemovedKeys []string `cbor:"4,keyasint,omitempty" json:"remove,omitempty"`
+	Site        string   `cbor:"1,keyasint"`
+	Robot       string   `cbor:"2,keyasint,omitempty"`
+	Added       Labels   `cbor:"3,keyasint,omitempty"`
+	RemovedKeys []string `cbor:"4,keyasint,omitempty"`
 }
 
 // LabelSet has the labels of a site or robot.

@@ -12,6 +12,8 @@ const (
 	// TimedRequestIDPrefix is followed by requestTimeLength digits of Unix time, a hyphen and random text.
 	TimedRequestIDPrefix = "t"
 	requestTimeLength    = 10
+	// KeyedRequestIDPrefix starts an ID that a node derives from a client's Idempotency-Key. Such an ID states no time.
+	KeyedRequestIDPrefix = "api-"
 )
 
 // RequestIDHeader carries the request ID of a route with HasRequestIDHeader. Only clients other than Wisp may omit it.

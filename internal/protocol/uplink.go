@@ -34,7 +34,7 @@ type UplinkChange struct {
 	IsPaused         *bool     `cbor:"5,keyasint" json:"is_paused,omitempty"`
 	MonthlyBytes     *int64    `cbor:"6,keyasint" json:"monthly_bytes,omitempty"`
 	HeartbeatSeconds *int64    `cbor:"7,keyasint,omitempty" json:"heartbeat_seconds,omitempty"`
-	MaxMeteredBytes  *int64    `cbor:"42,keyasint,omitempty" json:"max_metered_bytes,omitempty"`
+	MaxMeteredBytes  *int64    `cbor:"42,keyasint,omitempty" json:"max_metered_update_bytes,omitempty"`
 }
 
 // UplinkPolicy is what a site's UplinkSettings allow now. The registry evaluates them, because robots have no

@@ -5,17 +5,11 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
-	"io"
-	"mime"
 	"net/http"
-	"net/url"
 	"reflect"
 
-	"github.com/gorilla/schema"
 	"github.com/klauspost/compress/gzhttp"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -71,36 +65,7 @@ func deriveRequestID(ctx context.Context, key, operationID string, input any) st
 		return protocol.GenerateRequestID()
 	}
 	encoded, _ := json.Marshal([]any{key, operationID, access.GetPrincipal(ctx).TokenID, input}) // The input was decoded from JSON.
-	return "api-" + object.ComputeDigest(encoded).Hex()
-}
-
-var queryDecoder = newQueryDecoder()
-
-func newQueryDecoder() *schema.Decoder {
-	decoder := schema.NewDecoder()
-	decoder.SetAliasTag("json")
-	return decoder
-}
-
-// decodeInput refuses unknown names, because ignoring a misspelled limit would change more robots.
-func decodeInput(request *http.Request, input any, maxSize int) error {
-	if request.Method != http.MethodPost {
-		values, err := url.ParseQuery(request.URL.RawQuery)
-		return cmp.Or(err, queryDecoder.Decode(input, values))
-	}
-	// Another site's page cannot send this type, although a browser would add the credentials of the fleet page.
-	if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != "application/json" || request.URL.RawQuery != "" {
-		return errors.New("expected Content-Type: application/json, and no query")
-	}
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, int64(maxSize)))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(input); err != nil {
-		return err
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return errors.New("expected one JSON object")
-	}
-	return nil
+	return protocol.KeyedRequestIDPrefix + object.ComputeDigest(encoded).Hex()
 }
 
 // RegisterRoutes serves the operations. router must have their routes before it serves.

@@ -16,7 +16,7 @@ var operations = []operation{
 	newOperation(http.MethodPost, "tags", "setTag", "wisp tag set", protocol.SetTag, tagMove.buildRequest),
 	newOperation(http.MethodGet, "rollouts", "getRollout", "wisp rollout status", protocol.GetRolloutStatus, tagQuery.buildRequest),
 	newOperation(http.MethodPost, "rollouts", "changeRollout", "wisp rollout start, expand, pause, resume, rollback, pin and unpin", protocol.ChangeRollout, protocol.RolloutRequest.BuildChange),
-	newOperation(http.MethodPost, "labels", "changeLabels", "wisp site label and wisp robot label", protocol.ChangeLabels, keepInput[protocol.LabelChange]),
+	newOperation(http.MethodPost, "labels", "changeLabels", "wisp site label and wisp robot label", protocol.ChangeLabels, labelChange.buildRequest),
 	newOperation(http.MethodPost, "uplinks", "changeUplink", "wisp uplink set, pause and resume", protocol.ChangeUplinkSettings, keepInput[protocol.UplinkChange]),
 	newOperation(http.MethodGet, "activation", "listActivationPolicies", "wisp activation list", protocol.ListActivationPolicies, keepInput[protocol.Empty]),
 	newOperation(http.MethodPost, "activation", "changeActivationPolicy", "wisp activation set", protocol.ChangeActivationPolicy, keepInput[protocol.ActivationChange]),
@@ -60,4 +60,21 @@ func (m tagMove) buildRequest(requestID string) (protocol.SetTagRequest, error) 
 		return protocol.SetTagRequest{}, protocol.Errorf(protocol.CodeInvalid, "invalid request: expected a source")
 	}
 	return protocol.SetTagRequest{RequestID: requestID, Source: m.Source, Target: m.Target, IfSequence: m.IfSequence, IsForced: m.IsForced}, nil
+}
+
+type labelChange struct {
+	Site        string            `json:"site"`
+	Robot       *string           `json:"robot,omitempty"`
+	Added       map[string]string `json:"add,omitempty"`
+	RemovedKeys []string          `json:"remove,omitempty"`
+}
+
+// buildRequest refuses an empty robot name, which would change the labels of the whole site.
+func (c labelChange) buildRequest(string) (protocol.LabelChange, error) {
+	change := protocol.LabelChange{Site: c.Site, Added: c.Added, RemovedKeys: c.RemovedKeys}
+	if c.Robot == nil {
+		return change, nil
+	}
+	change.Robot = *c.Robot
+	return change, protocol.ValidateName("robot", change.Robot)
 }

@@ -3,6 +3,7 @@ package kv
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -29,9 +30,26 @@ func (s *Store) StartRequestPruning() {
 	})
 }
 
-// PruneRequests deletes the records of requests whose IDs were generated requestRetention before now, except the newest
-// retainedCount. Such IDs are refused from then on, so no delay and no wrong clock lets a request apply twice.
+// PruneRequests deletes the records of requests from requestRetention before now, except the newest retainedCount of each kind of ID.
 func (s *Store) PruneRequests(ctx context.Context, now time.Time, retainedCount int) error {
+	return errors.Join(s.pruneTimedRequests(ctx, now, retainedCount), s.pruneKeyedRequests(ctx, now, retainedCount))
+}
+
+// pruneKeyedRequests cannot make the IDs invalid, because they state no time. A client that repeats one later gets a new write.
+func (s *Store) pruneKeyedRequests(ctx context.Context, now time.Time, retainedCount int) error {
+	records, _, err := s.requests.List(ctx, protocol.KeyedRequestIDPrefix)
+	if err != nil || len(records) <= retainedCount {
+		return err
+	}
+	slices.SortFunc(records, func(a, b Record[requestOutcome]) int { return cmp.Compare(a.Revision, b.Revision) })
+
+	// As for timed IDs, the clock of the last write must confirm this node's.
+	cutoff := min(now.Unix(), records[len(records)-1].Value.UnixTime) - int64(requestRetention/time.Second)
+	return s.deleteRequests(ctx, slices.DeleteFunc(records[:len(records)-retainedCount], func(record Record[requestOutcome]) bool { return record.Value.UnixTime >= cutoff }))
+}
+
+// pruneTimedRequests makes the IDs invalid, so no delay and no wrong clock lets a request apply twice.
+func (s *Store) pruneTimedRequests(ctx context.Context, now time.Time, retainedCount int) error {
 	// Key order is time order.
 	records, _, err := s.requests.List(ctx, protocol.TimedRequestIDPrefix)
 	if len(records) == 0 {
@@ -53,6 +71,10 @@ func (s *Store) PruneRequests(ctx context.Context, now time.Time, retainedCount 
 	if _, err := s.counters.Update(ctx, prunedRequestTimeKey, func(previous uint64) uint64 { return max(previous, latestTime) }); err != nil {
 		return err
 	}
+	return s.deleteRequests(ctx, records)
+}
+
+func (s *Store) deleteRequests(ctx context.Context, records []Record[requestOutcome]) error {
 	for chunk := range slices.Chunk(records, MaxTransactionSize) {
 		var transaction Transaction
 		for _, record := range chunk {

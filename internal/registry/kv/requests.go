@@ -3,6 +3,8 @@ package kv
 import (
 	"context"
 	"errors"
+	"strings"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -77,6 +79,9 @@ func (s *Store) commitOutcome(ctx context.Context, transaction Transaction, requ
 	} else if prepareErr != nil {
 		return outcome, prepareErr
 	}
+	if strings.HasPrefix(requestID, protocol.KeyedRequestIDPrefix) {
+		outcome.UnixTime = time.Now().Unix()
+	}
 	transaction.Then = append(transaction.Then, s.requests.Put(requestID, outcome))
 	_, err := s.Commit(ctx, transaction)
 	return outcome, err
@@ -97,6 +102,8 @@ type requestOutcome struct {
 	Refusal *protocol.Error    `cbor:"2,keyasint,omitempty"`
 	// Result is any result other than a protocol.TagRecord.
 	Result cbor.RawMessage `cbor:"3,keyasint,omitempty"`
+	// UnixTime is that of the write, and is set only for an ID with protocol.KeyedRequestIDPrefix.
+	UnixTime int64 `cbor:"4,keyasint,omitempty"`
 }
 
 func encodeResult(result any) requestOutcome {

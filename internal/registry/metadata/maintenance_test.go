@@ -72,6 +72,28 @@ func TestOneClockThatIsAheadPrunesNoCurrentRequest(t *testing.T) {
 	commit(requestID)
 }
 
+func TestRequestsWithAnIdempotencyKeyArePruned(t *testing.T) {
+	t.Parallel()
+	store := metadatatest.NewStore(t)
+	type outcome struct {
+		UnixTime int64 `cbor:"4,keyasint"`
+	}
+	table, future := kv.NewTable[outcome](store.KV, "requests"), time.Now().AddDate(1, 0, 0)
+	commit := func(key string) uint64 {
+		record, err := store.Versions.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: protocol.KeyedRequestIDPrefix + key, Repository: "app", Tag: "stable"})
+		require.NoError(t, err)
+		return record.Sequence
+	}
+	require.Equal(t, []uint64{1, 2}, []uint64{commit("z"), commit("y")})
+	require.NoError(t, store.KV.PruneRequests(t.Context(), future, 0))
+	require.EqualValues(t, 1, commit("z"), "no write confirms the clock")
+
+	_, err := table.Update(t.Context(), protocol.KeyedRequestIDPrefix+"x", func(outcome) outcome { return outcome{future.Unix()} })
+	require.NoError(t, err)
+	require.NoError(t, store.KV.PruneRequests(t.Context(), future, 2))
+	require.Equal(t, []uint64{2, 3}, []uint64{commit("y"), commit("z")})
+}
+
 func TestPrunedRequestIsNotAppliedAgain(t *testing.T) {
 	t.Parallel()
 	store := metadatatest.NewStore(t)

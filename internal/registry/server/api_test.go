@@ -77,6 +77,13 @@ func TestAPIRefusesBadInputWithoutAChange(t *testing.T) {
 		{"tags", `{"target": "REPOSITORY:stable"}`, "expected"},
 		{"labels", `{"site": "` + strings.Repeat("x", 1<<20) + `"}`, "too large"},
 		{"fleet?sites=depot", "", "sites"},
+		{"rollouts", `{"action": "pin", "tag": "REPOSITORY:stable", "source": "REPOSITORY:next", "sites": ["depot"], "robots": null}`, "is null"},
+		{"rollouts", start + `, "percent": 1, "Percent": 100}`, "occurs twice"},
+		{"tags", `{"source": "REPOSITORY:next", "target": "REPOSITORY:stable", "if_sequence": null}`, "is null"},
+		{"labels", `{"site": "depot", "robot": "", "add": {"canary": "true"}}`, "invalid robot name"},
+		{"usage?site=", "", "is empty"},
+		{"usage?site=depot&site=lab", "", "has 2 values"},
+		{"fleet?selector=", "", "is empty"},
 		{"events?limit=-1", "", "invalid limit"},
 	} {
 		response := f.callAPI(test.path, test.body)

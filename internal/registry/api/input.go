@@ -1,0 +1,97 @@
+package api
+
+// An operation refuses input that it would otherwise ignore, because an absent field usually selects more robots.
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"net/url"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/gorilla/schema"
+)
+
+var queryDecoder = newQueryDecoder()
+
+func newQueryDecoder() *schema.Decoder {
+	decoder := schema.NewDecoder()
+	decoder.SetAliasTag("json")
+	return decoder
+}
+
+// decodeInput takes a pointer to a struct.
+func decodeInput(request *http.Request, input any, maxSize int) error {
+	if request.Method != http.MethodPost {
+		return decodeQuery(request.URL.RawQuery, input)
+	}
+	// Another site's page cannot send this type, although a browser would add the credentials of the fleet page.
+	if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != "application/json" || request.URL.RawQuery != "" {
+		return errors.New("expected Content-Type: application/json, and no query")
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(nil, request.Body, int64(maxSize)))
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(input); err != nil {
+		return err
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return errors.New("expected one JSON object")
+	}
+	return checkFields(body)
+}
+
+// checkFields refuses a field that is null or repeated. body is valid JSON, and its object has only known fields.
+func checkFields(body []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	if _, err := decoder.Token(); err != nil {
+		return err
+	}
+	var names []string
+	for decoder.More() {
+		var value json.RawMessage
+		token, tokenErr := decoder.Token()
+		if err := errors.Join(tokenErr, decoder.Decode(&value)); err != nil {
+			return err
+		}
+		name := fmt.Sprint(token)
+		if string(value) == "null" {
+			return fmt.Errorf("field %q is null: expected a value, or no such field", name)
+		}
+		if slices.ContainsFunc(names, func(other string) bool { return strings.EqualFold(other, name) }) { // The decoder ignores the case.
+			return fmt.Errorf("field %q occurs twice", name)
+		}
+		names = append(names, name)
+	}
+	return nil
+}
+
+// decodeQuery allows an empty value only for a cursor, where it stands for the first page.
+func decodeQuery(query string, input any) error {
+	values, err := url.ParseQuery(query)
+	if err != nil {
+		return err
+	}
+	for field := range reflect.TypeOf(input).Elem().Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		for key, texts := range values {
+			switch {
+			case !strings.EqualFold(key, name):
+			case name != "after" && slices.Contains(texts, ""):
+				return fmt.Errorf("parameter %q is empty: expected a value, or no such parameter", key)
+			case len(texts) > 1 && field.Type.Kind() != reflect.Slice:
+				return fmt.Errorf("parameter %q has %d values: expected one", key, len(texts))
+			}
+		}
+	}
+	return queryDecoder.Decode(input, values)
+}
