@@ -24,6 +24,12 @@ type sender struct {
 	stop     context.CancelFunc
 }
 
+// eventQueue has the first of the events that are pending after position. It avoids sorting the whole log for each event of a backlog.
+type eventQueue struct {
+	position metadata.EventPosition
+	events   []kv.Record[protocol.Event]
+}
+
 // Start delivers and prunes events while isLeader returns true, until stop is called. getTime dates the signatures.
 func (s *Service) Start(isLeader func() bool, getTime func() time.Time) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -60,9 +66,10 @@ func (s *Service) Start(isLeader func() bool, getTime func() time.Time) (stop fu
 }
 
 func (s *Service) runSender(ctx context.Context, webhook kv.Record[settings], getTime func() time.Time) {
+	var queue eventQueue
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
 		changed := s.store.Events.Changed()
-		isIdle, err := s.deliverNextEvent(ctx, webhook, getTime)
+		isIdle, err := s.deliverNextEvent(ctx, webhook, &queue, getTime)
 		switch {
 		case err != nil:
 			if ctx.Err() == nil {
@@ -81,13 +88,18 @@ func (s *Service) runSender(ctx context.Context, webhook kv.Record[settings], ge
 	}
 }
 
-func (s *Service) deliverNextEvent(ctx context.Context, webhook kv.Record[settings], getTime func() time.Time) (isIdle bool, err error) {
+func (s *Service) deliverNextEvent(ctx context.Context, webhook kv.Record[settings], queue *eventQueue, getTime func() time.Time) (isIdle bool, err error) {
 	var transaction kv.Transaction
 	stored, err := kv.GetForUpdate(ctx, &transaction, s.progress, webhook.Key)
 	if err != nil {
 		return false, err
 	}
-	pending := s.listPendingEvents(webhook, stored)
+	// Only a success refills queue, so an event that is pruned during the receiver's outage is not sent.
+	pending, isCurrent := queue.events, queue.position == getPosition(webhook, stored)
+	*queue = eventQueue{}
+	if len(pending) == 0 || !isCurrent {
+		pending = s.listPendingEvents(webhook, stored)
+	}
 	if len(pending) == 0 {
 		return true, nil
 	}
@@ -98,7 +110,9 @@ func (s *Service) deliverNextEvent(ctx context.Context, webhook kv.Record[settin
 
 	next := progress{Position: metadata.GetEventPosition(pending[0])}
 	failure := sendEvent(ctx, webhook.Value, pending[0].Value, getTime())
-	if failure != nil {
+	if failure == nil {
+		*queue = eventQueue{position: next.Position, events: pending[1:]}
+	} else {
 		next = progress{Position: getPosition(webhook, stored), Failure: protocol.TruncateText(failure.Error(), maxFailureLength)}
 	}
 	if next != stored.Value {
