@@ -124,7 +124,8 @@ func (s *Service) Start() (stop func()) {
 	repeat(pollInterval, s.pollSockets)
 	repeat(pollInterval, func(ctx context.Context) { s.pollNodes(ctx, &running) })
 	repeat(pollInterval, s.saveActivity)
-	repeat(usageArchiveInterval, s.archiveUsage)
+	var latestArchiveRun usageArchiveRun
+	repeat(monthCheckInterval, func(ctx context.Context) { s.archiveUsageIfDue(ctx, &latestArchiveRun) })
 
 	return func() {
 		cancel()

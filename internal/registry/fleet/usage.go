@@ -19,6 +19,7 @@ import (
 
 const (
 	usageArchiveInterval = time.Hour
+	monthCheckInterval   = 5 * time.Second
 	// usageShardCount keeps each record near 25 KB at 50,000 sites.
 	usageShardCount = 64
 )
@@ -84,8 +85,26 @@ func (s *Service) sumRecentUsage() usageShards {
 	return shards
 }
 
+// usageArchiveRun describes the latest complete run of archiveUsage.
+type usageArchiveRun struct {
+	month     string
+	startTime time.Time
+}
+
+// archiveUsageIfDue does not wait for usageArchiveInterval after a change of the month, because a second change, as by a wrong
+// clock, deletes the month from the counters.
+func (s *Service) archiveUsageIfDue(ctx context.Context, latest *usageArchiveRun) {
+	next := usageArchiveRun{month: formatMonth(s.Now()), startTime: time.Now()}
+	if next.month == latest.month && time.Since(latest.startTime) < usageArchiveInterval {
+		return
+	}
+	if s.archiveUsage(ctx) {
+		*latest = next
+	}
+}
+
 // archiveUsage stores the months before the current one. It writes only the shards in which a count has risen.
-func (s *Service) archiveUsage(ctx context.Context) {
+func (s *Service) archiveUsage(ctx context.Context) (isComplete bool) {
 	currentMonth := formatMonth(s.Now())
 	for key, recent := range s.sumRecentUsage() {
 		if key >= currentMonth {
@@ -93,9 +112,10 @@ func (s *Service) archiveUsage(ctx context.Context) {
 		}
 		if _, err := s.getUsageTable().Update(ctx, key, func(stored usageShard) usageShard { return mergeShards(stored, recent) }); err != nil {
 			s.config.Logger.Warn("the uplink usage of a past month was not archived", "key", key, "error", err)
-			return
+			return false
 		}
 	}
+	return true
 }
 
 func (s *Service) listUplinkUsage(ctx context.Context, query protocol.UsageQuery) (_ []protocol.SiteUsage, err error) {

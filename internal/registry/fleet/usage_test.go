@@ -51,3 +51,21 @@ func TestUsageOutlastsTheCountersAndTheNodes(t *testing.T) {
 	_, err = f.listUplinkUsage(t.Context(), protocol.UsageQuery{Site: "absent"})
 	require.True(t, protocol.HasCode(err, protocol.CodeNotFound), err)
 }
+
+func TestUsageIsArchivedAsSoonAsTheMonthChanges(t *testing.T) {
+	f := newTestFleet(t)
+	f.addRobot("robot")
+	addTraffic := func(month string) {
+		f.activity.updateSite("depot", func(activity *siteActivity) { activity.addBytes(100, month) })
+	}
+	addTraffic("2025-11")
+	latest := usageArchiveRun{month: "2025-11", startTime: time.Now()}
+	f.archiveUsageIfDue(t.Context(), &latest)
+	require.Equal(t, formatMonth(f.Now()), latest.month)
+	addTraffic(latest.month)
+	addTraffic("2099-01")
+
+	rows, err := f.listUplinkUsage(t.Context(), protocol.UsageQuery{Month: "2025-11"})
+	require.NoError(t, err)
+	require.Equal(t, []protocol.SiteUsage{{Month: "2025-11", Site: "depot", UplinkBytes: 100}}, rows)
+}
