@@ -63,7 +63,8 @@ func isStateLost(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged)
 }
 
-// readStateCopies takes no lock. Two successive writes can tear both reads, so it repeats them until the content is stable.
+// readStateCopies takes no lock, so it repeats both reads while one is invalid, until the content is stable. A torn second copy
+// may belong to the write after the one that has replaced the first copy since its read.
 func (s *Store) readStateCopies() (copies stateCopies) {
 	for previous := (stateCopies{}); ; previous = copies {
 		first := readStateCopy(s.getPath(stateFiles[0]), stateCopy{})
@@ -74,7 +75,7 @@ func (s *Store) readStateCopies() (copies stateCopies) {
 			return stateCopies{second, first}
 		}
 		isUnchanged := previous[0].path != "" && bytes.Equal(first.content, previous[0].content) && bytes.Equal(second.content, previous[1].content)
-		if first.err == nil || isUnchanged {
+		if (first.err == nil && second.err == nil) || isUnchanged {
 			return copies
 		}
 	}

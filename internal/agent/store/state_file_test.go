@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
@@ -91,6 +93,35 @@ func TestReadersNeverSeeAnOlderOrTornState(t *testing.T) {
 		seen = tags[reference].Sequence
 	}
 	require.NoError(t, group.Wait())
+}
+
+// A pipe in place of the second copy orders the steps: the first copy is read before a write, and the second during the next.
+func TestReaderRepeatsItsReadAfterATornSecondCopy(t *testing.T) {
+	t.Parallel()
+	dataDirectory := t.TempDir()
+	s, first, second := openStore(t, dataDirectory), getStorePath(dataDirectory, stateFileNames[0]), getStorePath(dataDirectory, stateFileNames[1])
+	var contents [2][]byte
+	for index := range contents {
+		_, err := s.RecordTag(reference, store.TagRecord{Sequence: uint64(index + 1)})
+		require.NoError(t, err)
+		contents[index], err = os.ReadFile(first)
+		require.NoError(t, err)
+	}
+	require.NoError(t, os.WriteFile(first, contents[0], 0o600))
+	require.NoError(t, errors.Join(os.Remove(second), unix.Mkfifo(second, 0o600)))
+
+	var group errgroup.Group
+	group.Go(func() error {
+		pipe, err := os.OpenFile(second, os.O_WRONLY, 0) // It returns once the reader has finished the first copy.
+		if err != nil {
+			return err
+		}
+		_, err = pipe.Write(contents[1][:10])
+		return errors.Join(err, os.WriteFile(first, contents[1], 0o600), os.Remove(second), os.WriteFile(second, contents[1], 0o600), pipe.Close())
+	})
+	tags, err := s.ListTags()
+	require.NoError(t, errors.Join(err, group.Wait()))
+	require.EqualValues(t, 2, tags[reference].Sequence)
 }
 
 func TestRollbackWorksOnAFullDisk(t *testing.T) {
