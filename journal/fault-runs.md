@@ -330,5 +330,5 @@ None of the plan's bundles had arrived that time, so the planner was also tried 
 
 ## Not covered
 
-Torn sectors, mixed versions, key rotation, activation hooks, uplink limits and the snapshotter. Sites have three robots, and images are 7 to 16 MB.
+Torn sectors, key rotation, uplink limits and the snapshotter. Only the [runs of rollouts](rollout-fault-runs.md) have activation hooks and agents of release 3. Sites have three robots, and images are 7 to 16 MB.
 A damaged machine runs on FUSE, so it loses no writes at a power loss and starts no container.

@@ -1,0 +1,51 @@
+# Fault runs of rollout control
+
+## Problem
+
+Selections, stages, restart slots and signatures had simulations and single-fault tests. No permanent run combined them with failing nodes and leaders.
+The existing checkers could not: they assume one version for each site, and that a client makes every write of a tag.
+
+## What the checkers trust
+
+| Option | Why not, or why |
+|---|---|
+| `wisp fleet status` | It is the product's own account, and lags |
+| Porcupine with a model of each robot's view | Stages advance with no request, so each advance would be an indeterminate write with no start |
+| **The robots' hooks, and the tag's history (chosen)** | Hooks log the real time and their agent's process ID. The history orders the writes, so linearizability is one pass. The harness evaluates each selection itself, and the history must stay within that |
+
+An advance has no exact time. Three clients read the tag about every 100 ms, and the checker takes the interval that favours the product. It can miss a soak that is short
+by less than that interval, which is seconds while the registry has no quorum. It also accepts a robot's healthy time from an earlier stage, although the product forgets that when the agent restarts.
+
+## Results
+
+Sixteen runs of 40 to 330 s, on a machine with a load of 50 to 300 on 32 cores, found no violation. They had 1,868 faults, including 319 power losses, 70 advances of a stage and 756 restarts under a limit.
+
+| Schedule | Seeds |
+|---|---|
+| `rollouts` | 11, 22, 62 |
+| `mixed-rollouts` | 10, 12, 21, 30, 31, 41, 61. Up to 21, the mixed site had no restart limit |
+| `restarts`, `mixed-restarts`, `stages` | 20, 40, 52 |
+| `edge-rollouts` | 50, 51, 60 |
+
+| Removed guard | Checker | Runs until its detection, in `rollouts` | In its present schedule |
+|---|---|--:|--:|
+| `robot-override` | `selected-robots` | 1 | 1 |
+| `robots-per-site` | `selected-robots` | 3 | 2 |
+| `robot-tag-read` | `robot-views` | 3 | 1 |
+| `soak-time` | `soaked-stages` | 1 | 1 |
+| `soak-answers` | `soaked-stages` | None in 4 | 1 |
+| `stage-condition` | `soaked-stages` | 3 | 4, and 1 since the mutation repeats each advance |
+| `restart-slots` | `restart-limit` | 3 | 1 |
+| `publisher-signature` | `signed-images` | 1 | 1 |
+
+## Wrong guesses
+
+- **Denser faults test less.** With a node's fault every 2 s, a soak of 3 s once took 206 s, and three runs had 16 advances. With gaps of 10 s, one still took 95 s, and one ended 52 s after the last fault.
+  These were not traced. A question to a silent site can take 20 s, and the other nodes wait 25 s for a node that has failed while it asked. Neither matters beside a soak of minutes.
+- **One schedule is not enough.** A run of 40 s has two releases, so `restarts` and `stages` each repeat one kind.
+- **`monotonic-robots` failed at first,** because an export returns the active image, which a restart slot keeps behind the ready one. For robots with hooks, `selected-robots` checks the exports instead.
+
+## Not covered
+
+Activation windows and checks, restores, the loss of a robot's disk, label edits during a rollout, nodes of release 3, and publisher keys under a leader of release 3.
+Unsigned versions arrive only from the registry and from peers. A power loss in the lab keeps the boot ID, so no robot renews its slot after a reboot.
