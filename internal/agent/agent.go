@@ -13,6 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/activation"
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/peer"
+	"github.com/wisp-registry/wisp/internal/agent/runtimes"
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
@@ -166,8 +167,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	})
 	r.updater, err = updater.New(ctx, updater.Config{
 		Coordinator: r.coordinator, Mesh: r.mesh, Registry: r.registry, Objects: objects, Transfers: r.transfers, Trust: trust,
-		SetReady: newReadySetter(config, imageStore), PrepareLayers: newLayerPreparer(config),
-		ListRuntimeFailures: config.Runtimes.started.listFailures, RefreshTrust: refreshTrust,
+		Runtimes: runtimes.NewDispatcher(config.DataDirectory, imageStore, config.Runtimes.started), RefreshTrust: refreshTrust,
 		Platform: config.Platform, Followed: config.Followed, PendingDirectory: getPendingDirectory(config.DataDirectory), Logger: config.Logger,
 		DiskProbePath: filepath.Join(directory, diskProbeFile), Site: r.enrollment.Site, PrefersBytes: config.PrefersBytes,
 		RequiresSignatures: requiresSignatures || hasRepositoryKeys,

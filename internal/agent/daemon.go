@@ -142,7 +142,7 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 		group.Go(func() { d.robot.maintainStore(ctx, config.Logger) })
 		group.Go(func() { d.robot.keepSpaceFree(ctx, config.Logger) })
 		group.Go(func() { d.robot.keepStoreSealed(ctx, config.Runtimes.Containerd.VerifiesOnAccess) })
-		group.Go(func() { d.services.runtimes.watchFailures(ctx, d.robot.updater.PublishImages) })
+		group.Go(func() { d.services.runtimes.WatchFailures(ctx, d.robot.updater.PublishImages) })
 		for _, directory := range directories {
 			group.Go(func() { directory.Run(ctx, d.robot.store) })
 		}
@@ -155,8 +155,8 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 				config.Logger.Warn("scrub the store", "error", err)
 			}
 			d.robot.sealStore(ctx) // A cleared flag causes no event.
-			if report := d.services.runtimes.verifyImages(ctx, RuntimeVerification{}); report.Failure != "" && ctx.Err() == nil {
-				config.Logger.Warn("scrub the container runtimes", "error", report.Failure)
+			if _, err := d.services.runtimes.VerifyImages(ctx); err != nil && ctx.Err() == nil {
+				config.Logger.Warn("scrub the container runtimes", "error", err)
 			}
 		})
 		if cause := context.Cause(ctx); errors.Is(cause, selfupdate.ErrRestart) {
@@ -252,7 +252,7 @@ func (d *daemon) serveStatus(ctx context.Context, _ protocol.Empty) (Status, err
 	select {
 	case <-d.started:
 		status := d.robot.getStatus()
-		status.Addresses, status.RuntimeFailures = d.robot.mesh.Addresses(), d.services.runtimes.listFailures(ctx)
+		status.Addresses, status.RuntimeFailures = d.robot.mesh.Addresses(), d.services.runtimes.ListFailures(ctx)
 		if d.services.names != nil {
 			status.NameConflicts = d.services.names.DescribeConflicts(ctx)
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/datadirectory"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/updater"
-	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/publisher"
 )
@@ -70,12 +69,6 @@ func (c Config) listFollowed(site string) []protocol.Reference {
 		}
 	}
 	return followed
-}
-
-// isDataImage reports whether image has no platform, so that no container runtime needs it.
-func isDataImage(ctx context.Context, imageStore *store.Store, image store.Image) bool {
-	config, err := manifest.LoadConfig(ctx, imageStore, image.Manifest)
-	return err == nil && manifest.IsDataConfig(config)
 }
 
 // removeForeignSiteData removes the references to the data of other sites than site.

@@ -50,7 +50,7 @@ func (d *daemon) serveRegistration(ctx context.Context, reference string) (proto
 	select {
 	case <-d.servicesStarted:
 		registerImage := func() (protocol.Empty, error) {
-			return protocol.Empty{}, d.services.runtimes.registerImage(ctx, reference)
+			return protocol.Empty{}, d.services.runtimes.RegisterImage(ctx, reference)
 		}
 		return backoff.Retry(ctx, registerImage, backoff.WithBackOff(backoff.NewConstantBackOff(registrationRetryInterval)), backoff.WithMaxElapsedTime(reconnectionTimeout))
 	case <-ctx.Done():

@@ -6,24 +6,19 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/dockerimport"
+	"github.com/wisp-registry/wisp/internal/agent/runtimes"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/base/durable"
-	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-const (
-	// importerConfigFile, in an importer's directory, has the dockerimport.Config of the latest agent.
-	importerConfigFile  = "config.json"
-	failurePollInterval = time.Second
-)
+// importerConfigFile, in an importer's directory, has the dockerimport.Config of the latest agent.
+const importerConfigFile = "config.json"
 
 var verifyRuntimesRoute = protocol.NewRoute[RuntimeVerification, RuntimeReport]("agent/verify-runtimes", "")
 
@@ -40,39 +35,17 @@ type RuntimeReport struct {
 	Failure string `cbor:"2,keyasint,omitempty"`
 }
 
-func (r runtimeSet) verifyImages(ctx context.Context, request RuntimeVerification) (report RuntimeReport) {
-	var failure error
-	for _, runtime := range r {
-		if request.IsBeforeStart {
-			failure = errors.Join(failure, runtime.VerifyBeforeStart(ctx))
-			continue
-		}
-		repairedCount, err := runtime.VerifyImages(ctx)
-		report.RepairedCount, failure = report.RepairedCount+repairedCount, errors.Join(failure, err)
+func verifyRuntimeCopies(ctx context.Context, enabled runtimes.Set, request RuntimeVerification) (report RuntimeReport) {
+	var err error
+	if request.IsBeforeStart {
+		err = enabled.VerifyBeforeStart(ctx)
+	} else {
+		report.RepairedCount, err = enabled.VerifyImages(ctx)
 	}
-	if failure != nil {
-		report.Failure = failure.Error()
+	if err != nil {
+		report.Failure = err.Error()
 	}
 	return report
-}
-
-// listFailures returns one reason for each reference whose image any runtime cannot start.
-func (r runtimeSet) listFailures(ctx context.Context) map[string]string {
-	reasons := map[string]string{}
-	for _, runtime := range r {
-		maps.Copy(reasons, runtime.ListFailures(ctx))
-	}
-	return reasons
-}
-
-// watchFailures calls publish after each change of listFailures, until ctx ends.
-func (r runtimeSet) watchFailures(ctx context.Context, publish func(context.Context) error) {
-	var published map[string]string
-	for len(r) > 0 && notify.Sleep(ctx, failurePollInterval) == nil {
-		if reasons := r.listFailures(ctx); !maps.Equal(reasons, published) && publish(ctx) == nil {
-			published = reasons
-		}
-	}
 }
 
 // VerifyRuntimes rehashes and repairs the copies in the engines of the running agent, or else of the latest one.
@@ -93,7 +66,7 @@ func (c Command) VerifyRuntimes(ctx context.Context, request RuntimeVerification
 		return RuntimeReport{}, err
 	}
 
-	var importers runtimeSet
+	var importers runtimes.Set
 	for _, name := range engineNames {
 		config := dockerimport.Config{Directory: filepath.Join(c.DataDirectory, name), Store: imageStore, Logger: slog.With("engine", name)}
 		err := durable.ReadJSON(filepath.Join(config.Directory, importerConfigFile), &config)
@@ -109,7 +82,7 @@ func (c Command) VerifyRuntimes(ctx context.Context, request RuntimeVerification
 		}
 		importers = append(importers, importer)
 	}
-	return importers.verifyImages(ctx, request), nil
+	return verifyRuntimeCopies(ctx, importers, request), nil
 }
 
 // recordImporterConfig tells VerifyRuntimes whether an engine is in use, and where it is.
@@ -125,7 +98,7 @@ func recordImporterConfig(config dockerimport.Config) error {
 func (d *daemon) serveRuntimeVerification(ctx context.Context, request RuntimeVerification) (RuntimeReport, error) {
 	select {
 	case <-d.servicesStarted:
-		return d.services.runtimes.verifyImages(ctx, request), nil
+		return verifyRuntimeCopies(ctx, d.services.runtimes, request), nil
 	case <-ctx.Done():
 		return RuntimeReport{}, ctx.Err()
 	}

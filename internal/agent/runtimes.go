@@ -10,10 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/agent/activation"
 	"github.com/wisp-registry/wisp/internal/agent/dockerimport"
 	"github.com/wisp-registry/wisp/internal/agent/ociserver"
-	"github.com/wisp-registry/wisp/internal/agent/rootfs"
+	"github.com/wisp-registry/wisp/internal/agent/runtimes"
 	"github.com/wisp-registry/wisp/internal/agent/snapshotter"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/base/notify"
@@ -37,73 +36,18 @@ type RuntimeOptions struct {
 	OCIAddress       string
 
 	// started is set by startRuntimeServices.
-	started runtimeSet
+	started runtimes.Set
 }
 
 // engineNames are also the names of the importers' directories.
 var engineNames = []string{"docker", "podman"}
-
-// containerRuntime is a container runtime that starts the store's active images under their names.
-type containerRuntime interface {
-	activation.Runtime
-	// PrepareImage does what must precede the readiness of image, and calls setReady unless that fails.
-	PrepareImage(ctx context.Context, image store.Image, setReady func() error) error
-	// RegisterImage succeeds once the runtime starts the active image of reference.
-	RegisterImage(ctx context.Context, reference string) error
-	// VerifyImages rehashes the runtime's own copies, and repairs them from the store. It fails if damage may remain.
-	VerifyImages(ctx context.Context) (repairedCount int, err error)
-	// VerifyBeforeStart succeeds once the runtime's own copies of the active images have been verified since the boot.
-	VerifyBeforeStart(ctx context.Context) error
-	// ListFailures returns, by reference, why the runtime cannot start its image. It does not contact the runtime.
-	ListFailures(ctx context.Context) map[string]string
-}
-
-type runtimeSet []containerRuntime
-
-func (r runtimeSet) registerImage(ctx context.Context, reference string) (err error) {
-	for _, runtime := range r {
-		err = errors.Join(err, runtime.RegisterImage(ctx, reference))
-	}
-	return err
-}
-
-// newReadySetter returns a replacement for imageStore.SetReady that first prepares the image for every runtime.
-func newReadySetter(config Config, imageStore *store.Store) func(context.Context, store.Image) error {
-	return func(ctx context.Context, image store.Image) error {
-		setReady := func() error { return imageStore.SetReady(ctx, image) }
-		if image.Reference == "" || isDataImage(ctx, imageStore, image) {
-			return setReady()
-		}
-
-		for _, runtime := range config.Runtimes.started {
-			next := setReady
-			setReady = func() error { return runtime.PrepareImage(ctx, image, next) }
-		}
-		manager, err := rootfs.NewManager(config.DataDirectory)
-		if err != nil {
-			return err
-		}
-		return manager.PrepareImage(ctx, image, setReady)
-	}
-}
-
-// newLayerPreparer returns the value of updater.Config.PrepareLayers.
-func newLayerPreparer(config Config) func(context.Context, store.Image, object.Source) func() {
-	return func(ctx context.Context, image store.Image, pages object.Source) (release func()) {
-		manager, err := rootfs.NewManager(config.DataDirectory)
-		if err != nil { // The result of newReadySetter reports it.
-			return func() {}
-		}
-		return manager.PrepareLayers(ctx, image, pages)
-	}
-}
 
 // runtimeServices are the running services, which need no enrollment.
 type runtimeServices struct {
 	closers  []io.Closer
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
-	runtimes runtimeSet
+	runtimes runtimes.Set
 	// names is nil without a runtime.
 	names *store.MemberView
 }
@@ -146,25 +90,20 @@ func startRuntimeServices(ctx context.Context, config *Config) (*runtimeServices
 	}
 	if len(services.runtimes) > 0 {
 		config.Activation.TerminatorArguments = formatTerminatorArguments(config.Runtimes)
-		config.Activation.RegisterImage = func(ctx context.Context, reference string) error {
-			if image, err := imageStore.ResolveImage(reference); err == nil && isDataImage(ctx, imageStore, image) {
-				return nil
-			}
-			return services.runtimes.registerImage(ctx, reference)
-		}
+		config.Activation.RegisterImage = runtimes.NewDispatcher(config.DataDirectory, imageStore, services.runtimes).RegisterImage
 		services.names = store.NewMemberView(imageStore, config.formatFollowed())
 	}
 	return services, nil
 }
 
 func (r *runtimeServices) startLayerMaintenance(ctx context.Context, config *Config, imageStore *store.Store) error {
-	manager, err := rootfs.NewManager(config.DataDirectory)
+	mounts, err := runtimes.NewMounts(config.DataDirectory)
 	if err != nil {
 		return err
 	}
 	r.tasks.Go(func() {
 		runScrubs(ctx, func() {
-			if err := manager.VerifyLayers(ctx); err != nil && ctx.Err() == nil {
+			if _, err := mounts.VerifyImages(ctx); err != nil && ctx.Err() == nil {
 				config.Logger.Warn("verify the layers", "error", err)
 			}
 		})
@@ -173,7 +112,7 @@ func (r *runtimeServices) startLayerMaintenance(ctx context.Context, config *Con
 		// A store that an earlier release or another user has filled has no layers, which would delay its next update.
 		images, _ := imageStore.ListImages(ctx) // The updater reports an unreadable store.
 		for _, image := range images {
-			_ = manager.PrepareImage(ctx, image, func() error { return nil }) // It returns only that function's error.
+			_ = mounts.PrepareImage(ctx, image, func() error { return nil }) // It returns only that function's error.
 		}
 
 		var previousRoots []object.Digest
@@ -181,7 +120,7 @@ func (r *runtimeServices) startLayerMaintenance(ctx context.Context, config *Con
 			roots, err := imageStore.ListRequiredManifests()
 			slices.SortFunc(roots, object.Digest.Compare)
 			if err == nil && (!slices.Equal(roots, previousRoots) || pollCount%pollsPerLayerCleanup == 0) {
-				manager.RemoveUnusedFiles()
+				mounts.RemoveUnusedFiles()
 			}
 			previousRoots = roots
 		}

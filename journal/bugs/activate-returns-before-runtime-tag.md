@@ -15,4 +15,4 @@ restart of containerd; the agent now tries for 10 s.
 **Cost.** One route of the local agent. An agent of release 2 lacks it, and keeps the delay. `TestVersionTagsSelectOneReleaseWhateverTheOtherTagsName` needs an
 activation that moves no tag, so its set-up now calls the store instead of the command.
 
-**Tests.** `TestActivateReturnsAfterTheEnginesTagHasMoved`, `TestActivateReturnsAfterTheRecordHasMoved`.
+**Tests.** `checkActivateReturnsAfterRegistration` in `TestRuntimeConformance`.

@@ -128,7 +128,7 @@ func (u *Updater) publishArchive(ctx context.Context, release coordinator.Releas
 			return err
 		}
 	}
-	if err := u.config.SetReady(ctx, image); err != nil {
+	if err := u.config.Runtimes.SetReady(ctx, image); err != nil {
 		return err
 	}
 	return u.AnnounceContent(ctx)

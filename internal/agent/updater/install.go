@@ -132,7 +132,7 @@ func isContentUnavailable(err error) bool {
 func (i *installation) attemptInstall(ctx context.Context, view site.View) error {
 	// A return to a held image needs no workspace, and so no free disk space.
 	if image := i.getStoreImage(); i.store.HoldsImage(image) {
-		if err := i.config.SetReady(ctx, image); !errors.Is(err, store.ErrIncomplete) {
+		if err := i.config.Runtimes.SetReady(ctx, image); !errors.Is(err, store.ErrIncomplete) {
 			return err
 		}
 	}
@@ -215,7 +215,7 @@ func (i *installation) setReady(ctx context.Context, output *workspace) error {
 		return err
 	}
 	i.layers.running.Wait()
-	return i.config.SetReady(ctx, i.getStoreImage())
+	return i.config.Runtimes.SetReady(ctx, i.getStoreImage())
 }
 
 func (i *installation) getStoreImage() store.Image {

@@ -22,8 +22,8 @@ type layerPreparation struct {
 func (i *installation) newLayerPreparation(ctx context.Context, output *workspace) *layerPreparation {
 	p := &layerPreparation{release: func() {}}
 	p.start = sync.OnceFunc(func() {
-		if i.config.PrepareLayers != nil && !i.target.isOnlyHeld {
-			p.running.Go(func() { p.release = i.config.PrepareLayers(ctx, i.getStoreImage(), output) })
+		if i.config.Runtimes != nil && !i.target.isOnlyHeld {
+			p.running.Go(func() { p.release = i.config.Runtimes.PrepareLayers(ctx, i.getStoreImage(), output) })
 		}
 	})
 	return p

@@ -34,6 +34,16 @@ const (
 	maxRetryInterval    = 5 * time.Minute
 )
 
+// Runtimes is the part of runtimes.Dispatcher that an Updater uses.
+type Runtimes interface {
+	// SetReady replaces Store.SetReady. It also prepares the image for container runtimes, which may take minutes.
+	SetReady(ctx context.Context, image store.Image) error
+	// PrepareLayers does that part of SetReady ahead which needs only the pages of an image.
+	PrepareLayers(ctx context.Context, image store.Image, pages object.Source) (release func())
+	// ListFailures returns, by reference, why a container runtime cannot start its image.
+	ListFailures(ctx context.Context) map[string]string
+}
+
 // Config configures an Updater.
 type Config struct {
 	Coordinator *coordinator.Coordinator
@@ -47,12 +57,8 @@ type Config struct {
 	RefreshTrust func(context.Context) error
 	// Site is the name of the robot's site, or empty.
 	Site string
-	// SetReady replaces Store.SetReady. It also prepares the image for container runtimes, which may take minutes.
-	SetReady func(context.Context, store.Image) error
-	// PrepareLayers, unless nil, does that part of SetReady ahead which needs only the pages of an image.
-	PrepareLayers func(ctx context.Context, image store.Image, pages object.Source) (release func())
-	// ListRuntimeFailures, unless nil, returns by reference why a container runtime cannot start its image.
-	ListRuntimeFailures func(context.Context) map[string]string
+	// Runtimes makes images ready. It may be nil only if the updater installs none.
+	Runtimes Runtimes
 	// Platform selects a version's manifest, for example "linux/arm64".
 	Platform string
 	// PrefersBytes makes the robot list bundle.OptionPreferBytes.

@@ -51,6 +51,7 @@ WORKDIR /workspace
 ENTRYPOINT ["/bin/busybox", "sh", "-c"]
 CMD ["while read line && test $line != exit; do echo $(busybox cat /version) $(busybox id -u) $PWD \"$MODE\"; done"]
 `
+	passwdFile   = "root:x:0:0::/:/bin/sh\nrobot:x:1234:1234::/:/bin/sh\n"
 	configOutput = " 1234 /workspace two words; *"
 )
 
@@ -108,7 +109,7 @@ func newRobotFixture(t testing.TB, cluster *servertest.Cluster, site string) *fi
 	f.writeFile("containerd.toml", fmt.Sprintf(containerdConfig, directory))
 	f.writeFile("build/Containerfile", containerfile)
 	f.writeFile("auth.json", "{}")
-	f.writeFile("build/passwd", "root:x:0:0::/:/bin/sh\nrobot:x:1234:1234::/:/bin/sh\n")
+	f.writeFile("build/passwd", passwdFile)
 	f.runProgram("cp", testenv.RequireProgram(t, "busybox"), "build/")
 	return f
 }

@@ -2,7 +2,6 @@ package runtimes_test
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"path"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-	"pgregory.net/rapid"
 
 	"github.com/wisp-registry/wisp/internal/agent/dockerimport"
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -97,18 +95,6 @@ func newDamageableImage(t testing.TB, version, limit string) *storetest.Image {
 		image.AddFile(manifest.Entry{Path: name, Mode: 0o644, HardlinkGroup: "link"}, "linked")
 	}
 	return image
-}
-
-func TestVerificationFindsNoDamageInIntactImports(t *testing.T) {
-	forEachImageStore(t, func(t *testing.T, e *engine) {
-		importer := e.newImporter(e.socketPath)
-		for seed := range 6 {
-			require.NoError(t, e.importImage(importer, newBusyboxImage(t, rapid.Custom(storetest.DrawImage).Example(seed), fmt.Sprint(seed)), reference))
-			repairedCount, err := importer.VerifyImages(t.Context())
-			require.NoError(t, err)
-			require.Zero(t, repairedCount)
-		}
-	})
 }
 
 func TestThinLayerRepairsEachKindOfDamage(t *testing.T) {
