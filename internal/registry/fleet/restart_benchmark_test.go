@@ -19,7 +19,7 @@ import (
 // BenchmarkTargetRestart measures the time until one of three nodes serves again, with 100,000 robots in 50,000 sites.
 // Records that no node keeps in memory stand for the history, and bring the database to about 300 MiB.
 func BenchmarkTargetRestart(b *testing.B) {
-	const paddingRecordCount, writerCount = 250_000, 8
+	const paddingRecordCount, writerCount = 315_000, 8
 	cluster := servertest.Start(b, 3)
 	store := cluster.Nodes[0].Metadata
 	var writes []kv.Operation

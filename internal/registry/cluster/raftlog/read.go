@@ -22,6 +22,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wisp-registry/wisp/internal/base/durable"
@@ -104,13 +105,17 @@ func (d Directory) MarkDamaged(reason error) {
 
 // loadDirectory reads the database in etcd's data directory path, and the log entries that it has not applied.
 func (l *Log) loadDirectory(path string) error {
+	l.databasePath = datadir.ToBackendFileName(path)
+	var stored checksum.Database
+	var scan errgroup.Group // Requests may wait for both reads.
+	scan.Go(func() (err error) { stored, err = ScanDatabase(l.databasePath); return err })
+	defer func() { _ = scan.Wait() }() // The error of the write-ahead log, or its panic, takes precedence.
 	snapshot, generation, entries, err := readWriteAheadLog(path, math.MaxUint64)
 	if err != nil {
 		return err
 	}
 
-	l.databasePath = datadir.ToBackendFileName(path)
-	stored, err := ScanDatabase(l.databasePath)
+	err = scan.Wait()
 	if err == nil && stored.Index < snapshot.GetIndex() {
 		// The member stopped between receiving the leader's database and renaming it.
 		l.databasePath = filepath.Join(datadir.ToSnapDir(path), fmt.Sprintf("%016x.snap.db", snapshot.GetIndex()))
