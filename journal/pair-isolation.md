@@ -65,3 +65,22 @@ Fault runs end each fault within 8 s, so they never form a pair. A build with a 
 
 Beside a node of release 3, a pair is still a generation, with its limit. Release 3 ignores the record, so after a node of a pair is downgraded, a generation of all nodes does not wait for it.
 That can lose a write only if the other node's disk is then rolled back before the downgraded one has rejoined.
+
+## Not done: a fast restart within a pair
+
+The other node's restart is still a new generation, with every phase of the first table ([measurements](../docs/benchmarks.md#restarts-and-metadata-operations)). The first one is even a little slower than before,
+because forming the pair no longer empties the write-ahead log, which the benchmark has just filled. Reading that log and the database concurrently hides the shorter of the two, up to 1.2 s on each node.
+Its gain is below the noise of these runs. Of the runs at 100 MiB, the one of 10.3 s predates it.
+
+None of these was built. The times are sums of the measured phases at 300 MiB, against 14.0 s now:
+
+| Option | Estimate | Objection |
+|---|--:|---|
+| The joining node stages its own database early, and fetches only the later rows | 10 s | Both starts of etcd remain in sequence |
+| The generation starts with the other node as a learner, and both stage the first node's stopped database at once | 8 s | A second way to join, which races with the first. It keeps the rules |
+| The same, but each node stages its own database | 7 s | Each would apply another range of entries again, and two nodes cannot tell which of them has diverged |
+| The running node keeps etcd, and acknowledges the removal of the stopped voter in its name | 6.5 s | A new rule with a single voter in an established generation, and forged Raft messages |
+
+None reaches 5 s on that machine. The restarted node must verify a database and start etcd on it, which alone took 4.3 s.
+
+A restart with all three nodes up has no dominant phase. At 261 MiB its 9.8 s were 3.4 s to copy and verify, 2.6 s to start etcd, and 3.7 s to load robots, tokens and sites. It meets its target of 15 s, and was not changed.

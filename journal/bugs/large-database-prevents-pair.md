@@ -8,10 +8,10 @@
 
 **Fix.** A node that gets SIGTERM forms the pair before it exits, if the third node refuses connections or has been silent for 12 s. Its stop ends the quorum anyway.
 
-A crash is not covered. In the first 12 s it cannot be: the remaining node cannot exclude that the crashed disk lost a write which only the third node has. Above 128 MiB, it needs a pair that forms without
-a copy during the pause, which was not built. A build without the limit survived the crash at 163 MB, but the first failure stalled requests for 4.6 s (one run), which grows with the size.
-Recording the pair as a Raft entry would need no copy, but the model's scenario `removal-marker-delayed-3` then loses a write in 10 steps.
+That did not cover a crash. A build without the limit survived one at 163 MB, but the first failure stalled requests for 4.6 s (one run). A pair now [forms without a copy](../pair-isolation.md), at any size.
+A crash in the first 12 s cannot be covered: the remaining node cannot exclude that the crashed disk lost a write which only the third node has.
 
-**Cost.** Such a stop takes as long as a restart of both nodes, and at most about a minute.
+**Cost.** Beside a node of release 3, such a stop takes as long as a restart of both nodes, and at most about a minute.
 
-**Test.** `TestNodeFormsAPairBeforeItStops`.
+**Test.** `TestNodeFormsAPairBeforeItStops`, `TestLargeDatabaseSurvivesACrashWhileANodeIsDown`. Versions have become smaller, so the original script no longer reaches 160 MB.
+A copy with more versions, and with SIGKILL instead of SIGTERM, passed at 162 MB.
