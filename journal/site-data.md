@@ -35,6 +35,18 @@ I missed a fourth until the benchmark: the fleet summary loaded every followed t
 `rollout status` took 5.8 s and the page 9.8 s. The summary now keeps unchanged tags of site data, which also have their own cache, and selects the listed tags before it
 describes them: 0.18 s and 0.45 s. The changes were measured only together, and the machine's load was lower in the second run.
 
+A rollout to 16 sites behind one edge, on real processes, showed three more. Each release replaced 24 MiB in six bundles, and each case ran twice on a heavily loaded machine.
+
+| One release | Calls of the edge that authorize a part | Range reads of etcd |
+|---|---|---|
+| Without site data | 0 | 1,359 |
+| With it, at first | 208 and 234 | 1,569 and 1,553 |
+| With it, now | 6 and 6 | 1,357 and 1,260 |
+
+The edge asked for each site and stream. A core node now answers with the patterns that suffice, `*` for a shared image, and the edge keeps that. A core node read the bundle's
+record from etcd for each request, and now uses its mirror. All sites competed for the one write of a plan's reader, and now share it. These were measured only together. All sites got the same
+plan in every case. The time of a rollout, 9 to 11 s in every case, was mostly the delay of reports.
+
 Equal files at two sites get different manifests, through a label, so that no plan or index entry collects sites.
 
 ## Files without a platform

@@ -42,12 +42,12 @@ func (s CoreService) RegisterRoutes(router *access.Router) {
 	})
 	access.Register(router, checkCallers, s.checkCallers)
 	router.Handle(readPart.Pattern(), readPart.Scope, readPart.NewStreamHandler(s.writePart))
-	access.Register(router, authorizePart, func(ctx context.Context, request partRequest) (protocol.Empty, error) {
+	access.Register(router, authorizePart, func(ctx context.Context, request partRequest) (protocol.RepositoryPatterns, error) {
 		ctx, err := s.withClient(ctx, request.Authorization, protocol.StreamSegments.Scope)
 		if err != nil {
-			return protocol.Empty{}, err
+			return nil, err
 		}
-		return protocol.Empty{}, s.Planner.AuthorizePart(ctx, request.Part)
+		return s.Planner.AuthorizePart(ctx, request.Part)
 	})
 	access.Register(router, getLeaseSummary, func(_ context.Context, key string) (lease.Summary, error) { return s.Leases.GetSummary(key), nil })
 	access.Register(router, reportTraffic, func(_ context.Context, traffic []fleet.EdgeTraffic) (protocol.Empty, error) {

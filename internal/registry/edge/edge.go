@@ -90,7 +90,7 @@ func Start(config Config) (*Service, error) {
 	s.router.Handle(protocol.WatchNodes.Pattern(), protocol.WatchNodes.Scope, s.checks.cancelOnRevocation(protocol.WatchNodes.Scope, alerts.NewHandler()))
 	s.router.Handle(protocol.OpenSession.Pattern(), protocol.OpenSession.Scope, alerts.WrapSession(http.HandlerFunc(s.serveSession)))
 	s.router.Handle("/", protocol.ScopePublic, transport.RequireProgress(newForwarder(s.cores, &s.traffic.meter)))
-	source := &segmentSource{lifetime: ctx, cores: s.cores, checks: s.checks, sender: sender, parts: parts}
+	source := &segmentSource{lifetime: ctx, cores: s.cores, checks: s.checks, sender: sender, parts: parts, grants: newGrantCache()}
 	delivery.NewService(delivery.Config{
 		BeginRead: source.beginRead, LoadPart: source.loadPart, GetUplinkPolicy: source.getUplinkPolicy, Datagrams: config.Datagrams, WaitForCPU: config.WaitForCPU,
 	}).RegisterRoutes(s.router)

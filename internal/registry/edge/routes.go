@@ -28,9 +28,9 @@ var (
 	listNodes = protocol.NewRoute[protocol.Empty, metadata.Topology]("edge/nodes", protocol.ScopeEdge)
 	// checkCallers has one result for each check. All of them include every write that preceded the request.
 	checkCallers = protocol.NewRoute[[]check, []checkResult]("edge/check", protocol.ScopeEdge).WithRequestLimit(1 << 20)
-	// readPart returns the content of a part. authorizePart only fails as readPart would for its caller.
+	// readPart returns the content of a part. authorizePart fails as readPart would, or returns the patterns that suffice to read it.
 	readPart      = protocol.NewRoute[partRequest, protocol.Stream]("edge/part", protocol.ScopeEdge)
-	authorizePart = protocol.NewRoute[partRequest, protocol.Empty]("edge/part-access", protocol.ScopeEdge)
+	authorizePart = protocol.NewRoute[partRequest, protocol.RepositoryPatterns]("edge/part-access", protocol.ScopeEdge)
 	// getLeaseSummary takes the key of a lease.
 	getLeaseSummary = protocol.NewRoute[string, lease.Summary]("edge/lease", protocol.ScopeEdge)
 	reportTraffic   = protocol.NewRoute[[]fleet.EdgeTraffic, protocol.Empty]("edge/traffic", protocol.ScopeEdge).WithRequestLimit(4 << 20)

@@ -29,6 +29,7 @@ type segmentSource struct {
 	checks   *checkQueue
 	sender   *lease.Sender
 	parts    *partCache
+	grants   *grantCache
 	// rateLimits maps each site that had a limit at its latest credit to that limit, an int64 in bits per second.
 	rateLimits sync.Map
 }
@@ -88,11 +89,15 @@ func (s *segmentSource) getUplinkPolicy(site string) (policy protocol.UplinkPoli
 	return policy
 }
 
-// loadPart authorizes a caller with repository patterns each time, because the cache is shared by all.
+// loadPart first authorizes a caller with repository patterns, because the cache is shared by all.
 func (s *segmentSource) loadPart(ctx context.Context, part protocol.PartRequest) ([]byte, error) {
 	request := partRequest{Authorization: getCredential(ctx).authorization, Part: part}
-	if access.GetPrincipal(ctx).IsLimited() {
-		if _, err := callCore(ctx, s.cores, part.Plan.Hex(), authorizePart, request); err != nil {
+	if caller := access.GetPrincipal(ctx); caller.IsLimited() {
+		if err := s.grants.checkAccess(ctx, caller.Repositories, part, func() (protocol.RepositoryPatterns, error) {
+			ctx, cancel := context.WithTimeout(s.lifetime, fetchTimeout) // Other requests may wait for the result.
+			defer cancel()
+			return callCore(ctx, s.cores, part.Plan.Hex(), authorizePart, request)
+		}); err != nil {
 			return nil, err
 		}
 	}

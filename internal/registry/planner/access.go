@@ -30,7 +30,11 @@ func (s *Service) authorizePart(ctx context.Context, request protocol.PartReques
 		return err
 	}
 	if request.Index > 0 && request.Index <= len(stored.Bundles) {
-		if result, err := s.getArtifact(ctx, stored.newBundleJob(request.Index)); err != nil || result.Part.Digest == request.Part {
+		bundleJob := stored.newBundleJob(request.Index)
+		if s.recordedPlans.hasPart(bundleJob.Key, request.Part) {
+			return nil
+		}
+		if result, err := s.getArtifact(ctx, bundleJob); err != nil || result.Part.Digest == request.Part {
 			return err
 		}
 	}
@@ -150,8 +154,21 @@ func (s *Service) recordReader(ctx context.Context, planJob job, result artifact
 	return s.saveReader(ctx, key.Hex(), stored.Plan.ID, reader)
 }
 
-// saveReader adds reader to the record of key, if that has the plan planID.
+// saveReader is writeReader, but concurrent calls share one write, because a release makes all sites request one plan at once.
 func (s *Service) saveReader(ctx context.Context, key string, planID object.Digest, reader protocol.RepositoryPatterns) error {
+	results := s.readerWrites.DoChan(key+planID.Hex()+reader.String(), func() (any, error) {
+		return s.tasks.runTask(func(ctx context.Context) (any, error) { return nil, s.writeReader(ctx, key, planID, reader) })
+	})
+	select {
+	case result := <-results:
+		return result.Err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// writeReader adds reader to the record of key, if that has the plan planID.
+func (s *Service) writeReader(ctx context.Context, key string, planID object.Digest, reader protocol.RepositoryPatterns) error {
 	_, err := kv.RetryOnConflict(func() (int64, error) {
 		record, err := s.artifactTable.Get(ctx, key)
 		if err != nil || record.Value.Plan != planID || slices.ContainsFunc(record.Value.Readers, reader.Includes) {

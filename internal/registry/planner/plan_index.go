@@ -58,6 +58,12 @@ func (x *planIndex) hasPlan(id object.Digest) bool {
 	return found
 }
 
+// hasPart reports whether part is the recorded result of the job with jobKey. It may miss the latest records.
+func (x *planIndex) hasPart(jobKey, part object.Digest) bool {
+	record := x.artifacts.Get(jobKey.Hex())
+	return record.Exists() && record.Value.Part.Digest == part
+}
+
 func (x *planIndex) getRecordKey(id object.Digest) string {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()

@@ -77,6 +77,7 @@ type Service struct {
 	planners      *scheduler
 	artifactTable *kv.Table[artifact]
 	recordedPlans *planIndex
+	readerWrites  singleflight.Group
 	attempts      *attemptLog
 	// repairSlot admits one search for the records of a lost object.
 	repairSlot *semaphore.Weighted
@@ -161,12 +162,10 @@ func (s *Service) LoadPart(ctx context.Context, request protocol.PartRequest) ([
 	return addRepair(s, s.loadPart)(ctx, request)
 }
 
-// AuthorizePart fails if LoadPart would refuse the caller of ctx. It reads no part.
-func (s *Service) AuthorizePart(ctx context.Context, request protocol.PartRequest) error {
-	_, err := addRepair(s, func(ctx context.Context, request protocol.PartRequest) (protocol.Empty, error) {
-		return protocol.Empty{}, s.authorizePart(ctx, request)
-	})(ctx, request)
-	return err
+// AuthorizePart fails if LoadPart would refuse the caller of ctx. It reads no part. It returns patterns with which any
+// caller may read the part: those of this one, without site data unless that is necessary.
+func (s *Service) AuthorizePart(ctx context.Context, request protocol.PartRequest) (protocol.RepositoryPatterns, error) {
+	return addRepair(s, s.findSufficientPatterns)(ctx, request)
 }
 
 func (s *Service) loadPart(ctx context.Context, request protocol.PartRequest) ([]byte, error) {

@@ -22,6 +22,17 @@ func (s *Service) excludeSiteData(ctx context.Context, request *protocol.PlanReq
 	return access.WithPrincipal(ctx, caller)
 }
 
+// findSufficientPatterns implements AuthorizePart.
+func (s *Service) findSufficientPatterns(ctx context.Context, request protocol.PartRequest) (protocol.RepositoryPatterns, error) {
+	patterns := access.GetPrincipal(ctx).Repositories
+	if shared := patterns.RemoveSiteData(); len(shared) < len(patterns) {
+		if err := s.authorizePart(access.WithPrincipal(ctx, access.Principal{Repositories: shared}), request); !protocol.HasCode(err, protocol.CodeNotFound) {
+			return shared, err
+		}
+	}
+	return patterns, s.authorizePart(ctx, request)
+}
+
 func isSiteDataVersion(version protocol.Reference) bool {
 	return protocol.IsSiteData(version.Repository)
 }

@@ -3,6 +3,7 @@
 package visibility
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -119,8 +120,8 @@ func (x *Index) FindLatestVersion(repository string) object.Digest {
 		return object.Digest{}
 	}
 	var latest version
-	for _, record := range x.versions.List() {
-		if record.Value.Repository == repository && record.Value.CompareCreation(latest.Version) >= 0 {
+	for _, record := range x.versions.ListUnordered() {
+		if record.Value.Repository == repository && cmp.Or(record.Value.CompareCreation(latest.Version), record.Value.digest.Compare(latest.digest)) >= 0 {
 			latest = record.Value
 		}
 	}

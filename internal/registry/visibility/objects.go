@@ -121,12 +121,14 @@ func (x *Index) listVersions(patterns protocol.RepositoryPatterns, sources []pro
 		rank int
 	}
 	var candidates []candidate
-	for _, record := range x.versions.List() {
+	for _, record := range x.versions.ListUnordered() {
 		if patterns.Allows(record.Value.Repository) {
 			candidates = append(candidates, candidate{version: &record.Value})
 		}
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return b.CompareCreation(a.Version) })
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(b.CompareCreation(a.Version), a.digest.Compare(b.digest), cmp.Compare(a.Repository, b.Repository))
+	})
 
 	nextRanks := map[string]int{}
 	for _, source := range sources {
