@@ -55,5 +55,6 @@ func (s *TokenStore) GetPrincipal(ctx context.Context, tokenID string, identity 
 		return access.Principal{}, err
 	}
 	info := token.Info
-	return access.Principal{Scope: info.Scope, TokenID: info.ID, IsSuspended: info.IsSuspended, Repositories: s.store.Sites.getEffectiveRepositories(info)}, nil
+	patterns, err := s.store.Sites.GetRepositories(ctx, info)
+	return access.Principal{Scope: info.Scope, TokenID: info.ID, IsSuspended: info.IsSuspended, Repositories: patterns}, err
 }
