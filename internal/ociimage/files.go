@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"path"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/opencontainers/go-digest"
@@ -60,7 +62,7 @@ func (f filesLayer) scanEntries(ctx context.Context, sink object.Sink, budget *m
 }
 
 // NormalizeDataEntry returns entry without its owner, xattrs, time and hardlinks, and readable by all. It refuses a special file,
-// and a symlink whose text leaves the tree.
+// and a symlink that may leave the tree.
 func NormalizeDataEntry(entry manifest.Entry) (manifest.Entry, error) {
 	normalized := manifest.Entry{Path: entry.Path, Type: entry.Type, Size: entry.Size, Digest: entry.Digest, LinkTarget: entry.LinkTarget, Mode: 0o755, ModTime: time.Unix(0, 0).UTC()}
 	switch entry.Type {
@@ -70,11 +72,21 @@ func NormalizeDataEntry(entry manifest.Entry) (manifest.Entry, error) {
 			normalized.Mode = 0o644
 		}
 	case manifest.TypeSymlink:
-		if normalized.Mode = 0o777; path.IsAbs(entry.LinkTarget) || !filepath.IsLocal(path.Join(path.Dir(entry.Path), entry.LinkTarget)) {
-			return entry, newInvalidError("symlink %q points to %q, expected a relative path inside the directory", entry.Path, entry.LinkTarget)
+		if normalized.Mode = 0o777; !isLocalSymlink(entry) {
+			return entry, newInvalidError(`symlink %q points to %q, expected a relative path inside the directory, with ".." only at its start`, entry.Path, entry.LinkTarget)
 		}
 	default:
 		return entry, newInvalidError("file %q is a device or a FIFO, expected a regular file, a directory or a symlink", entry.Path)
 	}
 	return normalized, nil
+}
+
+// isLocalSymlink refuses ".." after a name, which may be another symlink: the kernel would then take the parent of its target.
+func isLocalSymlink(entry manifest.Entry) bool {
+	components := strings.Split(entry.LinkTarget, "/")
+	firstName := slices.IndexFunc(components, func(component string) bool { return component != ".." && component != "." && component != "" })
+	if firstName >= 0 && slices.Contains(components[firstName:], "..") {
+		return false
+	}
+	return !path.IsAbs(entry.LinkTarget) && filepath.IsLocal(path.Join(path.Dir(entry.Path), entry.LinkTarget))
 }
