@@ -102,7 +102,7 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("enroll with a site token: %w", err)
 	}
-	directories, err := config.applyReferences(enrolled.Enrollment.Site, func() *store.Store { return d.robot.store })
+	directories, err := config.applyReferences(enrolled.Enrollment, func() *store.Store { return d.robot.store })
 	if err != nil {
 		return err
 	}

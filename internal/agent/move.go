@@ -132,7 +132,11 @@ func removeFormerSiteContent(ctx context.Context, dataDirectory string, enrolled
 		return os.Remove(markerPath)
 	}
 	if enrolled != nil {
-		if err := removeForeignSiteData(ctx, dataDirectory, enrolled.Enrollment.Site, imageStore); err != nil {
+		site := enrolled.Enrollment.Site
+		if string(formerSite) == unknownSite { // Data under the site's name may be that of another registry.
+			site = unknownSite
+		}
+		if err := removeForeignSiteData(ctx, dataDirectory, site, imageStore); err != nil {
 			return err
 		}
 	}

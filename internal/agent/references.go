@@ -33,11 +33,11 @@ func (r ReferenceConfig) selectReference(site string) (protocol.Reference, error
 	return r.Name, nil
 }
 
-// applyReferences adds c.References, as a robot of site follows them, to the other fields of c. It returns their directories.
-func (c *Config) applyReferences(site string, getStore func() *store.Store) (directories []*datadirectory.Directory, _ error) {
+// applyReferences adds c.References, as the robot of enrollment follows them, to the other fields of c. It returns their directories.
+func (c *Config) applyReferences(enrollment protocol.Enrollment, getStore func() *store.Store) (directories []*datadirectory.Directory, _ error) {
 	c.Followed, c.repositoryKeys, c.Activation.ReferenceActions = slices.Clone(c.Followed), map[string][]publisher.Key{}, map[string]activation.Actions{}
 	for _, config := range c.References {
-		reference, err := config.selectReference(site)
+		reference, err := config.selectReference(enrollment.Site)
 		if err != nil {
 			return nil, err
 		}
@@ -47,7 +47,9 @@ func (c *Config) applyReferences(site string, getStore func() *store.Store) (dir
 
 		actions := config.Actions
 		if config.Directory != "" {
-			directory := datadirectory.New(datadirectory.Config{Path: config.Directory, Reference: reference, Member: config.Member, Logger: c.Logger})
+			directory := datadirectory.New(datadirectory.Config{
+				Path: config.Directory, Reference: reference, ClusterID: enrollment.Trust.ClusterID, Member: config.Member, Logger: c.Logger,
+			})
 			if err := directory.Initialize(); err != nil { // The robot must still get its other updates.
 				c.Logger.Error("initialize a directory", "reference", reference, "error", err)
 			}

@@ -38,6 +38,20 @@ func (r mapRobot) waitForMap(expected string) {
 	waitForFile(r.cluster.t, filepath.Join(r.mapDirectory, "current/map"), expected)
 }
 
+// requireNoCopy fails if a file of the robot contains secret.
+func (r mapRobot) requireNoCopy(secret string) {
+	t := r.cluster.t
+	for _, directory := range []string{r.dataDirectory, r.mapDirectory} {
+		require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, _ error) error {
+			if entry != nil && entry.Type().IsRegular() { // The running agent may remove a file.
+				content, _ := os.ReadFile(path)
+				assert.False(t, strings.Contains(string(content), secret), path)
+			}
+			return nil
+		}))
+	}
+}
+
 func waitForFile(t *testing.T, path, expected string) {
 	t.Helper()
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
@@ -148,15 +162,7 @@ func TestSiteDataStaysAtItsSiteThroughEdgeMoveAndRestore(t *testing.T) {
 	robot.startAgent()
 	robot.waitForStatus(func(status robotStatus) bool { return status.IsSiteLeader && len(status.Images) == 1 })
 	require.NoFileExists(t, filepath.Join(robot.mapDirectory, "current"))
-	for _, directory := range []string{robot.dataDirectory, robot.mapDirectory} {
-		require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, _ error) error {
-			if entry != nil && entry.Type().IsRegular() { // The running agent may remove a file.
-				content, _ := os.ReadFile(path)
-				assert.False(t, strings.Contains(string(content), secret), path)
-			}
-			return nil
-		}))
-	}
+	robot.requireNoCopy(secret)
 	cluster.pushMap("harbor", "harbor")
 	robot.waitForMap("harbor")
 
@@ -256,4 +262,60 @@ func TestFilesKeepThePlatformsOfARelease(t *testing.T) {
 	}
 	require.NoError(t, json.Unmarshal([]byte(cluster.requireSuccess("rollout", "wait", "maps:current", "--active", "--json")), &status))
 	require.Equal(t, 1, status.ActiveCount)
+}
+
+func TestStagesOfSiteDataAdvanceWithALimitedPushToken(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir(), "--nodes", "1")
+	pushToken := cluster.createTokenFlag("--scope", "push", "--repository", "maps")
+	robot := cluster.newMapRobot("picker", cluster.createToken("--site", "depot"), cluster.joinEndpoints(), "health_check = 'true'")
+	robot.startAgent()
+	cluster.pushMap("first", "depot", pushToken)
+	robot.waitForMap("first")
+	next := cluster.runTagCommand("push", writeMapSource(t, "second"), "maps:next", "--site", "depot", pushToken)
+
+	cluster.requireSuccess("rollout", "start", "wisp-site/depot/maps:next", "wisp-site/depot/maps:current",
+		"--stage", "robots-per-site=1", "--stage", "percent=100", "--soak", "1s", pushToken)
+	require.Eventually(t, func() bool {
+		actual, err := cluster.runWisp("tag", "get", "maps:current", "--site", "depot")
+		return err == nil && strings.Contains(actual, next.Digest)
+	}, waitTimeout, pollInterval)
+}
+
+func TestFilesRefuseASymlinkThatLeavesThroughAnother(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startCluster(t, t.TempDir(), "--nodes", "1"), t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "child"), 0o700))
+	require.NoError(t, os.Symlink("..", filepath.Join(directory, "child/root")))
+	require.NoError(t, os.Symlink("./child/root/child/", filepath.Join(directory, "inside")))
+	cluster.requireSuccess("push", "files:"+directory, "maps:current")
+
+	require.NoError(t, os.Symlink("child/root/../secret", filepath.Join(directory, "outside")))
+	cluster.requireFailure("expected a relative path inside the directory", "push", "files:"+directory, "maps:current")
+}
+
+func TestSiteDataStaysInItsRegistry(t *testing.T) {
+	t.Parallel()
+	const secret = "the floor plan of the first registry's depot"
+	first, second := startCluster(t, t.TempDir(), "--nodes", "1"), startCluster(t, t.TempDir(), "--nodes", "1")
+	robot := first.newMapRobot("picker", first.createToken("--site", "depot"), first.joinEndpoints(), "")
+	robot.startAgent()
+	first.pushMap(secret, "depot")
+	robot.waitForMap(secret)
+	stopProcess(t, robot.command)
+
+	for _, name := range []string{"identity", "identity.copy"} {
+		require.NoError(t, os.Remove(filepath.Join(robot.dataDirectory, "agent", name)))
+	}
+	for flag, value := range map[string]string{
+		"--registry": second.joinEndpoints(), "--ca-file": second.CAFile, "--token-file": writeFile(t, []byte(second.createToken("--site", "depot"))),
+	} {
+		robot.arguments[slices.Index(robot.arguments, flag)+1] = value
+	}
+	robot.startAgent()
+	require.Empty(t, robot.waitForStatus(func(status robotStatus) bool { return status.IsSiteLeader }).Images)
+	require.NoFileExists(t, filepath.Join(robot.mapDirectory, "current"))
+	robot.requireNoCopy(secret)
+	second.pushMap("second", "depot")
+	robot.waitForMap("second")
 }

@@ -42,6 +42,8 @@ const (
 type Config struct {
 	Path      string
 	Reference protocol.Reference
+	// ClusterID tells apart the sites of two registries that have one name.
+	ClusterID string
 	// Member selects one image of a release.
 	Member string
 	Logger *slog.Logger
@@ -70,7 +72,7 @@ func (d *Directory) getTreePath(tree string) string { return filepath.Join(d.Pat
 // formatOwnerPrefix returns the start of the names of the trees that the robot's site may read.
 func (d *Directory) formatOwnerPrefix() string {
 	if site, _, isSiteData := protocol.SplitSiteData(d.Reference.Repository); isSiteData {
-		return fmt.Sprintf("%.12s-", object.ComputeDigest([]byte(site)).Hex())
+		return fmt.Sprintf("%.12s-", object.ComputeDigest([]byte(d.ClusterID+"/"+site)).Hex())
 	}
 	return sharedOwner + "-"
 }

@@ -151,6 +151,17 @@ func TestMaintenanceLeavesAPendingActivationToTheSupervisor(t *testing.T) {
 	f.requireMap("first")
 }
 
+func TestDamagedTreeIsReplacedWhileAnActivationWaits(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	f.publishMap("first")
+	require.NoError(t, f.Prepare(t.Context(), f.store, f.storeMap("second")))
+	require.NoError(t, os.WriteFile(filepath.Join(f.Path, "current/floor/map"), []byte("fir5t"), 0))
+	f.RequestVerification()
+	require.NoError(t, f.Maintain(t.Context(), f.store, time.Now()))
+	f.requireMap("first")
+}
+
 func TestReplacedTreesStayWhileRecentOrLocked(t *testing.T) {
 	t.Parallel()
 	f, now := newFixture(t, t.TempDir()), time.Now()

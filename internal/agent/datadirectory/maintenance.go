@@ -46,7 +46,7 @@ func (d *Directory) RequestVerification() {
 	clear(d.verifiedTrees)
 }
 
-// Maintain replaces a missing or damaged copy of the active image, and removes old trees.
+// Maintain replaces a missing or damaged copy of the published image, and removes old trees.
 func (d *Directory) Maintain(ctx context.Context, imageStore *store.Store, now time.Time) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -59,6 +59,10 @@ func (d *Directory) Maintain(ctx context.Context, imageStore *store.Store, now t
 	status := statuses[d.Reference.String()]
 	if isApplied := !status.Active.Manifest.IsZero() && status.Phase != store.PhaseApplying; isApplied {
 		err = d.publishImage(ctx, imageStore, status.Active)
+	} else if strings.HasPrefix(d.readCurrentTree(), d.formatTreePrefix(status.Fallback)) { // The activation may wait for days.
+		preparedTree := d.preparedTree
+		err = d.publishImage(ctx, imageStore, status.Fallback)
+		d.preparedTree = preparedTree
 	}
 	return errors.Join(err, d.removeReplacedTrees(now))
 }
