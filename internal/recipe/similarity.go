@@ -66,7 +66,7 @@ func selectFileBases(ctx context.Context, source object.Source, files []*file, t
 	for _, current := range files {
 		sizeChange := max(current.Size-current.base.Size, current.base.Size-current.Size)
 		current.isPredicted = !current.isBaseStale && sizeChange <= min(current.base.Size/8, maxPredictedSizeChange) &&
-			(set.sketches[current.Digest] == nil && current.isBaseUnique || set.measureSimilarity(current.Object(), current.base) >= minPredictedSimilarity)
+			((set.sketches[current.Digest] == nil && current.isBaseUnique) || set.measureSimilarity(current.Object(), current.base) >= minPredictedSimilarity)
 		current.newSize = current.Size - set.estimateSharedSize(current.Object(), current.base)
 	}
 	return findMovedContent(ctx, source, files, listRemoved)

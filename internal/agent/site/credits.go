@@ -181,7 +181,7 @@ func (l *leader) computePriority(next demand) uint64 {
 		return 0
 	}
 	p := next.download.progress
-	if p.inFlight.IsEmpty() || next.remainingBytes < p.priorityBytes/4 && len(l.downloads) > 1 {
+	if p.inFlight.IsEmpty() || (next.remainingBytes < p.priorityBytes/4 && len(l.downloads) > 1) {
 		p.priorityBytes = next.remainingBytes
 	}
 	return uint64(p.priorityBytes)
@@ -277,7 +277,7 @@ func (l *leader) measureRate() {
 		l.measurementTime, l.measurementBytes = l.now, l.receivedBytes
 	}
 	l.arrivalTime = l.now
-	l.isSlow = l.isSlow || l.now > l.measurementTime+maxDuration && l.view.hasFasterCandidate()
+	l.isSlow = l.isSlow || (l.now > l.measurementTime+maxDuration && l.view.hasFasterCandidate())
 }
 
 // postponeYield makes a slow leader measure again. A robot that has just left its group is about to request the lease, and would

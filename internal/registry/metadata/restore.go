@@ -72,7 +72,7 @@ func (s *BackupStore) applyRestoreStepOnce(ctx context.Context, step protocol.Re
 	}
 	for {
 		state, err := s.getRestoreState(ctx)
-		if err != nil || state.Value.ID == step.RestoreID && step.Index < state.Value.NextStep {
+		if err != nil || (state.Value.ID == step.RestoreID && step.Index < state.Value.NextStep) {
 			return err
 		}
 

@@ -81,7 +81,7 @@ func (s *Service) runBounded(ctx context.Context, task boundedTask) (jobOutput, 
 			return output, fmt.Errorf("%w: %w", errNoSpoolSpace, err)
 		case (errors.Is(err, errMemoryLimit) || errors.Is(err, scratch.ErrTemporaryFile)) && tier < tierPlain:
 			tier = max(tier+1, tierUnexpanded)
-		case errors.Is(err, errTimeLimit) || errors.Is(err, errEncoderDefect) && tier < tierPlain:
+		case errors.Is(err, errTimeLimit) || (errors.Is(err, errEncoderDefect) && tier < tierPlain):
 			tier++
 		default:
 			return output, err

@@ -168,7 +168,7 @@ func (s *scheduler) tryStart(queued *worker, loadLimit int64) bool {
 	}
 	usedMemory, isDeferred := s.memoryBudget-s.freeMemory, next < 0
 	isWithinBudget := *s.selectFreeCount(isDeferred) > 0 && s.freeMemory >= queued.memory
-	if s.queue[max(next, 0)] != queued || usedMemory >= loadLimit || !isWithinBudget && (isDeferred || !s.mayExceedBudget(queued)) {
+	if s.queue[max(next, 0)] != queued || usedMemory >= loadLimit || (!isWithinBudget && (isDeferred || !s.mayExceedBudget(queued))) {
 		return false
 	}
 	if isDeferred && usedMemory > 0 && usedMemory+queued.memory > s.memoryBudget/2 {

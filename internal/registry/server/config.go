@@ -194,7 +194,7 @@ func splitAddress(address string) (host string, port int, err error) {
 }
 
 func validateHost(host string) error {
-	if address := net.ParseIP(host); address.IsUnspecified() || address == nil && !hostNamePattern.MatchString(host) {
+	if address := net.ParseIP(host); address.IsUnspecified() || (address == nil && !hostNamePattern.MatchString(host)) {
 		return fmt.Errorf("invalid host %q: expected a DNS name or a specific IP address", host)
 	}
 	return nil
