@@ -28,6 +28,24 @@ A plan reads samples of every changed file to choose its base, and the keys of i
 without a second way to divide files. Encoding instead starts when the manifests are validated and every object is stored, which [a preparation waits for](push-to-start.md) during the upload. That hides the rest of the confirmation, which is
 most of a push on a slow disk. It must not start earlier: an encoder treats an unreadable file as absent, and its larger result would be recorded for every site.
 
+## Offers instead of reports
+
+Robots retain older images, and a site's request names them as bases. Reports name only the current ones, so from the second build on, a site often
+[waited for a second plan](push-to-start.md#what-the-measurement-showed). A standing offer has the bases and codecs of that request, so precomputation now starts from it.
+
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| Source of the bases | The offers that sessions already hold in memory | Older images in reports would cost uplink bytes and etcd space. Inferring them from previous versions fails after a robot's collection. Ignoring them in plans would cost bytes |
+| Sites on other nodes and edges | A node asks all core nodes, which also run the sessions of edges, and waits at most 500 ms | With only its own offers, each node would rank differently, and could not tell which reports an offer replaces |
+| Bound | A node removes site data, groups equal offers and returns its 1,024 largest groups: about 1 MiB, plus the sites' names. The limits on common and rare plans are unchanged | One entry for each of 50,000 sites would be up to 50 MB |
+| Who plans during an upload | All core nodes; each job still runs on one | The node of a site's session compares each base with the target to find the plan's key. It would do that only after the tag's move |
+
+Requests and plans are unchanged, and so are an update's bytes. A site without an offer still gets the plan for its reports: it is offline, has a rate limit, a hold or partial images,
+or its node is of release 3. An offer follows an installation within about a second, so a push in that second can still miss. The plan from the tag's previous version alone is still computed, second, for the tag's history.
+
+`TestNoPlanIsComputedAfterTheTagMoves` promotes four consecutive builds to two agents, through a node that did not receive the push and through an edge. No plan is computed after any move.
+The cost for 50,000 sites was not measured.
+
 ## Measurements
 
 `go test ./internal/registry/planner -run '^$' -bench Coverage -benchtime 1x -cpu 4`, one run on a loaded machine: 99 of 100 bases of a 2 MB image had their plans 5.3 s after the push,

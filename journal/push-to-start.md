@@ -37,7 +37,7 @@ The changes were measured together, in one run. Each gain is that of the stage t
 from which precomputation works, name only the current ones. The registry computed a second plan after the tag moved. Its search for bases competed with the encoders, and 4 of its bundles were new.
 That plan took 4 s, and hid the gains in planning and encoding: the totals improved only by about as much as the push.
 
-The next step is to precompute from the standing offers of the connected sites. The first build, which has no second plan, was ready 3 to 5 s sooner after its push than the later ones.
+Precomputation [now uses the standing offers](precomputation.md#offers-instead-of-reports) of the connected sites. Before that, the first build, which has no second plan, was ready 3 to 5 s sooner after its push than the later ones.
 
 The first build was also slower with the changes than without, 15.2 against 14.4 s. It has no timeline, and the host delayed that run's CPUs ten times as much, so the cause is unknown.
 

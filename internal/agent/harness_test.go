@@ -60,10 +60,17 @@ type testSite struct {
 
 func startSite(t *testing.T) *testSite {
 	t.Helper()
+	return startSiteInCluster(t, localcluster.Options{NodeCount: 1})
+}
+
+// startSiteInCluster sets the executable and the directory of options.
+func startSiteInCluster(t *testing.T, options localcluster.Options) *testSite {
+	t.Helper()
 	t.Parallel()
 	s := &testSite{T: t, executable: testenv.BuildWisp(t), clusterDirectory: t.TempDir()}
 	var err error
-	s.cluster, err = localcluster.Start(t.Context(), localcluster.Options{Executable: s.executable, Directory: s.clusterDirectory, NodeCount: 1})
+	options.Executable, options.Directory = s.executable, s.clusterDirectory
+	s.cluster, err = localcluster.Start(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(s.cluster.Stop)
 	s.registryEndpoint = s.cluster.Nodes[0].Endpoint

@@ -10,11 +10,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// ListSiteVersions returns, for each site, references by digest to the distinct images that its robots report. Every
-// node calls it for every tag that moves, so it does not copy the robots' records.
-func (s *Service) ListSiteVersions(ctx context.Context) (sites [][]protocol.Reference, err error) {
+// ListSiteVersions returns, for each site that isExcluded lacks, references by digest to the distinct images that its robots
+// report. Every node calls it for every tag that moves, so it does not copy the robots' records.
+func (s *Service) ListSiteVersions(ctx context.Context, isExcluded map[string]bool) (sites [][]protocol.Reference, err error) {
 	err = errors.Join(s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
 	for _, site := range s.sites.mirror.List() {
+		if isExcluded[site.Key] {
+			continue
+		}
 		var versions []protocol.Reference
 		for name, robot := range site.Value.Robots {
 			for _, image := range robot.State.Images {

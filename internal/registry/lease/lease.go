@@ -15,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/visibility"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
@@ -33,6 +34,8 @@ type Config struct {
 	Transport http.RoundTripper
 	Fleet     *fleet.Service
 	Signer    protocol.Signer
+	// Visibility may be nil.
+	Visibility *visibility.Index
 	// InitialTrust is the start of the cluster's trust chain.
 	InitialTrust protocol.Trust
 	Logger       *slog.Logger
@@ -75,6 +78,7 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 	router.Handle(protocol.OpenSession.Pattern(), protocol.OpenSession.Scope, session)
 	access.Register(router, probeRoute, s.probeLocalSession)
 	access.Register(router, healthRoute, s.askLocalSessions)
+	access.Register(router, offersRoute, s.listLocalOffers)
 	s.sender.RegisterRoutes(router)
 	access.Register(router, protocol.CheckLeaseService, s.checkService)
 }

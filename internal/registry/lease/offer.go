@@ -15,8 +15,8 @@ import (
 type standingOffer struct {
 	mutex sync.Mutex
 	protocol.PlanOffer
-	// targetCount includes the targets that have been taken.
-	targetCount int
+	// allTargets includes the targets that have been taken.
+	allTargets []protocol.OfferedTarget
 }
 
 // Planner is what a session needs to answer an offer.
@@ -42,14 +42,14 @@ func (o *standingOffer) replaceOffer(offer *protocol.PlanOffer) error {
 
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.PlanOffer, o.targetCount = *offer, len(offer.Targets)
+	o.PlanOffer, o.allTargets = *offer, slices.Clone(offer.Targets)
 	return nil
 }
 
 func (o *standingOffer) hasSingleTarget() bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.targetCount == 1
+	return len(o.allTargets) == 1
 }
 
 // takeRequests returns a request for each manifest of a tag that the site lacks, and removes those targets.

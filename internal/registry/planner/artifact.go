@@ -248,6 +248,9 @@ func (s *Service) computeLocally(ctx context.Context, job job) (artifact, error)
 			output.bases = nil // A missing base costs bytes, never availability.
 		}
 
+		if job.Request != nil && !job.IsRare {
+			s.config.Logger.Info("computed plan", "manifest", job.Request.Manifest, "base_count", len(job.Request.Bases), "is_precomputed", job.IsPrecomputed)
+		}
 		result, err := s.saveArtifact(ctx, job, output)
 		if !errors.Is(err, errBaseLost) {
 			return result, err

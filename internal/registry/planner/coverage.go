@@ -14,7 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// A history is the set of versions that a site holds. The plans of the most frequent histories are common, and come first.
+// The plans of the most frequent histories are common, and come first.
 // Rare plans follow in the background until coveredSitePercent of the sites have theirs. See journal/precomputation.md.
 const (
 	// maxCommonPlanCount limits the common plans for one platform, which are among those of maxCommonHistoryCount histories.
@@ -33,9 +33,24 @@ const (
 	maxUploadCount = 2
 )
 
+// ListSiteVersionsFunc returns the versions that each site reports, except for the sites in isExcluded.
+type ListSiteVersionsFunc func(ctx context.Context, isExcluded map[string]bool) ([][]protocol.Reference, error)
+
+// ListOffersFunc returns the standing offers of the connected sites that follow a tag of repository.
+type ListOffersFunc func(ctx context.Context, repository string) ([]protocol.OfferGroup, error)
+
+// history is the images that siteCount sites hold. Exactly one of offer and versions is set. An offer has the bases of the sites'
+// next request, whereas the versions that they report lack the earlier images that robots retain.
+type history struct {
+	offer     *protocol.OfferGroup
+	versions  []protocol.Reference
+	siteCount int
+}
+
 // precomputation is the state of StartPrecomputation.
 type precomputation struct {
-	listSiteVersions       func(context.Context) ([][]protocol.Reference, error)
+	listSiteVersions       ListSiteVersionsFunc
+	listOffers             ListOffersFunc
 	uploadSlots, rareSlots *semaphore.Weighted
 	// runs has the latest computation of each version's rare plans. Only the loop over tag updates uses it.
 	runs *simplelru.LRU[protocol.Reference, coverageRun]
@@ -52,40 +67,59 @@ func newPrecomputation() *precomputation {
 	return &precomputation{uploadSlots: semaphore.NewWeighted(maxUploadCount), rareSlots: semaphore.NewWeighted(maxRareJobCount), runs: runs}
 }
 
-func (p *precomputation) listHistories(ctx context.Context, repository string) ([][]protocol.Reference, error) {
-	sites, err := p.listSiteVersions(ctx)
-	return rankHistories(sites, repository), err
+// listHistories uses the reports only of sites without an offer.
+func (p *precomputation) listHistories(ctx context.Context, repository string) ([]history, error) {
+	offers, err := p.listOffers(ctx, repository)
+	if err != nil {
+		return nil, err
+	}
+	var histories []history
+	hasOffer := map[string]bool{}
+	for index, offer := range offers {
+		histories = append(histories, history{offer: &offers[index], siteCount: len(offer.Sites)})
+		for _, site := range offer.Sites {
+			hasOffer[site] = true
+		}
+	}
+	sites, err := p.listSiteVersions(ctx, hasOffer)
+	return rankHistories(append(histories, groupReports(sites, repository)...)), err
 }
 
-// rankHistories returns the distinct histories of coveredSitePercent of the sites that use repository, the most frequent first.
-func rankHistories(sites [][]protocol.Reference, repository string) (ranked [][]protocol.Reference) {
-	histories, siteCounts, totalCount := map[string][]protocol.Reference{}, map[string]int{}, 0
+// groupReports returns the distinct histories of the sites that use repository, in the same order on every node.
+func groupReports(sites [][]protocol.Reference, repository string) (histories []history) {
+	groups := map[string]history{}
 	for _, versions := range sites {
 		if slices.ContainsFunc(versions, func(version protocol.Reference) bool { return version.Repository == repository }) {
 			versions = slices.DeleteFunc(slices.Clone(versions), isSiteDataVersion) // It would make every history distinct.
 			versions = slices.Compact(slices.SortedFunc(slices.Values(versions), func(left, right protocol.Reference) int { return left.Digest.Compare(right.Digest) }))
 			key := string(protocol.Marshal(versions))
-			histories[key] = versions
-			siteCounts[key]++
-			totalCount++
+			groups[key] = history{versions: versions, siteCount: groups[key].siteCount + 1}
 		}
 	}
-	keys := slices.SortedFunc(maps.Keys(histories), func(left, right string) int {
-		return cmp.Or(cmp.Compare(siteCounts[right], siteCounts[left]), cmp.Compare(left, right))
-	})
+	for _, key := range slices.Sorted(maps.Keys(groups)) {
+		histories = append(histories, groups[key])
+	}
+	return histories
+}
 
-	coveredCount := 0
-	for _, key := range keys[:min(len(keys), maxHistoryCount)] {
+// rankHistories sorts histories, the most frequent first, and returns those of coveredSitePercent of the sites.
+func rankHistories(histories []history) (ranked []history) {
+	slices.SortStableFunc(histories, func(left, right history) int { return cmp.Compare(right.siteCount, left.siteCount) })
+	var coveredCount, totalCount int
+	for _, current := range histories {
+		totalCount += current.siteCount
+	}
+	for _, current := range histories[:min(len(histories), maxHistoryCount)] {
 		if len(ranked) >= maxCommonPlanCount && 100*coveredCount >= coveredSitePercent*totalCount {
 			break
 		}
-		ranked, coveredCount = append(ranked, histories[key]), coveredCount+siteCounts[key]
+		ranked, coveredCount = append(ranked, current), coveredCount+current.siteCount
 	}
 	return ranked
 }
 
 // startRarePlans computes the plans from histories to target in the background, unless this node is doing so.
-func (s *Service) startRarePlans(target protocol.Reference, version *manifest.Version, histories [][]protocol.Reference) {
+func (s *Service) startRarePlans(target protocol.Reference, version *manifest.Version, histories []history) {
 	if len(histories) < maxCommonPlanCount { // With the tag's previous version, they are all common.
 		return
 	}
@@ -101,11 +135,11 @@ func (s *Service) startRarePlans(target protocol.Reference, version *manifest.Ve
 }
 
 // computeRarePlans continues after a failure, which may concern only one base, and returns the first.
-func (s *Service) computeRarePlans(ctx context.Context, version *manifest.Version, histories [][]protocol.Reference) error {
+func (s *Service) computeRarePlans(ctx context.Context, version *manifest.Version, histories []history) error {
 	var group errgroup.Group
 	group.SetLimit(maxRareJobCount)
 	for _, platform := range version.ListImages() {
-		for planJob, err := range s.listPlanJobs(ctx, platform, histories) {
+		for planJob, err := range s.listPlanJobs(ctx, version, platform, histories) {
 			if ctx.Err() != nil {
 				break
 			}

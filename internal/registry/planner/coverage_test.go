@@ -31,7 +31,8 @@ func (f fixture) startPlanner(sites [][]protocol.Reference) *planner.Service {
 	})
 	require.NoError(f, err)
 	f.Cleanup(service.Close)
-	service.StartPrecomputation(func(context.Context) ([][]protocol.Reference, error) { return sites, nil })
+	service.StartPrecomputation(func(context.Context, map[string]bool) ([][]protocol.Reference, error) { return sites, nil },
+		func(context.Context, string) ([]protocol.OfferGroup, error) { return nil, nil })
 	return service
 }
 

@@ -154,6 +154,7 @@ func (s *Service) RegisterRoutes(router *access.Router, runner *jobs.Runner) {
 	jobs.Register(router, runner, protocol.DiffJob, addRepair(s, s.diffImages))
 	router.Handle(protocol.DescribeTagHistory.Pattern(), protocol.DescribeTagHistory.Scope, protocol.DescribeTagHistory.NewStreamHandler(s.describeHistory))
 	access.Register(router, computeRoute, s.computeForPeer)
+	access.Register(router, uploadRoute, s.receiveUploadNotice)
 	access.Register(router, processRoute, func(context.Context, protocol.Empty) (string, error) { return s.attempts.processID, nil })
 }
 

@@ -26,10 +26,9 @@ const (
 )
 
 // StartPrecomputation encodes, after each tag update, the plans from the tag's previous version and from the
-// versions that sites hold. listSiteVersions returns the latter for each site. Every node does this, so that
-// no failure prevents it, and each job still runs on one node.
-func (s *Service) StartPrecomputation(listSiteVersions func(context.Context) ([][]protocol.Reference, error)) {
-	s.precomputation.listSiteVersions = listSiteVersions
+// histories of sites. Every node does this, so that no failure prevents it, and each job still runs on one node.
+func (s *Service) StartPrecomputation(listSiteVersions ListSiteVersionsFunc, listOffers ListOffersFunc) {
+	s.precomputation.listSiteVersions, s.precomputation.listOffers = listSiteVersions, listOffers
 	waitForTagUpdate := s.config.Metadata.Tags.SubscribeToTags()
 	var firstPulls sync.Map
 	s.tasks.startTask(func(ctx context.Context) { s.precomputeFirstPulls(ctx, &firstPulls) })
@@ -83,39 +82,19 @@ func (s *Service) precomputeTag(ctx context.Context, event protocol.TagEvent) er
 	return nil
 }
 
-// PrecomputeUpload starts the plans that precomputeTag will need once tag has moved to version, whose objects are all
-// stored. The encoders thus work while the push waits for its confirmation. A plan expires if its version is never
-// committed. It requires StartPrecomputation.
-func (s *Service) PrecomputeUpload(tag protocol.Reference, version *manifest.Version) {
-	if protocol.IsSiteData(tag.Repository) || !s.precomputation.uploadSlots.TryAcquire(1) {
-		return
-	}
-	s.tasks.startTask(func(ctx context.Context) {
-		defer s.precomputation.uploadSlots.Release(1)
-		base := protocol.Reference{Repository: tag.Repository}
-		if resolution, err := s.config.Metadata.Tags.Resolve(ctx, tag); err == nil {
-			base.Digest = object.ComputeDigest(resolution.Version)
-		}
-		// precomputeTag repeats the work after a failure, and reports it.
-		if histories, err := s.precomputation.listHistories(ctx, tag.Repository); err == nil {
-			_ = s.precomputeCommonPlans(ctx, version, insertBase(histories, base))
-		}
-	})
-}
-
 // insertBase returns histories with that of a site which holds only base, unless that is zero, in the second position.
-func insertBase(histories [][]protocol.Reference, base protocol.Reference) [][]protocol.Reference {
+func insertBase(histories []history, base protocol.Reference) []history {
 	if base.Digest.IsZero() {
 		return histories
 	}
-	return slices.Insert(slices.Clone(histories), min(len(histories), 1), []protocol.Reference{base})
+	return slices.Insert(slices.Clone(histories), min(len(histories), 1), history{versions: []protocol.Reference{base}})
 }
 
 // precomputeCommonPlans computes the first distinct plans of histories, one at a time, so that the most frequent is ready first.
-func (s *Service) precomputeCommonPlans(ctx context.Context, version *manifest.Version, histories [][]protocol.Reference) error {
+func (s *Service) precomputeCommonPlans(ctx context.Context, version *manifest.Version, histories []history) error {
 	for _, platform := range version.ListImages() {
 		planCount := 0
-		for planJob, err := range s.listPlanJobs(ctx, platform, histories[:min(len(histories), maxCommonHistoryCount)]) {
+		for planJob, err := range s.listPlanJobs(ctx, version, platform, histories[:min(len(histories), maxCommonHistoryCount)]) {
 			if err == nil {
 				// findOrAssign bypasses the shared load of getArtifact, which must send a client's job with its priority.
 				_, _, err = s.computeAllParts(ctx, planJob, s.findOrAssign)
@@ -132,15 +111,15 @@ func (s *Service) precomputeCommonPlans(ctx context.Context, version *manifest.V
 }
 
 // listPlanJobs yields the distinct jobs, with IsPrecomputed, for the plans from histories to platform.
-func (s *Service) listPlanJobs(ctx context.Context, platform manifest.PlatformManifest, histories [][]protocol.Reference) iter.Seq2[job, error] {
+func (s *Service) listPlanJobs(ctx context.Context, version *manifest.Version, platform manifest.PlatformManifest, histories []history) iter.Seq2[job, error] {
 	return func(yield func(job, error) bool) {
 		isListed := map[object.Digest]bool{}
-		for _, history := range histories {
-			bases := s.listManifests(ctx, history, platform.Platform)
-			if len(bases) == 0 || slices.Contains(bases, platform.Manifest) {
+		for _, current := range histories {
+			request := s.predictRequest(ctx, current, version, platform)
+			if len(request.Bases) == 0 || slices.Contains(request.Bases, platform.Manifest) {
 				continue
 			}
-			planJob, err := s.newPlanJob(ctx, newPlanRequest(platform.Manifest, bases))
+			planJob, err := s.newPlanJob(ctx, request)
 			planJob.IsPrecomputed = true
 			if err == nil && isListed[planJob.Key] {
 				continue
@@ -150,6 +129,27 @@ func (s *Service) listPlanJobs(ctx context.Context, platform manifest.PlatformMa
 			}
 		}
 	}
+}
+
+// predictRequest returns the request for platform, an image of version, from a site with held. It has no bases if none is expected.
+func (s *Service) predictRequest(ctx context.Context, held history, version *manifest.Version, platform manifest.PlatformManifest) protocol.PlanRequest {
+	if held.offer == nil {
+		return newPlanRequest(platform.Manifest, s.listManifests(ctx, held.versions, platform.Platform))
+	}
+	isSelected := slices.ContainsFunc(held.offer.Platforms, func(name string) bool {
+		root, err := version.SelectPlatform(name)
+		return err == nil && root == platform.Manifest
+	})
+	if !isSelected || !slices.Contains(held.offer.Codecs, uint8(bundle.CodecZstd)) {
+		return protocol.PlanRequest{}
+	}
+	// A site with unknown bases gets other plans, but those share most bundles with this one.
+	unknown, err := s.config.Visibility.FindUnknownManifests(ctx, held.offer.Bases...)
+	if err != nil {
+		return protocol.PlanRequest{}
+	}
+	bases := slices.DeleteFunc(slices.Clone(held.offer.Bases), func(base object.Digest) bool { return slices.Contains(unknown, base) })
+	return protocol.PlanRequest{Manifest: platform.Manifest, Bases: bases, Codecs: held.offer.Codecs}
 }
 
 // listManifests returns the manifests for platform of those versions that resolve.

@@ -115,7 +115,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	standbyService.RegisterRoutes(router)
 
 	leaseService, err := lease.NewService(ctx, lease.Config{
-		Metadata: n.Metadata, Transport: n.transport, Fleet: fleetService, Logger: n.logger,
+		Metadata: n.Metadata, Transport: n.transport, Fleet: fleetService, Visibility: n.visibility, Logger: n.logger,
 		Signer: n.credentials.Signer, InitialTrust: n.credentials.Trust, WrapSession: standbyService.WrapSession,
 	})
 	if err != nil {
@@ -151,7 +151,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 			return authorizeEdgeClient(ctx, router, authorization, scope)
 		},
 	}.RegisterRoutes(router)
-	plannerService.StartPrecomputation(fleetService.ListSiteVersions)
+	plannerService.StartPrecomputation(fleetService.ListSiteVersions, leaseService.ListOffers)
 	n.ingest.ObserveUpload = plannerService.PrecomputeUpload
 	n.Collector.AddRootProvider(planner.ArtifactRoots{Planner: plannerService, ListPinnedPlans: leaseService.ListPinnedPlans})
 	return nil

@@ -1,0 +1,68 @@
+package planner
+
+import (
+	"context"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
+)
+
+const uploadNoticeTimeout = 2 * time.Second
+
+var uploadRoute = protocol.NewRoute[uploadNotice, protocol.Empty]("node/precompute-upload", protocol.ScopeNode)
+
+// uploadNotice has the arguments of PrecomputeUpload.
+type uploadNotice struct {
+	Tag     protocol.Reference `cbor:"1,keyasint"`
+	Version manifest.Version   `cbor:"2,keyasint"`
+}
+
+// PrecomputeUpload starts the plans that precomputeTag will need once tag has moved to version, whose objects are all
+// stored. The encoders thus work while the push waits for its confirmation. All core nodes take part, because each compares
+// a site's bases with the target itself to find the key of the plan. A plan expires if its version is never committed.
+// It requires StartPrecomputation.
+func (s *Service) PrecomputeUpload(tag protocol.Reference, version *manifest.Version) {
+	notice := uploadNotice{Tag: tag, Version: *version}
+	if !s.startUploadPlans(notice) {
+		return
+	}
+	s.tasks.startTask(func(ctx context.Context) {
+		nodes, _ := s.config.Metadata.Nodes.ListNodes(ctx) // A node without a notice starts when the tag moves.
+		for _, node := range nodes.ListCoreNodes() {
+			if node.Name == s.config.NodeName {
+				continue
+			}
+			s.tasks.startTask(func(ctx context.Context) {
+				ctx, cancel := context.WithTimeout(ctx, uploadNoticeTimeout)
+				defer cancel()
+				_, _ = uploadRoute.Invoke(ctx, transport.RequirePeer(s.config.Transport, node.Name), node.Endpoint, notice) // As above.
+			})
+		}
+	})
+}
+
+func (s *Service) receiveUploadNotice(_ context.Context, notice uploadNotice) (protocol.Empty, error) {
+	s.startUploadPlans(notice)
+	return protocol.Empty{}, nil
+}
+
+func (s *Service) startUploadPlans(notice uploadNotice) (isStarted bool) {
+	if protocol.IsSiteData(notice.Tag.Repository) || !s.precomputation.uploadSlots.TryAcquire(1) {
+		return false
+	}
+	s.tasks.startTask(func(ctx context.Context) {
+		defer s.precomputation.uploadSlots.Release(1)
+		base := protocol.Reference{Repository: notice.Tag.Repository}
+		if resolution, err := s.config.Metadata.Tags.Resolve(ctx, notice.Tag); err == nil {
+			base.Digest = object.ComputeDigest(resolution.Version)
+		}
+		// precomputeTag repeats the work after a failure, and reports it.
+		if histories, err := s.precomputation.listHistories(ctx, notice.Tag.Repository); err == nil {
+			_ = s.precomputeCommonPlans(ctx, &notice.Version, insertBase(histories, base))
+		}
+	})
+	return true
+}
