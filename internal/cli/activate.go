@@ -58,6 +58,8 @@ func addActivationFlags(command *cobra.Command) func([]agent.ReferenceConfig) (a
 	flags.StringVar(&options.ActivationHook, "on-activate", "", "shell command that restarts the application; never runs while the update lock is held")
 	flags.StringVar(&options.ActivationCheck, "activation-check", "", "shell command that must succeed before an update restarts the application, such as a test for being docked")
 	flags.StringVar(&options.HealthCheck, "health-check", "", "shell command that must succeed after an activation, or the previous image returns")
+	// This reports an application that fails outside a soak too. It is off because, without --on-activate, each check starts the image.
+	// Set it if the check only queries the running application. See journal/stages.md.
 	flags.DurationVar(&options.HealthInterval, "health-interval", 0,
 		fmt.Sprintf("repeat the health check at this interval after it has passed (default: every %s, and only during a soak)", activation.DefaultSoakInterval))
 	flags.IntVar(&options.HealthFailureCount, "health-failures", 3, "consecutive failures of the repeated check that are reported; during a soak, the previous image returns")

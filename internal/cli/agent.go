@@ -34,6 +34,8 @@ func newAgentCommand() *cobra.Command {
 	followed := command.Flags().StringSlice("follow", nil, "reference to keep up to date; may be repeated")
 	selfUpdate := command.Flags().String("self-update", "", "follow `REF`, an image with the agent's binary at /wisp or /usr/bin/wisp, and run that binary")
 	metricsAddress := command.Flags().String("metrics-listen", "", "HOST:PORT for /metrics, /healthz and /readyz, without TLS or authentication")
+	// This moves downloads off the metered link and its budget. It is empty because a robot cannot tell which traffic is free.
+	// Set it on robots that have a second uplink, such as the Wi-Fi of a depot. See journal/unmetered-uplinks.md.
 	unmeteredInterfaces := command.Flags().StringSlice("unmetered-interface", nil,
 		"`NAME` of a network interface whose traffic is free, such as wlan0 or 'wl*'; the site prefers it for downloads (repeatable)")
 	loadActivationOptions := addActivationFlags(command)
@@ -42,6 +44,7 @@ func newAgentCommand() *cobra.Command {
 	addDiskLimitFlags(command, &diskLimits)
 	var runtimes agent.RuntimeOptions
 	command.Flags().StringVar(&runtimes.Containerd.Address, "containerd-address", "", "socket of a containerd that may start the active images, through a snapshotter")
+	// rootfs.MountOptions.VerifiesOnAccess states when to turn this on.
 	command.Flags().BoolVar(&runtimes.Containerd.VerifiesOnAccess, "verify-on-access", false, verifyOnAccessUsage+"; applies to containerd, and delays the agent's own verification")
 	command.Flags().StringVar(&runtimes.Containerd.Namespace, "containerd-namespace", "default", "containerd namespace for the active images")
 	command.Flags().StringVar(&runtimes.DockerAddress, "docker-address", "", "socket of a Docker Engine into which each image is imported, as localhost/REF, before it is ready")
@@ -132,6 +135,8 @@ func addRobotFlags(command *cobra.Command, listenAddress string, logLevel slog.L
 	flags.StringSliceVar(&config.Peers, "peers", nil, "comma-separated HOST:PORT addresses of robots of this site")
 	flags.StringVar(&config.Platform, "platform", "linux/"+runtime.GOARCH, "platform to select from a multi-platform image")
 	flags.BoolVar(&config.IsIsolated, "isolated", false, "download separately when no site leader is reachable, for Wi-Fi with client isolation")
+	// This saves about 12% of the bytes where much code is new. It is off because decoding then takes about 2.5 times the CPU time.
+	// Turn it on for a metered or very slow uplink. See journal/delta-policy.md.
 	flags.BoolVar(&config.PrefersBytes, "prefer-bytes", false, "accept slower decoding for fewer downloaded bytes; applies if all robots of the site have it")
 	flags.DurationVar(&config.HolderTimeout, "holder-timeout", site.DefaultHolderTimeout,
 		"how long to wait for unreachable robots before downloading their content again")

@@ -32,6 +32,8 @@ func addRolloutFlags(command *cobra.Command, action protocol.RolloutAction) (rea
 	} else {
 		flags.IntVar(&minActivePercent, "min-active-percent", 0, "new "+minActivePercentUsage)
 	}
+	// This lets a soak end although robots repeat no health check. It is off because such a robot proves only that it is active and in
+	// contact. Turn it on for robots without a health check, or with agents of release 3. See journal/stages.md.
 	allowsUnchecked := flags.Bool("allow-unchecked", false, allowUncheckedUsage)
 	failurePolicy := flags.String("on-failure", string(protocol.PauseOnFailure), "pause or rollback, once more than --max-failures robots have failed")
 	maxFailureCount := flags.Int("max-failures", 0, "robots that may fail the health check before the rollout pauses or rolls back by itself")

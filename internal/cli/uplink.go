@@ -97,6 +97,8 @@ func newUplinkSetCommand() *cobra.Command {
 	flags.StringSliceVar(&windows, "window", nil, `daily download periods such as 22:00-06:00; "" removes them`)
 	flags.StringVar(&timeZone, "time-zone", "UTC", "IANA time zone of the windows")
 	flags.StringVar(&budget, "monthly-budget", "0", "uplink bytes per UTC month, such as 20GB; 0 removes the limit")
+	// This keeps large updates off the metered link. It is off because they wait indefinitely at a site without an unmetered interface.
+	// Set it where a robot regularly has one. See journal/unmetered-uplinks.md.
 	flags.StringVar(&maxMeteredUpdate, "max-metered-update", "0", "larger updates wait for a robot with an --unmetered-interface, such as 50MB; 0 removes the limit")
 	flags.DurationVar(&heartbeatInterval, "heartbeat-interval", 0, "5s to 1h: a longer one saves idle bytes, and delays a release after a dropped connection by that long; 0 restores the default")
 	command.MarkFlagsOneRequired("mbps", "window", "time-zone", "monthly-budget", "max-metered-update", "heartbeat-interval")

@@ -69,6 +69,8 @@ func OpenBucket(location string) (*Bucket, error) {
 func loadCredentials() (*credentials.Credentials, error) {
 	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
 	roleSource := cmp.Or(os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE"), os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI"), os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"))
+	// The role of an EC2 instance needs no stored key. It is off because elsewhere a missing key would cost a timeout, and requests to an
+	// address that the operator never named. On EC2, set AWS_EC2_METADATA_DISABLED=false. See journal/pack-backups.md.
 	if roleSource != "" || strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "false") {
 		providers = append(providers, &credentials.IAM{})
 	}
