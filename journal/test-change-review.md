@@ -132,3 +132,31 @@ of 400 ms before `measureCommit` stores its sample and the lock taken in that wi
 A model that did not write the change judged it **as strict**, without repeating that experiment. No assertion or timeout changed. The sample
 alone counts as 333 ms, below the threshold of 400 ms, so a real probe must still hang. The stores end before the check of the recovery.
 The test fails if `getCommitDuration` ignores a running commit, and without `MoveLeader`. It passed 15 of 15 runs with `-race`.
+
+## Changes from 45e7a1e to c81ddb8
+
+A model that had written none of them read every hunk that changes or removes a line of a test, simulation, checker or scenario. Three had lost a check, and are repaired.
+Only the repaired tests were run.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `TestMessagesWaitForAReportOnceTheMappingMayHaveExpired`: two states of reachability instead of three | **Weaker; repaired** | An expired mapping alone is now unreachable, so nothing showed that a message waits. The test requires that again, and fails if `SendMessage` does not hold the channel |
+| `TestEveryRobotThatIsNotReadyHasAReason` | **Weaker; repaired** | `waiting` for the update lock is a [documented](../docs/activation.md) change. But any text passed as `BehindReason`, which must now equal the tag's reason |
+| 0a74022: the known issue of a large database became a plain test | Accepted; **the open case had no test** | The plain test has a shorter exclusion delay and a longer limit for the restart, but requires the pair, a write and unchanged instances. The former test returns, with a node of release 3 |
+| The datagram simulation pushes 64 KiB instead of 224 KiB, and its window follows the path | Follows [the product](path-window.md) | No link, seed, size or limit of an existing test changed. An update of 200 KB now needs credits, as in the product |
+| The pushed parts have two segments instead of three | Follows the product | The client accepts no more than `MaxInlineBytes`, which is two segments. The assertions are the same |
+| `FuzzParseWindow` moved to the package `window` | As strict | A positive duration replaces different times, and a range of seconds replaces the format. `00:00-24:00` is newly valid. `TestInvalidWindowsAreRefused` has equal times |
+| The tests that use `notify.Watcher` | As strict or stricter | Counts and errors are the same. In the test of revocations, a session can no longer end by subscribing late. The hold's test adds a refusal |
+| The standby's watchers in `failover_test.go` | As strict | A stream outlasts its handler, so the count falls when the stream ends. Limits and timeouts are the same |
+| 35b427b: `hangDatabase` chooses the leader | Stricter | It adds a hung leader. A hung follower's leader is now always the first member, not either of two |
+| The rollout model has robots | As strict | The 600 seeds without robots have the same draws, and still check the import. `isSharedWithdrawal` is false without robots |
+| The simulated robot has partial images, and reviews plans against them | Follows the product | No checker, limit or random draw changed. The known issue became plain with all its cases, and four seeds were added |
+| `TestRemoteDestinationIsRefused` has `gs://` instead of `s3://` | A changed expectation | S3 is now supported. The test calls `backup.Open`, as the commands do |
+| f961500: the two known issues of a robot's removal | A changed expectation, which is the fix | A delayed report lists no robot. The removal of a running robot is refused, with real agents. After `--force` it returns, as documented |
+| `monotonic-robots` omits the exports of robots with hooks, and `linearizable-tags` omits tags with commands | Accepted | Only the new rollout schedules record enrollments and commands, so the former schedules keep every check. `selected-robots` and `robot-views` check those operations |
+| The recovery and lineage models have isolation | As strict | The former scenarios do not enable it. The larger fingerprint table is for the new ones |
+| c81ddb8: `TestRuntimeConformance` replaces three tests | As strict | It has each former step, for five runtimes. It starts a container where the test of containerd compared a record's digest |
+| `typical-build.toml` starts the image once before its pushes | A changed measurement | The scenario has no limits. Its times omit the verification after a boot, so they are not comparable with earlier ones |
+| The edge's tests check idle streams every 100 ms | Accepted | The check is new, and its interval is 5 minutes in the product. No former limit changed |
+| `tag set --force` in the test of signatures; the fleet page's texts; the demo's third build | Changed expectations | The registry now refuses that tag without `--force`. The robot must still refuse the image, and every count remains |
+| The others | Renames, or new entries in lists of routes | Only read |

@@ -53,7 +53,11 @@ func TestEveryRobotThatIsNotReadyHasAReason(t *testing.T) {
 		robot := protocol.RobotStatus{RobotState: record.State, ReadyTimes: []int64{1}}
 		tags.assessRobot(&robot, member{record: record}, record.State.ListFollowedTags())
 		require.Contains(t, fmt.Sprint(robot.Tags[0].State, ": ", robot.Tags[0].Reason, robot.Tags[0].InactiveReason), expected)
-		require.Equal(t, robot.Tags[0].State != protocol.StateWaiting && robot.Tags[0].Reason != "", robot.BehindReason != "")
+		if robot.Tags[0].State == protocol.StateWaiting {
+			require.Empty(t, robot.BehindReason)
+		} else {
+			require.Equal(t, robot.Tags[0].Reason, robot.BehindReason)
+		}
 		robots = append(robots, robot)
 	}
 	counts := protocol.SummarizeRobots(robots).GetProgress(stableTag)

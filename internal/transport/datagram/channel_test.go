@@ -159,6 +159,11 @@ func TestMessagesWaitForAReportOnceTheMappingMayHaveExpired(t *testing.T) {
 		defer channel.mutex.Unlock()
 		channel.reportTime -= time.Hour
 	}
+	isHeld := func() bool {
+		channel.mutex.Lock()
+		defer channel.mutex.Unlock()
+		return channel.isHeld
+	}
 	require.False(t, channel.SetHeartbeats(true))
 	sendReport()
 	ageReport()
@@ -169,7 +174,9 @@ func TestMessagesWaitForAReportOnceTheMappingMayHaveExpired(t *testing.T) {
 	sendReport() // Its new port shows that the heartbeats did not keep the mapping.
 	ageReport()
 	require.False(t, channel.SetHeartbeats(true))
+	require.False(t, isHeld())
 	require.NoError(t, channel.SendMessage(nil, []byte{1}, 0))
+	require.True(t, isHeld(), "the message must wait for a report")
 	require.False(t, channel.IsReachable())
 	sendReport()
 	require.True(t, channel.IsReachable())
