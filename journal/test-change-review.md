@@ -160,3 +160,6 @@ Only the repaired tests were run.
 | The edge's tests check idle streams every 100 ms | Accepted | The check is new, and its interval is 5 minutes in the product. No former limit changed |
 | `tag set --force` in the test of signatures; the fleet page's texts; the demo's third build | Changed expectations | The registry now refuses that tag without `--force`. The robot must still refuse the image, and every count remains |
 | The others | Renames, or new entries in lists of routes | Only read |
+
+From c81ddb8 to b0387bd, one change lost coverage: c84667a kills the chart's pods at the uninstallation, because the last node can take a minute to exit after
+a SIGTERM to all three. That delay is a known issue without a test, and is not fixed. The test's assertions on the new installation are the same.
