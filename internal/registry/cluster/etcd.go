@@ -3,8 +3,10 @@ package cluster
 import (
 	"context"
 	"log/slog"
+	"math"
 	"net/url"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -188,10 +190,28 @@ func (i *etcdInstance) stopServer() {
 	i.closeListener()
 }
 
-// getLogEnd returns the last entry of Raft's log in memory, to which etcd appends only what it has synced. etcd does not export that log.
-func (i *etcdInstance) getLogEnd() raftlog.Position {
-	storage := (*raft.MemoryStorage)(reflect.ValueOf(i.EtcdServer).Elem().FieldByName("r").FieldByName("raftStorage").
+// getRaftStorage returns Raft's log in memory, to which etcd appends only what it has synced. etcd does not export that log.
+func (i *etcdInstance) getRaftStorage() *raft.MemoryStorage {
+	return (*raft.MemoryStorage)(reflect.ValueOf(i.EtcdServer).Elem().FieldByName("r").FieldByName("raftStorage").
 		Convert(reflect.TypeFor[*raft.MemoryStorage]()).UnsafePointer())
+}
+
+// hasOnlyAppendedWrites reports whether the log of the stopped instance still has the entry at position, and no later membership change.
+func (i *etcdInstance) hasOnlyAppendedWrites(position raftlog.Position) bool {
+	storage, lastIndex := i.getRaftStorage(), i.getLogEnd().Index
+	if term, err := storage.Term(position.Index); err != nil || term != position.Term {
+		return false
+	}
+	if lastIndex == position.Index {
+		return true
+	}
+	entries, err := storage.Entries(position.Index+1, lastIndex+1, math.MaxUint64)
+	return err == nil && !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
+}
+
+// getLogEnd returns the last entry of getRaftStorage.
+func (i *etcdInstance) getLogEnd() raftlog.Position {
+	storage := i.getRaftStorage()
 	index, _ := storage.LastIndex() // It never fails.
 	term, _ := storage.Term(index)  // The last entry is never compacted.
 	return raftlog.Position{Generation: i.generation, Term: term, Index: index}

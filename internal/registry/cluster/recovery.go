@@ -93,9 +93,19 @@ func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer 
 	return m.fenceAndStart(ctx, rule, states)
 }
 
-// fenceAndStart fences the nodes of states, and starts a generation if their reports allow it.
+// fenceAndStart fences the nodes of states, and starts a generation if their reports allow it. This node's own fence runs beside
+// the others. If it has helped to change the members meanwhile, a node may have rejoined after its report, which is then outdated.
 func (m *Member) fenceAndStart(ctx context.Context, rule recoveryRule, states []memberState) error {
+	instance := m.instance.Load()
+	var logEnd raftlog.Position
+	if instance != nil {
+		logEnd = instance.getLogEnd()
+	}
+
 	fenced, request := m.fenceNodes(ctx, rule, states)
+	if instance != nil && (m.instance.Load() != nil || !instance.hasOnlyAppendedWrites(logEnd)) {
+		return errSuperseded
+	}
 	return m.startGeneration(rule, fenced, request)
 }
 
