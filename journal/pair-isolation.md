@@ -31,6 +31,7 @@ The record is a file beside the log, because a row would enter backups and the c
 
 etcd replaces its senders when it installs a snapshot from the leader, which would end a pause unnoticed. The nodes therefore commit one entry while paused, and
 then check that each sender is still the same. From then on neither can lack a committed entry, and Raft ignores a snapshot that the log already covers. **Neither model has snapshots**, so this step rests on that argument.
+`TestSnapshotFromTheLeaderIncreasesThePauseCount` checks that a real snapshot is noticed. The pause does not hold back a snapshot for the isolated member, but that has only committed entries.
 
 ## Checks
 
@@ -60,6 +61,8 @@ With every guard, and with the pairs of release 3 enabled beside it, no search l
 The lineage model adds overrides and withheld logs, in up to 344,000 states. It fails without the second phase, the removal on both disks, the end of a withheld pair, epochs, or their check.
 
 Fault runs end each fault within 8 s, so they never form a pair. A build with a delay of 1 s passed `registry`, `registry-power-loss` and `overlapping-faults`, with 127 faults, but formed only three pairs.
+
+A review found two faults outside the models: [a late fence of the recovering node itself](bugs/late-own-fence-misses-pair.md), and [a changed list of nodes](bugs/isolation-outlasts-removed-node.md).
 
 ## Limits
 

@@ -59,7 +59,7 @@ type pairRecordRequest struct {
 }
 
 // isolation is an instance's promise to send the target no Raft message, and to be no witness for a pair with it.
-// It ends when the instance applies the admission of another member for that node, which both disks then have.
+// It ends when the target's member is removed and the instance has applied the admission of any other third member, which both disks then have.
 type isolation struct {
 	isolationTarget
 	// peer is the paused sender, or nil. etcd replaces it when it installs a snapshot from the leader.
@@ -70,7 +70,12 @@ type isolation struct {
 // getIsolation returns the zero value unless the instance has an isolation that has not ended.
 func (i *etcdInstance) getIsolation() isolation {
 	current := i.isolation.Load()
-	if current == nil || !slices.Contains([]types.ID{0, current.MemberID}, i.findMemberID(current.Name)) {
+	if current == nil {
+		return isolation{}
+	}
+	others := slices.DeleteFunc(i.Cluster().Members(), func(member *membership.Member) bool { return slices.Contains(current.PairNames, member.Name) })
+	hasTarget := slices.ContainsFunc(others, func(member *membership.Member) bool { return member.ID == current.MemberID })
+	if len(others) > 0 && !hasTarget {
 		return isolation{}
 	}
 	return *current
@@ -219,8 +224,8 @@ func runPairStep[Result any](ctx context.Context, m *Member, generation, index u
 func (m *Member) isolateMember(ctx context.Context, request isolationRequest) (isolationResult, error) {
 	return runPairStep(ctx, m, request.Generation, request.Index, func(instance *etcdInstance, applied appliedMembers) (isolationResult, error) {
 		target, current := request.Target, instance.getIsolation()
-		isOtherIsolated := current.Name != "" && current.Name != target.Name
-		if isOtherIsolated || !applied.hasOnly(target.PairNames, target.MemberID) || !slices.Contains(target.PairNames, m.config.Self.Name) {
+		isInOtherPair := current.PairNames != nil && !slices.Equal(current.PairNames, target.PairNames)
+		if isInOtherPair || !applied.hasOnly(target.PairNames, target.MemberID) || !slices.Contains(target.PairNames, m.config.Self.Name) {
 			return isolationResult{}, protocol.Errorf(protocol.CodeConflict, "node %s cannot continue as the pair %v: it has the members %v, and has isolated node %q",
 				m.config.Self.Name, target.PairNames, instance.listMemberNames(), current.Name)
 		}
