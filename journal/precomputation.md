@@ -44,7 +44,8 @@ Requests and plans are unchanged, and so are an update's bytes. A site without a
 or its node is of release 3. An offer follows an installation within about a second, so a push in that second can still miss. The plan from the tag's previous version alone is still computed, second, for the tag's history.
 
 `TestNoPlanIsComputedAfterTheTagMoves` promotes four consecutive builds to two agents, through a node that did not receive the push and through an edge. No plan is computed after any move.
-The cost for 50,000 sites was not measured.
+Without the offers, the second build's plan is never precomputed, and the test fails. The gain in time is **not measured**: two attempts to compare the commits timed out while they generated
+the medium corpus, which takes about three minutes. Nor is the cost for 50,000 sites. No test covers the notice of an upload to the other nodes.
 
 ## Measurements
 

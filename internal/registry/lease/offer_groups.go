@@ -27,7 +27,8 @@ func (g offerGroups) addGroup(group protocol.OfferGroup) {
 	sites := group.Sites
 	group.Sites = nil
 	key := string(protocol.Marshal(group))
-	group.Sites = append(g[key].Sites, sites...)
+	group.Sites = g[key].Sites
+	group.Sites = append(group.Sites, sites...)
 	g[key] = group
 }
 
