@@ -162,4 +162,4 @@ Only the repaired tests were run.
 | The others | Renames, or new entries in lists of routes | Only read |
 
 From c81ddb8 to b0387bd, one change lost coverage: c84667a kills the chart's pods at the uninstallation, because the last node can take a minute to exit after
-a SIGTERM to all three. That delay is a known issue without a test, and is not fixed. The test's assertions on the new installation are the same.
+a SIGTERM to all three. The test's assertions on the new installation are the same. The delay has [since been fixed](bugs/last-node-waits-for-exited-partner.md), and the test sends SIGTERM again.

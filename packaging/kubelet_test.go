@@ -15,7 +15,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -40,9 +39,6 @@ type kubelet struct {
 	*controlPlane
 	// bundleDirectory holds the unpacked image.
 	directory, bundleDirectory string
-
-	// killsPods makes a deletion send SIGKILL instead of SIGTERM.
-	killsPods atomic.Bool
 
 	mutex sync.Mutex
 	// isReady has the pods of nodes whose containers run and have passed their probes.
@@ -118,7 +114,7 @@ func (k *kubelet) runPod(pod corev1.Pod, podNumber int) error {
 	k.probeUntilDeletion(ctx, pod, address)
 
 	signal := "TERM"
-	if k.killsPods.Load() || k.t.Context().Err() != nil {
+	if k.t.Context().Err() != nil {
 		signal = "KILL"
 	}
 	for isSent := false; !isSent && len(exits) == 0; time.Sleep(kubeletPollInterval) {
@@ -128,9 +124,6 @@ func (k *kubelet) runPod(pod corev1.Pod, podNumber int) error {
 	_ = exec.Command("ip", "link", "delete", "pod"+strconv.Itoa(podNumber)).Run() // The kernel deletes it too, but later.
 	if err == nil && pod.Spec.RestartPolicy != corev1.RestartPolicyAlways {
 		k.reportStatus(pod, corev1.PodSucceeded, false)
-	}
-	if signal == "KILL" {
-		return nil
 	}
 	if err != nil && k.t.Context().Err() == nil {
 		k.t.Fail() // This prints the log.

@@ -150,7 +150,6 @@ func TestChartFormsAClusterThatServesARobotThroughAnEdge(t *testing.T) {
 	i.runWisp("backup verify " + i.getClaimDirectory("backup") + "/wisp")
 
 	// A new installation with the same Secrets and with empty volumes must wait again.
-	i.killsPods.Store(true) // After a SIGTERM to all nodes, one may try for a minute to form a pair.
 	runProgram(t, "", "helm", "uninstall", "wisp")
 	testenv.WaitUntil(t, func() bool { // A node that still runs would give its metadata to the new ones.
 		containerIDs, err := i.newRuncCommand("list", "--quiet").Output()

@@ -36,6 +36,12 @@ func (m *Member) PrepareStop(ctx context.Context) {
 	if len(names) == 0 || (m.getSilentName() == "" && !errors.Is(m.probeNode(ctx, absentNames[0]), syscall.ECONNREFUSED)) {
 		return
 	}
+
+	for _, name := range names {
+		if name != m.config.Self.Name {
+			go m.cancelWhenNodeIsDown(ctx, cancel, name)
+		}
+	}
 	if canIsolate(states) {
 		for range stopPreparationAttemptCount {
 			if m.formPair(ctx, previous, absentNames[0]) == nil || notify.Sleep(ctx, electionTimeout) != nil {
@@ -53,6 +59,21 @@ func (m *Member) PrepareStop(ctx context.Context) {
 	for notify.Sleep(ctx, stepInterval) == nil && m.probeNode(ctx, names[0]) == nil && m.probeNode(ctx, names[1]) == nil {
 		if instance := m.instance.Load(); instance.isServing() {
 			return
+		}
+	}
+}
+
+// cancelWhenNodeIsDown calls cancel once the named node refuses a connection, or has failed all probes for hungProbeDuration.
+// A node that has exited may refuse nothing, because a pod's address disappears with its process. It returns when ctx ends.
+func (m *Member) cancelWhenNodeIsDown(ctx context.Context, cancel context.CancelFunc, name string) {
+	timer := time.AfterFunc(hungProbeDuration, cancel)
+	defer timer.Stop()
+	for notify.Sleep(ctx, stepInterval) == nil {
+		switch err := m.probeNode(ctx, name); {
+		case err == nil:
+			timer.Reset(hungProbeDuration)
+		case errors.Is(err, syscall.ECONNREFUSED):
+			cancel()
 		}
 	}
 }
