@@ -296,3 +296,16 @@ func TestLoginRuleNeedsAllNodesUpgraded(t *testing.T) {
 	cluster.requireSuccess(listJobRuleArguments(issuer)...)
 	cluster.logInJob(issuer.SignIDToken(nil)).pushFile("one", "app:stable")
 }
+
+func TestFleetPagePrefersARuleThatMayOpenIt(t *testing.T) {
+	t.Parallel()
+	cluster, issuer, tab := startCluster(t, t.TempDir(), "--nodes", "1"), logintest.Start(t), browser.Start(t)
+	cluster.setBrowserRule(issuer, "viewers", "design", "status")
+	cluster.requireSuccess(strings.Fields("oidc set developers --issuer " + issuer.Issuer() + " --client-id " + issuer.ClientID +
+		" --claim groups=engineering --scope push --repository robot/*")...)
+
+	tab.RunActions(chromedp.Navigate(cluster.Nodes[0].Endpoint + "/login"))
+	tab.WaitForText("Log out|Log in again")
+	require.Contains(t, tab.Evaluate("document.body.innerText"), "Log out")
+	require.Contains(t, cluster.requireSuccess("token", "list"), "viewers:1234567890")
+}

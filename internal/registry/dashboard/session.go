@@ -142,7 +142,8 @@ func (h loginHandler) exchangeCode(request *http.Request, pending url.Values) (t
 		return "", err
 	}
 	token = protocol.DeriveLoginToken(rand.Text()) // Nobody keeps the secret, so nobody can renew a session.
-	_, err = h.logins.ExchangeLogin(request.Context(), protocol.ExchangeLoginRequest{Hash: protocol.HashToken(token), Code: &code, Lifetime: protocol.MaxLoginLifetime})
+	exchange := protocol.ExchangeLoginRequest{Hash: protocol.HashToken(token), Code: &code, Lifetime: protocol.MaxLoginLifetime}
+	_, err = h.logins.ExchangeLoginForScope(request.Context(), exchange, protocol.ScopeSiteStatus)
 	return token, err
 }
 

@@ -94,12 +94,12 @@ func (c claims) findMismatch(rule metadata.LoginRule) string {
 	return ""
 }
 
-// selectRule returns the first rule with the widest scope that accepts c. A requiredName excludes all other rules. The
+// selectAcceptingRules returns at least one rule that accepts c. A requiredName excludes all other rules. The
 // error states no expected value, because every user of the issuer can get it.
-func (c claims) selectRule(rules []metadata.LoginRule, requiredName string) (metadata.LoginRule, error) {
+func (c claims) selectAcceptingRules(rules []metadata.LoginRule, requiredName string) ([]metadata.LoginRule, error) {
 	subject := c.getText("sub")
 	if subject == "" || len(subject) > maxSubjectLength {
-		return metadata.LoginRule{}, newRefusal("the claim sub has %d bytes, expected 1 to %d", len(subject), maxSubjectLength)
+		return nil, newRefusal("the claim sub has %d bytes, expected 1 to %d", len(subject), maxSubjectLength)
 	}
 
 	var accepting []metadata.LoginRule
@@ -116,7 +116,7 @@ func (c claims) selectRule(rules []metadata.LoginRule, requiredName string) (met
 	}
 	if len(accepting) == 0 {
 		reason := cmp.Or(strings.Join(mismatches, "; "), fmt.Sprintf("its issuer has no rule %.64q", requiredName))
-		return metadata.LoginRule{}, newRefusal("no OIDC rule accepts the subject %.200q: %s", subject, reason)
+		return nil, newRefusal("no OIDC rule accepts the subject %.200q: %s", subject, reason)
 	}
-	return slices.MaxFunc(accepting, func(left, right metadata.LoginRule) int { return left.CompareScopes(right.LoginRule) }), nil
+	return accepting, nil
 }

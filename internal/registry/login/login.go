@@ -126,6 +126,11 @@ func (s *Service) BeginLogin(ctx context.Context, request protocol.BeginLoginReq
 
 // ExchangeLogin implements protocol.ExchangeLogin.
 func (s *Service) ExchangeLogin(ctx context.Context, request protocol.ExchangeLoginRequest) (protocol.TokenInfo, error) {
+	return s.ExchangeLoginForScope(ctx, request, protocol.ScopePublic)
+}
+
+// ExchangeLoginForScope is ExchangeLogin, but prefers the rules whose tokens may call the routes with routeScope.
+func (s *Service) ExchangeLoginForScope(ctx context.Context, request protocol.ExchangeLoginRequest, routeScope protocol.Scope) (protocol.TokenInfo, error) {
 	switch {
 	case request.Hash.IsZero() || request.Hash == protocol.HashToken(""):
 		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeInvalid, "token is empty")
@@ -139,7 +144,7 @@ func (s *Service) ExchangeLogin(ctx context.Context, request protocol.ExchangeLo
 		return info, err
 	}
 
-	info, err := s.createToken(ctx, request)
+	info, err := s.createToken(ctx, request, routeScope)
 	if err == nil {
 		s.logger.Info("accepted a login", "rule", info.Identity.Rule, "subject", info.Identity.Subject, "name", info.Identity.Name, "token_id", info.ID)
 	} else if s.refusalLog.Allow() {
@@ -148,7 +153,7 @@ func (s *Service) ExchangeLogin(ctx context.Context, request protocol.ExchangeLo
 	return info, err
 }
 
-func (s *Service) createToken(ctx context.Context, request protocol.ExchangeLoginRequest) (info protocol.TokenInfo, err error) {
+func (s *Service) createToken(ctx context.Context, request protocol.ExchangeLoginRequest, routeScope protocol.Scope) (info protocol.TokenInfo, err error) {
 	rules, err := s.store.ListRules(ctx)
 	if err != nil {
 		return info, err
@@ -162,11 +167,31 @@ func (s *Service) createToken(ctx context.Context, request protocol.ExchangeLogi
 	if err != nil {
 		return info, err
 	}
-	rule, err := verified.selectRule(rules, request.Rule)
+	if rules, err = verified.selectAcceptingRules(rules, request.Rule); err != nil {
+		return info, err
+	}
+	rule, err := s.selectRule(ctx, rules, routeScope)
 	if err != nil {
 		return info, err
 	}
 	return s.store.CreateToken(ctx, request, rule, verified.getText("sub"), verified.getDisplayName())
+}
+
+// selectRule returns the first of rules with the widest scope. It prefers those that are not suspended, and among them those
+// that allow routeScope. rules is not empty.
+func (s *Service) selectRule(ctx context.Context, rules []metadata.LoginRule, routeScope protocol.Scope) (metadata.LoginRule, error) {
+	unsuspended, err := s.store.SelectUnsuspendedRules(ctx, rules)
+	if len(unsuspended) > 0 {
+		rules = unsuspended
+	}
+	sufficient := slices.DeleteFunc(slices.Clone(rules), func(rule metadata.LoginRule) bool {
+		principal := access.Principal{Scope: rule.Scope, Repositories: rule.Repositories, VisibleSite: rule.VisibleSite}
+		return routeScope != protocol.ScopePublic && principal.CheckScope(routeScope) != nil
+	})
+	if len(sufficient) > 0 {
+		rules = sufficient
+	}
+	return slices.MaxFunc(rules, func(left, right metadata.LoginRule) int { return left.CompareScopes(right.LoginRule) }), err
 }
 
 // redeemCode returns the claims of the person who has logged in, and those of rules that have the client of code.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
@@ -116,6 +117,12 @@ func (s *LoginStore) ListRuleStatuses(ctx context.Context, _ protocol.Empty) ([]
 	return statuses, cmp.Or(floorErr, err)
 }
 
+// SelectUnsuspendedRules returns those of rules that are in force.
+func (s *LoginStore) SelectUnsuspendedRules(ctx context.Context, rules []LoginRule) ([]LoginRule, error) {
+	counterFloor, err := s.store.Counters.GetCounterFloor(ctx)
+	return slices.DeleteFunc(slices.Clone(rules), func(rule LoginRule) bool { return rule.CounterFloor != counterFloor }), err
+}
+
 // ListRules returns all rules, including suspended ones, in the order of their names.
 func (s *LoginStore) ListRules(ctx context.Context) ([]LoginRule, error) {
 	if err := s.ruleMirror.Sync(ctx); err != nil {
@@ -146,6 +153,23 @@ func (s *LoginStore) checkCachedGrant(identity protocol.Identity) error {
 		return nil
 	}
 	return s.ruleMirror.Get(identity.Rule).Value.checkGrant(identity)
+}
+
+// checkSuspension refuses the logins of a suspended rule, which a forced quorum keeps. With scope admin, they could end the
+// suspension of their own rule. It accepts the zero identity.
+func (s *LoginStore) checkSuspension(ctx context.Context, identity protocol.Identity) error {
+	if identity.IsZero() {
+		return nil
+	}
+	counterFloor, err := s.store.Counters.GetCounterFloor(ctx)
+	if err == nil && s.ruleMirror.Get(identity.Rule).Value.CounterFloor != counterFloor {
+		return newSuspensionError(protocol.CodeUnauthenticated, identity.Rule)
+	}
+	return err
+}
+
+func newSuspensionError(code protocol.Code, ruleName string) error {
+	return protocol.Errorf(code, `OIDC rule %s is suspended since the registry has lost writes, as in a restore: an admin must repeat its "wisp oidc set"`, ruleName)
 }
 
 // watchGrant reports whether the rule of token has withdrawn its grant, and subscribes watcher to the rule.

@@ -126,8 +126,7 @@ func (s *LoginStore) extendToken(ctx context.Context, record kv.Record[tokenStat
 		return protocol.TokenInfo{}, err
 	}
 	if rule.Value.CounterFloor != counterFloor {
-		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeForbidden,
-			`OIDC rule %s is suspended since the registry has lost writes, as in a restore: an admin must repeat its "wisp oidc set"`, identity.Rule)
+		return protocol.TokenInfo{}, newSuspensionError(protocol.CodeForbidden, identity.Rule)
 	}
 
 	token.Info.ExpiryTime = min(s.store.Clock.getTime().Add(token.Renewal.Lifetime).Unix(), token.Renewal.FinalExpiryTime)

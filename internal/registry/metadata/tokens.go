@@ -154,7 +154,7 @@ func (s *TokenStore) AuthenticateToken(ctx context.Context, token string) (proto
 	if refusal != nil {
 		return info, cmp.Or(s.recordExpiry(ctx, protocol.HashToken(token)), refusal)
 	}
-	if err := s.store.Backups.checkRestoreFinished(ctx, info.ID); err != nil {
+	if err := cmp.Or(s.store.Backups.checkRestoreFinished(ctx, info.ID), s.store.Logins.checkSuspension(ctx, info.Identity)); err != nil {
 		return protocol.TokenInfo{}, err
 	}
 	return info, nil
@@ -199,13 +199,16 @@ func (s *TokenStore) checkToken(state tokenState) error {
 	}
 }
 
-// NewRevocationCheck returns a check that fails with context.Canceled once token is disabled.
+// NewRevocationCheck returns a check that fails with context.Canceled once token is disabled, or is pruned after its
+// expiry, because nothing could disable it without its record.
 func (s *TokenStore) NewRevocationCheck(token string) notify.Check {
-	id := getTokenID(protocol.HashToken(token))
+	id, hadExpiryTime := getTokenID(protocol.HashToken(token)), false
 	return func(_ context.Context, watcher *notify.Watcher) error {
-		if record := s.tokenMirror.WatchRecord(watcher, id); record.Value.isDisabled() || s.store.Logins.watchGrant(watcher, record) {
+		record := s.tokenMirror.WatchRecord(watcher, id)
+		if isPruned := hadExpiryTime && !record.Exists(); isPruned || record.Value.isDisabled() || s.store.Logins.watchGrant(watcher, record) {
 			return context.Canceled
 		}
+		hadExpiryTime = record.Value.Info.ExpiryTime != 0
 		return nil
 	}
 }
