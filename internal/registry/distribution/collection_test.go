@@ -73,8 +73,11 @@ func TestPushThatOutlivesItsPinsIsRefused(t *testing.T) {
 	f.pushChildren("app", image)
 	f.sendRequest(http.MethodPatch, abandoned, []byte("chunk")).requireStatus(http.StatusAccepted)
 	require.NoError(t, distribution.ExpirePins(t.Context(), f.Nodes[0].Metadata))
-	f.collectGarbage()
-	require.Zero(t, f.getStoredSize())
+	// The scan of a layer can store its files after its upload has returned, and so after the first collection has begun.
+	testenv.WaitUntil(t, func() bool {
+		f.collectGarbage()
+		return f.getStoredSize() == 0
+	})
 
 	f.sendRequest(http.MethodGet, abandoned, nil).requireError(ocihttp.BlobUploadUnknown, "")
 	f.putManifest("app", "latest", image).requireError(ocihttp.ManifestBlobUnknown, "")
