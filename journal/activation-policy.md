@@ -38,7 +38,7 @@ So a slot lasts for the robot's own timeouts, and a hook begins only if it fits.
 
 ## Cost
 
-[Benchmarks](../docs/benchmarks.md#activation-policies) has the bytes. A limit costs a robot about 1.5 kB for each update: two requests, and status reports that the leader can no longer combine.
+[Benchmarks](../docs/benchmarks/updates.md#activation-policies) has the bytes. A limit costs a robot about 1.5 kB for each update: two requests, and status reports that the leader can no longer combine.
 That is under 1% of an update of 2 MB, but it more than triples the cost of a 1 kB one. Batching a release with the next robot's request would save at most half of the requests, and was not tried.
 
 ## A run with real processes

@@ -9,7 +9,7 @@ quic-go needed a fork, our own controller, and 4 cores for each Gbit/s. Both way
 ## The comparison
 
 `scenarios/uplink-links.toml`, three seeds, at load averages of 100 to 380 on 32 cores. An unshaped site needed 0.6 to 5 s for 10 MB, so all times are inflated;
-[the benchmarks](../docs/benchmarks.md#difficult-networks) have first downloads at a lower load. Tuned TCP is this release with UDP blocked, both sysctls, and pushes of 224 KiB. Cells are bytes; floors.
+[the benchmarks](../docs/benchmarks/uplink.md#difficult-networks) have first downloads at a lower load. Tuned TCP is this release with UDP blocked, both sysctls, and pushes of 224 KiB. Cells are bytes; floors.
 
 | Link | First 10 MB: release 3 | Tuned TCP | UDP | Later 10 MB: release 3 | Tuned TCP | UDP |
 |---|---|---|---|---|---|---|

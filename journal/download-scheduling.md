@@ -25,7 +25,7 @@ After the notification, a small update took one round trip for its plan and anot
 With 8 robots, no loss and a loaded machine, a 1 KB update took 1.4 s and a 45 KB one 3.0 s. 
 ## The scheduling targets
 
-The first [measurement](../docs/benchmarks.md#failures-and-scheduling-at-a-site) missed three of the four.
+The first [measurement](../docs/benchmarks/sites.md#failures-and-scheduling-at-a-site) missed three of the four.
 
 | Target | Attempt | Result |
 |---|---|---|

@@ -27,7 +27,7 @@ round trips before it probes. An election took 0.6 to 0.8 s, and ended before th
 
 A shorter timeout for every ping was rejected. A node that is busy with a release would lose its sessions just then, and its kernel tells it from one without power.
 
-[The results](../docs/benchmarks.md#a-release-as-a-node-loses-power) show a gain of 0.7 to 1.4 s in the three pairs of runs at the lowest load, and none in the six others. They need a run on an idle machine.
+[The results](../docs/benchmarks/fleets.md#a-release-as-a-node-loses-power) show a gain of 0.7 to 1.4 s in the three pairs of runs at the lowest load, and none in the six others. They need a run on an idle machine.
 
 ## Not done
 

@@ -216,7 +216,7 @@ accepted. Nothing checked that a version which a restore reports as damaged real
 
 ## The check of release 2
 
-New seeds, and runs of 90 s on machines of 8 cores. docs/benchmarks.md has those at 5b51fc4, from seed 77000000.
+New seeds, and runs of 90 s on machines of 8 cores. earlier-measurements.md has those at 5b51fc4, from seed 77000000.
 
 | Commit | Schedules, first seed | Runs | Faults | Power losses | Failed runs |
 |---|---|--:|--:|--:|---|

@@ -40,7 +40,7 @@ A checksum for only the last revision was not enough: older rows are read by wat
 
 ## Cost
 
-Reads, writes and pushes did not change by more than the noise ([benchmarks](../docs/benchmarks.md#restarts-and-metadata-operations)). Restarts did: with 200,000 records, one node
+Reads, writes and pushes did not change by more than the noise ([benchmarks](earlier-measurements.md#restarts-and-metadata-operations-of-releases-1-and-2)). Restarts did: with 200,000 records, one node
 took 4.3 s instead of 1.8, in five passes over the database. Not verifying its own log before a join, verifying the sender during the transfer and verifying the copy only
 after its rewrite together gave 3.3 s. A restart of all nodes stayed at 7.5 s against 2.6: it reads, rewrites and verifies twice in sequence.
 

@@ -37,6 +37,6 @@ mirrors the catalog, so it can instead report what it lacks. A healthy node's an
 since the request: a replica that was listed meanwhile, and never written, would otherwise count as present.
 
 The first version took 2.7 to 3.3 s for only 300,000 packs on a loaded machine. Its profile had cache misses in the catalog, the parsing of file names, and garbage collection.
-With the directory listed beside the catalog, and the summary in four parts, the status takes [1.3 to 2.0 s](../docs/benchmarks.md#zones). Those changes were not measured separately.
+With the directory listed beside the catalog, and the summary in four parts, the status takes [1.3 to 2.0 s](earlier-measurements.md#zones-before-and-after). Those changes were not measured separately.
 
 A node checks the sizes of only 10,000 files in each call, so a truncated file in a large store may count for several scans. No deletion rests on a report.

@@ -71,7 +71,7 @@ That can lose a write only if the other node's disk is then rolled back before t
 
 ## Not done: a fast restart within a pair
 
-The other node's restart is still a new generation, with every phase of the first table ([measurements](../docs/benchmarks.md#restarts-and-metadata-operations)). The first one is even a little slower than before,
+The other node's restart is still a new generation, with every phase of the first table ([measurements](earlier-measurements.md#pairs-that-formed-as-a-new-generation)). The first one is even a little slower than before,
 because forming the pair no longer empties the write-ahead log, which the benchmark has just filled. Reading that log and the database concurrently hides the shorter of the two, up to 1.2 s on each node.
 Its gain is below the noise of these runs. Of the runs at 100 MiB, the one of 10.3 s predates it.
 

@@ -43,7 +43,7 @@ That is not the default, because each piece is a pack, and joining reads and has
 
 ## Measurements
 
-[The benchmarks](../docs/benchmarks.md#verified-pushes-and-starts) have the figures. Reading less accounts for all of the gain after many builds, and for none on a fresh registry, whose packs are wholly referenced.
+[The benchmarks](../docs/benchmarks/registry.md#pushes) have the figures. Reading less accounts for all of the gain after many builds, and for none on a fresh registry, whose packs are wholly referenced.
 Reading earlier, the shorter list of digests and the concurrent checks were measured only together.
 
 Three nodes that share one disk need 5 s to read their replicas, which is now nearly all of a small push. Release 3 added about 2 s to that, not the 4 s that a loaded machine had suggested.

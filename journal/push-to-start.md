@@ -3,7 +3,7 @@
 ## Problem
 
 The stages of a 379 MB build of the 12 GB image had only been timed separately. Temporary timers in all processes gave a timeline of the second of three builds in
-[the benchmark](../docs/benchmarks.md#verified-pushes-and-starts), on 32 idle cores. The bounds are estimates from CPU times and the disk's rate.
+[the benchmark](../docs/benchmarks/updates.md#from-a-push-to-the-start), on 32 idle cores. The bounds are estimates from CPU times and the disk's rate.
 
 | Stage | Before, s | After, s | Bound, s | What limits it |
 |---|--:|--:|--:|---|

@@ -29,7 +29,7 @@ Only routes that are one operation get a barrier. A session's later messages may
 
 ## Results
 
-[A tag move](../docs/benchmarks.md#zones) fell from 2.7-3.5 s to 0.4-0.8 s at a follower. The barrier alone brought a push there from 5.1-6.3 s to 1.6-2.9 s, on a loaded machine.
+[A tag move](earlier-measurements.md#zones-before-and-after) fell from 2.7-3.5 s to 0.4-0.8 s at a follower. The barrier alone brought a push there from 5.1-6.3 s to 1.6-2.9 s, on a loaded machine.
 **A push still misses 2 s.** It now asks for missing objects level by level, so it has at least four requests in sequence, each with its own read of 0.33 s, and three commits.
 What remains to try: one request for the first two levels, and a pack's record that is written only once.
 

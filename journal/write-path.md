@@ -8,7 +8,7 @@ Release 3 had three gaps, found with `perf`, `/sys/block/DEVICE/stat` and a thre
 - A batch left up to 256 MB dirty and then called `syncfs`. On a disk like eMMC, the application's `fdatasync` took up to 1.2 s.
 - A robot that filled another hashed every byte twice, and so did the receiver. Two encoders held a 1 Gbps link to a third of its rate.
 
-`scripts/measure_robot_writes.py` measures all three. [The benchmarks](../docs/benchmarks.md#a-robots-writes) have the final figures. The
+`scripts/measure_robot_writes.py` measures all three. [The benchmarks](../docs/benchmarks/robots.md#a-robots-writes) have the final figures. The
 figures here are single runs on a machine with a load average of 100 to 300, so counts are more reliable than seconds.
 
 ## Small files

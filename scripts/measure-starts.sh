@@ -1,5 +1,5 @@
 #!/bin/bash
-# Times the starts of one image with two binaries alternately, on a disk that is throttled like eMMC. See docs/benchmarks.md.
+# Times the starts of one image with two binaries alternately, on a disk that is throttled like eMMC. See docs/benchmarks/robots.md.
 # Usage: measure-starts.sh OLD_WISP NEW_WISP PUSH_SOURCE WORK_DIRECTORY [STAGE]...
 # PUSH_SOURCE is build-0 of "wisp-lab corpus --size large", as oci:DIRECTORY:build-0. A later call reuses WORK_DIRECTORY.
 # RELEASES=new omits the old binary. For another image, which needs /bin/busybox, set APPLICATION to the words of a command.

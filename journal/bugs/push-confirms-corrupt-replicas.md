@@ -14,7 +14,7 @@ uploaded the file again but left the old pack unavailable, so repair also takes 
 
 **Cost.** Each holder reads at least the image's stored size for each push, and more if its packs also hold other files. A push of one changed
 file in a 1 GB image of 15,000 files took 2.8 to 3.3 s instead of 1.2 to 2.2 s (5 runs each; three nodes on one disk of a heavily loaded machine).
-With two nodes of release 2 it took 4.8 to 6.1 s. [12 GB](../../docs/benchmarks.md#verified-pushes-and-starts) took about 5 s more on an idle machine. Extrapolated, not measured: 50 s during the upgrade, or 60 s on disks
+With two nodes of release 2 it took 4.8 to 6.1 s. [12 GB](../earlier-measurements.md#the-cost-of-verified-pushes-and-starts-in-release-3) took about 5 s more on an idle machine. Extrapolated, not measured: 50 s during the upgrade, or 60 s on disks
 that read 200 MB/s. See also [node-failure-repeats-push-verification](node-failure-repeats-push-verification.md).
 
 **Test.** `TestConfirmedObjectSurvivesLossOfItsOnlyIntactReplica`, `TestObjectWithOnlyCorruptReplicasIsNotConfirmed`,

@@ -15,7 +15,7 @@ the boot ID and the inode number of the filesystem's directory in sysfs, which i
 A bit that flips while the filesystem stays mounted is found by the daily scrub. Only fs-verity could refuse that read, and it cannot be assumed.
 
 **Cost.** The first start after a boot reads its whole image. With 1.2 GB in 18,000 files it took 6 to 7 CPU seconds, and 12 to 19 s on an overloaded machine, where the
-next start took 0.5 to 0.8 s (three runs). [12 GB](../../docs/benchmarks.md#verified-pushes-and-starts) take about 30 s. A full or read-only disk
+next start took 0.5 to 0.8 s (three runs). [12 GB](../earlier-measurements.md#the-cost-of-verified-pushes-and-starts-in-release-3) take about 30 s. A full or read-only disk
 cannot record the result, so there each `wisp run` pays it.
 
 **Test.** `TestDamageToUnmountedDiskIsNeitherStartedNorReused`, `TestFirstStartAfterMountVerifiesStubsAndFilesOnce`.
