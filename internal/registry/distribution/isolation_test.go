@@ -56,7 +56,7 @@ func TestLimitedTokenCannotTellHiddenContentFromAbsentContent(t *testing.T) {
 
 // listNonAdminRoutes returns the routes below protocol.PathPrefix. A test of package server compares the table with the node.
 func listNonAdminRoutes(t *testing.T) (routes []string) {
-	page, err := os.ReadFile("../../../docs/security.md")
+	page, err := os.ReadFile("../../../docs/reference/credentials.md")
 	require.NoError(t, err)
 	for line := range strings.Lines(string(page)) {
 		if cells := strings.Split(line, "|"); len(cells) == 10 && strings.TrimSpace(strings.Join(cells[3:8], "")) != "" {

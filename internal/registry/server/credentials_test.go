@@ -19,7 +19,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
-const credentialsDocument = "../../../docs/security.md"
+const credentialsDocument = "../../../docs/reference/credentials.md"
 
 // readCredentialTable returns, by route pattern, the cells of the documented table from the column None on.
 func readCredentialTable(t *testing.T) map[string][]string {
