@@ -4,6 +4,7 @@ A model that wrote none of the product read the requirements, the README and `do
 a check of each. Lowercase names are [history checkers](../docs/internals/fault-testing.md) or their schedules. Most tests were matched by
 name, not reread. Speed and size figures are measurements, and are in [the benchmarks](../docs/benchmarks.md). The runs are in
 [fault-runs.md](fault-runs.md#deltas-striping-and-the-final-check).
+This list began with release 1. [The reference](../docs/reference/promises.md) has the current one.
 
 ## Registry
 

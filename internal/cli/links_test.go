@@ -19,6 +19,8 @@ var (
 	linkPattern        = regexp.MustCompile(`\]\(([^)\s]+)\)`)
 	headingPattern     = regexp.MustCompile(`(?m)^#+ (.+)$`)
 	punctuationPattern = regexp.MustCompile(`[^\pL\pN_ -]`)
+	testNamePattern    = regexp.MustCompile("`(Test\\w+)`")
+	testFuncPattern    = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
 )
 
 // findInMarkdown returns the first group of each match of pattern in the file at path, outside fenced code blocks.
@@ -67,4 +69,25 @@ func TestDocumentationLinksResolve(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+func TestPromisesNameExistingTests(t *testing.T) {
+	t.Parallel()
+	isDeclared := map[string]bool{}
+	require.NoError(t, filepath.WalkDir(filepath.Join(repositoryRoot, "internal"), func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := os.ReadFile(path)
+		for _, match := range testFuncPattern.FindAllSubmatch(source, -1) {
+			isDeclared[string(match[1])] = true
+		}
+		return err
+	}))
+
+	for _, page := range []string{"docs/guarantees.md", "docs/reference/promises.md"} {
+		for _, name := range findInMarkdown(t, filepath.Join(repositoryRoot, page), testNamePattern) {
+			assert.True(t, isDeclared[name], "%s names %s, which no test file declares", page, name)
+		}
+	}
 }

@@ -1,5 +1,5 @@
 // Package history records what clients send and receive while faults are injected, and checks the
-// record against each promise in docs/guarantees.md. It shares no code with the product.
+// record against each promise in docs/reference/promises.md. It shares no code with the product.
 package history
 
 import (
