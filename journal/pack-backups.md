@@ -9,6 +9,7 @@ It also kept several maps of all digests.
 
 The catalog at the metadata's revision contains every referenced object: that is the invariant of collection. So a run lists blobs, copies the missing packs, and walks nothing.
 It needs no pin either. If a pack is removed first, newer metadata lacks only the packs written since.
+That was wrong under frequent collections, which also remove those: see [the pin of new packs](bugs/collections-starve-backup.md#again-with-packs).
 
 | Question | Options | Choice |
 |---|---|---|

@@ -30,8 +30,9 @@ const RestoreHoldReason = `the registry was restored, and releases nothing until
 // ExportRequest asks for a MetadataSnapshot.
 type ExportRequest struct {
 	// PinID, unless zero, names a pin that keeps the snapshot's objects from collections until it is released or expires.
+	// With HasPacks, it keeps the packs that are written after its first request instead.
 	PinID object.Digest `cbor:"1,keyasint,omitzero"`
-	// AcceptsPacks asks for a snapshot with HasPacks, which gets no pin. It is ignored while a node may run release 3.
+	// AcceptsPacks asks for a snapshot with HasPacks. It is ignored while a node may run release 3.
 	AcceptsPacks bool `cbor:"2,keyasint,omitempty"`
 }
 

@@ -16,4 +16,4 @@
 whole installation falls between `Backend()` and the lock in `ForceCommit()`. A commit on a closed backend panics in etcd's pre-commit hook, so the
 handler would restart the node. This has not been seen in a node, and the checksum writes and disk probes have the same race. It remains, because
 `KV().Commit()` can deadlock, by etcd's source: it waits for a write's shared store lock, the write waits for the watchers' lock, and a progress request
-holds that while it waits for the store lock.
+holds that while it waits for the store lock. The race was [closed later](snapshot-closes-database-in-use.md), with etcd's own lock of the backend.

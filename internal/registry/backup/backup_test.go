@@ -3,6 +3,7 @@ package backup_test
 import (
 	"context"
 	"errors"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -73,4 +74,30 @@ func TestBackupContinuesAfterItsRootIsCollected(t *testing.T) {
 	actual, err := object.ReadAll(ctx, cluster.Nodes[0].Packs, roots.Objects[0], 100)
 	require.NoError(t, err)
 	require.Equal(t, "second", string(actual))
+}
+
+func TestBackupFinishesAlthoughEachExportIsCollected(t *testing.T) {
+	t.Parallel()
+	cluster, directory, ctx := servertest.Start(t, 1), backup.OpenDirectory(t.TempDir()), t.Context()
+	service := &blobService{node: cluster.Nodes[0]}
+	require.NoError(t, service.setBlob(ctx, "0"))
+	service.node.Collector.AddRootProvider(service)
+	var exportCount atomic.Int64
+	var replaceAndCollect func() error
+	replaceAndCollect = func() error {
+		setErr := service.setBlob(ctx, strconv.FormatInt(exportCount.Add(1), 10))
+		_, collectErr := service.node.Collector.CollectGarbage(ctx, protocol.CollectionRequest{})
+		service.afterListing.Store(&replaceAndCollect)
+		return errors.Join(setErr, collectErr)
+	}
+	service.afterListing.Store(&replaceAndCollect)
+
+	result, err := directory.CreateSnapshot(ctx, cluster.NewClient(cluster.AdminToken))
+	require.NoError(t, err)
+	require.EqualValues(t, 2, exportCount.Load())
+	objects, err := directory.OpenLatestObjects(ctx)
+	require.NoError(t, err)
+	defer objects.Close()
+	_, err = object.ReadAll(ctx, objects, object.ComputeDigest([]byte("1")), 100)
+	require.NoError(t, err, "snapshot %d lacks the blob of the second export", result.Number)
 }

@@ -74,8 +74,8 @@ type packCopier struct {
 
 // addPackSnapshot is addSnapshot for format 2. first is the result of the first export.
 //
-// It needs no pin. If a collection removes a pack before it is copied, the run continues with newer metadata, which
-// lacks only the packs that were written meanwhile.
+// If a collection removes a pack before it is copied, the run continues with newer metadata, which lacks only the packs
+// that were written meanwhile. The pin keeps those.
 func (b Backup) addPackSnapshot(ctx context.Context, registry *client.Client, current index, first export, exportAgain func() (export, error)) (result Result, err error) {
 	c := &packCopier{storage: b.storage, registry: registry, number: current.getNextNumber(), held: map[string]int{}, salvaged: map[string][]protocol.PackInfo{}}
 	previous, previousFloor := c.readPreviousInventory(ctx, current.Snapshots)

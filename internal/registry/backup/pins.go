@@ -2,8 +2,10 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -23,16 +25,48 @@ const (
 	digestSize         = len(object.Digest{})
 )
 
-// pin keeps the objects of a snapshot that is being copied. Without it, a backup only needs more attempts.
+// pin keeps the objects or the newest packs of a snapshot that is being copied. Without it, a backup only needs more attempts.
 type pin struct {
 	// Roots is the object that holds the digests of VersionCount versions, and then those of the other objects.
 	Roots         object.Digest `cbor:"1,keyasint"`
 	VersionCount  int           `cbor:"2,keyasint"`
 	RenewalUptime time.Duration `cbor:"3,keyasint"`
+	// PackRevision replaces Roots in format 2. Collections leave the packs that were written after it.
+	PackRevision int64 `cbor:"4,keyasint,omitempty"`
 }
 
 func (s Service) getPinTable() *kv.Table[pin] {
 	return kv.NewTable[pin](s.Metadata.KV, "backup-pins")
+}
+
+// pinNewPacks keeps the packs that are written from now on. Those are all that a backup lacks after its first attempt, so
+// the second one finishes. Older packs have no pin: a daily backup could otherwise suspend a daily collection forever.
+func (s Service) pinNewPacks(ctx context.Context, pinID object.Digest) {
+	if pinID.IsZero() {
+		return
+	}
+	revision, revisionErr := s.Metadata.KV.ReadRevision(ctx)
+	uptime, err := s.Metadata.Clock.GetUptime(ctx)
+	if err = errors.Join(revisionErr, err); err == nil {
+		_, err = s.getPinTable().Update(ctx, pinID.Hex(), func(earlier pin) pin {
+			return pin{PackRevision: cmp.Or(earlier.PackRevision, revision), RenewalUptime: uptime}
+		})
+	}
+	if err != nil {
+		s.Logger.Warn("a backup continues without a pin", "error", err)
+	}
+}
+
+// GetPinnedRevision implements gc.PackPinner.
+func (s Service) GetPinnedRevision(ctx context.Context) (int64, error) {
+	records, _, err := s.getPinTable().List(ctx, "")
+	lowest := int64(math.MaxInt64)
+	for _, record := range records {
+		if record.Value.PackRevision != 0 {
+			lowest = min(lowest, record.Value.PackRevision)
+		}
+	}
+	return lowest, err
 }
 
 // readPinnedSnapshot repeats readSnapshot while one of its versions is deleted before the pin is committed.
@@ -112,6 +146,9 @@ func (s Service) ExpireRoots(ctx context.Context) error {
 func (s Service) ListRoots(ctx context.Context) (roots gc.Roots, err error) {
 	records, _, err := s.getPinTable().List(ctx, "")
 	for _, record := range records {
+		if record.Value.Roots.IsZero() {
+			continue
+		}
 		encoded, err := object.ReadAll(ctx, s.Packs, record.Value.Roots, object.MaxSize)
 		if err != nil && !packstore.IsDataLoss(err) {
 			return roots, err

@@ -93,6 +93,7 @@ func (s Service) readRequestedSnapshot(ctx context.Context, request protocol.Exp
 	case err != nil:
 		return protocol.MetadataSnapshot{}, err
 	case request.AcceptsPacks && version >= metadata.Release4FormatVersion:
+		s.pinNewPacks(ctx, request.PinID)
 		return s.readSnapshot(ctx, true)
 	default:
 		return s.readPinnedSnapshot(ctx, request.PinID)

@@ -145,10 +145,15 @@ func (c *collection) listUnheldPacks(ctx context.Context) (uploading, readable [
 	if err != nil {
 		return nil, nil, err
 	}
+	// Pins are read after the packs, so they include each pin that precedes one of those.
+	pinnedRevision, err := c.getPinnedRevision(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	isHeld := c.packs.ListHeldPacks(ctx)
 	for _, record := range records {
 		switch {
-		case isHeld[record.Value.ID]:
+		case isHeld[record.Value.ID], record.Revision > pinnedRevision:
 		case record.Value.State.IsReadable():
 			readable = append(readable, record)
 		default:

@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -49,6 +50,12 @@ type ContentLister interface {
 	ListContentRoots(ctx context.Context) (Roots, error)
 }
 
+// PackPinner is a RootProvider that needs recent packs as they are, with their garbage. Safety does not depend on it.
+type PackPinner interface {
+	// GetPinnedRevision returns the revision after which the written packs must stay, or math.MaxInt64.
+	GetPinnedRevision(ctx context.Context) (int64, error)
+}
+
 // ImageLister is a RootProvider that has only Roots.Images, which do not expire.
 type ImageLister func(ctx context.Context) ([]object.Digest, error)
 
@@ -90,6 +97,21 @@ func (s *Service) listContentRoots(ctx context.Context) (Roots, error) {
 		}
 		return provider.ListRoots(ctx)
 	})
+}
+
+// getPinnedRevision returns the lowest revision of any PackPinner.
+func (s *Service) getPinnedRevision(ctx context.Context) (int64, error) {
+	lowest := int64(math.MaxInt64)
+	for _, provider := range s.providers {
+		if pinner, isPinner := provider.(PackPinner); isPinner {
+			revision, err := pinner.GetPinnedRevision(ctx)
+			if err != nil {
+				return 0, err
+			}
+			lowest = min(lowest, revision)
+		}
+	}
+	return lowest, nil
 }
 
 func (s *Service) mergeRoots(listRoots func(RootProvider) (Roots, error)) (all Roots, err error) {
