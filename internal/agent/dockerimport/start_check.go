@@ -6,12 +6,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 )
 
 // VerifyBeforeStart succeeds once the copy of each active image has been verified since the engine's filesystem was mounted, and
-// is not corrupt. If that is already so, it reads no image and waits for no import, so a hook may call it.
+// is not corrupt. The same applies to an earlier import whose tag has not moved yet. If that is already so, it reads no image and waits
+// for no import, so a hook may call it.
 func (i *Importer) VerifyBeforeStart(ctx context.Context) error {
 	if i.checkActiveImages(ctx) == nil {
 		return nil
@@ -19,7 +22,7 @@ func (i *Importer) VerifyBeforeStart(ctx context.Context) error {
 	i.importMutex.Lock()
 	verifyErr := i.verifyOncePerMount(ctx)
 	i.importMutex.Unlock()
-	if i.checkActiveImages(ctx) == nil {
+	if i.checkActiveImages(ctx) == nil && i.hasAllActiveImages(ctx) {
 		return nil
 	}
 
@@ -29,6 +32,17 @@ func (i *Importer) VerifyBeforeStart(ctx context.Context) error {
 		return errors.Join(err, verifyErr, repairErr)
 	}
 	return nil
+}
+
+// hasAllActiveImages reports whether each active image has been imported. Otherwise the verification may have removed its only tag.
+func (i *Importer) hasAllActiveImages(ctx context.Context) bool {
+	pointers, _ := i.images.ListPointers(ctx) // checkActiveImages returns that error.
+	for _, pointer := range pointers {
+		if _, found := i.state.Load().Images[pointer.Active.Manifest]; !found && !pointer.Active.Manifest.IsZero() {
+			return false
+		}
+	}
+	return true
 }
 
 func (i *Importer) checkActiveImages(ctx context.Context) error {
@@ -44,5 +58,37 @@ func (i *Importer) checkActiveImages(ctx context.Context) error {
 			err = errors.Join(err, fmt.Errorf("the engine's copy of %s is corrupt", name))
 		}
 	}
+	return errors.Join(err, i.checkTaggedImports(ctx, pointers))
+}
+
+// checkTaggedImports fails if the tag of one of pointers names an import that is unverified or corrupt. A tag lags behind the store after a
+// crash, a failed import, or a pull without an agent. It contacts the engine only if there is such an import.
+func (i *Importer) checkTaggedImports(ctx context.Context, pointers map[string]store.NamedPointer) error {
+	unsafeIDs := i.listUnsafeImageIDs(listImages(pointers))
+	if len(unsafeIDs) == 0 {
+		return nil
+	}
+	imageIDs, err := i.engine.listTags(ctx)
+	for name := range pointers {
+		if slices.Contains(unsafeIDs, imageIDs[formatName(name)]) {
+			err = errors.Join(err, fmt.Errorf("the engine's tag %s names a copy that is unverified or corrupt", formatName(name)))
+		}
+	}
 	return err
+}
+
+// listUnsafeImageIDs returns the imports that are corrupt, or that neither verifyImages nor verifyRetainedImages has covered since the latest mount.
+func (i *Importer) listUnsafeImageIDs(needed []store.Image) []string {
+	current, mountID := i.state.Load(), i.getMountID()
+	unsafeIDs := slices.Collect(maps.Keys(current.CorruptImages))
+	for _, image := range i.listUnverified(needed) {
+		unsafeIDs = append(unsafeIDs, current.Images[image.Manifest].ID)
+	}
+	for _, record := range current.listRetained(needed) {
+		isVerifiedAsRetained := current.hasVerifiedRetained(mountID) && !record.ContentDigest.IsZero()
+		if !record.isVerified(mountID) && !isVerifiedAsRetained {
+			unsafeIDs = append(unsafeIDs, record.ID)
+		}
+	}
+	return unsafeIDs
 }

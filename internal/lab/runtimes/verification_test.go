@@ -280,6 +280,31 @@ func TestVerificationBeforeAStartReadsTheCopyOnceForEachBoot(t *testing.T) {
 	require.Equal(t, "first", e.readVersion())
 }
 
+func TestVerificationBeforeAStartCoversTheImageThatTheTagNames(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startEngine("docker")
+	require.NoError(t, e.importImage(e.newImporter(e.socketPath), newBusyboxImage(t, storetest.NewImage(), "first"), reference))
+	pullWithoutAgent := func(version string, sequence uint64) {
+		newBusyboxImage(t, storetest.NewImage(), version).MakeReady(t, e.store, reference, sequence)
+	}
+	verifyAfterBoot := func() error { return e.newImporterAfterBoot(e.socketPath).VerifyBeforeStart(t.Context()) }
+
+	pullWithoutAgent("second", 2)
+	flipByte(t, e.findLayerFile("version"))
+	require.NoError(t, verifyAfterBoot())
+	require.Equal(t, "second", e.readVersion())
+
+	pullWithoutAgent("third", 3)
+	pullWithoutAgent("fourth", 4)
+	require.NoError(t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(1 << 50))}))
+	require.NoError(t, verifyAfterBoot(), "the earlier import is intact")
+	require.Equal(t, "second", e.readVersion())
+
+	flipByte(t, e.findLayerFile("bin/busybox"))
+	_ = verifyAfterBoot() // Without the tag, no start is possible.
+	require.False(t, e.hasTag())
+}
+
 func TestHookReplacesTheContainerOfACorruptImportAfterABoot(t *testing.T) {
 	t.Parallel()
 	e := newFixture(t).startEngine("docker")
