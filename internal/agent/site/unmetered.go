@@ -50,7 +50,7 @@ func (l *leader) handOverLease() {
 }
 
 // omitHeldDemands removes the demands that exceed UplinkPolicy.MaxMeteredBytes, and those that may. It requests descriptors
-// until it knows.
+// until it knows, also of a successor: robots leave a held update only for one that is known to be smaller.
 func (l *leader) omitHeldDemands(demands []demand) []demand {
 	limit := l.policy.MaxMeteredBytes
 	if limit == 0 {
@@ -66,7 +66,7 @@ func (l *leader) omitHeldDemands(demands []demand) []demand {
 		describedBytes, undescribedParts := p.state.measureDescribedParts(missing)
 		if describedBytes > limit {
 			p.exceedsMeteredLimit = true
-		} else if !next.download.isEstimateOnly() {
+		} else {
 			l.fetchDescriptors(next.download, undescribedParts[:min(len(undescribedParts), descriptorLookahead)])
 		}
 		return true

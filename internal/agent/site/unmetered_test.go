@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -85,4 +86,35 @@ func TestMeteredLimitMeasuresAPlanBeforeItsFirstCredit(t *testing.T) {
 		m.HandleResult(0, site.Result{ID: action.ID})
 	}
 	require.Positive(t, countCreditedBytes(m.stepAt(0)))
+}
+
+func TestSuccessorWithManySmallBundlesReplacesAHeldUpdate(t *testing.T) {
+	t.Parallel()
+	const bundleCount, bundleSize, limit = 40, 200_000, 10_000_000
+	m := newTestLeader(nil, newRequester("a", testTarget))
+	m.View[0].Successors = []site.Successor{{Predecessor: testTarget.Manifest, Target: secondTarget}}
+	m.HandlePolicy(protocol.UplinkPolicy{MaxMeteredBytes: limit})
+	held := site.PlanState{Plan: testPlan.describe(), PartSizes: []int64{100, 2 * limit}, Copies: map[string]site.Copy{"a": {}}}
+	small := site.PlanState{Plan: secondPlan.describe(), PartSizes: slices.Repeat([]int64{-1}, bundleCount), Copies: map[string]site.Copy{"a": {}}}
+	held.Plan.OutputSize, small.Plan.OutputSize = 1<<30, 1<<30
+
+	var decision site.Decision
+	for range bundleCount {
+		decision = m.stepAt(m.now + time.Second)
+		for _, action := range decision.Actions {
+			result := site.Result{ID: action.ID}
+			switch operation := action.Operation.(type) {
+			case site.CreatePlan:
+				created := map[bool]site.PlanState{true: held, false: small}[action.Manifest == testTarget.Manifest]
+				m.Plans[created.Plan.ID], result.Plan = created, created.Plan.ID
+			case site.FetchDescriptor:
+				m.Plans[operation.Plan].PartSizes[operation.Index] = bundleSize
+			case site.Credit:
+				require.Equal(t, small.Plan.ID, operation.Plan)
+				continue
+			}
+			m.HandleResult(m.now, result)
+		}
+	}
+	require.Equal(t, []object.Digest{secondTarget.Manifest}, decision.Lease.AcceptedManifests)
 }
