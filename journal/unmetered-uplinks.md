@@ -16,4 +16,19 @@ The limit applies to what is left of each plan, so a download that has almost fi
 In network namespaces, a held update of 3 MiB cost the metered link 6 KB, and the docked follower had the lease 0.4 s after its interface was selected.
 Interfaces are tested one after another, so one that drops all packets delays the next by 10 s.
 
-Not tested: IPv6, strict reverse-path filtering, an edge, and agents of release 3 in the same site.
+## Defects that an independent test found
+
+Real agents, one run each unless stated, on a loaded machine. Each has a regression test in `client` or `site`.
+
+| Trigger | Before | Cause and change | After |
+|---|---|---|---|
+| A NAT drops the modem's connection within 1.5 s after the Wi-Fi appears | 12.1 of 12 MB on the modem in 3 of 4 runs | A busy datagram channel outlived its connection, while the new session was unmetered and so unlimited. A metered channel now ends there | 1.4-1.5 MB in 4 runs |
+| The registry is down for 72 s | 25.6 of 30 MB on the modem | The interface's tests had backed off to a minute. Each new connection now repeats them | 0.5 MB |
+| A build of 4 MB follows a held one, under a limit of 6 MB | Held indefinitely | The leader requested only the first 8 descriptors of a successor, so its size stayed unknown. It now measures successors too | Installed |
+| A leader fails at 2/600 after a download at 20 Mbit/s | 1,022 KB repeated | The Wi-Fi's rate and window applied to the modem. Robots now publish a rate for each kind of uplink, and a new channel forgets the window | 468 KB |
+
+The two changes of the last row were not measured separately.
+
+Correct at once: an interface that is removed, set down, or loses its address or its internet connection during a download, also through edges; a follower of release 3; and a site of 36 robots.
+
+Not tested: IPv6 and strict reverse-path filtering.

@@ -50,7 +50,7 @@ type channel struct {
 // openChannel does not wait for the node.
 func (c *Client) openChannel(primary *connection) (*channel, error) {
 	request := protocol.ChannelRequest{
-		Salt: make([]byte, protocol.ChannelSaltSize), ExpectedRate: c.getExpectedRate(),
+		Salt: make([]byte, protocol.ChannelSaltSize), ExpectedRate: c.getExpectedRate(primary),
 		RoundTripMilliseconds: uint16(min(primary.getMinRoundTrip(), time.Minute).Milliseconds()),
 	}
 	_, _ = rand.Read(request.Salt) // It never fails.
@@ -67,6 +67,7 @@ func (c *Client) openChannel(primary *connection) (*channel, error) {
 		return nil, err
 	}
 
+	c.pathSegmentCount.Store(0) // The previous channel may have used another uplink.
 	lifetime, cancel := context.WithCancelCause(context.Background())
 	opened := &channel{owner: c, connection: primary, datagrams: datagrams, lifetime: lifetime, opened: make(chan struct{})}
 	opened.segments = newStreamSource(func() *creditStream { return newCreditStream(lifetime, channelOutput{opened}, protocol.LinkHint{}) })

@@ -272,6 +272,59 @@ func TestDownloadContinuesOverTCPWhenUDPIsBlocked(t *testing.T) {
 	require.Less(t, bed.streamBytes.Load(), int64(segmentCount-blockedIndex)*protocol.SegmentSize)
 }
 
+func TestBusyMeteredChannelEndsWhenTheSessionIsUnmetered(t *testing.T) {
+	t.Parallel()
+	const segmentCount, blockedIndex = 12, 4
+	bed := newChannelTestbed(t, segmentCount, true)
+	resumed := make(chan struct{})
+	bed.beforeSend = func(object.Digest) error {
+		if bed.sentCount.Load() == blockedIndex+1 {
+			<-resumed
+		}
+		return nil
+	}
+	bed.requireDownload(t, func(index int) {
+		if index != blockedIndex || bed.client.GetUnmeteredInterface() != "" {
+			return
+		}
+		defer close(resumed)
+		metered := bed.client.getCurrentConnection()
+		require.NoError(t, bed.client.testInterface(t.Context(), "lo"))
+		t.Cleanup(func() { metered.close(net.ErrClosed) })
+		bed.client.mutex.Lock()
+		bed.client.current = nil // The node does not learn of a connection that a NAT has dropped.
+		bed.client.mutex.Unlock()
+
+		session, err := bed.client.OpenSession(t.Context(), protocol.LeaseRequest{})
+		require.NoError(t, err)
+		t.Cleanup(session.Close)
+		require.True(t, session.connection.isUnmetered())
+		require.ErrorIs(t, context.Cause(metered.channel.Load().datagrams.GetLifetime()), errChannelMoved)
+	})
+}
+
+func TestUplinksHaveSeparateRatesAndWindows(t *testing.T) {
+	t.Parallel()
+	bed := newChannelTestbed(t, 1, true)
+	bed.client.SetExpectedRates(0, 5e6)
+	require.NoError(t, bed.client.testInterface(t.Context(), "lo"))
+	bed.client.closeMeteredConnection()
+	_, err := Call(t.Context(), bed.client, protocol.Ping, protocol.Empty{})
+	require.NoError(t, err)
+	bed.requireDownload(t, func(int) {})
+	require.EqualValues(t, 5e6, bed.client.getCurrentConnection().linkHint.ExpectedRate)
+	unmeteredPathBytes := bed.client.GetPathBytes()
+
+	bed.client.abandonInterface("lo")
+	session, err := bed.client.OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	defer session.Close()
+	require.Zero(t, session.connection.linkHint.ExpectedRate)
+	require.EqualValues(t, protocol.SegmentSize, bed.client.GetPathBytes())
+	bed.requireDownload(t, func(int) {})
+	require.Less(t, bed.client.GetPathBytes(), unmeteredPathBytes)
+}
+
 func TestSessionReceivesPushedPartsOrGoesOnWithoutThem(t *testing.T) {
 	t.Parallel()
 	bed := newChannelTestbed(t, 2, true)

@@ -48,10 +48,11 @@ type Config struct {
 
 // Client is safe for concurrent use. It connects on the first call.
 type Client struct {
-	config       Config
-	endpoints    endpointList
-	expectedRate atomic.Int64
-	// pathSegmentCount is the latest protocol.SegmentFrame.PathSegmentCount.
+	config    Config
+	endpoints endpointList
+	// meteredRate and unmeteredRate are the arguments of the latest SetExpectedRates.
+	meteredRate, unmeteredRate atomic.Int64
+	// pathSegmentCount is the latest protocol.SegmentFrame.PathSegmentCount since a channel was opened.
 	pathSegmentCount atomic.Int64
 	// streamDropTime, unless nil, is when a NAT last dropped an idle connection and kept its channel.
 	streamDropTime atomic.Pointer[time.Time]
@@ -122,10 +123,23 @@ func (c *Client) closeLocked(cause error) {
 	}
 }
 
-// SetExpectedRate sets the rate of the protocol.LinkHint for later connections.
-func (c *Client) SetExpectedRate(bytesPerSecond int64) { c.expectedRate.Store(bytesPerSecond) }
+// SetExpectedRates sets the bytes per second of the protocol.LinkHint for later connections. Zero keeps the previous rate.
+func (c *Client) SetExpectedRates(meteredRate, unmeteredRate int64) {
+	if meteredRate > 0 {
+		c.meteredRate.Store(meteredRate)
+	}
+	if unmeteredRate > 0 {
+		c.unmeteredRate.Store(unmeteredRate)
+	}
+}
 
-func (c *Client) getExpectedRate() uint32 { return uint32(min(c.expectedRate.Load(), math.MaxUint32)) }
+func (c *Client) getExpectedRate(primary *connection) uint32 {
+	rate := c.meteredRate.Load()
+	if primary.isUnmetered() {
+		rate = c.unmeteredRate.Load()
+	}
+	return uint32(min(rate, math.MaxUint32))
+}
 
 // isUnreachable reports whether every endpoint has failed repeatedly and none ever accepted a connection.
 func (c *Client) isUnreachable() bool {

@@ -95,7 +95,7 @@ func (c *Client) prepareChannel(primary *connection) *channel {
 	s := &c.channels
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if current := s.current; current != nil && current.connection != primary && current.segments.isIdle() {
+	if current := s.current; current != nil && current.mustMoveTo(primary) {
 		current.datagrams.Close(errChannelMoved)
 	}
 	if current := s.current; current != nil && current.datagrams.GetLifetime().Err() != nil {
@@ -117,6 +117,13 @@ func (c *Client) prepareChannel(primary *connection) *channel {
 	}
 	s.failure = nil
 	return s.current
+}
+
+// mustMoveTo reports whether c ends because primary has replaced its connection. A busy channel continues, unless it is metered
+// and primary is not: the session on primary has no budget and no limit.
+func (c *channel) mustMoveTo(primary *connection) bool {
+	staysMetered := primary.isUnmetered() && !c.connection.isUnmetered()
+	return c.connection != primary && (staysMetered || c.segments.isIdle())
 }
 
 // selectChannel is prepareChannel for the connection that a call would use.

@@ -197,7 +197,7 @@ func (c *Client) adoptConnection(pending *pendingDial) (*connection, error) {
 	}
 
 	dialed.owner.Store(c)
-	dialed.linkHint = protocol.LinkHint{ExpectedRate: c.getExpectedRate(), GroupID: rand.Uint64()}
+	dialed.linkHint = protocol.LinkHint{ExpectedRate: c.getExpectedRate(dialed), GroupID: rand.Uint64()}
 	if pending.isFailover && dialed.isUplink() {
 		go dialed.sendStartupPings()
 	}

@@ -22,8 +22,9 @@ var errInterfaceChanged = errors.New("the robot's unmetered interface has change
 
 // interfaceTest schedules the tests of one interface.
 type interfaceTest struct {
-	dueTime time.Time
-	delay   time.Duration
+	// startTime is that of the latest test.
+	startTime, dueTime time.Time
+	delay              time.Duration
 }
 
 // SelectInterfaces binds new connections to an interface that matches one of patterns, as in path.Match, whenever a TLS
@@ -74,7 +75,10 @@ func (c *Client) testInterfaces(ctx context.Context, names []string, previous ma
 	tests := map[string]interfaceTest{}
 	for _, name := range names {
 		test := previous[name]
-		if time.Now().After(test.dueTime) {
+		current := c.getCurrentConnection()
+		mayFollowOutage := current != nil && current.dialTime.After(test.startTime) // The registry may have caused the failure.
+		if mayFollowOutage || time.Now().After(test.dueTime) {
+			test.startTime = time.Now()
 			err := c.testInterface(ctx, name)
 			if err == nil {
 				break

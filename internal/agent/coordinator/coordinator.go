@@ -301,8 +301,8 @@ func (c *Coordinator) publishDecision(previous site.Decision) {
 	if planIDs := c.snapshot.Decision.DistributedPlans; !slices.Equal(previous.DistributedPlans, planIDs) {
 		c.config.Transfers.SetOrigins(planIDs...)
 	}
-	if leader, _ := view.FindLeader(); leader.DownloadRate > 0 {
-		c.config.Registry.SetExpectedRate(leader.DownloadRate)
+	if leader, _ := view.FindLeader(); leader.DownloadRate > 0 || leader.UnmeteredDownloadRate > 0 {
+		c.config.Registry.SetExpectedRates(leader.DownloadRate, leader.UnmeteredDownloadRate)
 	}
 
 	if mesh := c.config.Mesh; mesh != nil {

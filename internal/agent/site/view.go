@@ -61,8 +61,10 @@ type Member struct {
 	IsDistrusted bool `cbor:"-"`
 	// DistrustedPeers names the peers that have done so to the member.
 	DistrustedPeers []string `cbor:"15,keyasint,omitempty"`
-	// DownloadRate is the latest rate, in bytes per second, that the robot measured as leader.
+	// DownloadRate is the latest rate, in bytes per second, that the robot measured as leader on a metered connection.
 	DownloadRate int64 `cbor:"31,keyasint,omitempty"`
+	// UnmeteredDownloadRate is the same on an unmetered one, which may be many times as fast.
+	UnmeteredDownloadRate int64 `cbor:"73,keyasint,omitempty"`
 	// TagConflicts are those that the registry has reported to this robot.
 	TagConflicts []protocol.TagConflict `cbor:"18,keyasint,omitempty"`
 	// FollowFailures says, by reference, why a followed reference has no installable image.

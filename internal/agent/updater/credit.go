@@ -112,15 +112,22 @@ func (u *Updater) publishRate(ctx context.Context) {
 	for {
 		// Sleep reports the end of ctx.
 		_, _ = u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool { return snapshot.Decision.IsDownloading })
-		previousBytes := u.downloadedBytes.Load()
+		previousBytes, wasUnmetered := u.downloadedBytes.Load(), u.config.Registry.GetTransport().IsUnmetered
 		if notify.Sleep(ctx, rateInterval) != nil {
 			return
 		}
 
 		// A lower rate takes effect gradually, because the outage that precedes a reconnection is one.
 		rate := (u.downloadedBytes.Load() - previousBytes) / int64(rateInterval/time.Second)
-		if u.coordinator.Snapshot().Decision.IsDownloading {
-			u.coordinator.Publish(func(self *site.Member) { self.DownloadRate = max(rate, self.DownloadRate*9/10) })
+		if !u.coordinator.Snapshot().Decision.IsDownloading || wasUnmetered != u.config.Registry.GetTransport().IsUnmetered {
+			continue
 		}
+		u.coordinator.Publish(func(self *site.Member) {
+			published := &self.DownloadRate
+			if wasUnmetered {
+				published = &self.UnmeteredDownloadRate
+			}
+			*published = max(rate, *published*9/10)
+		})
 	}
 }

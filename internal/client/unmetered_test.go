@@ -1,0 +1,22 @@
+package client
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMeteredConnectionEndsTheBackoffOfAnInterface(t *testing.T) {
+	t.Parallel()
+	client := newChannelTestbed(t, 1, false).client
+	dialTime := client.getCurrentConnection().dialTime
+	testAfterFailureAt := func(startTime time.Time) string {
+		failed := interfaceTest{startTime: startTime, dueTime: dialTime.Add(time.Hour), delay: maxInterfaceTestDelay}
+		client.testInterfaces(t.Context(), []string{"lo"}, map[string]interfaceTest{"lo": failed}, slog.New(slog.DiscardHandler))
+		return client.GetUnmeteredInterface()
+	}
+	require.Empty(t, testAfterFailureAt(dialTime.Add(time.Millisecond)))
+	require.Equal(t, "lo", testAfterFailureAt(dialTime.Add(-time.Millisecond)))
+}
