@@ -183,7 +183,8 @@ func (m *Member) readLog() (raftlog.Log, error) {
 
 // getStoppedLog returns the log on disk, or why it counts as an empty disk. It needs m.mutex and a nil instance.
 func (m *Member) getStoppedLog() (raftlog.Log, error) {
-	if m.stoppedLog == nil || !m.logExpiryTime.IsZero() && time.Now().After(m.logExpiryTime) {
+	isExpired := !m.logExpiryTime.IsZero() && time.Now().After(m.logExpiryTime)
+	if m.stoppedLog == nil || isExpired {
 		m.stoppedLog, m.logExpiryTime = sync.OnceValues(m.readLog), time.Time{}
 	}
 	return m.stoppedLog()

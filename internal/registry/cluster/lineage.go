@@ -120,7 +120,9 @@ func (m *Member) checkSource(source raftlog.Lineage) error {
 
 // listEpochs returns the known epochs with that of this node's log, which the stored state may have lost. It needs m.mutex.
 func (m *Member) listEpochs(own raftlog.Lineage) knownEpochs {
-	if instance := m.instance.Load(); instance != nil && instance.isProvisional.Load() || m.hasUnconfirmedEpoch(own) {
+	instance := m.instance.Load()
+	isProvisional := instance != nil && instance.isProvisional.Load()
+	if isProvisional || m.hasUnconfirmedEpoch(own) {
 		return m.stored.KnownEpochs
 	}
 	return m.stored.KnownEpochs.addLineage(own)
@@ -129,7 +131,8 @@ func (m *Member) listEpochs(own raftlog.Lineage) knownEpochs {
 // keepUnrelatedLog preserves this node's log for the operator if it may have commits that source lacks. It needs m.mutex.
 func (m *Member) keepUnrelatedLog(source raftlog.Lineage) error {
 	own, err := m.getLineage()
-	isAncestor := own.Generation == source.Generation || own.HistoryID.IsFinal() && own.Epoch == source.Epoch
+	isSameEpoch := own.HistoryID.IsFinal() && own.Epoch == source.Epoch
+	isAncestor := own.Generation == source.Generation || isSameEpoch
 	if err == nil && (own.HistoryID == "" || isAncestor) {
 		return nil
 	}

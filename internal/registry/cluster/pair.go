@@ -47,7 +47,10 @@ type witness struct {
 
 // recordFence returns what remains of w after a fence for pairNames, which is empty for all nodes.
 func (w *witness) recordFence(pairNames []string) *witness {
-	if w == nil || len(pairNames) == 0 || w.pairNames != nil && !slices.Equal(w.pairNames, pairNames) {
+	if w == nil || len(pairNames) == 0 {
+		return nil
+	}
+	if isOfOtherPair := w.pairNames != nil && !slices.Equal(w.pairNames, pairNames); isOfOtherPair {
 		return nil
 	}
 	fenced := *w
@@ -146,7 +149,8 @@ func listRequiredNames(pair raftlog.Pair, fenced []memberState) []string {
 func (i *etcdInstance) hasRequiredNodes(voterNames []string, states []memberState) bool {
 	names := slices.Clone(voterNames)
 	for _, state := range states {
-		if state.IsPairEnded || state.Position.Generation == i.generation && len(state.Pair.Names) == 0 {
+		isInGenerationWithoutPair := state.Position.Generation == i.generation && len(state.Pair.Names) == 0
+		if state.IsPairEnded || isInGenerationWithoutPair {
 			names = append(names, state.Node.Name)
 		}
 	}
@@ -166,8 +170,15 @@ func isPairComplete(states []memberState) bool {
 	names, newest := metadata.ListNodeNames(listReportingNodes(states)), findNewestState(states)
 
 	isForming := slices.Equal(states[0].WitnessPairNames, names) && slices.Equal(states[1].WitnessPairNames, names)
-	return isForming && states[0].getWitnessGeneration() == states[1].getWitnessGeneration() ||
-		slices.Equal(newest.Pair.Names, names) && (newest.RunningID != 0 || newest.Pair.IsValid && (states[0].IsWitness || states[1].IsWitness))
+	if isForming && states[0].getWitnessGeneration() == states[1].getWitnessGeneration() {
+		return true
+	}
+	if !slices.Equal(newest.Pair.Names, names) {
+		return false
+	}
+	isRunning := newest.RunningID != 0
+	isValidWithWitness := newest.Pair.IsValid && (states[0].IsWitness || states[1].IsWitness)
+	return isRunning || isValidWithWitness
 }
 
 // omitExcludedNode drops the third report while two witnesses are fenced for their pair. That node may hang, and a

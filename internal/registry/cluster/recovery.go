@@ -65,8 +65,10 @@ func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer 
 	if absent, _ := classifyNodes(rule.forcedNodeNames, states); len(absent) > 0 {
 		rule.forcedNodeNames = nil // The other nodes may suffice for an ordinary recovery.
 	}
+	canRecoverAsPair := len(rule.choosePair(states).Names) > 0
+	isLastGeneration := instance != nil && rule.isLastGeneration(states, instance.generation, instance.listMemberNames())
 	var err error
-	if len(rule.choosePair(states).Names) > 0 || instance != nil && rule.isLastGeneration(states, instance.generation, instance.listMemberNames()) {
+	if canRecoverAsPair || isLastGeneration {
 		err = rule.checkNewest(states)
 	} else {
 		err = rule.checkReports(states, log)
@@ -186,7 +188,9 @@ func (m *Member) fenceMember(ctx context.Context, request fenceRequest) (memberS
 	if isForeign && request.Lineage.HistoryID.IsFinal() {
 		return state, nil // This node helps no generation of that history, so its promise is not needed.
 	}
-	if isForeign || state.IsPairEnded && len(request.PairNames) > 0 || ctx.Err() != nil || request.Generation <= getHighestPromise([]memberState{state}) {
+	isForEndedPair := state.IsPairEnded && len(request.PairNames) > 0
+	isOutdated := request.Generation <= getHighestPromise([]memberState{state})
+	if isForeign || isForEndedPair || isOutdated || ctx.Err() != nil {
 		return memberState{}, errSuperseded
 	}
 	m.stored.PromisedGeneration = request.Generation
@@ -254,7 +258,9 @@ func (r recoveryRule) checkReports(states []memberState, log raftlog.Log) error 
 }
 
 // isLastGeneration reports whether the members of generation prove that no other has followed it, so that the other nodes
-// need not report. Without pairs, its fence would have reached two nodes of each majority, and one still has the promise.
+// need not report. A later generation must first fence at least two nodes of every majority, and memberNames is a majority. At most one
+// disk is rolled back, so one of those nodes would report a PreviousPromise above generation. This does not hold for
+// three nodes, where a pair starts a generation without fencing the third.
 func (r recoveryRule) isLastGeneration(states []memberState, generation uint64, memberNames []string) bool {
 	for _, name := range append(metadata.ListNodeNames(listReportingNodes(states)), memberNames...) {
 		if state, _ := findState(states, name); state.PreviousPromise == nil || *state.PreviousPromise > generation {

@@ -72,7 +72,9 @@ func (d *diskMonitor) extendTimeout(timeout time.Duration) time.Duration {
 // hasRecentSlowCommit includes a commit that is still running.
 func (d *diskMonitor) hasRecentSlowCommit() bool {
 	startTime, slowCommitTime := d.startTime.Load(), d.slowCommitTime.Load()
-	return startTime != nil && time.Since(*startTime) >= slowCommitDuration || slowCommitTime != nil && time.Since(*slowCommitTime) < slowCommitRetention
+	isRunningCommitSlow := startTime != nil && time.Since(*startTime) >= slowCommitDuration
+	wasRecentCommitSlow := slowCommitTime != nil && time.Since(*slowCommitTime) < slowCommitRetention
+	return isRunningCommitSlow || wasRecentCommitSlow
 }
 
 // runDiskProbes takes a sample after writes, and while the last sample is slow. An idle node's disk stays idle.

@@ -177,7 +177,9 @@ func (r recoveryRule) hasEnoughVoters(voterNames []string) bool {
 			listedCount++
 		}
 	}
-	return listedCount > len(r.nodeNames)/2 || len(r.forcedNodeNames) > 0 && listedCount >= len(r.forcedNodeNames) && includesAll(voterNames, r.forcedNodeNames)
+	isMajority := listedCount > len(r.nodeNames)/2
+	isForcedQuorum := len(r.forcedNodeNames) > 0 && listedCount >= len(r.forcedNodeNames) && includesAll(voterNames, r.forcedNodeNames)
+	return isMajority || isForcedQuorum
 }
 
 // queryVoters returns the reports of the voters and the required nodes of instance.

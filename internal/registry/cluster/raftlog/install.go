@@ -129,9 +129,12 @@ func (d Directory) StageGeneration(log Log, lineage Lineage, pair Pair, self mem
 
 // refersToMember reports whether entry has a meaning only in its own generation.
 func refersToMember(entry *raftpb.Entry) bool {
+	if isMembershipChange(entry) {
+		return true
+	}
 	var request etcdserverpb.InternalRaftRequest
-	return isMembershipChange(entry) ||
-		proto.Unmarshal(entry.GetData(), &request) == nil && (request.ClusterMemberAttrSet != nil || request.Alarm != nil)
+	isRequest := proto.Unmarshal(entry.GetData(), &request) == nil
+	return isRequest && (request.ClusterMemberAttrSet != nil || request.Alarm != nil)
 }
 
 // stageMember verifies the staged member from the disk, because InstallStaged deletes the previous one.
