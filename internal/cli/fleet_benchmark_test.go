@@ -81,11 +81,30 @@ func buildRobot(index int) metadata.Robot {
 	return metadata.NewRobot(fmt.Sprintf("site-%05d", index/robotsPerSite), protocol.EnrollRequest{Robot: name, PublicKey: key[:]})
 }
 
+func (f *largeFleet) newFleetService() *fleet.Service {
+	config := fleet.Config{Metadata: f.cluster.Nodes[0].Metadata, NodeName: f.cluster.Configs[0].Name, Logger: slog.New(slog.DiscardHandler)}
+	service, err := fleet.NewService(f.Context(), config)
+	require.NoError(f, err)
+	return service
+}
+
+// reportStatus sends group as the leader of site would.
+func (f *largeFleet) reportStatus(service *fleet.Service, site string, group protocol.StatusGroup) {
+	reporter := service.OpenReporter(f.Context(), access.Principal{Site: site}, fleet.Grant{Key: site, Epoch: 1}, protocol.LeaseRequest{})
+	reporter.HandleMessage(protocol.LeaderMessage{Status: []protocol.StatusGroup{group}})
+}
+
+// waitUntilReady returns once robotCount robots have the first tag's version.
+func (f *largeFleet) waitUntilReady(robotCount int) {
+	for !strings.Contains(string(f.runCommand("rollout", "wait", "app0:stable")), fmt.Sprint(robotCount, " of ", robotCount)) {
+		continue // A robot follows the tag from its first report on.
+	}
+}
+
 // reportRelease lets every site report f.images, waits until all robots are ready, and returns the number of writes.
 func (f *largeFleet) reportRelease() (writeCount int64) {
 	store := f.cluster.Nodes[0].Metadata
-	service, err := fleet.NewService(f.Context(), fleet.Config{Metadata: store, NodeName: f.cluster.Configs[0].Name, Logger: slog.New(slog.DiscardHandler)})
-	require.NoError(f, err)
+	service := f.newFleetService()
 	defer service.Start()()
 	startRevision, err := store.KV.ReadRevision(f.Context())
 	require.NoError(f, err)
@@ -97,12 +116,9 @@ func (f *largeFleet) reportRelease() (writeCount int64) {
 			robot := buildRobot(siteIndex*robotsPerSite + index)
 			group.Robots, group.KeyIDs, site = append(group.Robots, robot.Name), append(group.KeyIDs, protocol.ComputeKeyID(robot.PublicKey)), robot.Site
 		}
-		reporter := service.OpenReporter(f.Context(), access.Principal{Site: site}, fleet.Grant{Key: site, Epoch: 1}, protocol.LeaseRequest{})
-		reporter.HandleMessage(protocol.LeaderMessage{Status: []protocol.StatusGroup{group}})
+		f.reportStatus(service, site, group)
 	}
-	for !strings.Contains(string(f.runCommand("rollout", "wait", "app0:stable")), "100000 of 100000") {
-		continue // A robot follows the tag from its first report on.
-	}
+	f.waitUntilReady(benchmarkSiteCount * robotsPerSite)
 
 	endRevision, err := store.KV.ReadRevision(f.Context())
 	require.NoError(f, err)

@@ -132,6 +132,18 @@ func addNodeConfigFlag(command *cobra.Command) *string {
 	return configPath
 }
 
+// setNodeAction adds --config to command, and makes it call run with the content of that file.
+func setNodeAction(command *cobra.Command, run func(server.Config) error) {
+	configPath := addNodeConfigFlag(command)
+	command.RunE = func(*cobra.Command, []string) error {
+		config, err := server.LoadConfig(*configPath)
+		if err != nil {
+			return err
+		}
+		return run(config)
+	}
+}
+
 func newForceQuorumCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "force-quorum --config FILE --accept-data-loss",
@@ -163,17 +175,12 @@ func newStartEmptyCommand() *cobra.Command {
 		Short: "Let waiting nodes, whose data directories are all empty, form a new cluster",
 		Args:  cobra.NoArgs,
 	}
-	configPath := addNodeConfigFlag(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		config, err := server.LoadConfig(*configPath)
-		if err != nil {
-			return err
-		}
+	setNodeAction(command, func(config server.Config) error {
 		nodeNames, err := server.StartEmpty(command.Context(), config)
 		if err != nil {
 			return err
 		}
 		return printResult(command, nil, []any{"These nodes serve an empty registry: " + strings.Join(nodeNames, ", ")})
-	}
+	})
 	return command
 }

@@ -64,19 +64,14 @@ func newRegistryCheckCommand() *cobra.Command {
 		Short: "Ask a core node, without a token, and fail unless all core nodes vote and all packs are fully replicated",
 		Args:  cobra.NoArgs,
 	}
-	configPath := addNodeConfigFlag(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		config, err := server.LoadConfig(*configPath)
-		if err != nil {
-			return err
-		}
+	setNodeAction(command, func(config server.Config) error {
 		status, err := server.GetOwnClusterStatus(command.Context(), config)
 		if err != nil {
 			return err
 		}
 		status.Nodes = slices.DeleteFunc(status.Nodes, func(node protocol.NodeStatus) bool { return node.Role == protocol.RoleEdge })
 		return errors.Join(printResult(command, nil, formatClusterStatus(status)...), checkClusterHealth(status))
-	}
+	})
 	return command
 }
 

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,8 +13,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/access"
-	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -37,8 +34,7 @@ func (f *largeFleet) measureRecords() (totalBytes, maxBytes int) {
 // commitSiteData gives the site of each robot a version without stored files, which the robot then reports.
 func (f *largeFleet) commitSiteData(robots []metadata.Robot) {
 	store := f.cluster.Nodes[0].Metadata
-	service, err := fleet.NewService(f.Context(), fleet.Config{Metadata: store, NodeName: f.cluster.Configs[0].Name, Logger: slog.New(slog.DiscardHandler)})
-	require.NoError(f, err)
+	service := f.newFleetService()
 	defer service.Start()()
 	generation, err := store.Versions.GetGeneration(f.Context())
 	require.NoError(f, err)
@@ -55,15 +51,12 @@ func (f *largeFleet) commitSiteData(robots []metadata.Robot) {
 				Robots: []string{robot.Name}, KeyIDs: []protocol.KeyID{protocol.ComputeKeyID(robot.PublicKey)}, Agent: protocol.AgentInfo{Version: "4.0.0"},
 				State: protocol.RobotState{Images: append([]protocol.ImageStatus{{Reference: record.Reference(), Digest: record.Version, Sequence: record.Sequence}}, f.images...)},
 			}
-			reporter := service.OpenReporter(f.Context(), access.Principal{Site: robot.Site}, fleet.Grant{Key: robot.Site, Epoch: 1}, protocol.LeaseRequest{})
-			reporter.HandleMessage(protocol.LeaderMessage{Status: []protocol.StatusGroup{status}})
+			f.reportStatus(service, robot.Site, status)
 			return err
 		})
 	}
 	require.NoError(f, group.Wait())
-	for !strings.Contains(string(f.runCommand("rollout", "wait", "app0:stable")), fmt.Sprint(len(robots), " of ", len(robots))) {
-		continue // A robot follows the tag from its first report on.
-	}
+	f.waitUntilReady(len(robots))
 }
 
 // BenchmarkSiteDataOf50000Sites times whole commands. The node and the command share this process.

@@ -75,12 +75,17 @@ func (r *Releaser) waitForRobots(ctx, load context.Context, robots []Follower, v
 
 func (r *Releaser) releaseToAll(ctx, _ context.Context) error { return r.moveTag(ctx) }
 
-func (r *Releaser) releaseInStages(ctx, load context.Context) error {
+// startSignedBuild pushes a build without a defect, and starts its stages.
+func (r *Releaser) startSignedBuild(ctx context.Context) error {
 	candidate, err := r.pushSignedBuild(ctx)
-	if err == nil {
-		err = r.startStages(ctx, candidate, true)
-	}
 	if err != nil {
+		return err
+	}
+	return r.startStages(ctx, candidate, true)
+}
+
+func (r *Releaser) releaseInStages(ctx, load context.Context) error {
+	if err := r.startSignedBuild(ctx); err != nil {
 		return err
 	}
 	return r.finishStages(ctx, load)
@@ -103,11 +108,7 @@ func (r *Releaser) releaseDefect(ctx, load context.Context) error {
 
 // releaseWithCommands pins a robot, and pauses or rolls back, while the registry advances the stages.
 func (r *Releaser) releaseWithCommands(ctx, load context.Context) error {
-	candidate, err := r.pushSignedBuild(ctx)
-	if err == nil {
-		err = r.startStages(ctx, candidate, true)
-	}
-	if err != nil {
+	if err := r.startSignedBuild(ctx); err != nil {
 		return err
 	}
 
