@@ -31,12 +31,12 @@ type fleet struct {
 	operator *workload.Operator
 	random   *rand.Rand
 	sites    []*testbed.Site
-	members  []*member
+	robots   []*fleetRobot
 	// nameCount makes names unique. They have one length, so none is a prefix of another.
 	nameCount int
 }
 
-type member struct {
+type fleetRobot struct {
 	*testbed.Robot
 	site *testbed.Site
 	// fleetName is the value of --name.
@@ -46,7 +46,7 @@ type member struct {
 }
 
 // fleetAction changes a stopped robot, or the conditions around a running one. It calls release while the fault lasts.
-type fleetAction func(f *fleet, ctx context.Context, target *member, release func(context.Context) error) error
+type fleetAction func(f *fleet, ctx context.Context, target *fleetRobot, release func(context.Context) error) error
 
 var fleetActions = map[string]fleetAction{
 	"rename-robot":   changeRobot((*fleet).renameRobot),
@@ -75,7 +75,7 @@ func (r *run) runFleetOperator(ctx, load context.Context) error {
 	}
 
 	return workload.RepeatUntilDone(load, f.random, time.Second, func() error {
-		name, target := drawElement(f.random, slices.Sorted(maps.Keys(fleetActions))), drawElement(f.random, f.members)
+		name, target := drawElement(f.random, slices.Sorted(maps.Keys(fleetActions))), drawElement(f.random, f.robots)
 		fault := history.Operation{
 			Kind: history.KindFault, Outcome: history.OutcomeOK, Start: time.Now(), Site: target.site.Name,
 			Fault: history.Fault{Action: name, Targets: []string{target.Name}},
@@ -98,7 +98,7 @@ func (f *fleet) addSites(ctx context.Context) error {
 		}
 		f.sites = append(f.sites, site)
 		for range robotsPerSite {
-			if _, err := f.addMember(site, f.drawName(), ""); err != nil {
+			if _, err := f.addRobot(site, f.drawName(), ""); err != nil {
 				return err
 			}
 		}
@@ -111,8 +111,8 @@ func (f *fleet) drawName() string {
 	return fmt.Sprintf("robot%04d", f.nameCount)
 }
 
-// addMember starts a robot, on a copy of originalDirectory unless that is empty.
-func (f *fleet) addMember(site *testbed.Site, name, originalDirectory string) (*member, error) {
+// addRobot starts a robot, on a copy of originalDirectory unless that is empty.
+func (f *fleet) addRobot(site *testbed.Site, name, originalDirectory string) (*fleetRobot, error) {
 	robot, err := site.AddRobot("--follow", f.operator.Tag.String(), "--name", name)
 	if err != nil {
 		return nil, err
@@ -125,18 +125,18 @@ func (f *fleet) addMember(site *testbed.Site, name, originalDirectory string) (*
 		}
 	}
 
-	added := &member{Robot: robot, site: site, fleetName: name}
-	f.members = append(f.members, added)
+	added := &fleetRobot{Robot: robot, site: site, fleetName: name}
+	f.robots = append(f.robots, added)
 	return added, robot.Start()
 }
 
 func (f *fleet) readRobots(ctx context.Context) (states []history.RobotState, err error) {
-	for _, m := range f.members {
-		status, err := m.GetStatus(ctx)
-		if _, statErr := os.Stat(filepath.Join(m.DataDirectory, "store")); err != nil && statErr == nil {
+	for _, robot := range f.robots {
+		status, err := robot.GetStatus(ctx)
+		if _, statErr := os.Stat(filepath.Join(robot.DataDirectory, "store")); err != nil && statErr == nil {
 			return nil, err
 		}
-		states = append(states, history.RobotState{Name: m.fleetName, Site: m.site.Name, Digest: status.GetDigest(f.operator.Tag.String()), IsUnknown: !m.isListed})
+		states = append(states, history.RobotState{Name: robot.fleetName, Site: robot.site.Name, Digest: status.GetDigest(f.operator.Tag.String()), IsUnknown: !robot.isListed})
 	}
 	return states, nil
 }
@@ -151,55 +151,55 @@ func (f *fleet) observeFleet(ctx context.Context) error {
 
 func (f *fleet) waitForFleet(ctx context.Context) error {
 	err := f.operator.WaitForFleet(ctx)
-	for _, m := range f.members {
-		m.isListed = true
+	for _, robot := range f.robots {
+		robot.isListed = true
 	}
 	return err
 }
 
-func changeRobot(change func(*fleet, *member) error) fleetAction {
-	return func(f *fleet, ctx context.Context, target *member, release func(context.Context) error) error {
+func changeRobot(change func(*fleet, *fleetRobot) error) fleetAction {
+	return func(f *fleet, ctx context.Context, target *fleetRobot, release func(context.Context) error) error {
 		return runSteps(ctx, target.Kill, func(context.Context) error { return errors.Join(change(f, target), target.Start()) }, release)
 	}
 }
 
-func (f *fleet) renameRobot(target *member) error {
+func (f *fleet) renameRobot(target *fleetRobot) error {
 	target.fleetName = f.drawName()
 	target.SetFlag("--name", target.fleetName)
 	return nil
 }
 
-func (f *fleet) getOtherSite(target *member) *testbed.Site {
+func (f *fleet) getOtherSite(target *fleetRobot) *testbed.Site {
 	return f.sites[(slices.Index(f.sites, target.site)+1)%len(f.sites)]
 }
 
-func (f *fleet) moveRobot(target *member) error {
+func (f *fleet) moveRobot(target *fleetRobot) error {
 	target.site = f.getOtherSite(target)
 	target.Client = target.WithEnvironment("WISP_TOKEN=" + target.site.Token())
 	return target.ConnectTo(target.site.LAN)
 }
 
-func (f *fleet) cloneRobot(original *member) (err error) {
-	if len(f.members) < maxFleetSize {
-		_, err = f.addMember(original.site, original.fleetName, original.DataDirectory)
+func (f *fleet) cloneRobot(original *fleetRobot) (err error) {
+	if len(f.robots) < maxFleetSize {
+		_, err = f.addRobot(original.site, original.fleetName, original.DataDirectory)
 	}
 	return err
 }
 
 // wipeRobot first renames a robot that shares its name, because the name is all that identifies a wiped one.
-func (f *fleet) wipeRobot(target *member) error {
+func (f *fleet) wipeRobot(target *fleetRobot) error {
 	if f.hasSharedName(target) {
 		return f.renameRobot(target)
 	}
 	return immutable.RemoveAll(target.DataDirectory)
 }
 
-func (f *fleet) hasSharedName(target *member) bool {
-	return slices.ContainsFunc(f.members, func(m *member) bool { return m != target && m.fleetName == target.fleetName })
+func (f *fleet) hasSharedName(target *fleetRobot) bool {
+	return slices.ContainsFunc(f.robots, func(robot *fleetRobot) bool { return robot != target && robot.fleetName == target.fleetName })
 }
 
 // carryRobot connects the robot to another site's LAN with its own site's token, and brings it back.
-func (f *fleet) carryRobot(ctx context.Context, target *member, release func(context.Context) error) error {
+func (f *fleet) carryRobot(ctx context.Context, target *fleetRobot, release func(context.Context) error) error {
 	connectTo := func(site *testbed.Site) func(context.Context) error {
 		return func(context.Context) error { return errors.Join(target.ConnectTo(site.LAN), target.Start()) }
 	}
@@ -207,8 +207,8 @@ func (f *fleet) carryRobot(ctx context.Context, target *member, release func(con
 }
 
 // retireRobot gives the robot a name of its own, switches it off for good, and removes it.
-func (f *fleet) retireRobot(ctx context.Context, target *member, release func(context.Context) error) error {
-	if len(f.members) <= minFleetSize {
+func (f *fleet) retireRobot(ctx context.Context, target *fleetRobot, release func(context.Context) error) error {
+	if len(f.robots) <= minFleetSize {
 		return f.stopRobot(ctx, target, release)
 	}
 	if err := changeRobot((*fleet).renameRobot)(f, ctx, target, f.waitForFleet); err != nil {
@@ -217,17 +217,17 @@ func (f *fleet) retireRobot(ctx context.Context, target *member, release func(co
 	if err := runSteps(ctx, target.Kill, release); err != nil {
 		return err
 	}
-	f.members = slices.DeleteFunc(f.members, func(m *member) bool { return m == target })
+	f.robots = slices.DeleteFunc(f.robots, func(robot *fleetRobot) bool { return robot == target })
 	_, err := f.registry.Admin.RunCommand(ctx, "robot", "remove", target.fleetName, "--site", target.site.Name)
 	return errors.Join(err, immutable.RemoveAll(target.DataDirectory))
 }
 
-func (f *fleet) stopRobot(ctx context.Context, target *member, release func(context.Context) error) error {
+func (f *fleet) stopRobot(ctx context.Context, target *fleetRobot, release func(context.Context) error) error {
 	return runSteps(ctx, target.Kill, release, func(context.Context) error { return target.Start() })
 }
 
 // blockRobot leaves the robot its uplink, but no peer.
-func (f *fleet) blockRobot(ctx context.Context, target *member, release func(context.Context) error) error {
+func (f *fleet) blockRobot(ctx context.Context, target *fleetRobot, release func(context.Context) error) error {
 	hosts := []*link.Host{target.Host}
 	peers := slices.DeleteFunc(target.site.Hosts(), func(host *link.Host) bool { return host == target.Host })
 	f.testbed.Network.SetPartitioned(hosts, peers, true)
@@ -235,14 +235,14 @@ func (f *fleet) blockRobot(ctx context.Context, target *member, release func(con
 	return release(ctx)
 }
 
-func (f *fleet) interruptUplink(ctx context.Context, target *member, release func(context.Context) error) error {
+func (f *fleet) interruptUplink(ctx context.Context, target *fleetRobot, release func(context.Context) error) error {
 	target.site.Uplink().SetOutage(true)
 	defer target.site.Uplink().SetOutage(false)
 	return release(ctx)
 }
 
 // shiftClock stops the target too, so that a wrong clock has an offline robot to hide.
-func (f *fleet) shiftClock(ctx context.Context, target *member, release func(context.Context) error) error {
+func (f *fleet) shiftClock(ctx context.Context, target *fleetRobot, release func(context.Context) error) error {
 	node := drawElement(f.random, f.nodes)
 	if err := node.clock.SetOffset(drawClockOffset(f.random)); err != nil {
 		return err
@@ -251,15 +251,15 @@ func (f *fleet) shiftClock(ctx context.Context, target *member, release func(con
 }
 
 // restoreEarlierBackup returns the registry to before a release and an enrollment, while the target is off.
-func (f *fleet) restoreEarlierBackup(ctx context.Context, target *member, release func(context.Context) error) error {
+func (f *fleet) restoreEarlierBackup(ctx context.Context, target *fleetRobot, release func(context.Context) error) error {
 	directory, version := filepath.Join(f.registry.Directory, "backup"), f.operator.Version
 	if _, err := f.registry.Admin.RunCommand(ctx, "backup", "create", directory); err != nil {
 		return err
 	}
-	var added *member
-	if len(f.members) < maxFleetSize {
+	var added *fleetRobot
+	if len(f.robots) < maxFleetSize {
 		var err error
-		if added, err = f.addMember(target.site, f.drawName(), ""); err != nil {
+		if added, err = f.addRobot(target.site, f.drawName(), ""); err != nil {
 			return err
 		}
 	}

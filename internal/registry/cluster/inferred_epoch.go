@@ -14,7 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 )
 
-var errFailedOverride = errors.New("the log is from a failed force-quorum of release 1 or 2")
+var errFailedForcedQuorum = errors.New("the log is from a failed force-quorum of release 1 or 2")
 
 func isFloorRaised(forced, previous checksum.CounterFloor) bool {
 	return forced != "" && forced != previous // Robots of a forced quorum can raise previous beyond forced.
@@ -27,17 +27,17 @@ func selectEarlierLogs(log raftlog.Log, states []memberState) []memberState {
 	})
 }
 
-// hasOverrideFailed reports whether states show that the override of log has not raised the floor.
-func hasOverrideFailed(log raftlog.Log, states []memberState) bool {
+// hasForcedQuorumFailed reports whether states show that the forced quorum of log has not raised the floor.
+func hasForcedQuorumFailed(log raftlog.Log, states []memberState) bool {
 	return slices.ContainsFunc(selectEarlierLogs(log, states), func(state memberState) bool { return !isFloorRaised(log.CounterFloor, state.CounterFloor) })
 }
 
-// hasOverrideFinished reports whether states show the opposite.
-func hasOverrideFinished(log raftlog.Log, states []memberState) bool {
-	return len(selectEarlierLogs(log, states)) > 0 && !hasOverrideFailed(log, states)
+// hasForcedQuorumFinished reports whether states show the opposite.
+func hasForcedQuorumFinished(log raftlog.Log, states []memberState) bool {
+	return len(selectEarlierLogs(log, states)) > 0 && !hasForcedQuorumFailed(log, states)
 }
 
-// checkUnconfirmedLog returns nil if log, whose epoch is unconfirmed, may start a generation, and errFailedOverride if it
+// checkUnconfirmedLog returns nil if log, whose epoch is unconfirmed, may start a generation, and errFailedForcedQuorum if it
 // must count as an empty disk. That needs another copy of its revisions, because another disk may still be rolled back.
 func (r recoveryRule) checkUnconfirmedLog(log raftlog.Log, states []memberState) error {
 	var revision int64
@@ -46,16 +46,16 @@ func (r recoveryRule) checkUnconfirmedLog(log raftlog.Log, states []memberState)
 		revision = max(revision, state.CommittedRevision)
 	}
 	switch {
-	case !hasOverrideFailed(log, states), len(r.forcedNodeNames) > 0 && revision <= log.MaxRevision:
+	case !hasForcedQuorumFailed(log, states), len(r.forcedNodeNames) > 0 && revision <= log.MaxRevision:
 		return nil
 	case revision < log.AppliedRevision:
 		return fmt.Errorf("this node's log is from a failed force-quorum of release 1 or 2, and no other can replace it (expected metadata revision %d, actual revision %d): "+
 			"start the other nodes, or run \"wisp registry force-quorum\" to continue from this log", log.AppliedRevision, revision)
 	}
-	return errFailedOverride
+	return errFailedForcedQuorum
 }
 
-// hasUnconfirmedEpoch reports whether own, the lineage of this node's log, may be that of a failed override. It needs m.mutex.
+// hasUnconfirmedEpoch reports whether own, the lineage of this node's log, may be that of a failed forced quorum. It needs m.mutex.
 func (m *Member) hasUnconfirmedEpoch(own raftlog.Lineage) bool {
 	if own.Epoch <= m.stored.KnownEpochs[own.HistoryID] || m.instance.Load() != nil {
 		return false
@@ -70,9 +70,9 @@ func (m *Member) confirmEpoch(log raftlog.Log) {
 	m.saveState()
 }
 
-// confirmFinishedOverride needs m.mutex.
-func (m *Member) confirmFinishedOverride(log raftlog.Log, states []memberState) {
-	if m.hasUnconfirmedEpoch(log.Lineage) && hasOverrideFinished(log, states) {
+// confirmFinishedForcedQuorum needs m.mutex.
+func (m *Member) confirmFinishedForcedQuorum(log raftlog.Log, states []memberState) {
+	if m.hasUnconfirmedEpoch(log.Lineage) && hasForcedQuorumFinished(log, states) {
 		m.confirmEpoch(log)
 	}
 }
@@ -83,21 +83,21 @@ func (m *Member) resolveUnconfirmedEpoch(rule recoveryRule, log raftlog.Log, fen
 		return nil
 	}
 	err := rule.checkUnconfirmedLog(log, fenced)
-	if errors.Is(err, errFailedOverride) {
+	if errors.Is(err, errFailedForcedQuorum) {
 		m.handOverLog(err, log, findNewestState(selectEarlierLogs(log, fenced)).Position)
-	} else if err == nil && len(rule.forcedNodeNames) == 0 { // An override has its own epoch, and may fail too.
+	} else if err == nil && len(rule.forcedNodeNames) == 0 { // A forced quorum has its own epoch, and may fail too.
 		m.confirmEpoch(log)
 	}
 	return err
 }
 
-// confirmOverrideByCopy compares the floors of this node's log and of staged, the copy that would replace it. It needs m.mutex.
-func (m *Member) confirmOverrideByCopy(staged raftlog.StagedMember) {
+// confirmForcedQuorumByCopy compares the floors of this node's log and of staged, the copy that would replace it. It needs m.mutex.
+func (m *Member) confirmForcedQuorumByCopy(staged raftlog.StagedMember) {
 	own, _ := m.getLineage() // An unreadable log has no floor.
 	if own.Epoch == staged.Lineage.Epoch || !own.AcceptsHistory(staged.Lineage) {
 		return
 	}
 	log, _ := m.getStoppedLog()
 	position := raftlog.Position{Epoch: staged.Lineage.Epoch, Generation: staged.Lineage.Generation}
-	m.confirmFinishedOverride(log, []memberState{{Position: position, CounterFloor: staged.History.GetCounterFloor()}})
+	m.confirmFinishedForcedQuorum(log, []memberState{{Position: position, CounterFloor: staged.History.GetCounterFloor()}})
 }

@@ -34,8 +34,8 @@ func runWithEachFloor(t *testing.T, test func(*testing.T, *testCluster)) {
 	}
 }
 
-// stageRelease2Override prepares a forced generation of member a that records no lineage.
-func (c *testCluster) stageRelease2Override() raftlog.StagedMember {
+// stageRelease2ForcedQuorum prepares a forced generation of member a that records no lineage.
+func (c *testCluster) stageRelease2ForcedQuorum() raftlog.StagedMember {
 	directory := raftlog.Directory(c.configs[0].Directory)
 	log, err := directory.ReadLog()
 	require.NoError(c.t, err)
@@ -58,19 +58,19 @@ func (c *testCluster) stageRelease2Override() raftlog.StagedMember {
 	return staged
 }
 
-// installRelease2Override keeps no previous log, although no other node of the override has joined.
-func (c *testCluster) installRelease2Override() {
-	c.stageRelease2Override()
+// installRelease2ForcedQuorum keeps no previous log, although no other node of the forced quorum has joined.
+func (c *testCluster) installRelease2ForcedQuorum() {
+	c.stageRelease2ForcedQuorum()
 	_, err := raftlog.Directory(c.configs[0].Directory).InstallStaged(false)
 	require.NoError(c.t, err)
 }
 
-// runRelease2Override returns member a with an established forced generation.
-func (c *testCluster) runRelease2Override() *Member {
+// runRelease2ForcedQuorum returns member a with an established forced generation.
+func (c *testCluster) runRelease2ForcedQuorum() *Member {
 	member, err := NewMember(c.configs[0])
 	require.NoError(c.t, err)
 	member.forcedNodeNames, member.stop = []string{"a", "b", "c"}, func() {}
-	require.NoError(c.t, member.startStagedInstance(c.stageRelease2Override(), true, nil))
+	require.NoError(c.t, member.startStagedInstance(c.stageRelease2ForcedQuorum(), true, nil))
 	c.members[0] = member
 	return member
 }
@@ -82,7 +82,7 @@ func (c *testCluster) waitForReason(index int, expected string) {
 func TestFailedOverrideOfRelease2ReplacesNothing(t *testing.T) {
 	t.Parallel()
 	runWithEachFloor(t, func(t *testing.T, c *testCluster) {
-		c.installRelease2Override()
+		c.installRelease2ForcedQuorum()
 		c.execute(1, clientv3.OpPut("key", "value"))
 		c.stopAll()
 		c.startStopped()
@@ -93,7 +93,7 @@ func TestFailedOverrideOfRelease2ReplacesNothing(t *testing.T) {
 func TestNodeWithAFailedOverrideOfRelease2JoinsTheServingNodes(t *testing.T) {
 	t.Parallel()
 	runWithEachFloor(t, func(t *testing.T, c *testCluster) {
-		c.installRelease2Override()
+		c.installRelease2ForcedQuorum()
 		c.execute(1, clientv3.OpPut("key", "value"))
 		c.startStopped()
 		require.Equal(t, "value", c.readAll(0)["key"])
@@ -104,7 +104,7 @@ func TestNodeWithAFailedOverrideOfRelease2JoinsTheServingNodes(t *testing.T) {
 func TestFinishedOverrideOfRelease2SupersedesTheOtherNodes(t *testing.T) {
 	t.Parallel()
 	runWithEachFloor(t, func(t *testing.T, c *testCluster) {
-		c.runRelease2Override()
+		c.runRelease2ForcedQuorum()
 		c.execute(0, clientv3.OpPut(counterFloorKey, "override"))
 		c.stopMembers(0)
 		c.execute(1, clientv3.OpPut("key", "value"))
@@ -122,7 +122,7 @@ func TestFailedOverrideOfRelease2KeepsWritesThatOtherLogsLack(t *testing.T) {
 	c.stopMembers(2)
 	c.execute(0, clientv3.OpPut("key", "value"))
 	c.stopAll()
-	c.installRelease2Override()
+	c.installRelease2ForcedQuorum()
 	c.configs[1].Directory = t.TempDir()
 	t.Cleanup(c.stopAll)
 	for index, member := range c.serveIdleMembers(0, 1, 2) {

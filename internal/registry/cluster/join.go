@@ -79,14 +79,14 @@ func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.confirmOverrideByCopy(staged)
+	m.confirmForcedQuorumByCopy(staged)
 	if err := m.checkSource(staged.Lineage); err != nil {
 		return fmt.Errorf("%w of node %s: %w", errStaging, source.Node.Name, err)
 	}
 	if !m.hasNodeSource {
 		m.storeNodes(source.Nodes)
 	}
-	if m.stored.PromisedGeneration != promised || m.hasOverrideEnded(rule) {
+	if m.stored.PromisedGeneration != promised || m.hasForcedQuorumEnded(rule) {
 		return errSuperseded
 	}
 	if err := m.keepUnrelatedLog(staged.Lineage); err != nil {
@@ -121,7 +121,7 @@ func (m *Member) admitLearner(ctx context.Context, request admissionRequest, out
 	if instance == nil || instance.generation != request.Generation {
 		return kv.ErrUnavailable
 	}
-	if err := cmp.Or(m.checkOverrideAdmission(instance, request.Name), m.checkPairEnd(ctx, instance, request.Name)); err != nil {
+	if err := cmp.Or(m.checkForcedQuorumAdmission(instance, request.Name), m.checkPairEnd(ctx, instance, request.Name)); err != nil {
 		return err
 	}
 	if err := m.replaceMember(ctx, instance, request.PreviousID, newRaftMember(node, request.MemberID, true)); err != nil {

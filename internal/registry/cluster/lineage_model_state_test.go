@@ -45,13 +45,13 @@ func toNodeMask(names []string) (mask nodeMask) {
 type modelLog struct {
 	generation     uint16
 	history, epoch uint8
-	// overrideNumber is the true order of the override from which the log descends, and isForced is set if that
-	// override started this generation. Only invariants depend on them.
-	overrideNumber            uint8
+	// forcedQuorumNumber is the true order of the forced quorum from which the log descends, and isForced is set if that
+	// forced quorum started this generation. Only invariants depend on them.
+	forcedQuorumNumber        uint8
 	isForced                  bool
 	voters, pair              nodeMask
 	isPairInherited, hasWrite bool
-	// isEpochInferred marks the log of a failed override of release 2.
+	// isEpochInferred marks the log of a failed forced quorum of release 2.
 	isEpochInferred bool
 	// isRecordPending marks a pair whose raftlog.PairRecord is not yet valid.
 	isRecordPending bool
@@ -69,7 +69,7 @@ type modelProcess struct {
 	provisionalLog                         modelLog
 	required, forced                       nodeMask
 	isRunning, isEstablished, isHandedOver bool
-	// replacementPosition is the log to which a failed override is handed over.
+	// replacementPosition is the log to which a failed forced quorum is handed over.
 	replacementPosition raftlog.Position
 }
 
@@ -95,11 +95,11 @@ func (n *modelNode) hasUnconfirmedEpoch() bool {
 func (n *modelNode) stopInstance() { n.modelProcess = modelProcess{isHandedOver: n.isHandedOver} }
 
 type lineageState struct {
-	nodes                                                   [len(modelNodeNames)]modelNode
-	recoveryCount, overrideCount, faultCount, handoverCount uint8
-	// lastOverride is the highest overrideNumber of an established generation, and writeOverride that of the write.
-	lastOverride, writeOverride         uint8
-	isAcknowledged, hasRelease2Override bool
+	nodes                                                       [len(modelNodeNames)]modelNode
+	recoveryCount, forcedQuorumCount, faultCount, handoverCount uint8
+	// lastForcedQuorum is the highest forcedQuorumNumber of an established generation, and writeForcedQuorum that of the write.
+	lastForcedQuorum, writeForcedQuorum     uint8
+	isAcknowledged, hasRelease2ForcedQuorum bool
 }
 
 // findQuorum returns the running voters of the generation that the node at index runs, or 0 if they are no majority.

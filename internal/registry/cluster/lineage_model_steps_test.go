@@ -21,11 +21,11 @@ var modelSeed = maphash.MakeSeed()
 
 type lineageModel struct {
 	allNodes nodeMask
-	// overrides has the nodes of each override, in order. Zero stands for any nodes.
-	overrides []nodeMask
+	// forcedQuorums has the nodes of each forced quorum, in order. Zero stands for any nodes.
+	forcedQuorums []nodeMask
 	// A fault mounts a node's spare disk, or erases the stored state of a node without one.
 	maxRecoveryCount, maxFaultCount, maxHandoverCount uint8
-	hasRelease2Override, allowsIsolation              bool
+	hasRelease2ForcedQuorum, allowsIsolation          bool
 	mutation                                          lineageMutation
 }
 
@@ -40,9 +40,9 @@ func (m *lineageModel) ComputeFingerprint(s *lineageState) uint64 {
 	return maphash.Comparable(modelSeed, reduced)
 }
 
-// FindViolation implements recoverymodel.Model. Only an override that is established after the write may discard it.
+// FindViolation implements recoverymodel.Model. Only a forced quorum that is established after the write may discard it.
 func (m *lineageModel) FindViolation(s *lineageState) string {
-	isRequired, isStored := s.isAcknowledged && s.writeOverride == s.lastOverride, false
+	isRequired, isStored := s.isAcknowledged && s.writeForcedQuorum == s.lastForcedQuorum, false
 	for index := range m.allNodes.iterateIndexes {
 		n := &s.nodes[index]
 		isStored = isStored || n.log.hasWrite || n.spareDisk.log.hasWrite
@@ -50,7 +50,7 @@ func (m *lineageModel) FindViolation(s *lineageState) string {
 		case !s.isServing(index):
 		case n.log.epoch < n.knownEpochs[n.log.history]:
 			return "a node serves metadata that it knows to be superseded"
-		case isRequired && !hasWrite && n.log.history == currentHistory && n.log.overrideNumber >= s.writeOverride:
+		case isRequired && !hasWrite && n.log.history == currentHistory && n.log.forcedQuorumNumber >= s.writeForcedQuorum:
 			return "a node serves without the acknowledged write"
 		}
 	}
@@ -73,7 +73,7 @@ func (m *lineageModel) VisitSuccessors(current *lineageState, visit func(recover
 		tryStep("the disk of node %[1]d is replaced, or loses the stored state", m.injectFault, index, 0)
 		tryStep("node %[1]d hands over its log", m.handOverLog, index, 0)
 		tryStep("node %[1]d applies the ID of a new history", m.applyHistoryID, index, 0)
-		tryStep("node %[1]d runs an override of release 2, which fails", m.failRelease2Override, index, 0)
+		tryStep("node %[1]d runs an override of release 2, which fails", m.failRelease2ForcedQuorum, index, 0)
 		for other := range (m.allNodes &^ (1 << index)).iterateIndexes {
 			tryStep("node %[1]d learns the epochs of %05[2]b", m.learnEpochs, index, 1<<other)
 			tryStep("node %[1]d joins through %05[2]b", m.joinGeneration, index, 1<<other)
@@ -110,15 +110,15 @@ func (m *lineageModel) handOverLog(s *lineageState, index int, _ nodeMask) bool 
 	return !n.isRunning && s.handoverCount <= m.maxHandoverCount
 }
 
-// failRelease2Override leaves the log of that override on a node that is then upgraded. Until then the node counts as stopped.
-func (m *lineageModel) failRelease2Override(s *lineageState, index int, _ nodeMask) bool {
-	if !m.hasRelease2Override || s.hasRelease2Override {
+// failRelease2ForcedQuorum leaves the log of that forced quorum on a node that is then upgraded. Until then the node counts as stopped.
+func (m *lineageModel) failRelease2ForcedQuorum(s *lineageState, index int, _ nodeMask) bool {
+	if !m.hasRelease2ForcedQuorum || s.hasRelease2ForcedQuorum {
 		return false
 	}
 	n := &s.nodes[index]
 	n.log = modelLog{history: n.log.history, hasWrite: n.log.hasWrite, generation: 100 * modelGenerationStep, epoch: 1, voters: 1 << index, isEpochInferred: true}
 	n.promise, n.isPairEnded, n.modelProcess = n.log.generation, false, modelProcess{}
-	s.hasRelease2Override = true
+	s.hasRelease2ForcedQuorum = true
 	return true
 }
 
@@ -141,16 +141,16 @@ func (m *lineageModel) learnEpochs(s *lineageState, index int, sources nodeMask)
 	return true
 }
 
-// commitWrite omits the writes of nodes that an override has superseded, which are lost by design.
+// commitWrite omits the writes of nodes that a forced quorum has superseded, which are lost by design.
 func (m *lineageModel) commitWrite(s *lineageState, index int, group nodeMask) bool {
 	log := s.nodes[index].log
-	if s.isAcknowledged || log.history != currentHistory || log.overrideNumber != s.lastOverride || group.countNodes() != log.voters.countNodes()/2+1 {
+	if s.isAcknowledged || log.history != currentHistory || log.forcedQuorumNumber != s.lastForcedQuorum || group.countNodes() != log.voters.countNodes()/2+1 {
 		return false
 	}
 	for member := range group.iterateIndexes {
 		s.nodes[member].getActiveLog().hasWrite = true
 	}
-	s.isAcknowledged, s.writeOverride = true, s.lastOverride
+	s.isAcknowledged, s.writeForcedQuorum = true, s.lastForcedQuorum
 	members, _ := s.findQuorum(index)
 	return s.isServing(index) && group&^members == 0
 }
@@ -231,7 +231,7 @@ func (m *lineageModel) establishGeneration(s *lineageState, index int, _ nodeMas
 	}
 	log := *n.getActiveLog()
 	if log.isForced {
-		s.lastOverride = max(s.lastOverride, log.overrideNumber)
+		s.lastForcedQuorum = max(s.lastForcedQuorum, log.forcedQuorumNumber)
 	}
 	m.installLog(n, log, modelProcess{isEstablished: true})
 	n.knownEpochs[log.history] = max(n.knownEpochs[log.history], log.epoch)
@@ -243,10 +243,10 @@ func (m *lineageModel) recoverQuorum(s *lineageState, index int, group nodeMask)
 }
 
 func (m *lineageModel) forceQuorum(s *lineageState, index int, group nodeMask) bool {
-	if int(s.overrideCount) == len(m.overrides) || cmp.Or(m.overrides[s.overrideCount], group) != group {
+	if int(s.forcedQuorumCount) == len(m.forcedQuorums) || cmp.Or(m.forcedQuorums[s.forcedQuorumCount], group) != group {
 		return false
 	}
-	s.overrideCount++
+	s.forcedQuorumCount++
 	return m.startGeneration(s, index, group, group)
 }
 
@@ -269,7 +269,7 @@ func (m *lineageModel) startGeneration(s *lineageState, index int, group, forced
 	rule := recoveryRule{selfName: modelNodeNames[index], nodeNames: m.allNodes.listNames(), forcedNodeNames: forced.listNames()}
 	states = normalizeStates(states, rule.selfName)
 	pair, lineage, err := m.decideGeneration(s, index, rule, states)
-	if errors.Is(err, errFailedOverride) {
+	if errors.Is(err, errFailedForcedQuorum) {
 		_, log := m.buildReport(s, index)
 		s.nodes[index].isHandedOver, s.nodes[index].replacementPosition = true, findNewestState(selectEarlierLogs(log, states)).Position
 		return true
@@ -289,7 +289,7 @@ func (m *lineageModel) startGeneration(s *lineageState, index int, group, forced
 	log.generation, log.epoch, log.voters = uint16(lineage.Generation), uint8(lineage.Epoch), 1<<index
 	log.pair, log.isPairInherited, log.isEpochInferred, log.isRecordPending = toNodeMask(pair.Names), pair.IsInherited, false, false
 	if log.isForced = forced != 0; log.isForced {
-		log.overrideNumber = s.overrideCount
+		log.forcedQuorumNumber = s.forcedQuorumCount
 	}
 	m.installLog(&s.nodes[index], log, modelProcess{required: toNodeMask(listRequiredNames(pair, states)), forced: forced})
 	return true
@@ -306,7 +306,7 @@ func (m *lineageModel) decideGeneration(s *lineageState, index int, rule recover
 	if err != nil {
 		return pair, lineage, err
 	}
-	known, now := m.listEpochs(&s.nodes[index]), time.UnixMilli(int64(s.overrideCount))
+	known, now := m.listEpochs(&s.nodes[index]), time.UnixMilli(int64(s.forcedQuorumCount))
 	if m.mutation == withoutClock {
 		now = time.UnixMilli(0)
 	}
@@ -322,7 +322,7 @@ func (m *lineageModel) decideGeneration(s *lineageState, index int, rule recover
 
 // checkUnconfirmedLog is the check of Member.resolveUnconfirmedEpoch. The write is the only revision.
 func (m *lineageModel) checkUnconfirmedLog(n *modelNode, rule recoveryRule, log raftlog.Log, states []memberState) error {
-	if !n.hasUnconfirmedEpoch() || m.mutation == withoutWithheldOverrides {
+	if !n.hasUnconfirmedEpoch() || m.mutation == withoutWithheldForcedQuorums {
 		return nil
 	}
 	if states = slices.Clone(states); m.mutation != withoutWithheldRevision {

@@ -11,28 +11,28 @@ import (
 )
 
 var (
-	extraRecoveryCount = flag.Int("extra-recoveries", 0, "how many recoveries to add to the bound of each scenario of the lineage model")
-	usesAllOverrides   = flag.Bool("all-overrides", false, "let the overrides of the lineage model have any nodes")
-	modelNodeCount     = flag.Int("nodes", 3, "number of nodes in the lineage model, at most 5")
-	tableBits          = flag.Int("table-bits", 20, "binary logarithm of the length of the lineage model's fingerprint table")
+	extraRecoveryCount   = flag.Int("extra-recoveries", 0, "how many recoveries to add to the bound of each scenario of the lineage model")
+	usesAllForcedQuorums = flag.Bool("all-overrides", false, "let the overrides of the lineage model have any nodes")
+	modelNodeCount       = flag.Int("nodes", 3, "number of nodes in the lineage model, at most 5")
+	tableBits            = flag.Int("table-bits", 20, "binary logarithm of the length of the lineage model's fingerprint table")
 )
 
 // lineageMutation removes one guard from the model.
 type lineageMutation string
 
 const (
-	withoutHistories          lineageMutation = "without histories"
-	withoutEpochs             lineageMutation = "without epochs"
-	withoutEpochCheck         lineageMutation = "without the epoch check of a recovery"
-	withoutOwnEpoch           lineageMutation = "without the epoch of the own log"
-	withoutClock              lineageMutation = "without the clock"
-	withoutProvisionalLogs    lineageMutation = "without provisional logs"
-	withoutHandedOverPosition lineageMutation = "without the position of a withheld log"
-	withoutPairEnd            lineageMutation = "without the end of a withheld pair"
-	withoutPendingRecords     lineageMutation = "without pending records"
-	withoutSharedRemoval      lineageMutation = "without the removal on both disks"
-	withoutWithheldOverrides  lineageMutation = "without withholding the log of a failed override"
-	withoutWithheldRevision   lineageMutation = "without the revision of a failed override"
+	withoutHistories             lineageMutation = "without histories"
+	withoutEpochs                lineageMutation = "without epochs"
+	withoutEpochCheck            lineageMutation = "without the epoch check of a recovery"
+	withoutOwnEpoch              lineageMutation = "without the epoch of the own log"
+	withoutClock                 lineageMutation = "without the clock"
+	withoutProvisionalLogs       lineageMutation = "without provisional logs"
+	withoutHandedOverPosition    lineageMutation = "without the position of a withheld log"
+	withoutPairEnd               lineageMutation = "without the end of a withheld pair"
+	withoutPendingRecords        lineageMutation = "without pending records"
+	withoutSharedRemoval         lineageMutation = "without the removal on both disks"
+	withoutWithheldForcedQuorums lineageMutation = "without withholding the log of a failed override"
+	withoutWithheldRevision      lineageMutation = "without the revision of a failed override"
 )
 
 // buildStoppedCluster returns nodes with equal logs, of which those of pair have since formed a pair.
@@ -83,14 +83,14 @@ func TestLineageModelLosesAWriteOnlyWithoutAGuard(t *testing.T) {
 		"unmounted disks":       {lineageModel{maxRecoveryCount: 2, maxFaultCount: 3}, 0, unmountDisk, []lineageMutation{withoutHistories}},
 		"disk before a restore": {lineageModel{maxRecoveryCount: 2, maxFaultCount: 1}, 0, addForeignDisk, []lineageMutation{withoutHistories}},
 		"override beside a pair": {
-			lineageModel{maxRecoveryCount: 2, overrides: []nodeMask{0b100}}, 0b011, nil, []lineageMutation{withoutEpochs, withoutEpochCheck},
+			lineageModel{maxRecoveryCount: 2, forcedQuorums: []nodeMask{0b100}}, 0b011, nil, []lineageMutation{withoutEpochs, withoutEpochCheck},
 		},
 		"override and a lost state": {
-			lineageModel{maxRecoveryCount: 1, overrides: []nodeMask{0b100}, maxFaultCount: 1}, 0b011, runPair, []lineageMutation{withoutOwnEpoch},
+			lineageModel{maxRecoveryCount: 1, forcedQuorums: []nodeMask{0b100}, maxFaultCount: 1}, 0b011, runPair, []lineageMutation{withoutOwnEpoch},
 		},
 		"failed override of release 2": {
-			lineageModel{maxRecoveryCount: 2, maxFaultCount: 1, hasRelease2Override: true}, 0, runWithOldCopy,
-			[]lineageMutation{withoutWithheldOverrides, withoutWithheldRevision},
+			lineageModel{maxRecoveryCount: 2, maxFaultCount: 1, hasRelease2ForcedQuorum: true}, 0, runWithOldCopy,
+			[]lineageMutation{withoutWithheldForcedQuorums, withoutWithheldRevision},
 		},
 		"recorded pair": {
 			lineageModel{maxRecoveryCount: 1, maxFaultCount: 1, allowsIsolation: true}, 0, runWithOldCopy, []lineageMutation{withoutSharedRemoval},
@@ -99,11 +99,11 @@ func TestLineageModelLosesAWriteOnlyWithoutAGuard(t *testing.T) {
 			lineageModel{maxRecoveryCount: 2, maxFaultCount: 1, maxHandoverCount: 1, allowsIsolation: true}, 0, runWithOldCopy, []lineageMutation{withoutPairEnd, withoutPendingRecords},
 		},
 		"override beside a recorded pair": {
-			lineageModel{maxRecoveryCount: 2, overrides: []nodeMask{0b100}, allowsIsolation: true}, 0, runAll, []lineageMutation{withoutEpochs, withoutEpochCheck},
+			lineageModel{maxRecoveryCount: 2, forcedQuorums: []nodeMask{0b100}, allowsIsolation: true}, 0, runAll, []lineageMutation{withoutEpochs, withoutEpochCheck},
 		},
-		"two overrides":        {lineageModel{maxRecoveryCount: 2, overrides: []nodeMask{0b100, 0b001}}, 0, nil, []lineageMutation{withoutClock}},
-		"interrupted override": {lineageModel{maxRecoveryCount: 2, overrides: []nodeMask{0b100}}, 0b011, addWriteToPair, []lineageMutation{withoutProvisionalLogs}},
-		"override of two":      {lineageModel{maxRecoveryCount: 1, overrides: []nodeMask{0b00011}}, 0, nil, nil},
+		"two overrides":        {lineageModel{maxRecoveryCount: 2, forcedQuorums: []nodeMask{0b100, 0b001}}, 0, nil, []lineageMutation{withoutClock}},
+		"interrupted override": {lineageModel{maxRecoveryCount: 2, forcedQuorums: []nodeMask{0b100}}, 0b011, addWriteToPair, []lineageMutation{withoutProvisionalLogs}},
+		"override of two":      {lineageModel{maxRecoveryCount: 1, forcedQuorums: []nodeMask{0b00011}}, 0, nil, nil},
 		"withheld log":         {lineageModel{maxRecoveryCount: 2, maxFaultCount: 1, maxHandoverCount: 1}, 0, addOldCopy, []lineageMutation{withoutHandedOverPosition}},
 		"withheld pair":        {lineageModel{maxRecoveryCount: 2, maxFaultCount: 1, maxHandoverCount: 1}, 0b011, addOldCopy, []lineageMutation{withoutPairEnd}},
 	} {
@@ -113,8 +113,8 @@ func TestLineageModelLosesAWriteOnlyWithoutAGuard(t *testing.T) {
 				model := scenario.model
 				model.allNodes, model.mutation = 1<<*modelNodeCount-1, mutation
 				model.maxRecoveryCount += uint8(*extraRecoveryCount)
-				if *usesAllOverrides {
-					model.overrides = make([]nodeMask, len(model.overrides))
+				if *usesAllForcedQuorums {
+					model.forcedQuorums = make([]nodeMask, len(model.forcedQuorums))
 				}
 				initial := buildStoppedCluster(model.allNodes, scenario.pair, scenario.modify)
 				result := recoverymodel.Check(&model, initial, *tableBits)

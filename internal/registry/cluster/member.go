@@ -113,10 +113,10 @@ type Member struct {
 	// witness is nil unless the member is a witness (see pair.go). It is ignored while instance is established.
 	witness *witness
 	// forcedNodeNames, if not empty, are the nodes with which the operator allowed a recovery.
-	forcedNodeNames    []string
-	overrideExpiryTime time.Time
-	// overrideCommand is the context of this node's last ForceQuorum. It is nil once an instance is established.
-	overrideCommand context.Context
+	forcedNodeNames        []string
+	forcedQuorumExpiryTime time.Time
+	// forcedQuorumCommand is the context of this node's last ForceQuorum. It is nil once an instance is established.
+	forcedQuorumCommand context.Context
 	// hasNodeSource is set once SetNodes is called. Until then, the list of the node through which this one joins is newer.
 	hasNodeSource bool
 
@@ -245,7 +245,7 @@ func (m *Member) startStagedInstance(staged raftlog.StagedMember, isEstablished 
 	}
 	instance.isProvisional.Store(isProvisional)
 	if len(m.forcedNodeNames) == 0 {
-		m.overrideExpiryTime = time.Now().Add(OverrideTimeout) // A restart may have erased the override.
+		m.forcedQuorumExpiryTime = time.Now().Add(ForcedQuorumTimeout) // A restart may have erased the forced quorum.
 	}
 	instance.requiredNames = requiredNames
 	m.witness = previousWitness.recordStart(staged.Pair)
@@ -267,7 +267,7 @@ func (m *Member) establishInstance(instance *etcdInstance) {
 			return
 		}
 	}
-	m.forcedNodeNames, m.overrideCommand, m.recoveryBackoff = nil, nil, 0
+	m.forcedNodeNames, m.forcedQuorumCommand, m.recoveryBackoff = nil, nil, 0
 	m.isFormerMember = true
 	instance.isProvisional.Store(false)
 	m.epoch.Store(instance.staged.Lineage.Epoch)

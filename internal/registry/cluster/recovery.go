@@ -53,7 +53,7 @@ func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer 
 	instance := m.instance.Load()
 	if instance == nil {
 		log, _ = m.getStoppedLog() // states has the error.
-		m.confirmFinishedOverride(log, states)
+		m.confirmFinishedForcedQuorum(log, states)
 	}
 	isUnconfirmed, isBackingOff := m.hasUnconfirmedEpoch(log.Lineage), time.Since(m.fenceTime) < m.recoveryBackoff
 	if newest := findNewestState(states); newest.Position.Compare(log.Position) > 0 {
@@ -77,7 +77,7 @@ func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer 
 		err = cmp.Or(rule.checkRevision(states, log), known.checkEpoch(rule.chooseLineage(states, 0, known, time.Now())))
 	}
 	if err == nil && isUnconfirmed {
-		if err = rule.checkUnconfirmedLog(log, states); errors.Is(err, errFailedOverride) {
+		if err = rule.checkUnconfirmedLog(log, states); errors.Is(err, errFailedForcedQuorum) {
 			err = nil // The handover needs the exact positions of a fence.
 		}
 	}
@@ -129,7 +129,7 @@ func (m *Member) fenceNodes(ctx context.Context, rule recoveryRule, states []mem
 func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, fence fenceRequest) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.stored.PromisedGeneration != fence.Generation || m.hasOverrideEnded(rule) {
+	if m.stored.PromisedGeneration != fence.Generation || m.hasForcedQuorumEnded(rule) {
 		return errSuperseded
 	}
 	log, err := m.getStoppedLog()

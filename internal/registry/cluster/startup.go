@@ -85,7 +85,7 @@ func (m *Member) maintainMembership(ctx context.Context) {
 
 func (m *Member) advanceMembership(ctx context.Context, timers *stallTimers) error {
 	m.stopDamagedInstance()
-	m.expireOverride()
+	m.expireForcedQuorum()
 	instance := m.instance.Load()
 	if instance.hasLeader() {
 		m.completeJoin(ctx, instance)
@@ -97,7 +97,7 @@ func (m *Member) advanceMembership(ctx context.Context, timers *stallTimers) err
 		m.saveLineage(instance)
 		return m.excludeSilentNode(ctx)
 	}
-	states, err := m.queryStatesAndCheckOverride(ctx)
+	states, err := m.queryStatesAndCheckForcedQuorum(ctx)
 	if err != nil {
 		return err
 	}
@@ -156,7 +156,7 @@ func (m *Member) completeJoin(ctx context.Context, instance *etcdInstance) {
 	defer m.mutex.Unlock()
 	rule := recoveryRule{nodeNames: metadata.ListNodeNames(m.stored.Nodes)}
 	if instance.isProvisional.Load() {
-		isCommandRunning := m.overrideCommand != nil && m.overrideCommand.Err() == nil
+		isCommandRunning := m.forcedQuorumCommand != nil && m.forcedQuorumCommand.Err() == nil
 		if !isCommandRunning && !slices.ContainsFunc(states, func(state memberState) bool {
 			return state.IsEstablished && state.Position.Generation == instance.generation
 		}) {
@@ -169,7 +169,7 @@ func (m *Member) completeJoin(ctx context.Context, instance *etcdInstance) {
 	}
 }
 
-// hasEnoughVoters reports whether voterNames has a majority of the nodes, or all nodes of the override.
+// hasEnoughVoters reports whether voterNames has a majority of the nodes, or all nodes of the forced quorum.
 func (r recoveryRule) hasEnoughVoters(voterNames []string) bool {
 	listedCount := 0
 	for _, name := range r.nodeNames {

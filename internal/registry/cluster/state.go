@@ -104,7 +104,7 @@ type memberState struct {
 	HandedOverPosition raftlog.Position `cbor:"23,keyasint,omitzero"`
 	// PreviousPromise is PromisedGeneration before the fence that this report answers, if any. It is nil if isForeign.
 	PreviousPromise *uint64 `cbor:"24,keyasint,omitempty"`
-	HasOverride     bool    `cbor:"25,keyasint,omitempty"`
+	HasForcedQuorum bool    `cbor:"25,keyasint,omitempty"`
 	// CounterFloor is explained in inferred_epoch.go.
 	CounterFloor checksum.CounterFloor `cbor:"26,keyasint,omitempty"`
 	// CanIsolate is false for a node of release 3, which lacks the routes of isolation.go.
@@ -143,7 +143,7 @@ func (m *Member) RegisterRoutes(router *access.Router) {
 	access.Register(router, writePairRecord, m.writePairRecord)
 	access.Register(router, allowRecovery, m.allowRecovery)
 	access.Register(router, consentToEmptyStart, m.consentToEmptyStart)
-	access.Register(router, endOverride, m.endOverride)
+	access.Register(router, endForcedQuorum, m.endForcedQuorum)
 	router.Handle(admitLearner.Pattern(), admitLearner.Scope, admitLearner.NewStreamHandler(m.admitLearner))
 }
 
@@ -191,7 +191,7 @@ func (m *Member) getLocalState() memberState {
 	lineage, _ := m.getLineage() // LogError has the error.
 	state := memberState{
 		Node: m.config.Self, PromisedGeneration: m.stored.PromisedGeneration, PreviousPromise: new(m.stored.PromisedGeneration), SaveDuration: m.saveDuration,
-		HasLineage: true, HistoryID: lineage.HistoryID, KnownEpochs: m.listEpochs(lineage), HasOverride: len(m.forcedNodeNames) > 0, CanIsolate: !m.config.disablesIsolation,
+		HasLineage: true, HistoryID: lineage.HistoryID, KnownEpochs: m.listEpochs(lineage), HasForcedQuorum: len(m.forcedNodeNames) > 0, CanIsolate: !m.config.disablesIsolation,
 	}
 	if instance := m.instance.Load(); instance != nil {
 		if !isClosed(instance.StoppingNotify()) {

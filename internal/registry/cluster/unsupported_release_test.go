@@ -24,7 +24,7 @@ func (c *testCluster) serveAsRelease2(index int, member *Member) {
 	c.routers[index].Store(router)
 }
 
-// Release 2 also establishes an override whose command has ended, and then serves it.
+// Release 2 also establishes a forced quorum whose command has ended, and then serves it.
 func TestAbandonedOverrideOfRelease2ReplacesNoMetadata(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)
@@ -34,7 +34,7 @@ func TestAbandonedOverrideOfRelease2ReplacesNoMetadata(t *testing.T) {
 	c.execute(1, clientv3.OpPut("key", "value"))
 	c.stopAll()
 
-	c.serveAsRelease2(0, c.runRelease2Override())
+	c.serveAsRelease2(0, c.runRelease2ForcedQuorum())
 	for index := 1; index <= 2; index++ {
 		c.launchMember(index)
 		c.waitForReason(index, "node a: "+protocol.ErrUnsupportedNode.Error())

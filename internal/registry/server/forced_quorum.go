@@ -20,7 +20,7 @@ var forceQuorum = protocol.NewRoute[protocol.Empty, []string]("members/force-quo
 // forceQuorum returns once this node serves the new epoch, and so has advanced the counters. A caller that disconnects
 // before the epoch is established cancels the forced quorum.
 func (n *Node) forceQuorum(ctx context.Context, _ protocol.Empty) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, cluster.OverrideTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cluster.ForcedQuorumTimeout)
 	defer cancel()
 	nodeNames, err := n.member.ForceQuorum(ctx)
 	if err != nil {
@@ -33,7 +33,7 @@ func (n *Node) forceQuorum(ctx context.Context, _ protocol.Empty) ([]string, err
 	}
 }
 
-// ForceQuorum overrides the recovery rule of the running node of config, and waits until it serves.
+// ForceQuorum bypasses the recovery rule of the running node of config, and waits until it serves.
 func ForceQuorum(ctx context.Context, config Config) (nodeNames []string, err error) {
 	if nodeNames, err = callOwnNode(ctx, config, forceQuorum); err != nil {
 		return nil, fmt.Errorf("override the recovery rule of node %s: %w", config.Name, err)

@@ -12,9 +12,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-// startIncompleteOverride runs ForceQuorum on the member at index, for a and b. Member a starts the generation, which b
+// startIncompleteForcedQuorum runs ForceQuorum on the member at index, for a and b. Member a starts the generation, which b
 // does not join. The other three members have acknowledged a later write, and are stopped.
-func startIncompleteOverride(t *testing.T, index int) (c *testCluster, cancel func()) {
+func startIncompleteForcedQuorum(t *testing.T, index int) (c *testCluster, cancel func()) {
 	c = startTestCluster(t, 5)
 	c.execute(0, clientv3.OpPut(historyIDKey, "id"))
 	c.waitForStoredChecksums()
@@ -45,7 +45,7 @@ func TestCanceledOverrideReplacesNothing(t *testing.T) {
 	for index, name := range []string{"command on the starting node", "command on another node"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, cancel := startIncompleteOverride(t, index)
+			c, cancel := startIncompleteForcedQuorum(t, index)
 			cancel()
 
 			c.startStopped()
@@ -56,7 +56,7 @@ func TestCanceledOverrideReplacesNothing(t *testing.T) {
 
 func TestOverrideIsNotEstablishedAfterTheNodeOfItsCommandCrashed(t *testing.T) {
 	t.Parallel()
-	c, _ := startIncompleteOverride(t, 1)
+	c, _ := startIncompleteForcedQuorum(t, 1)
 	starter := c.members[0]
 	starter.stop()
 	starter.background.Wait()
@@ -133,11 +133,11 @@ func TestOverrideIsRefusedWhileSlowVotersAreAMajority(t *testing.T) {
 			IsEstablished: true, RunningID: types.ID(index + 1), VoterIDs: []types.ID{1, 2, 3},
 		})
 	}
-	_, err := selectOverrideNodes(states, "a")
+	_, err := selectForcedQuorumNodes(states, "a")
 	require.ErrorContains(t, err, "no override is needed")
 
 	states[1].RunningID = 0
-	_, err = selectOverrideNodes(states, "a")
+	_, err = selectForcedQuorumNodes(states, "a")
 	require.NoError(t, err)
 }
 

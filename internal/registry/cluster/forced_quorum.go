@@ -15,21 +15,21 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-// OverrideTimeout is how long ForceQuorum allows a recovery.
-const OverrideTimeout = 10 * time.Minute
+// ForcedQuorumTimeout is how long ForceQuorum allows a recovery.
+const ForcedQuorumTimeout = 10 * time.Minute
 
-var endOverride = protocol.NewRoute[protocol.Empty, memberState]("members/end-override", protocol.ScopeNode)
+var endForcedQuorum = protocol.NewRoute[protocol.Empty, memberState]("members/end-override", protocol.ScopeNode)
 
-// ForceQuorum overrides the recovery rule once: the nodes that this one reaches, whose names it returns,
-// continue from the newest log among them. Commits that only other nodes hold are lost. The override
+// ForceQuorum bypasses the recovery rule once: the nodes that this one reaches, whose names it returns,
+// continue from the newest log among them. Commits that only other nodes hold are lost. The forced quorum
 // has no effect if ctx ends before its generation is established.
 func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
-	nodes, err := selectOverrideNodes(m.queryStatesUntil(ctx, includesServingNode), m.config.Self.Name)
+	nodes, err := selectForcedQuorumNodes(m.queryStatesUntil(ctx, includesServingNode), m.config.Self.Name)
 	if err != nil {
 		return nil, err
 	}
 	names := metadata.ListNodeNames(nodes)
-	// This node has the override before any other, and is its first name. See queryStatesAndCheckOverride.
+	// This node has the forced quorum before any other, and is its first name. See queryStatesAndCheckForcedQuorum.
 	isSelf := func(name string) bool { return name == m.config.Self.Name }
 	forcedNames := append([]string{m.config.Self.Name}, slices.DeleteFunc(slices.Clone(names), isSelf)...)
 	own, err := m.allowRecovery(ctx, forcedNames)
@@ -38,16 +38,16 @@ func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.overrideCommand = ctx
-	context.AfterFunc(ctx, func() { m.abandonOverride(ctx, nodes) })
+	m.forcedQuorumCommand = ctx
+	context.AfterFunc(ctx, func() { m.abandonForcedQuorum(ctx, nodes) })
 	if len(responses) < len(nodes) {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "only %d of the nodes %v accepted the override: repeat it", len(responses), names)
 	}
 	return names, nil
 }
 
-// selectOverrideNodes returns the nodes of states that an override of the node selfName includes, or why it is refused.
-func selectOverrideNodes(states []memberState, selfName string) ([]metadata.Node, error) {
+// selectForcedQuorumNodes returns the nodes of states that a forced quorum of the node selfName includes, or why it is refused.
+func selectForcedQuorumNodes(states []memberState, selfName string) ([]metadata.Node, error) {
 	if index := slices.IndexFunc(states, memberState.isServing); index >= 0 {
 		return nil, protocol.Errorf(protocol.CodeConflict, "node %s has a quorum: no override is needed", states[index].Node.Name)
 	}
@@ -86,69 +86,69 @@ func (m *Member) allowRecovery(ctx context.Context, nodeNames []string) (memberS
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if ctx.Err() != nil {
-		return memberState{}, ctx.Err() // endOverride may have preceded this call.
+		return memberState{}, ctx.Err() // endForcedQuorum may have preceded this call.
 	}
 	m.config.Logger.Warn("the operator has overridden the recovery rule", "nodes", nodeNames)
 	m.stopInstance()
-	m.forcedNodeNames, m.overrideExpiryTime = nodeNames, time.Now().Add(OverrideTimeout)
+	m.forcedNodeNames, m.forcedQuorumExpiryTime = nodeNames, time.Now().Add(ForcedQuorumTimeout)
 	return m.getLocalState(), nil
 }
 
-// abandonOverride lets nodes recover as usual, unless the override of command was established or replaced.
-func (m *Member) abandonOverride(command context.Context, nodes []metadata.Node) {
+// abandonForcedQuorum lets nodes recover as usual, unless the forced quorum of command was established or replaced.
+func (m *Member) abandonForcedQuorum(command context.Context, nodes []metadata.Node) {
 	m.mutex.Lock()
-	isCurrent := m.overrideCommand == command
+	isCurrent := m.forcedQuorumCommand == command
 	m.mutex.Unlock()
 	if isCurrent {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(command), stateQueryTimeout)
 		defer cancel()
 		var calls sync.WaitGroup
 		for _, node := range nodes {
-			calls.Go(func() { _, _ = callNode(ctx, m, node, endOverride, m.endOverride, protocol.Empty{}) }) // expireOverride covers a failure.
+			calls.Go(func() { _, _ = callNode(ctx, m, node, endForcedQuorum, m.endForcedQuorum, protocol.Empty{}) }) // expireForcedQuorum covers a failure.
 		}
 		calls.Wait()
 	}
 }
 
-func (m *Member) endOverride(context.Context, protocol.Empty) (memberState, error) {
+func (m *Member) endForcedQuorum(context.Context, protocol.Empty) (memberState, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.discardOverride()
+	m.discardForcedQuorum()
 	return memberState{Node: m.config.Self}, nil
 }
 
-// queryStatesAndCheckOverride is queryStates, and discards an override that the node of its command has lost in a restart.
-func (m *Member) queryStatesAndCheckOverride(ctx context.Context) ([]memberState, error) {
+// queryStatesAndCheckForcedQuorum is queryStates, and discards a forced quorum that the node of its command has lost in a restart.
+func (m *Member) queryStatesAndCheckForcedQuorum(ctx context.Context) ([]memberState, error) {
 	m.mutex.Lock()
-	names, expiryTime := m.forcedNodeNames, m.overrideExpiryTime
+	names, expiryTime := m.forcedNodeNames, m.forcedQuorumExpiryTime
 	m.mutex.Unlock()
 	states := m.queryStates(ctx)
 	if len(names) == 0 {
 		return states, nil
 	}
-	if state, isFound := findState(states, names[0]); !isFound || state.HasOverride || state.IsEstablished {
+	if state, isFound := findState(states, names[0]); !isFound || state.HasForcedQuorum || state.IsEstablished {
 		return states, nil
 	}
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.overrideExpiryTime.Equal(expiryTime) {
-		m.discardOverride()
+	if m.forcedQuorumExpiryTime.Equal(expiryTime) {
+		m.discardForcedQuorum()
 	}
 	return nil, fmt.Errorf("the force-quorum of node %s has ended", names[0])
 }
 
-// expireOverride covers a node that abandonOverride has not reached.
-func (m *Member) expireOverride() {
+// expireForcedQuorum covers a node that abandonForcedQuorum has not reached.
+func (m *Member) expireForcedQuorum() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if time.Now().After(m.overrideExpiryTime) {
-		m.discardOverride()
+	if time.Now().After(m.forcedQuorumExpiryTime) {
+		m.discardForcedQuorum()
 	}
 }
 
-// discardOverride returns the member to its previous log, unless the override is established. It needs m.mutex.
-func (m *Member) discardOverride() {
+// discardForcedQuorum returns the member to its previous log, unless the forced quorum is established. It needs m.mutex.
+func (m *Member) discardForcedQuorum() {
 	m.forcedNodeNames = nil
 	if instance := m.instance.Load(); instance != nil && instance.isProvisional.Load() {
 		instance.skipsTransfer.Store(true)
@@ -156,16 +156,16 @@ func (m *Member) discardOverride() {
 	}
 }
 
-// hasOverrideEnded reports whether rule has an override that was since discarded or replaced. It needs m.mutex.
-func (m *Member) hasOverrideEnded(rule recoveryRule) bool {
+// hasForcedQuorumEnded reports whether rule has a forced quorum that was since discarded or replaced. It needs m.mutex.
+func (m *Member) hasForcedQuorumEnded(rule recoveryRule) bool {
 	return len(rule.forcedNodeNames) > 0 && !slices.Equal(rule.forcedNodeNames, m.forcedNodeNames)
 }
 
-// checkOverrideAdmission keeps other nodes out of a forced generation that may never be established.
-func (m *Member) checkOverrideAdmission(instance *etcdInstance, name string) error {
+// checkForcedQuorumAdmission keeps other nodes out of a forced generation that may never be established.
+func (m *Member) checkForcedQuorumAdmission(instance *etcdInstance, name string) error {
 	if instance.isProvisional.Load() && !slices.Contains(m.getRecoveryRule().forcedNodeNames, name) {
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s is part of an unfinished force-quorum without node %s: cancel or repeat that command, or wait up to %s",
-			m.config.Self.Name, name, OverrideTimeout)
+			m.config.Self.Name, name, ForcedQuorumTimeout)
 	}
 	return nil
 }
