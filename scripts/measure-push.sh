@@ -3,13 +3,17 @@
 # Usage: measure-push.sh generate LAYOUT CORPUS         links a corpus into LAYOUT, and adds the tags typical-1 to typical-3
 #        measure-push.sh push LAYOUT WISP               times pushes of one changed file and of the typical build
 #        measure-push.sh rollout LAYOUT WISP WISP_LAB   times those three builds from their push until they run on 4 robots
+#        measure-push.sh seed LAYOUT WISP WISP_LAB STATE    prepares those robots and their registry in the directory STATE
+#        measure-push.sh next LAYOUT WISP WISP_LAB STATE    restarts them, and times one changed file and the next of the three builds
 #        measure-push.sh series BUILD_COUNT WISP        counts what a node reads for a push after many builds
 # CORPUS is from "wisp-lab corpus --builds 3 --only-code".
+# The STATE directories in one parent share the robots' files, so seed with the oldest release first. Each takes 17 GB, and those files 13 GB.
 # NODE_COUNT (default 3) sets the size of the registry for push and series. Data is stored in TMPDIR.
-# Requires jq, umoci and python3; rollout also requires root and containerd.
+# Requires jq, umoci and python3; rollout, seed and next also require root and containerd.
 set -euo pipefail
-: "${3:?usage: $0 generate|push|rollout|series ARGUMENT ARGUMENT}"
+: "${3:?usage: $0 generate|push|rollout|seed|next|series ARGUMENT ARGUMENT}"
 directory=$(mktemp -d)
+scenario_file=$(dirname "$0")/../scenarios/typical-build.toml
 cluster_pid=
 trap '[ -z "$cluster_pid" ] || { kill "$cluster_pid"; wait "$cluster_pid" || true; }; rm -rf "$directory"' EXIT
 export XDG_CACHE_HOME=$directory/cache
@@ -90,12 +94,52 @@ measure_pushes() {
   measure_push typical "oci:$1:typical-1"
 }
 
-measure_rollout() {
-  "$2" run "$(dirname "$0")/../scenarios/typical-build.toml" "$1" --json --wisp "$wisp" --work-dir "$directory" 2>"$directory/log" |
-    jq -er 'def seconds: . * 100 | round / 100;
-      .steps | range(1; length; 2) as $index | .[$index:$index + 2] | [.[0].action_seconds, .[0].sites[0].last_ready_seconds, .[1].action_seconds] as $times |
-      "push \($times[0] | seconds) s, ready \($times[1] | seconds) s, start \($times[2] | seconds) s, total \($times | add | seconds) s, ip bytes \(.[0].sites[0].ip_bytes)"' ||
-    { tail "$directory/log"; exit 1; }
+# run_scenario SCENARIO_FILE LAYOUT WISP_LAB FLAGS... prints the report.
+run_scenario() {
+  "$3" run "$1" "$2" --json --wisp "$wisp" --work-dir "$directory" "${@:4}" 2>"$directory/log" || { tail "$directory/log" >&2; exit 1; }
+}
+
+# print_rollouts FIRST_INDEX prints a line for each push step of a report from that index on. A start must follow each.
+print_rollouts() {
+  jq -er --argjson first "$1" 'def seconds: . * 100 | round / 100;
+      .steps | range($first; length; 2) as $index | .[$index:$index + 2] | [.[0].action_seconds, .[0].sites[0].last_ready_seconds, .[1].action_seconds] as $times |
+      "\(.[0].name) \($times[0] | seconds) s, ready \($times[1] | seconds) s, start \($times[2] | seconds) s, total \($times | add | seconds) s, ip bytes \(.[0].sites[0].ip_bytes)"'
+}
+
+measure_rollout() { run_scenario "$scenario_file" "$1" "$2" | print_rollouts 1; }
+
+# write_scenario LINES... writes a scenario with the sites of scenario_file.
+write_scenario() { { grep -E '^(version|sites) =' "$scenario_file" && printf '%s\n' "$@"; } >"$directory/scenario.toml"; }
+
+# seed_state LAYOUT WISP_LAB STATE pulls through a temporary node, so that the bundles of a first pull do not stay on the disk.
+seed_state() {
+  local lines=('initial_tag = "build-0"' 'steps = [{ action = "idle", seconds = 1 }]') seed_directory
+  seed_directory=$(dirname "$3")/seed
+  if [ ! -d "$seed_directory" ]; then
+    printf '%s\n' 'version = 1' 'registry_nodes = 1' 'sites = [{ robots = 1 }]' "${lines[@]}" >"$directory/scenario.toml"
+    run_scenario "$directory/scenario.toml" "$1" "$2" --seed-dir "$seed_directory" >/dev/null
+  fi
+  write_scenario "${lines[@]}"
+  XDG_CACHE_HOME=$3/cache run_scenario "$directory/scenario.toml" "$1" "$2" --seed-dir "$seed_directory" --state-dir "$3" >/dev/null
+  echo build-0 >"$3/tag"
+}
+
+# measure_next_build LAYOUT WISP_LAB STATE first pushes an untimed file, which fills the caches of the restarted processes.
+measure_next_build() {
+  local previous next tag steps=
+  previous=$(cat "$3/tag")
+  next=typical-$((${previous##*-} + 1))
+  for tag in "before-$next" "one-file-$next"; do
+    echo "$tag" >"$directory/revision"
+    tar -cf "$directory/layer.tar" --owner=0 --group=0 --mtime=@1700000000 -C "$directory" revision
+    umoci raw add-layer --image "$1:$previous" --tag "$tag" "$directory/layer.tar"
+  done
+  for tag in "before-$next" "one-file-$next" "$next"; do
+    steps+="{ action = \"push\", tag = \"$tag\" }, { action = \"run\", command = [\"/bin/busybox\", \"true\"] },"
+  done
+  write_scenario "steps = [$steps]"
+  XDG_CACHE_HOME=$3/cache run_scenario "$directory/scenario.toml" "$1" "$2" --state-dir "$3" --skip-trees | print_rollouts 2
+  echo "$next" >"$3/tag"
 }
 
 # change_files PERCENT replaces that share of 2,000 files. They have 21 KB, as the average compressed file of the large corpus.
@@ -124,9 +168,11 @@ case $1 in
 generate) generate_layout "$2" "$3" ;;
 push) measure_pushes "$2" ;;
 rollout) measure_rollout "$2" "${4:?expected WISP_LAB}" ;;
+seed) seed_state "$2" "${4:?expected WISP_LAB}" "$(realpath -m "${5:?expected STATE}")" ;;
+next) measure_next_build "$2" "${4:?expected WISP_LAB}" "$(realpath "${5:?expected STATE}")" ;;
 series) measure_series "$2" ;;
 *)
-  echo "unknown action '$1': expected generate, push, rollout or series" >&2
+  echo "unknown action '$1': expected generate, push, rollout, seed, next or series" >&2
   exit 2
   ;;
 esac

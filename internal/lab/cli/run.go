@@ -39,6 +39,9 @@ func newRunCommand() *cobra.Command {
 		},
 	}
 	options.addStateFlags(command)
+	command.Flags().StringVar(&options.Directory, "state-dir", "", "use and keep this directory, and continue with the nodes and robots of an earlier run in it")
+	command.Flags().StringVar(&options.SeedDirectory, "seed-dir", "", "keep the store that seeds the robots here, or use the one of an earlier run")
+	command.Flags().BoolVar(&options.SkipsTrees, "skip-trees", false, "do not compare the robots' mounted trees with containerd's, which takes minutes for a large image")
 	command.Flags().BoolVar(&options.isJSON, "json", false, "print JSON to standard output and the table to standard error")
 	return command
 }
@@ -50,9 +53,13 @@ func (o *runOptions) addStateFlags(command *cobra.Command) {
 	flags.BoolVar(&o.shouldKeepState, "keep", false, "keep the run's directory (default: only the logs of a failed run)")
 }
 
-// createRunState sets o.Logger and creates o.Directory.
+// createRunState sets o.Logger and creates o.Directory, which is kept if it is already set.
 func (o *runOptions) createRunState(command *cobra.Command) error {
 	o.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	if o.Directory != "" {
+		o.shouldKeepState = true
+		return os.MkdirAll(o.Directory, 0o700)
+	}
 	parent, err := filepath.Abs(o.parentDirectory)
 	if err == nil {
 		o.Directory, err = os.MkdirTemp(parent, "wisp-lab-")

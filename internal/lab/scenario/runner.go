@@ -25,9 +25,13 @@ type Options struct {
 	Executable string
 	// Layout is the directory of the OCI layout that holds the scenario's tags.
 	Layout string
-	// Directory is an empty directory for all state and logs. The caller removes it.
+	// Directory holds all state and logs. It is empty, or that of an earlier run with the same sites. The caller removes it.
 	Directory string
-	Logger    *slog.Logger
+	// SeedDirectory is as in testbed.Config.
+	SeedDirectory string
+	// SkipsTrees omits the comparison of mounted trees with containerd's.
+	SkipsTrees bool
+	Logger     *slog.Logger
 }
 
 // runner holds the state of one run. Steps run one at a time.
@@ -80,7 +84,7 @@ func (r *runner) runScenario(ctx context.Context, report *Report) (err error) {
 	}
 	r.Logger.Info("starting the registry", "nodes", r.scenario.NodeCount, "directory", r.Directory)
 	r.testbed, err = testbed.Start(ctx, testbed.Config{
-		Executable: r.Executable, Directory: r.Directory, Seed: r.scenario.Seed,
+		Executable: r.Executable, Directory: r.Directory, SeedDirectory: r.SeedDirectory, Seed: r.scenario.Seed,
 		NodeCount: r.scenario.NodeCount, EdgeCount: r.scenario.EdgeCount, ZoneCount: r.scenario.ZoneCount,
 	})
 	if err != nil {

@@ -28,15 +28,19 @@ func (r *runner) verifyRobots(ctx context.Context) (Verification, error) {
 	if expected := r.pushedDigests[current.layoutTag]; current.image.Digest != expected {
 		return Verification{}, fmt.Errorf("%s: expected digest %s, actual digest %s", followedReference, expected, current.image.Digest)
 	}
-	expectedTree, err := r.getExpectedTree(ctx, current.layoutTag)
+	robots, mountedRobots := r.listRobots(), r.selectMountedRobots()
+	concurrency := max(runtime.GOMAXPROCS(0)/2, 1)
+	err := testbed.RunForEach(ctx, concurrency, robots, func(ctx context.Context, robot *testbed.Robot) error {
+		return verifyStatus(ctx, robot, current.image)
+	})
 	if err != nil {
 		return Verification{}, err
 	}
-	robots, mountedRobots := r.listRobots(), r.selectMountedRobots()
-	concurrency := max(runtime.GOMAXPROCS(0)/2, 1)
-	err = testbed.RunForEach(ctx, concurrency, robots, func(ctx context.Context, robot *testbed.Robot) error {
-		return verifyStatus(ctx, robot, current.image)
-	})
+	if r.SkipsTrees {
+		return Verification{RobotCount: len(robots)}, nil
+	}
+
+	expectedTree, err := r.getExpectedTree(ctx, current.layoutTag)
 	if err == nil {
 		err = testbed.RunForEach(ctx, concurrency, mountedRobots, func(ctx context.Context, robot *testbed.Robot) error {
 			return verifyMountedTree(ctx, robot, expectedTree)

@@ -97,16 +97,23 @@ func (t *Testbed) createCredentials(ctx context.Context, client Client, flags ..
 			arguments = append(arguments, "--zone", node.Name+"="+node.Zone)
 		}
 	}
-	if _, err := client.RunCommand(ctx, arguments...); err != nil {
+	token, err := readOrCreateToken(t.getPath(credentialsDirectory, "admin-token"), func(string) error {
+		_, err := client.RunCommand(ctx, arguments...)
 		return err
+	})
+	t.AdminToken, t.Admin = token, t.NewClient(client.Host, token)
+	return err
+}
+
+// readOrCreateToken returns the token in the file at path. It calls createFile unless an earlier testbed has left that file.
+func readOrCreateToken(path string, createFile func(path string) error) (string, error) {
+	token, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		if err = createFile(path); err == nil {
+			token, err = os.ReadFile(path)
+		}
 	}
-	token, err := os.ReadFile(t.getPath(credentialsDirectory, "admin-token"))
-	if err != nil {
-		return err
-	}
-	t.AdminToken = strings.TrimSpace(string(token))
-	t.Admin = t.NewClient(client.Host, t.AdminToken)
-	return nil
+	return strings.TrimSpace(string(token)), err
 }
 
 // ReplaceCredentials prepares the stopped nodes for a restore: a new cluster with the same keys and addresses.

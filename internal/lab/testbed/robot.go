@@ -133,14 +133,18 @@ func enterPrivateMountNamespace() error {
 // SeedRobots gives the image to robots that have never been started, without
 // using their uplinks: it pulls once in the data center and hardlinks the objects.
 // The robots share those inodes, so corrupting one in place corrupts it for all.
-func (t *Testbed) SeedRobots(ctx context.Context, reference string, robots []*Robot) error {
-	directory, err := os.MkdirTemp(t.config.Directory, "seed")
-	if err != nil {
-		return err
+func (t *Testbed) SeedRobots(ctx context.Context, reference string, robots []*Robot) (err error) {
+	directory := t.config.SeedDirectory
+	if directory == "" {
+		if directory, err = os.MkdirTemp(t.config.Directory, "seed"); err != nil {
+			return err
+		}
+		defer immutable.RemoveAll(directory)
 	}
-	defer immutable.RemoveAll(directory)
-	if _, err := t.Admin.RunCommand(ctx, "pull", reference, "--data-dir", directory); err != nil {
-		return err
+	if _, err := os.Stat(store.GetStatePath(directory)); err != nil {
+		if _, err := t.Admin.RunCommand(ctx, "pull", reference, "--data-dir", directory); err != nil {
+			return err
+		}
 	}
 	source, err := store.OpenExisting(directory)
 	if err != nil {

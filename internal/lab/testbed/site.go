@@ -3,6 +3,7 @@ package testbed
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -33,7 +34,13 @@ func (t *Testbed) AddSite(ctx context.Context, name string, uplink link.UplinkCo
 	if err != nil {
 		return nil, err
 	}
-	token, err := t.Admin.RunCommand(ctx, "token", "create", "--site", name)
+	token, err := readOrCreateToken(t.getPath(name+"-token"), func(path string) error {
+		token, err := t.Admin.RunCommand(ctx, "token", "create", "--site", name)
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(path, []byte(token), 0o600)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,11 @@ type Config struct {
 	// Executable is the path of the wisp binary, or its name on PATH.
 	Executable string
 	// Directory receives credentials, data directories and logs. The caller removes it.
+	// If an earlier testbed has left it, the same nodes and sites continue with their data.
 	Directory string
+	// SeedDirectory, unless empty, keeps the store of SeedRobots. Testbeds with the same image can thus share its files.
+	SeedDirectory string
+
 	NodeCount int
 	// ZoneCount, unless 0, is the number of zones to which the nodes are assigned in turn.
 	ZoneCount int
