@@ -1,5 +1,37 @@
 # A typical build, from its push until it runs
 
+## Where the time went
+
+The third of three consecutive builds of the 12 GB image at 1a4990fc, from `scripts/trace_update.py` and `measure-push.sh next`. The client, three nodes and four robots
+(2 Mbps, 600 ms) shared an idle 32-core VM and its one disk. The three builds took 17.1, 17.8 and **18.5 s**, and with release 3, in turn, 20.4, 24.6 and 23.9 s.
+
+**The limit is 5.7 s.** A tag moves only after two replicas of the 3.9 GB have been read, which takes 3.4 s at the 2.3 GB/s of `dd`. The 100 CPU seconds of scanning, uploading and
+encoding fit beside that. Then come 0.3 s for the tag to reach the site, 1.6 s for 400 kB on the uplink, about 0.3 s to decode and sync the last bundle, and 0.1 s for runc.
+
+| Phase | Starts at, s | Half done | 90% | Last | Limit of its duration |
+|---|--:|--:|--:|--:|---|
+| Client: scan, flatten, find missing | 0 | | | 1.5 | 0.5: inflating the largest new layer |
+| Client: 22 batches, of 0.64 s each | 1.5 | 3.3 | 4.2 | 4.5 | 0.4: 12 CPU seconds |
+| Nodes: replica reads; commit | 0.7 | | | 5.5; 5.7 | 3.4 |
+| Nodes: compare bases; plan | 4.6 | | | 5.4; 8.5 | 0.2 |
+| Nodes: 31 bundles | 8.6 | 10.2 | 11.6 | 12.5 | 1.9: the largest Go program |
+| Robots: recipe arrives; is decoded | 10.1 | 11.2 | 11.3 | 11.3 | 0.1 |
+| Robots: segments arrive | 10.1 | 13.3 | 13.8 | 13.8 | 1.1: 280 kB in this build |
+| Robots: files are decoded or copied | 11.3 | 15.6 | 16.2 | 16.2 | 1.1: 35 CPU seconds |
+| Robots: pages, sync, layers, state | 15.4 | 17.3 | 17.8 | 17.8 | 0.3 |
+| Start on one robot | 17.9 | | | 18.5 | 0.1 |
+
+| Seconds until its part ended | Computing | On disk | Sending | Waiting | Mostly for | CPU seconds |
+|---|--:|--:|--:|--:|---|--:|
+| Client | 3.0 | 0 | 0.4 | 2.3 | Its six batches to be synced, then the replica reads | 12 |
+| The node with the plan | 13.4 | 0.4 | 0.7 | 0.5 | | 82 |
+| The other nodes | 7.9, 9.4 | 0.8, 1.0 | 0.8, 0.9 | 4.6, 5.5 | That node's plans | 26, 30 |
+| Each robot | 6.1-6.5 | 0 | 0.3-0.5 | 10.4-10.9 | The tag (6.0 s), then the plan and its descriptors (4.0 s) | 13 |
+
+A process counts as computing when it uses half a core, so reads beside computation do not show as disk time. On average 11 of the 32 cores were busy: the job is a chain of
+mostly serial steps. The nodes' rows include a second plan, from the previous version alone, which no site waited for. The last robot was last by 0.5 s (2.0 s in the first
+build), because it decoded the plan's last bundles after their segments had arrived. The last bundle was the 32 MB Go program.
+
 ## Problem
 
 The stages of a 379 MB build of the 12 GB image had only been timed separately. Temporary timers in all processes gave a timeline of the second of three builds in
