@@ -26,9 +26,11 @@ Real agents, one run each unless stated, on a loaded machine. Each has a regress
 | The registry is down for 72 s | 25.6 of 30 MB on the modem | The interface's tests had backed off to a minute. Each new connection now repeats them | 0.5 MB |
 | A build of 4 MB follows a held one, under a limit of 6 MB | Held indefinitely | The leader requested only the first 8 descriptors of a successor, so its size stayed unknown. It now measures successors too | Installed |
 | A leader fails at 2/600 after a download at 20 Mbit/s | 1,022 KB repeated | The Wi-Fi's rate and window applied to the modem. Robots now publish a rate for each kind of uplink, and a new channel forgets the window | 468 KB |
+| The Wi-Fi of 16 docked robots loses its internet connection during 20 MB | 111 s and 13 leases | Each stale claim took the lease, dialed for 10 s and yielded. When a leader or challenger loses its claim, all others now test theirs at once | 55 s and 4 leases |
 
-The two changes of the last row were not measured separately.
+The changes to the rate and the window were not measured separately. For stale claims, two other triggers were rejected. A leader without a claim is often never visible, because it yields in the same step.
+The loss of any peer's claim would cost a handshake of every robot whenever one undocks.
 
-Correct at once: an interface that is removed, set down, or loses its address or its internet connection during a download, also through edges; a follower of release 3; and a site of 36 robots.
+Correct at once: an interface that is removed, set down, or loses its address or its internet connection during a download, also through edges; a follower of release 3; a site of 36 robots; and, with IPv4 and IPv6 on veth pairs, a missing route and a lost carrier.
 
-Not tested: IPv6 and strict reverse-path filtering.
+Not tested: strict reverse-path filtering.

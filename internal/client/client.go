@@ -57,6 +57,8 @@ type Client struct {
 	// streamDropTime, unless nil, is when a NAT last dropped an idle connection and kept its channel.
 	streamDropTime atomic.Pointer[time.Time]
 	channels       channelSelector
+	// needsInterfaceTest is set by RequestInterfaceTest.
+	needsInterfaceTest atomic.Bool
 
 	mutex   sync.Mutex
 	current *connection

@@ -29,7 +29,8 @@ type interfaceTest struct {
 
 // SelectInterfaces binds new connections to an interface that matches one of patterns, as in path.Match, whenever a TLS
 // handshake with the registry has succeeded through one. They otherwise follow the routing table. An interface stays selected
-// until it goes down or a dial fails, so an idle robot sends nothing. reportChange follows each change. It returns when ctx ends.
+// until it goes down, or a dial or RequestInterfaceTest fails, so an idle robot sends nothing.
+// reportChange follows each change. It returns when ctx ends.
 func (c *Client) SelectInterfaces(ctx context.Context, patterns []string, logger *slog.Logger, reportChange func()) {
 	tests := map[string]interfaceTest{}
 	for reported := ""; ctx.Err() == nil; _ = notify.Sleep(ctx, interfacePollInterval) { // The condition reports the end of ctx.
@@ -37,6 +38,7 @@ func (c *Client) SelectInterfaces(ctx context.Context, patterns []string, logger
 		if selected := c.GetUnmeteredInterface(); selected != "" && !slices.Contains(names, selected) {
 			c.abandonInterface(selected)
 		}
+		c.runRequestedInterfaceTest(ctx)
 		if c.GetUnmeteredInterface() == "" && reported == "" {
 			tests = c.testInterfaces(ctx, names, tests, logger)
 		}
@@ -45,6 +47,16 @@ func (c *Client) SelectInterfaces(ctx context.Context, patterns []string, logger
 			reported = selected
 			reportChange()
 		}
+	}
+}
+
+// RequestInterfaceTest makes SelectInterfaces test the selected interface again, if there is one. It does not wait.
+func (c *Client) RequestInterfaceTest() { c.needsInterfaceTest.Store(true) }
+
+func (c *Client) runRequestedInterfaceTest(ctx context.Context) {
+	selected := c.GetUnmeteredInterface()
+	if isRequested := c.needsInterfaceTest.Swap(false); isRequested && selected != "" && c.testInterface(ctx, selected) != nil {
+		c.abandonInterface(selected)
 	}
 }
 
@@ -112,7 +124,7 @@ func (c *Client) testInterface(ctx context.Context, name string) error {
 	return nil
 }
 
-// abandonInterface closes the connection through an interface that has gone down, without waiting for a timeout.
+// abandonInterface closes the connection through an interface that has failed, without waiting for a timeout.
 func (c *Client) abandonInterface(name string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

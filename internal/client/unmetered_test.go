@@ -20,3 +20,16 @@ func TestMeteredConnectionEndsTheBackoffOfAnInterface(t *testing.T) {
 	require.Empty(t, testAfterFailureAt(dialTime.Add(time.Millisecond)))
 	require.Equal(t, "lo", testAfterFailureAt(dialTime.Add(-time.Millisecond)))
 }
+
+func TestRequestedTestKeepsOnlyAWorkingInterface(t *testing.T) {
+	t.Parallel()
+	for selected, expected := range map[string]string{"lo": "lo", "absent0": ""} {
+		client := newChannelTestbed(t, 1, false).client
+		client.path.interfaceName = selected
+		client.runRequestedInterfaceTest(t.Context())
+		require.Equal(t, selected, client.GetUnmeteredInterface())
+		client.RequestInterfaceTest()
+		client.runRequestedInterfaceTest(t.Context())
+		require.Equal(t, expected, client.GetUnmeteredInterface())
+	}
+}

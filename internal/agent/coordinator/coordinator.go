@@ -305,6 +305,10 @@ func (c *Coordinator) publishDecision(previous site.Decision) {
 		c.config.Registry.SetExpectedRates(leader.DownloadRate, leader.UnmeteredDownloadRate)
 	}
 
+	if c.snapshot.Decision.NeedsInterfaceTest {
+		c.config.Registry.RequestInterfaceTest()
+	}
+
 	if mesh := c.config.Mesh; mesh != nil {
 		mesh.SetLeader(lease.Role == site.RoleLeader)
 		mesh.SetState(stateTopic, protocol.Marshal(publishedState{Member: view[0], Tags: c.snapshot.listRelayedTags()}))

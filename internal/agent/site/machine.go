@@ -66,6 +66,8 @@ type Decision struct {
 	DistributedPlans []object.Digest
 	// IsDownloading reports that this robot needs its disk for a download.
 	IsDownloading bool
+	// NeedsInterfaceTest asks, in one Decision only, for another test of this robot's unmetered uplink.
+	NeedsInterfaceTest bool
 	// StallReason is the reason why this robot cannot update, or is empty.
 	StallReason string
 	// AttemptCount counts the unsuccessful lease requests of all members since a leader reached the registry.

@@ -23,11 +23,28 @@ type uplinkPreference struct {
 	isConnectionMetered bool
 	// preferenceTime ends the effect of this robot's latest failure, and handoverTime allows its next yield.
 	preferenceTime, handoverTime time.Duration
+	// preferredName is the peer that has last led or requested the lease with an unmetered uplink, until it loses that uplink.
+	preferredName string
 }
 
 func (m *Machine) stepUplinkPreference(input Input) {
 	m.preference.isConnectionMetered = input.IsConnectionMetered
 	m.lease.HasUnmeteredUplink = input.HasUnmeteredUplink && m.isDue(m.preference.preferenceTime)
+	m.decision.NeedsInterfaceTest = m.detectLostPeerUplink() && input.HasUnmeteredUplink
+}
+
+// detectLostPeerUplink reports once that the peer of preferredName has lost its unmetered uplink. Other robots may share that
+// network, and the lease would otherwise move to each of them in turn, for the timeout of a dial.
+func (m *Machine) detectLostPeerUplink() (isLost bool) {
+	if preferred, found := m.view.findMember(m.preference.preferredName); found && !preferred.Lease.HasUnmeteredUplink {
+		m.preference.preferredName, isLost = "", true
+	}
+	for index := 1; index < len(m.view); index++ {
+		if peer := &m.view[index]; peer.Lease.Role != RoleFollower && peer.Lease.HasUnmeteredUplink {
+			m.preference.preferredName = peer.Name
+		}
+	}
+	return isLost
 }
 
 // needsHandover reports whether this robot leads on a metered connection, although it or a follower has an unmetered uplink.

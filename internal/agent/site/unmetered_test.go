@@ -51,6 +51,20 @@ func TestUnmeteredRobotRanksFirstExceptAfterItsFailure(t *testing.T) {
 	require.True(t, m.stepAt(3*time.Minute).Lease.HasUnmeteredUplink)
 }
 
+func TestRobotTestsItsInterfaceWhenALeaderOrChallengerLosesItsOwn(t *testing.T) {
+	t.Parallel()
+	for role, expected := range map[site.Role]bool{site.RoleLeader: true, site.RoleChallenger: true, site.RoleFollower: false} {
+		m := newTestMachine(site.Member{Name: "b"}, site.Member{Name: "a", Lease: site.LeaseState{Role: role, Epoch: 1, HasUnmeteredUplink: true}})
+		m.HasUnmeteredUplink = true
+		require.False(t, m.stepAt(0).NeedsInterfaceTest)
+		m.View[1].Lease.Role = site.RoleFollower // It may yield before it reports the loss.
+		require.False(t, m.stepAt(0).NeedsInterfaceTest)
+		m.View[1].Lease.HasUnmeteredUplink = false
+		require.Equal(t, expected, m.stepAt(0).NeedsInterfaceTest)
+		require.False(t, m.stepAt(0).NeedsInterfaceTest)
+	}
+}
+
 func TestMeteredLimitHoldsOnlyLargerDownloads(t *testing.T) {
 	t.Parallel()
 	var planBytes int64
