@@ -35,6 +35,8 @@ So a slot lasts for the robot's own timeouts, and a hook begins only if it fits.
 - A pause kept the candidate at sites whose robots only waited for it, so it would have started in the next window.
 - The simulation first checked only the number of concurrent restarts, and passed without either of the registry's margins (the uptime's lag and the clock rate).
   It now also checks that no slot ends in the registry first. It fails for each of eight removed rules, those two included.
+- A robot that was suspended in its hook finished it without a slot, because Go's timers and the hook's timeout do not count a suspension. The agent now polls the slot's end on the boot clock.
+  A `timerfd` would fire up to 20 ms sooner, but no test can advance its clock. The hook gets no 12 s between SIGTERM and SIGKILL, because another robot may already have the slot.
 
 ## Cost
 

@@ -322,7 +322,8 @@ func (s *Supervisor) applyImage(ctx context.Context, step store.Activation) erro
 		return s.finishStep(ctx, step, nil)
 	}
 
-	if err := s.admitHook(ctx, step); err != nil {
+	hasSlotEnded, err := s.admitHook(ctx, step)
+	if err != nil {
 		return err
 	}
 	if err := s.Store.BeginStep(ctx, step); err != nil {
@@ -333,7 +334,10 @@ func (s *Supervisor) applyImage(ctx context.Context, step store.Activation) erro
 			return s.finishStep(ctx, step, err)
 		}
 	}
-	failure := s.runHook(ctx, hook{script: actions.ActivationHook, mayStartDaemons: true, lock: s.lock.File}, step.Active)
+	failure := s.runHook(ctx, hook{script: actions.ActivationHook, mayStartDaemons: true, lock: s.lock.File, hasSlotEnded: hasSlotEnded}, step.Active)
+	if errors.Is(failure, errSlotEnded) { // As after a reboot, the attempt counts as interrupted, and the next one needs a slot.
+		return failure
+	}
 	if failure != nil {
 		failure = fmt.Errorf("--on-activate: %w", failure)
 		_ = notify.Sleep(ctx, stopSignalDelay) // finishStep checks ctx.

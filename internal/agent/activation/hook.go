@@ -2,6 +2,7 @@ package activation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -39,6 +40,8 @@ while kill -0 "-$group"; do
 done`
 )
 
+var errSlotEnded = errors.New("the restart slot has ended before --on-activate did, so the hook is repeated in another")
+
 // hook is a command for sh -c. An empty one succeeds.
 type hook struct {
 	script string
@@ -48,7 +51,11 @@ type hook struct {
 	output *os.File
 	// lock, unless nil, stays open until the script has ended, even if the agent is killed.
 	lock *os.File
+	// hasSlotEnded, unless nil, is polled. Once it returns true, the script is killed without terminationDelay.
+	hasSlotEnded func() bool
 }
+
+func (h hook) lacksSlot() bool { return h.hasSlotEnded != nil && h.hasSlotEnded() }
 
 // runHook returns once the processes that it terminates have ended, so that two versions never run at once.
 func (s *Supervisor) runHook(ctx context.Context, h hook, image store.Image) error {
@@ -57,7 +64,7 @@ func (s *Supervisor) runHook(ctx context.Context, h hook, image store.Image) err
 	}
 	if scopeCommand := buildScopeCommand(); scopeCommand != nil {
 		hasStarted, err := s.runScript(ctx, h, image, scopeCommand)
-		if hasStarted || ctx.Err() != nil {
+		if hasStarted || ctx.Err() != nil || h.lacksSlot() {
 			return err
 		}
 		s.Logger.Warn("systemd-run cannot create a scope, so the command runs in the agent's unit", "error", err)
@@ -69,6 +76,9 @@ func (s *Supervisor) runHook(ctx context.Context, h hook, image store.Image) err
 // runScript runs the script of h through wrapperCommand, which may be empty and must execute its further arguments in
 // the same process. hasStarted is false if no part of the script has run.
 func (s *Supervisor) runScript(ctx context.Context, h hook, image store.Image, wrapperCommand []string) (hasStarted bool, err error) {
+	if h.lacksSlot() {
+		return false, errSlotEnded
+	}
 	ctx, cancel := notify.WithPausableTimeout(ctx, s.Timeout)
 	defer cancel()
 	watchdogInput, stopWatchdog, err := startWatchdog(h.lock, s.TerminatorArguments)
@@ -107,16 +117,21 @@ func (s *Supervisor) waitForScript(ctx context.Context, h hook, command *exec.Cm
 	exit := make(chan error, 1)
 	go func() { exit <- command.Wait() }()
 
-	select {
-	case err := <-exit:
-		if !h.mayStartDaemons {
-			s.TerminateProcessGroup(ctx, command.Process.Pid)
+	for !h.lacksSlot() {
+		select {
+		case err := <-exit:
+			if !h.mayStartDaemons {
+				s.TerminateProcessGroup(ctx, command.Process.Pid)
+			}
+			return err
+		case <-ctx.Done():
+			s.terminateProcessGroup(ctx, command.Process.Pid, h.lacksSlot)
+			return fmt.Errorf("no success within %s", s.Timeout)
+		case <-time.After(terminationPollInterval): // Go's timers do not count a suspension, so none can mark the slot's end.
 		}
-		return err
-	case <-ctx.Done():
-		s.TerminateProcessGroup(ctx, command.Process.Pid)
-		return fmt.Errorf("no success within %s", s.Timeout)
 	}
+	s.terminateProcessGroup(ctx, command.Process.Pid, h.lacksSlot)
+	return errSlotEnded
 }
 
 // startWatchdog starts a process that holds lock, and that terminates a hook if the agent ends before it has called stop.
@@ -149,26 +164,31 @@ func startWatchdog(lock *os.File, terminatorArguments []string) (input *os.File,
 // TerminateProcessGroup sends SIGTERM, which a runtime's client forwards to its container, and SIGKILL after
 // terminationDelay, which the container must get from its runtime.
 func (s *Supervisor) TerminateProcessGroup(ctx context.Context, groupID int) {
-	if waitForProcessGroup(groupID, 0) {
+	s.terminateProcessGroup(ctx, groupID, func() bool { return false })
+}
+
+// terminateProcessGroup sends SIGKILL early once isUrgent returns true.
+func (s *Supervisor) terminateProcessGroup(ctx context.Context, groupID int, isUrgent func() bool) {
+	if waitForProcessGroup(groupID, 0, isUrgent) {
 		return
 	}
 	ctx = context.WithoutCancel(ctx)
 	containers := s.listAttachedContainers(ctx, groupID)
 	_ = syscall.Kill(-groupID, syscall.SIGTERM) // It fails only if the group has just ended.
-	hasEnded := waitForProcessGroup(groupID, terminationDelay)
+	hasEnded := waitForProcessGroup(groupID, terminationDelay, isUrgent)
 
 	if len(containers) > 0 {
 		s.killContainers(ctx, containers)
-		hasEnded = hasEnded || waitForProcessGroup(groupID, clientExitTimeout)
+		hasEnded = hasEnded || waitForProcessGroup(groupID, clientExitTimeout, isUrgent)
 	}
 	if !hasEnded {
 		_ = syscall.Kill(-groupID, syscall.SIGKILL) // As above.
 	}
 }
 
-func waitForProcessGroup(groupID int, timeout time.Duration) (hasEnded bool) {
+func waitForProcessGroup(groupID int, timeout time.Duration, isUrgent func() bool) (hasEnded bool) {
 	for deadline := time.Now().Add(timeout); syscall.Kill(-groupID, 0) == nil; time.Sleep(terminationPollInterval) {
-		if !time.Now().Before(deadline) {
+		if !time.Now().Before(deadline) || isUrgent() {
 			return false
 		}
 	}

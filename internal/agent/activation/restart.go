@@ -27,14 +27,17 @@ func (o Options) ComputeRestartDuration() (duration time.Duration) {
 	return duration
 }
 
-// admitHook is admitRestart for the activation hook of step.
-func (s *Supervisor) admitHook(ctx context.Context, step store.Activation) error {
+// admitHook is admitRestart for the activation hook of step. hasSlotEnded is nil if the hook needs no slot.
+func (s *Supervisor) admitHook(ctx context.Context, step store.Activation) (hasSlotEnded func() bool, err error) {
 	statuses, err := s.Store.ListReferences()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	status := statuses[step.Active.Reference]
-	return s.admitRestart(ctx, status, step.Active, status.StepConditions)
+	if err := s.admitRestart(ctx, status, step.Active, status.StepConditions); err != nil || !status.StepConditions.NeedsSlot {
+		return nil, err
+	}
+	return s.Gate.NewSlotEndCheck(), nil
 }
 
 // admitRestart returns nil once it holds the update lock, and has given the store a permit for conditions. It records any

@@ -16,6 +16,7 @@ import (
 //  2. It counts the slot's duration from before the request, so the slot ends here before it does in the registry.
 //  3. It begins a restart only if the slot lasts until that has ended.
 //  4. It durably stops using an ID before it releases it, so a delayed release cannot free a slot in use.
+//  5. It terminates a hook that outlasts the slot, as after a suspension.
 
 const (
 	// Lifetime is how long after its evaluation a condition may still start a restart.
@@ -89,6 +90,15 @@ func (g *Gate) MaintainSlot(ctx context.Context, isRestarting bool) {
 	} else if g.slot.ID != 0 && !g.hasSlotFor(g.config.RestartDuration+Lifetime) && g.config.ReadClock() >= g.queue.refusals.endTime {
 		_ = g.requestSlot(ctx) // The next call repeats it.
 	}
+}
+
+// NewSlotEndCheck returns a function that reports whether the robot's present slot has ended, disregarding any later renewal.
+func (g *Gate) NewSlotEndCheck() (hasEnded func() bool) {
+	var endTime time.Duration
+	if g.slot != nil {
+		endTime = g.slot.EndTime
+	}
+	return func() bool { return g.config.ReadClock() >= endTime }
 }
 
 func (g *Gate) loadSlot() error {
