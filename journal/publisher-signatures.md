@@ -36,7 +36,13 @@ The keys and the verified signatures are in the store's state, so that `checkEli
 - A reference by digest starts any held image, including an adopted one, without a pointer. `checkHeldStart` guards that.
 - A rebuilt state, or a command of release 3, drops the field. A running agent keeps its keys in memory, and applies them to each state that it reads.
 
-An active image keeps starting after keys are added, because stopping a fleet by a change of configuration is worse than running what it already ran.
+At first an active image kept starting after keys were added, so that a change of configuration could not stop a fleet. But then the removal of a leaked key left its builds starting, also after a reboot.
+
+| Option, compared by argument | Result |
+|---|---|
+| The agent refuses keys while an active image lacks their signature | The image starts without any keys, and a stopped agent fetches no signature |
+| Stop the running containers too | A change of configuration would stop a moving robot |
+| **Refuse new starts (chosen)** | Engines keep their copies without a name, so a signature costs no import. The signatures in the stored tag record count at once, without a network |
 
 At first the registry moved a tag to an unsigned version, because robots wait and say why. But the pipeline then succeeds while the fleet stalls. Now each robot
 reports one bit, and the guard that protects followers' platforms also requires some signature. Reporting the keys would detect a wrong key too, for 91 bytes a key in each

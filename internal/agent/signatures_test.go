@@ -185,6 +185,24 @@ func TestImageFromBeforeTheKeysIsAFallbackOnceSigned(t *testing.T) {
 	s.waitUntil("the robot has rolled back", func() bool { return robot.getActiveDigest() == first })
 }
 
+func TestImageFromBeforeTheKeysStartsOnlyOnceSigned(t *testing.T) {
+	s := startSite(t)
+	trusted, version := s.newPublisher(), s.pushImage(followedTag, fileSizes{"first": 100})
+	robot := s.newRobot().startAgent("--follow", followedTag)
+	s.waitForVersion(version, robot)
+	robot.stopAgent(syscall.SIGTERM)
+
+	robot.startAgent("--follow", followedTag, trusted.formatKeyFlag())
+	export := []string{"export", followedTag, filepath.Join(t.TempDir(), "rootfs"), "--data-dir", robot.directory}
+	s.requireAdminError(`add one with "wisp signature add"`, export...)
+	require.Contains(t, s.runAdmin("status", "--data-dir", robot.directory), "unsigned: "+followedTag)
+	s.waitUntil("the fleet's status has the reason", func() bool { return strings.Contains(s.runAdmin("fleet", "status", "--json"), unsignedReason) })
+
+	trusted.signVersion("app", version)
+	s.waitUntil("the robot has the signature", func() bool { return len(robot.getStatus().UnsignedReferences) == 0 })
+	s.runAdmin(export...)
+}
+
 func TestRegistryRefusesUnsignedVersionsForVerifyingFollowers(t *testing.T) {
 	s := startSite(t)
 	trusted := s.newPublisher()

@@ -35,6 +35,8 @@ type Status struct {
 	Images []protocol.ImageStatus `cbor:"-" json:"images"`
 	// WithdrawnReferences lists the references whose active image is withdrawn.
 	WithdrawnReferences []string `cbor:"-" json:"withdrawn_references,omitempty"`
+	// UnsignedReferences lists the references whose active image does not start, because it lacks a required signature.
+	UnsignedReferences []string `cbor:"-" json:"unsigned_references,omitempty"`
 	// DamagedReferences lists the references whose ready or active image lacks an object.
 	DamagedReferences []string           `cbor:"-" json:"damaged_references,omitempty"`
 	Updates           []updater.Progress `cbor:"6,keyasint" json:"updates,omitempty"`
@@ -78,6 +80,9 @@ func (s *Status) addReference(imageStore *store.Store, name string, reference st
 	}
 	if errors.Is(reference.ActiveRefusal, store.ErrWithdrawn) {
 		s.WithdrawnReferences = append(s.WithdrawnReferences, name)
+	}
+	if reference.IsUnsigned(reference.Active) {
+		s.UnsignedReferences = append(s.UnsignedReferences, name)
 	}
 
 	image, err := updater.DescribeImage(imageStore, reference.Current, reference)

@@ -36,6 +36,9 @@ func newStatusCommand() *cobra.Command {
 			for _, reference := range status.WithdrawnReferences {
 				rows = append(rows, []any{"withdrawn: " + reference + " still starts a version that its site no longer gets"})
 			}
+			for _, reference := range status.UnsignedReferences {
+				rows = append(rows, []any{"unsigned: " + reference + ` does not start until the agent has a signature of its active version; add one with "wisp signature add"`})
+			}
 			for _, conflict := range status.NameConflicts {
 				rows = append(rows, []any{"conflict: " + conflict})
 			}

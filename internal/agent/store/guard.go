@@ -16,7 +16,8 @@ import (
 // A change of the active image and an activation hook restart the application. checkRestart adds the preconditions of that: the
 // site's activation policy and the robot's activation check.
 //
-// An image that is already active stays so when it becomes ineligible, unless selectActive has another.
+// An image that is already active stays so when it becomes ineligible, unless selectActive has another. It still starts if it is
+// withdrawn, but not if it is unsigned: see checkActiveStart.
 
 var (
 	// ErrWithdrawn reports a version from which the site has returned to an earlier one.

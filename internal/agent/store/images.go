@@ -163,7 +163,7 @@ func FormatHeldReference(versionDigest, manifestDigest string) string {
 // platforms, it prefers an active one.
 func (s *state) resolveImage(reference string) (Image, error) {
 	if existing, found := s.Pointers[reference]; found {
-		return existing.Active, nil
+		return existing.Active, s.checkActiveStart(existing.Active)
 	}
 	_, digest, _ := strings.Cut(reference, "@")
 	versionDigest, manifestDigest, _ := strings.Cut(digest, "/")

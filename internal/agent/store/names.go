@@ -22,7 +22,8 @@ type NamedPointer struct {
 	IsVersionName bool
 	// Displaced lists the other references whose active image would have this name.
 	Displaced []string
-	// DisplacedImages lists the ready, active and fallback images of other references that would have this name.
+	// DisplacedImages lists the ready, active and fallback images that would have this name, but belong to other references
+	// or are unsigned.
 	DisplacedImages []Image
 }
 
@@ -65,7 +66,7 @@ func (v *MemberView) ListPointers(ctx context.Context) (map[string]NamedPointer,
 	pointers := map[string]NamedPointer{}
 	var unreadable []string
 	for _, reference := range slices.Sorted(maps.Keys(statuses)) {
-		own, expandErr := v.expandPointer(ctx, statuses[reference].Pointer)
+		own, expandErr := v.expandPointer(ctx, statuses[reference])
 		if err = cmp.Or(err, expandErr); own == nil {
 			unreadable = append(unreadable, reference)
 		}
@@ -84,7 +85,7 @@ func (v *MemberView) ListPointers(ctx context.Context) (map[string]NamedPointer,
 }
 
 // expandPointer returns the names of one reference, or nil if its active image is unreadable.
-func (v *MemberView) expandPointer(ctx context.Context, source Pointer) (map[string]NamedPointer, error) {
+func (v *MemberView) expandPointer(ctx context.Context, source ReferenceStatus) (map[string]NamedPointer, error) {
 	pointers := map[string]NamedPointer{}
 	addImage := func(image Image, set func(*NamedPointer, Image)) error {
 		if image.Manifest.IsZero() {
@@ -93,6 +94,11 @@ func (v *MemberView) expandPointer(ctx context.Context, source Pointer) (map[str
 		members, err := v.Expand(ctx, image)
 		for _, member := range members {
 			pointer := pointers[member.Reference]
+			if source.IsUnsigned(image) { // A runtime keeps its copy for the arrival of a signature, but under no name.
+				pointer.DisplacedImages = append(pointer.DisplacedImages, member)
+				pointers[member.Reference] = pointer
+				continue
+			}
 			set(&pointer, member)
 			pointers[member.Reference] = pointer
 			// Of two platforms of one version, the first keeps the name.
@@ -142,10 +148,10 @@ func (v *MemberView) rankOwner(name, reference string) (rank int) {
 func (v *MemberView) IsUnused(ctx context.Context, name string) bool {
 	statuses, err := v.store.ListReferences()
 	for reference, status := range statuses {
-		if isVersionNameOf(name, status.Current, status.Active, status.Fallback) {
+		if isVersionNameOf(name, slices.DeleteFunc([]Image{status.Current, status.Active, status.Fallback}, status.IsUnsigned)...) {
 			return false
 		}
-		if !IsNameOf(name, reference) {
+		if !IsNameOf(name, reference) || status.IsUnsigned(status.Active) {
 			continue
 		}
 		images, err := v.Expand(ctx, status.Active)

@@ -1,6 +1,9 @@
 package store
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // ReferenceStatus is a Pointer and what follows from the rest of the store's state.
 type ReferenceStatus struct {
@@ -11,6 +14,8 @@ type ReferenceStatus struct {
 	ChangeConditions, StepConditions Conditions
 	// CurrentRefusal and ActiveRefusal, unless nil, state why no hook runs for that image. They are from checkEligibility.
 	CurrentRefusal, ActiveRefusal error
+	// UnsignedImages are those of Current, Active and Fallback that must not start, because they lack a required signature.
+	UnsignedImages []Image
 	// IsSoaking is set while the active image is the candidate of a rollout that advances by itself.
 	IsSoaking bool
 	// IsDamaged is set while the ready or the active image lacks an object.
@@ -26,6 +31,11 @@ type ReferenceStatus struct {
 func (r ReferenceStatus) NeedsStep() bool {
 	isDue := r.Phase == PhaseApplying || r.Phase == PhaseChecking
 	return isDue && r.findRejection(r.Active) == "" && r.ActiveRefusal == nil
+}
+
+// IsUnsigned reports whether image is one of UnsignedImages.
+func (r ReferenceStatus) IsUnsigned(image Image) bool {
+	return slices.Contains(r.UnsignedImages, image)
 }
 
 // IsCurrentRejected reports whether the ready image has failed and is not tried again.
@@ -72,6 +82,7 @@ func (s *state) describeReference(reference string) ReferenceStatus {
 	status.StepConditions = s.listConditions(reference, p.getStepExemption())
 	status.IsDamaged = !s.isComplete(p.Current) || !s.isComplete(p.Active)
 	status.IsSoaking = s.isSoaking(p.Active)
+	status.UnsignedImages = slices.DeleteFunc([]Image{p.Current, p.Active, p.Fallback}, func(image Image) bool { return !s.isUnsigned(image) })
 	isCurrentActive := p.IsCurrentActive()
 
 	switch {
@@ -88,5 +99,8 @@ func (s *state) describeReference(reference string) ReferenceStatus {
 
 	awaitsResult := status.HealthFailure == "" && (!isCurrentActive || p.Phase != PhaseHealthy)
 	status.IsHealthCheckPending = s.isChecked(reference) && status.Selected.hasContentOf(p.Current) && awaitsResult
+	if isCurrentActive && status.HealthFailure == "" && status.IsUnsigned(p.Active) { // The robot counts as behind, and DescribeWait says why.
+		status.IsHealthCheckPending = true
+	}
 	return status
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/publisher"
 )
 
@@ -89,17 +90,53 @@ func (i Image) getStatement() publisher.Statement {
 	return publisher.Statement{Repository: repository, Version: i.Version}
 }
 
+func (s *state) isUnsigned(image Image) bool {
+	return !image.Version.IsZero() && s.Publishers.checkStatement(image.getStatement()) != nil
+}
+
+// checkActiveStart refuses an image that became active before the robot had its present keys.
+func (s *state) checkActiveStart(active Image) error {
+	if !s.isUnsigned(active) {
+		return nil
+	}
+	return fmt.Errorf("%s does not start until the agent has received a signature: %w", active.Reference, s.Publishers.checkStatement(active.getStatement()))
+}
+
 // checkHeldStart decides whether a held image may start by its digest. That needs no pointer, so checkEligibility does not apply.
 func (s *state) checkHeldStart(held HeldManifest) error {
+	refusal := fmt.Errorf(`version %.12s %w on this robot; fetch it with "wisp pull"`, held.Version.Hex(), ErrUnsigned)
 	for _, p := range s.Pointers {
-		if p.Active.getHeldManifest() == held {
-			return nil
+		if p.Active.getHeldManifest() == held && refusal != nil {
+			refusal = s.checkActiveStart(p.Active)
 		}
 	}
-	if !s.Publishers.allowsVersion(held.Version) {
-		return fmt.Errorf(`version %.12s %w on this robot; fetch it with "wisp pull"`, held.Version.Hex(), ErrUnsigned)
+	if s.Publishers.allowsVersion(held.Version) {
+		return nil
 	}
-	return nil
+	return refusal
+}
+
+// setPublisherKeys also accepts the signatures that came with the stored tag records, so that a robot needs no network to
+// start a version that was signed before its release.
+func (s *state) setPublisherKeys(keys []publisher.Key, repositoryKeys map[string][]publisher.Key) (isModified bool) {
+	if !s.Publishers.setKeys(keys, repositoryKeys) {
+		return false
+	}
+	for reference, tag := range s.Tags {
+		var resolution protocol.Resolution
+		if image := (Image{Reference: reference, Version: tag.Version}); s.isUnsigned(image) && protocol.Unmarshal(tag.Signed, &resolution) == nil {
+			s.addValidSignature(image.getStatement(), resolution.Signatures)
+		}
+	}
+	return true
+}
+
+func (s *state) addValidSignature(statement publisher.Statement, candidates []publisher.Signature) (found bool) {
+	signature, found := statement.FindSignature(s.Publishers.getKeys(statement.Repository), candidates)
+	if found {
+		s.addSignature(signatureRecord{statement, signature})
+	}
+	return found
 }
 
 // addSignature appends record, and deletes the older signatures of versions that are neither held nor tagged.
@@ -121,14 +158,14 @@ func (s *state) addSignature(record signatureRecord) {
 func (s *Store) SetPublisherKeys(keys []publisher.Key) error {
 	s.publisherKeys.Store(nil)
 	defer s.publisherKeys.Store(&keys)
-	return s.updateState(func(current *state) bool { return current.Publishers.setKeys(keys, current.Publishers.RepositoryKeys) })
+	return s.updateState(func(current *state) bool { return current.setPublisherKeys(keys, current.Publishers.RepositoryKeys) })
 }
 
 // SetRepositoryKeys durably replaces the keys that apply to single repositories, instead of those of SetPublisherKeys.
 func (s *Store) SetRepositoryKeys(keys map[string][]publisher.Key) error {
 	s.repositoryKeys.Store(nil)
 	defer s.repositoryKeys.Store(&keys)
-	return s.updateState(func(current *state) bool { return current.Publishers.setKeys(current.Publishers.Keys, keys) })
+	return s.updateState(func(current *state) bool { return current.setPublisherKeys(current.Publishers.Keys, keys) })
 }
 
 // HasRepositoryKeys reports whether the last SetRepositoryKeys of any process had keys.
@@ -164,12 +201,10 @@ func (s *Store) RecordSignature(statement publisher.Statement, candidates []publ
 		if refusal = current.Publishers.checkStatement(statement); refusal == nil {
 			return false
 		}
-		signature, found := statement.FindSignature(current.Publishers.getKeys(statement.Repository), candidates)
-		if found {
-			current.addSignature(signatureRecord{statement, signature})
+		if isModified = current.addValidSignature(statement, candidates); isModified {
 			refusal = nil
 		}
-		return found
+		return isModified
 	})
 	if err != nil {
 		return fmt.Errorf("store the signature of %s: %w", statement, err)

@@ -8,6 +8,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/publisher"
 	"github.com/wisp-registry/wisp/internal/publisher/publishertest"
 )
@@ -31,7 +32,7 @@ func TestEveryProcessRequiresTheStoredPublisherKeys(t *testing.T) {
 		require.ErrorIs(t, commandStore.BeginAnnouncement(ctx, ready), expected)
 		require.ErrorIs(t, commandStore.SetReady(ctx, otherRepository), store.ErrUnsigned)
 		_, err = commandStore.ResolveImage("app@" + active.Version.String())
-		require.NoError(t, err)
+		require.ErrorIs(t, err, store.ErrUnsigned)
 	}
 
 	require.NoError(t, agentStore.SetPublisherKeys([]publisher.Key{signer.Key}))
@@ -55,5 +56,44 @@ func TestEveryProcessRequiresTheStoredPublisherKeys(t *testing.T) {
 
 	require.NoError(t, commandStore.SetPublisherKeys(nil)) // A write of release 3 has this effect.
 	require.ErrorIs(t, agentStore.SetReady(ctx, ready), store.ErrUnsigned)
+	requireResult(store.ErrUnsigned)
+}
+
+func TestActiveImageStartsOnlyWithASignatureOfThePresentKeys(t *testing.T) {
+	t.Parallel()
+	imageStore, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	active := storetest.NewImage("first").MakeReady(t, imageStore, "app:stable", 1)
+	statement, view := publisher.Statement{Repository: "app", Version: active.Version}, store.NewMemberView(imageStore, nil)
+	requireResult := func(expected error) {
+		t.Helper()
+		for _, reference := range []string{active.Reference, "app@" + active.Version.String(), store.FormatHeldReference(active.Version.String(), "")} {
+			_, err := imageStore.ResolveImage(reference)
+			require.ErrorIs(t, err, expected, reference)
+		}
+		images, err := imageStore.ListActiveImages(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected == nil, len(images) == 1)
+		pointers, err := view.ListPointers(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected == nil, pointers[active.Reference].Active == active)
+		require.Equal(t, expected != nil, view.IsUnused(t.Context(), active.Reference))
+		require.Contains(t, pointers[active.Reference].ListImages(), active)
+	}
+	requireResult(nil)
+
+	first, second := publishertest.NewSigner(t), publishertest.NewSigner(t)
+	require.NoError(t, imageStore.SetPublisherKeys([]publisher.Key{first.Key}))
+	requireResult(store.ErrUnsigned)
+	require.NoError(t, imageStore.RecordSignature(statement, []publisher.Signature{first.SignStatement(statement)}))
+	requireResult(nil)
+
+	// The tag's record has a signature of the second key, so that key needs no network.
+	resolution := protocol.Resolution{Signatures: []publisher.Signature{second.SignStatement(statement)}}
+	_, err = imageStore.RecordTag(active.Reference, store.TagRecord{Sequence: 1, Version: active.Version, Signed: protocol.Marshal(resolution)})
+	require.NoError(t, err)
+	require.NoError(t, imageStore.SetPublisherKeys([]publisher.Key{second.Key}))
+	requireResult(nil)
+	require.NoError(t, imageStore.SetPublisherKeys([]publisher.Key{publishertest.NewSigner(t).Key}))
 	requireResult(store.ErrUnsigned)
 }

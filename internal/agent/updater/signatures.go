@@ -90,7 +90,7 @@ func (u *Updater) fetchStoredImageSignatures(ctx context.Context) {
 		for _, statement := range statements {
 			if err := u.fetchSignature(ctx, statement); err != nil && !isReported[statement] {
 				isReported[statement] = true
-				u.config.Logger.Warn("a stored image runs no hook, and is no fallback", "cause", err)
+				u.config.Logger.Warn("a stored image does not start, and is no fallback", "cause", err)
 			}
 		}
 	}
