@@ -29,6 +29,19 @@ So a slot lasts for the robot's own timeouts, and a hook begins only if it fits.
 | Waiting for a slot | Poll; a long request; hints on the LAN | Hints. A waiting request is pinged every 2.5 s, and polls grow with the square of the robots |
 | `--ignore-window` | A flag of one record; the rollback's sequence in all later ones | The sequence, because a robot may skip records |
 
+## An agent of release 3 that joins later
+
+It ignored the policy, and a command warned of that. The case is ordinary: a wiped robot starts its installed binary, which may be of release 3. The options were compared by argument.
+
+| Option | Result |
+|---|---|
+| Refuse its enrollment | It never gets its new binary, and a robot that returns from a failed binary needs no enrollment |
+| Hold the whole site's releases until it is upgraded | One robot blocks rollbacks, and it still activates the site's present version when it joins |
+| Sign the records so that release 3 refuses them | It accepts those from before the policy. The registry cannot exempt the agent's tag, which release 3 does not report |
+| **Refuse its lease, and hide the records on the LAN (chosen)** | Its peers know the agent's tag. Without such a peer it waits for an operator |
+
+The fault schedules had a site at which such agents restarted beside the limit, and the checker exempted them. `mixed-restarts` now requires that they run no hook there, and the mixed site of `mixed-rollouts` has no policy.
+
 ## What was wrong at first
 
 - A canary whose version was withdrawn during its failing check could neither finish that check nor leave before the next window. Such an image is now "on trial", and leaving it needs only a slot.

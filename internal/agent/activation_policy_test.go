@@ -240,3 +240,40 @@ func TestPolicyIsRefusedWhileARobotRunsRelease3(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestRelease3AgentGetsOnlyItsOwnBinaryAtASiteWithAPolicy(t *testing.T) {
+	s := startSite(t)
+	current, release3 := s.executable, testenv.BuildRelease3(t)
+	binary, err := os.ReadFile(current)
+	require.NoError(t, err)
+	first := s.pushImage(followedTag, fileSizes{"first": 100}) // Its record predates the policy.
+	leader := s.newRobot().startAgent("--follow", followedTag, "--self-update", agentTag)
+	t.Cleanup(func() { leader.stopAgent(syscall.SIGTERM) }) // The launcher then stops its agent.
+	s.waitForVersion(first, leader)
+	s.waitUntil("the policy is accepted", func() bool {
+		_, err := s.runCommand(s.registryEndpoint, s.cluster.AdminToken, "activation", "set", "depot", "--max-concurrent", "1")
+		return err == nil
+	})
+
+	// One robot asks the leader for the tag, and the other the registry.
+	s.executable = release3
+	joined := s.newRobot().startAgent("--follow", followedTag, "--self-update", agentTag, leader.formatPeersFlag())
+	t.Cleanup(func() { joined.stopAgent(syscall.SIGTERM) })
+	isolated := s.newRobot().startAgent("--follow", followedTag, "--isolated")
+	s.executable = current
+	s.waitUntil("the robot has found the leader", func() bool { return joined.getStatus().SiteLeader != "" })
+	_, err = joined.runCommand("pull", followedTag)
+	require.ErrorContains(t, err, "has an activation policy")
+	isolated.waitForStallReason("has an activation policy")
+	require.Empty(t, joined.getStatus().Images)
+	require.Empty(t, isolated.getStatus().Images)
+
+	leader.pushAgent(binary)
+	s.waitUntil("the robot runs this release and the application", func() bool {
+		isApplication := func(image protocol.ImageStatus) bool { return image.Digest == first }
+		return slices.ContainsFunc(joined.getStatus().Images, isApplication) && joined.isRunningBinary(binary)
+	})
+	require.Empty(t, isolated.getStatus().Images)
+	s.runAdmin("activation", "clear", "depot")
+	s.waitForVersion(first, isolated)
+}

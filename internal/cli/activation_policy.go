@@ -39,7 +39,7 @@ var activationLabels = []string{"Site", "Windows", "Time zone", "Window now", "M
 // formatSiteActivation returns the values of activationLabels, and warns of an outdated robot. It replaces the nil lists of site.
 func formatSiteActivation(command *cobra.Command, site *protocol.SiteActivation) []any {
 	if site.OutdatedRobot != "" {
-		command.PrintErrf("Warning: robot %q of site %q may run an agent of release 3, which ignores the policy\n", site.OutdatedRobot, site.Site)
+		command.PrintErrf("Warning: robot %q of site %q may run an agent of release 3, which gets only its own binary until it is upgraded\n", site.OutdatedRobot, site.Site)
 	}
 	site.Windows, site.RestartingRobots = append([]string{}, site.Windows...), append([]string{}, site.RestartingRobots...)
 

@@ -38,6 +38,11 @@ func (ActivationPolicy) SignatureDomain() string { return "wisp.activation-polic
 // IsRestrictive reports whether p can delay a restart.
 func (p ActivationPolicy) IsRestrictive() bool { return len(p.Windows) > 0 || p.MaxConcurrent > 0 }
 
+// NewRelease3Refusal is the answer to an agent of release 3 at a site with a restrictive policy, which it would ignore.
+func NewRelease3Refusal(site string) error {
+	return Errorf(CodeForbidden, "site %q has an activation policy, so an agent of release 3 gets only its own binary, from upgraded robots with the same --self-update: upgrade it, or clear the policy", site)
+}
+
 // ActivationChange replaces those fields of a site's ActivationPolicy that are not nil.
 type ActivationChange struct {
 	Site          string    `cbor:"1,keyasint" json:"site"`
@@ -54,7 +59,7 @@ type SiteActivation struct {
 	NextWindow   *Interval `cbor:"3,keyasint,omitempty" json:"next_window,omitempty"`
 	// RestartingRobots hold a restart slot.
 	RestartingRobots []string `cbor:"4,keyasint,omitempty" json:"restarting_robots"`
-	// OutdatedRobot, unless empty, is a robot whose agent may ignore the policy.
+	// OutdatedRobot, unless empty, is a robot whose agent may be of release 3, and then gets only its own binary.
 	OutdatedRobot string `cbor:"5,keyasint,omitempty" json:"outdated_robot,omitempty"`
 }
 

@@ -113,6 +113,8 @@ type LeaseRequest struct {
 	TrustVersion TrustVersion `cbor:"20,keyasint,omitzero"`
 	// PolicyRevision is that of the robot's ActivationPolicy.
 	PolicyRevision uint64 `cbor:"40,keyasint,omitempty"`
+	// FeatureLevel is as in AgentInfo. A site with a restrictive ActivationPolicy gives no lease to an agent of release 3.
+	FeatureLevel int `cbor:"44,keyasint,omitempty"`
 	// Status reports the robot and its Peers after a refusal, because no leader reports them.
 	Status []StatusGroup `cbor:"21,keyasint,omitempty"`
 	// ProcessNonce is random for each process. The request fails with CodeConflict if a later process with the same key

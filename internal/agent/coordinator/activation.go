@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -83,6 +84,37 @@ func (c *Coordinator) receiveActivationPolicy(signed protocol.Signed[protocol.Ac
 	exchange.changed.Broadcast()
 }
 
+func (c *Coordinator) receivePeerPolicy(member peer.Member) {
+	var signed protocol.Signed[protocol.ActivationPolicy]
+	if encoded := member.States[policyTopic]; len(encoded) > 0 && protocol.Unmarshal(encoded, &signed) == nil {
+		c.receiveActivationPolicy(signed)
+	}
+}
+
+// isHiddenFromRelease3 reports whether an agent of release 3 would break the site's policy by activating the version of record.
+func (c *Coordinator) isHiddenFromRelease3(record protocol.TagRecord) bool {
+	policy := c.activation.getPolicy()
+	mayBeRestricted := policy.IsRestrictive() || record.PolicyRevision > policy.Revision
+	return mayBeRestricted && record.Reference() != c.config.SelfUpdate
+}
+
+// checkRecipient fails unless the peer with name may get the resolution of a tag.
+func (c *Coordinator) checkRecipient(name string, resolution protocol.Resolution) error {
+	record, err := resolution.Record.DecodeUnverified()
+	if err != nil || !c.isHiddenFromRelease3(record) {
+		return err
+	}
+	view := c.Snapshot().View
+	switch index := slices.IndexFunc(view, func(member site.Member) bool { return member.Name == name }); {
+	case index < 0:
+		return protocol.Errorf(protocol.CodeUnavailable, "the site leader has not yet received the state of robot %s", name)
+	case view[index].Agent.FeatureLevel == 0:
+		return protocol.NewRelease3Refusal(c.config.Site)
+	default:
+		return nil
+	}
+}
+
 func (c *Coordinator) storeActivationPolicy() error {
 	exchange := &c.activation
 	exchange.writeMutex.Lock()
@@ -103,13 +135,14 @@ func (c *Coordinator) storeActivationPolicy() error {
 
 // followActivationPolicy stores each later policy that the registry or a peer has, until ctx ends.
 func (c *Coordinator) followActivationPolicy(ctx context.Context) {
-	for ctx.Err() == nil {
+	for publishedRevision := uint64(0); ctx.Err() == nil; {
 		received, peersChanged, trustChanged := c.activation.changed.Wait(), c.config.Mesh.Changed(policyTopic), c.config.TrustStore.Changed()
 		for _, member := range c.config.Mesh.Members() {
-			var signed protocol.Signed[protocol.ActivationPolicy]
-			if encoded := member.States[policyTopic]; len(encoded) > 0 && protocol.Unmarshal(encoded, &signed) == nil {
-				c.receiveActivationPolicy(signed)
-			}
+			c.receivePeerPolicy(member)
+		}
+		if revision := c.activation.getPolicy().Revision; revision != publishedRevision {
+			publishedRevision = revision
+			c.applyEvent(func() {}) // The result of isHiddenFromRelease3 may have changed.
 		}
 
 		var retry <-chan time.Time

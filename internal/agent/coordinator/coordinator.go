@@ -28,6 +28,8 @@ type publishedState struct {
 	Member site.Member `cbor:"1,keyasint"`
 	// Tags holds the highest known record of each tag that a member follows.
 	Tags []protocol.Resolution `cbor:"2,keyasint,omitempty"`
+	// PolicyTags holds those instead that an activation policy governs. Release 3 ignores both the policy and this field.
+	PolicyTags []protocol.Resolution `cbor:"3,keyasint,omitempty"`
 }
 
 // Config configures a Coordinator.
@@ -39,6 +41,8 @@ type Config struct {
 	Trust         protocol.TrustSource
 	TrustStore    TrustStore // required with Mesh
 	HolderTimeout time.Duration
+	// SelfUpdate, unless zero, is the tag of the agent's binary. Agents of release 3 get it despite an activation policy.
+	SelfUpdate protocol.Reference
 	// Site is the name of the robot's site, or empty.
 	Site string
 	// RobotKey selects the robot's part of its site's tag records. It is zero without Site.
@@ -311,7 +315,7 @@ func (c *Coordinator) publishDecision(previous site.Decision) {
 
 	if mesh := c.config.Mesh; mesh != nil {
 		mesh.SetLeader(lease.Role == site.RoleLeader)
-		mesh.SetState(stateTopic, protocol.Marshal(publishedState{Member: view[0], Tags: c.snapshot.listRelayedTags()}))
+		mesh.SetState(stateTopic, protocol.Marshal(c.buildPublishedState(c.snapshot)))
 		// This follows SetState, so that all members get the last state of a successor at once.
 		mesh.SetSuccessor(!mesh.IsLargeSite() || view.IsAmongSuccessors(peer.SuccessorCount))
 	}

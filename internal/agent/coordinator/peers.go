@@ -70,6 +70,10 @@ func (c *Coordinator) readPeers(members []peer.Member, states map[string]*peerSt
 				c.config.Logger.Debug("ignore peer with invalid state", "peer", member.Name, "error", err)
 				continue
 			}
+			if len(decoded.PolicyTags) > 0 { // Without the policy, this robot would relay them to agents of release 3.
+				c.receivePeerPolicy(member)
+				decoded.Tags = append(decoded.Tags, decoded.PolicyTags...)
+			}
 			state.encoded, state.decoded = encoded, decoded
 			state.decoded.Member.Name, state.encodedTags = member.Name, string(protocol.Marshal(state.decoded.Tags))
 		}

@@ -87,5 +87,12 @@ func (c *Coordinator) serveResolve(ctx context.Context, reference protocol.Refer
 	if self := c.Snapshot().View[0]; self.Lease.Role != site.RoleLeader {
 		return protocol.Resolution{}, protocol.Errorf(protocol.CodeUnavailable, "robot %s is not the site leader", self.Name)
 	}
-	return c.resolver.Read(ctx, reference)
+	resolution, err := c.resolver.Read(ctx, reference)
+	if err == nil && reference.IsTag() {
+		err = c.checkRecipient(peer.GetCaller(ctx).Name, resolution)
+	}
+	if err != nil {
+		return protocol.Resolution{}, err
+	}
+	return resolution, nil
 }

@@ -283,15 +283,21 @@ func (s Snapshot) listFollowedTags() []protocol.Reference {
 	})
 }
 
-func (s Snapshot) listRelayedTags() []protocol.Resolution {
-	var resolutions []protocol.Resolution
-	for _, reference := range s.listFollowedTags() {
-		if release, found := s.Tags[reference]; found {
-			if release.proof != nil {
-				resolutions = append(resolutions, release.proof.Resolution)
-			}
-			resolutions = append(resolutions, release.Resolution)
+func (c *Coordinator) buildPublishedState(snapshot Snapshot) publishedState {
+	state := publishedState{Member: snapshot.View[0]}
+	for _, reference := range snapshot.listFollowedTags() {
+		release, found := snapshot.Tags[reference]
+		if !found {
+			continue
 		}
+		resolutions := &state.Tags
+		if c.isHiddenFromRelease3(release.Record) {
+			resolutions = &state.PolicyTags
+		}
+		if release.proof != nil {
+			*resolutions = append(*resolutions, release.proof.Resolution)
+		}
+		*resolutions = append(*resolutions, release.Resolution)
 	}
-	return resolutions
+	return state
 }

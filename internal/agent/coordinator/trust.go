@@ -53,7 +53,7 @@ func (h *requestHistory) recordDecision(request protocol.LeaseRequest, decision 
 func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseRequest) (*client.Session, error) {
 	trustStore := c.config.TrustStore
 	request.TrustVersion = trustStore.GetUpdate().Version()
-	request.PolicyRevision = c.activation.getPolicy().Revision
+	request.PolicyRevision, request.FeatureLevel = c.activation.getPolicy().Revision, protocol.CurrentFeatureLevel
 	snapshot := c.Snapshot()
 	request.ProcessNonce, request.IsDuplicate = peer.ProcessNonce, snapshot.View[0].Agent.IsDuplicate
 	if c.requests.hasKnownCopy {

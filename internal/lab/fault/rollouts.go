@@ -23,6 +23,7 @@ const (
 
 // rolloutSite describes a site of the schedules that test rollout control.
 type rolloutSite struct {
+	// restartLimit is zero for a site without a policy.
 	restartLimit int
 	// robots lack their Name and Site.
 	robots []workload.Follower
@@ -31,7 +32,9 @@ type rolloutSite struct {
 var (
 	signingSite  = rolloutSite{restartLimit: 1, robots: []workload.Follower{{Ring: 1, HasPublisherKeys: true}, {Ring: 2}, {Ring: 3, HasPublisherKeys: true}}}
 	largeSite    = rolloutSite{restartLimit: 2, robots: []workload.Follower{{Ring: 3}, {Ring: 1}, {Ring: 2}, {Ring: 2}}}
-	release3Site = rolloutSite{restartLimit: 1, robots: []workload.Follower{{Ring: 3, IsRelease3: true}, {Ring: 3}, {Ring: 3, IsRelease3: true}, {Ring: 3}}}
+	release3Site = rolloutSite{robots: []workload.Follower{{Ring: 3, IsRelease3: true}, {Ring: 3}, {Ring: 3, IsRelease3: true}, {Ring: 3}}}
+	// The agents of release 3 join this site after its policy, and so must get no build.
+	joinedSite = rolloutSite{restartLimit: 1, robots: release3Site.robots}
 )
 
 // NeedsRelease3 reports whether a schedule runs agents of Options.Release3Executable.
@@ -58,10 +61,14 @@ func (r *run) startRolloutSites(ctx context.Context) (err error) {
 		}
 		s := &site{Site: added, run: r, conditions: conditions, random: workload.NewRandom(r.Seed, name+"-faults")}
 		r.rolloutSites = append(r.rolloutSites, s)
-		if err := r.releaser.LimitRestarts(ctx, name, described.restartLimit); err != nil {
-			return err
+		hasPolicy := described.restartLimit > 0
+		if hasPolicy {
+			if err := r.releaser.LimitRestarts(ctx, name, described.restartLimit); err != nil {
+				return err
+			}
 		}
 		for _, follower := range described.robots {
+			follower.GetsNoBuild = hasPolicy && follower.IsRelease3
 			if err := s.startFollower(follower); err != nil {
 				return err
 			}

@@ -147,7 +147,7 @@ var schedules = map[string]schedule{
 		registryActions: singleMachineActions, siteActions: rolloutSiteActions,
 	},
 	"mixed-restarts": {
-		mix: rolloutMix, rolloutSites: []rolloutSite{largeSite, release3Site}, releaseMix: workload.OnlyTagMoves, minDuration: 2 * time.Second,
+		mix: rolloutMix, rolloutSites: []rolloutSite{largeSite, joinedSite}, releaseMix: workload.OnlyTagMoves, minDuration: 2 * time.Second,
 		registryActions: slices.Concat(singleMachineActions, clockJumps), siteActions: slices.Concat(rolloutSiteActions, clockJumps),
 	},
 	// The registry's timer does not notice a short restart of an agent.

@@ -93,8 +93,8 @@ func (h History) measureHealthyTime(digest string, end time.Time) (checked, acti
 }
 
 // checkRestartLimit requires that no hook begins while the site's limit of other robots is restarting. A restart lasts from
-// a hook until the next passed health check, also across a rollback or a crash. A robot's first image is exempt, and so is
-// an agent of release 3.
+// a hook until the next passed health check, also across a rollback or a crash. A robot's first image is exempt. An agent
+// of release 3 must run no hook at such a site.
 func checkRestartLimit(h History, verdict *Verdict) {
 	steps := h.selectKinds(KindHook, KindHealthCheck).selectSuccessful()
 	isRelease3 := map[string]bool{}
@@ -106,7 +106,9 @@ func checkRestartLimit(h History, verdict *Verdict) {
 		restartTimes, hasImage := map[string]time.Time{}, map[string]bool{}
 		for _, step := range steps {
 			switch {
-			case step.Site != policy.Site || isRelease3[step.Client]:
+			case step.Site != policy.Site:
+			case isRelease3[step.Client]:
+				verdict.requireCondition(false, "an agent of release 3 got a version despite its site's policy in %s", step)
 			case step.Kind == KindHealthCheck:
 				delete(restartTimes, step.Client)
 				hasImage[step.Client] = true

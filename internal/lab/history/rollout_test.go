@@ -94,7 +94,7 @@ func TestRolloutCheckersClassifyHistories(t *testing.T) {
 
 		"restarts follow each other":       {operations: slices.Concat(active, History{peerHook})},
 		"restarts overlap":                 {operations: slices.Concat(restarting, History{peerHook}), expected: []string{RestartLimit}},
-		"agent of release 3 restarts":      {operations: slices.Concat(restarting, History{withInterval(2, 2, Operation{Kind: KindEnroll, Client: "peer", Site: "site1", IsRelease3: true}), peerHook})},
+		"agent of release 3 restarts":      {operations: slices.Concat(active, History{withInterval(2, 2, Operation{Kind: KindEnroll, Client: "peer", Site: "site1", IsRelease3: true}), peerHook}), expected: []string{RestartLimit}},
 		"restart follows a failed check":   {operations: slices.Concat(restarting, History{failedCheck, peerHook}), expected: []string{RestartLimit}},
 		"robot with keys runs unsigned":    {operations: restarting[1:], expected: []string{SignedImages}},
 		"signature follows the hook":       {operations: slices.Concat(restarting[1:], History{withInterval(12, 13, signature)}), expected: []string{SignedImages}},

@@ -7,12 +7,35 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
+// checkFeatureLevel refuses a leader of release 3 at a site with a restrictive policy. It would activate each record at once.
+func checkFeatureLevel(policy protocol.ActivationPolicy, featureLevel int) error {
+	if policy.IsRestrictive() && featureLevel == 0 {
+		return protocol.NewRelease3Refusal(policy.Site)
+	}
+	return nil
+}
+
+// admitLeader applies checkFeatureLevel before a request can take the lease from another robot.
+func (s *Service) admitLeader(ctx context.Context, site string, request protocol.LeaseRequest) error {
+	if request.FeatureLevel > 0 {
+		return nil
+	}
+	policy, err := s.config.Metadata.Activation.GetPolicy(ctx, site)
+	if err != nil {
+		return err
+	}
+	return checkFeatureLevel(policy, request.FeatureLevel)
+}
+
 // newActivationCheck sends nothing while the leader has the current revision, or the site has never had a policy.
-func (s *session) newActivationCheck(knownRevision uint64) notify.Check {
+func (s *session) newActivationCheck(knownRevision uint64, featureLevel int) notify.Check {
 	store := s.service.config.Metadata.Activation
 	return func(ctx context.Context, watcher *notify.Watcher) error {
 		store.SubscribeToPolicy(watcher, s.caller.Site)
 		policy, err := store.GetPolicy(ctx, s.caller.Site)
+		if err == nil {
+			err = checkFeatureLevel(policy, featureLevel)
+		}
 		if err != nil {
 			return err
 		}

@@ -67,6 +67,9 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	if first.Version == 0 {
 		return protocol.Errorf(protocol.CodeInvalid, "%s", protocol.UnsupportedAgentReason)
 	}
+	if err := s.admitLeader(ctx, caller.Site, *first.Lease); err != nil {
+		return err
+	}
 	if err := s.config.Fleet.CheckProcessNonce(ctx, caller, *first.Lease); err != nil {
 		return err
 	}
@@ -161,7 +164,7 @@ func (s *session) listChecks(ctx context.Context, request protocol.LeaseRequest)
 		s.newLeaseCheck(),
 		s.checkPolicy,
 		s.checkTrust,
-		s.newActivationCheck(request.PolicyRevision),
+		s.newActivationCheck(request.PolicyRevision, request.FeatureLevel),
 		s.reporter.NewUnlistedKeysCheck(s.sendMessage),
 	}
 	if !s.caller.HasEdge() { // An edge sends the heartbeats of its connections.

@@ -41,6 +41,8 @@ type Follower struct {
 	Ring             int
 	HasPublisherKeys bool
 	IsRelease3       bool
+	// GetsNoBuild marks an agent of release 3 at a site with an activation policy.
+	GetsNoBuild bool
 }
 
 func (r *Releaser) getStepLogPath(robot Follower) string {
@@ -85,6 +87,9 @@ func (r *Releaser) readSteps(robot Follower) (steps history.History, err error) 
 // checkRunning returns nil if the latest hook of each of robots was for version, and its latest health check has passed since.
 func (r *Releaser) checkRunning(robots []Follower, version object.Digest) error {
 	for _, robot := range robots {
+		if robot.GetsNoBuild {
+			continue
+		}
 		steps, err := r.readSteps(robot)
 		if err != nil {
 			return err
