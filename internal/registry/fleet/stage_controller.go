@@ -19,8 +19,10 @@ const (
 	// A soak is counted in soakStepCount steps, within pollInterval and maxSoakStep.
 	soakStepCount = 30
 	maxSoakStep   = 10 * time.Second
-	// askTakeoverDelay is how long the other nodes leave a promotion to the node that asks the sites.
-	askTakeoverDelay = MaxAskDuration + 5*time.Second
+	// The node that asks the sites rewrites the soakRecord every askRenewalInterval. Another one takes over after
+	// askTakeoverDelay without such a write. A wrong takeover only repeats the question.
+	askRenewalInterval = time.Second
+	askTakeoverDelay   = 3 * askRenewalInterval
 	maxRefusalLength = 400
 )
 
@@ -123,15 +125,37 @@ func (s *Service) stepSoak(ctx context.Context, tag protocol.Reference, sleep fu
 		return true, err
 	}
 
+	stopRenewals := s.startAskRenewals(ctx, stored.Key, revision, record)
 	if assessment, err = s.confirmSoak(ctx, after); err == nil && assessment.IsMet() {
-		if err = s.advanceStage(ctx, after.event); err == nil {
-			return true, nil
-		}
+		err = s.advanceStage(ctx, after.event)
+	}
+	if revision = stopRenewals(); err == nil && assessment.IsMet() {
+		return true, nil
 	}
 	record.IsAsking, record.Refusal = false, describeRefusal(assessment, err)
 	record.Elapsed = max(plan.GetDuration()-assessment.MissingDuration, 0)
 	_, writeErr := s.soaks.table.CompareAndPut(ctx, stored.Key, revision, record)
 	return true, errors.Join(err, writeErr)
+}
+
+// startAskRenewals rewrites record, which has revision, until stop is called or a write fails. stop returns the last revision.
+func (s *Service) startAskRenewals(ctx context.Context, key string, revision int64, record soakRecord) (stop func() int64) {
+	sleepContext, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for notify.Sleep(sleepContext, askRenewalInterval) == nil {
+			renewed, err := s.soaks.table.CompareAndPut(ctx, key, revision, record)
+			if err != nil {
+				return
+			}
+			revision = renewed
+		}
+	})
+	return func() int64 {
+		cancel()
+		running.Wait()
+		return revision
+	}
 }
 
 // isMetFor reports whether the current soak of plan counts at the time of s.

@@ -87,6 +87,41 @@ func TestConcurrentControllersCountNoTimeAndBeginNoStageTwice(t *testing.T) {
 	require.Equal(t, "depot", actual.Soak.Blockers[0].Site)
 }
 
+func TestNodeTakesOverAQuestionOnlyOnceItsRenewalsHaveEnded(t *testing.T) {
+	f := startStages(t, 0, protocol.PauseOnFailure, "site=lab", "percent=100")
+	f.reportVersion("lab", "")
+	readRevision := func() int64 {
+		stored, err := f.soaks.table.Get(t.Context(), stableTag.String())
+		require.NoError(t, err)
+		return stored.Revision
+	}
+	waitForRenewal := func(context.Context, time.Duration) error {
+		previous := readRevision()
+		require.Eventually(t, func() bool { return readRevision() > previous }, time.Minute, 10*time.Millisecond)
+		return f.soaks.mirror.Sync(t.Context())
+	}
+
+	ctx, crash := context.WithCancel(t.Context())
+	f.whileAsking = func() {
+		_, err := f.stepSoak(t.Context(), stableTag, waitForRenewal)
+		require.ErrorIs(t, err, kv.ErrConflict)
+		crash()
+	}
+	_, err := f.stepSoak(ctx, stableTag, func(context.Context, time.Duration) error { return nil })
+	require.Error(t, err)
+
+	var delay time.Duration
+	f.whileAsking = nil
+	_, err = f.stepSoak(t.Context(), stableTag, func(_ context.Context, duration time.Duration) error {
+		delay += duration
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, 3*time.Second, delay)
+	require.EqualValues(t, 2, f.askCount.Load())
+	require.False(t, f.checkRollout().Tag.StagePlan.IsRunning())
+}
+
 func TestStageWaitsForReportsAndItsPlanEndsWithoutCompleting(t *testing.T) {
 	f := startStages(t, 0, protocol.PauseOnFailure, "site=lab")
 	require.True(t, f.stepWithoutDelay().Tag.StagePlan.IsRunning())
