@@ -38,6 +38,8 @@ The plan itself is in the tag's event, not in its `Rollout`, whose zero value is
 - **Another last stage does not complete the rollout.** `--stage selector=region=eu` must not release to the world.
 - **Checks repeat by default only during a soak.** Without `on_activate`, a check starts the image itself, which nobody has asked to happen every 10 s for good.
 - **A soaking image does not become its own fallback,** so collection keeps the previous one. The signed record names the soaking version, and no clock of the robot ends that.
+- **A robot without contact counts the soaks itself.** At first it soaked until it reconnected, and a broken sensor could revert it weeks after the rollout. Asking the registry before every
+  return would strand a canary whose build has broken its network. So it asks only once its own healthy time, stored in 16 steps, covers all stages. The record grows by at most 7 bytes during a rollout.
 - **A restore pauses the plan.** The backup may predate a rollback, and the plan would then release the withdrawn build to everyone.
 - **Checks run in the supervisor's loop,** so they never overlap a hook. A check is cancelled when another version is selected.
 

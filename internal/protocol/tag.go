@@ -38,6 +38,8 @@ type TagRecord struct {
 	CounterFloor uint64 `cbor:"26,keyasint,omitempty" json:"-"`
 	// Soaking names the candidate of a running StagePlan. A robot returns from it if its repeated health check fails.
 	Soaking VersionPrefixes `cbor:"90,keyasint,omitempty" json:"-"`
+	// SoakSeconds is the sum of that plan's soaks. A robot that has been healthy for so long first confirms Soaking.
+	SoakSeconds int64 `cbor:"91,keyasint,omitempty" json:"-"`
 	// UrgentSequence is that of the latest rollback that ignores activation windows. It applies to the robots whose active
 	// version is withdrawn, and has a lower sequence.
 	UrgentSequence uint64 `cbor:"40,keyasint,omitempty" json:"-"`

@@ -1,5 +1,5 @@
 // Package activation executes the steps of the store's activation state machine: a robot's hooks and health checks.
-// It uses no network. A step is recorded before it begins and after it ends, so a crash repeats at most that step.
+// It uses the network only through Gate and RefreshTag. A step is recorded before it begins and after it ends, so a crash repeats at most that step.
 package activation
 
 import (
@@ -79,7 +79,8 @@ type Store interface {
 	BeginStep(ctx context.Context, step store.Activation) error
 	RestartSteps(step store.Activation) error
 	FinishStep(step store.Activation, failure error) error
-	FinishRepeatedCheck(step store.Activation, failure error) error
+	FinishRepeatedCheck(step store.Activation, failure error, isRecordTrusted bool) error
+	AddSoakedDuration(step store.Activation, duration time.Duration) error
 }
 
 // Supervisor applies Options to the followed references of one store. It is not safe for concurrent use.
@@ -92,6 +93,9 @@ type Supervisor struct {
 	Logger    *slog.Logger
 	// Gate is required at a site with an activation policy.
 	Gate *permit.Gate
+
+	// RefreshTag stores the registry's present record of a tag. It is required for a rollout with stages.
+	RefreshTag func(context.Context, protocol.Reference) error
 
 	// PublishHealth, unless nil, receives the results of the repeated health checks whenever they change.
 	PublishHealth func([]protocol.ImageHealth)

@@ -17,6 +17,9 @@ import (
 // DefaultSoakInterval separates the health checks during a soak if Options.HealthInterval is zero.
 const DefaultSoakInterval = 10 * time.Second
 
+// soakWriteCount is the number of writes in which a robot stores the progress of its soak.
+const soakWriteCount = 16
+
 // ValidateRepetition checks the options of repeated health checks.
 func (o Options) ValidateRepetition() error {
 	switch {
@@ -40,6 +43,10 @@ type monitor struct {
 	hasPassed bool
 	// failureCount counts the consecutive failures.
 	failureCount int
+	// storedDuration is the part of HealthyDuration that store.Activation.SoakedDuration includes.
+	storedDuration time.Duration
+	// isSoakConfirmed is set once the tag has been read since the latest passed check.
+	isSoakConfirmed bool
 }
 
 // recordCheck applies the result of the check that began at startTime, and reports whether the image has failed.
@@ -50,7 +57,7 @@ func (m *monitor) recordCheck(startTime time.Time, isPassed bool, options Option
 			// A longer gap, as in a stopped process or during a hook, was not observed.
 			m.HealthyDuration += min(startTime.Sub(m.lastCheckTime), 2*(m.Interval+pollInterval))
 		}
-		m.hasPassed, m.failureCount = true, 0
+		m.hasPassed, m.failureCount, m.isSoakConfirmed = true, 0, false
 	} else if m.hasPassed || startTime.Sub(m.firstCheckTime) >= options.Timeout {
 		m.failureCount++
 	}
@@ -58,7 +65,7 @@ func (m *monitor) recordCheck(startTime time.Time, isPassed bool, options Option
 
 	hasFailed = !isPassed && m.failureCount >= max(options.HealthFailureCount, 1)
 	if hasFailed {
-		m.HealthyDuration = 0
+		m.HealthyDuration, m.storedDuration = 0, 0
 	}
 	return hasFailed
 }
@@ -137,16 +144,31 @@ func (s *Supervisor) repeatHealthCheck(ctx context.Context, current *monitor, st
 
 	// Only a change is stored and reported, even if the output differs at each failure.
 	hasFailed, isStoredAsFailed := current.recordCheck(startTime, failure == nil, s.Options), status.RepeatedFailure != ""
+	s.storeSoakedDuration(current, status)
+	needsConfirmation := hasFailed && status.IsSoakDoubtful() && !current.isSoakConfirmed
+	if needsConfirmation {
+		current.isSoakConfirmed = s.RefreshTag(checkContext, current.Reference) == nil
+	}
+	isRecordTrusted := !status.IsSoakDoubtful() || current.isSoakConfirmed
 	switch {
-	case hasFailed && !isStoredAsFailed:
+	case hasFailed && !isStoredAsFailed, needsConfirmation && current.isSoakConfirmed:
 		s.Logger.Error("image failed after it had passed its health check", "reference", current.Reference, "digest", current.Version, "error", failure)
 	case failure == nil && isStoredAsFailed:
 		s.Logger.Info("image passes its health check again", "reference", current.Reference, "digest", current.Version)
 	default:
 		return
 	}
-	_ = s.recordResult(ctx, func() error { return s.Store.FinishRepeatedCheck(status.Activation, failure) }) // advanceAll repeats a failed write.
+	_ = s.recordResult(ctx, func() error { return s.Store.FinishRepeatedCheck(status.Activation, failure, isRecordTrusted) }) // advanceAll repeats a failed write.
 	s.publishImages(ctx)
+}
+
+// storeSoakedDuration lets the healthy time outlast restarts. The next check repeats a failed write.
+func (s *Supervisor) storeSoakedDuration(current *monitor, status store.ReferenceStatus) {
+	added := current.HealthyDuration - current.storedDuration
+	isDue := status.IsSoaking && !status.IsSoakDoubtful() && added >= status.SoakDuration/soakWriteCount
+	if isDue && s.Store.AddSoakedDuration(status.Activation, added) == nil {
+		current.storedDuration = current.HealthyDuration
+	}
 }
 
 func (s *Supervisor) publishImages(ctx context.Context) {

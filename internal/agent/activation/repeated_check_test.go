@@ -1,7 +1,9 @@
 package activation
 
 import (
+	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -81,6 +83,37 @@ func TestRepeatedFailureAfterASoakIsOnlyReported(t *testing.T) {
 	next := r.releaseImage("next")
 	r.setFault("check", next, "failure")
 	r.requireRunning(candidate)
+}
+
+func TestRobotThatHasOutlastedAllSoaksRevertsOnlyIfTheRolloutStillRuns(t *testing.T) {
+	t.Parallel()
+	for _, isCompleted := range []bool{false, true} {
+		t.Run(fmt.Sprint("completed=", isCompleted), func(t *testing.T) {
+			r, previous, candidate := newSoakingRobot(t)
+			for range 2 { // The healthy time outlasts a restart.
+				r.repeatChecks(1)
+				r.supervisor.monitors[followedTag].HealthyDuration = r.getStatus().SoakDuration / 2
+				r.repeatChecks(1)
+				r.startSupervisor(r.supervisor.Options)
+			}
+			r.supervisor.RefreshTag = func(context.Context, protocol.Reference) error { return errors.New("the registry is unreachable") }
+			r.repeatChecks(1)
+			r.setFault("check", candidate, "failure")
+			r.repeatChecks(3)
+			require.Contains(t, r.requireRunning(candidate).HealthFailure, "is hot")
+
+			expected := previous
+			r.supervisor.RefreshTag = func(context.Context, protocol.Reference) error {
+				if isCompleted {
+					expected = candidate
+					r.recordTag(candidate, "")
+				}
+				return nil
+			}
+			r.repeatChecks(1)
+			r.requireRunning(expected)
+		})
+	}
 }
 
 func TestRepeatedCheckWaitsForTheApplicationAfterARestart(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -49,6 +50,8 @@ type Activation struct {
 	Failure string `json:"failure,omitempty"`
 	// RepeatedFailure is the failure of the repeated health check of Active in PhaseHealthy, unless that has rejected it.
 	RepeatedFailure string `json:"repeated_failure,omitempty"`
+	// SoakedDuration is at most the time for which Active has passed its repeated health check during a soak.
+	SoakedDuration time.Duration `json:"soaked_duration,omitempty"`
 	// WaitReason states why the step of Phase, or the activation of another image, has not begun, if that is known.
 	WaitReason string `json:"wait_reason,omitempty"`
 	// DeferralReason is the condition of checkRestart that another image, or the hook of Active, last lacked.
@@ -126,7 +129,7 @@ func (a *Activation) getRejection(image Image) Rejection {
 
 func (a *Activation) restartSteps() {
 	a.Number, a.Phase, a.AttemptCount, a.Failure, a.WaitReason = a.Number+1, PhaseApplying, 0, "", ""
-	a.WasDamaged, a.RepeatedFailure = false, ""
+	a.WasDamaged, a.RepeatedFailure, a.SoakedDuration = false, "", 0
 }
 
 // removeRejection lets image be activated again.

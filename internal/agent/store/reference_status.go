@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // ReferenceStatus is a Pointer and what follows from the rest of the store's state.
@@ -18,6 +19,8 @@ type ReferenceStatus struct {
 	UnsignedImages []Image
 	// IsSoaking is set while the active image is the candidate of a rollout that advances by itself.
 	IsSoaking bool
+	// SoakDuration is the SoakedDuration from which that rollout may have completed without the robot's knowledge.
+	SoakDuration time.Duration
 	// IsDamaged is set while the ready or the active image lacks an object.
 	IsDamaged bool
 	// HealthFailure and IsHealthCheckPending describe Current, as in protocol.ImageStatus.
@@ -81,7 +84,7 @@ func (s *state) describeReference(reference string) ReferenceStatus {
 	status.ChangeConditions = s.listConditions(reference, s.selectExemption(p, status.Selected))
 	status.StepConditions = s.listConditions(reference, p.getStepExemption())
 	status.IsDamaged = !s.isComplete(p.Current) || !s.isComplete(p.Active)
-	status.IsSoaking = s.isSoaking(p.Active)
+	status.IsSoaking, status.SoakDuration = s.isSoaking(p.Active), s.getSoakDuration(reference)
 	status.UnsignedImages = slices.DeleteFunc([]Image{p.Current, p.Active, p.Fallback}, func(image Image) bool { return !s.isUnsigned(image) })
 	isCurrentActive := p.IsCurrentActive()
 

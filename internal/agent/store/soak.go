@@ -1,10 +1,34 @@
 package store
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // While the tag's record names the active image as soaking, the image does not become its own fallback. A failure of its
 // repeated health check can therefore still reject it. At any other time that failure is only reported, because its cause
 // is more likely the robot than a version which the fleet has accepted.
+//
+// A robot without contact cannot know when the rollout ends. It therefore trusts its record only until the image has been healthy
+// for all soaks of the rollout. After that, a rejection needs a read of the tag.
+
+// minSoakDuration covers the activations of a rollout whose soaks are short.
+const minSoakDuration = 10 * time.Minute
+
+func (s *state) getSoakDuration(reference string) time.Duration {
+	return max(time.Duration(s.Tags[reference].decodeSigned().SoakSeconds)*time.Second, minSoakDuration)
+}
+
+// IsSoakDoubtful reports whether the rollout that IsSoaking describes may have completed.
+func (r ReferenceStatus) IsSoakDoubtful() bool { return r.IsSoaking && r.SoakedDuration >= r.SoakDuration }
+
+// AddSoakedDuration durably increases Activation.SoakedDuration. step must be in PhaseHealthy.
+func (s *Store) AddSoakedDuration(step Activation, duration time.Duration) error {
+	return s.updateStep(step, func(_ *state, p *Pointer) error {
+		p.SoakedDuration += duration
+		return nil
+	})
+}
 
 func (s *state) isSoaking(image Image) bool {
 	return s.Tags[image.Reference].decodeSigned().Soaking.HasVersion(image.Version)
@@ -29,8 +53,8 @@ func (r ReferenceStatus) NeedsRepeatedCheck() bool {
 }
 
 // FinishRepeatedCheck durably stores that the repeated health check of step.Active has failed or, if failure is nil,
-// passes again. step must be in PhaseHealthy.
-func (s *Store) FinishRepeatedCheck(step Activation, failure error) error {
+// passes again. step must be in PhaseHealthy. Only with isRecordTrusted can a failure reject the image.
+func (s *Store) FinishRepeatedCheck(step Activation, failure error, isRecordTrusted bool) error {
 	if failure != nil {
 		_, _ = s.readCheckedState(context.Background()) // As in FinishStep.
 	}
@@ -40,7 +64,7 @@ func (s *Store) FinishRepeatedCheck(step Activation, failure error) error {
 			return nil
 		}
 		reason := describeFailure(p.Active, failure)
-		if _, hasFallback := current.selectFallback(*p); hasFallback && current.isSoaking(p.Active) {
+		if _, hasFallback := current.selectFallback(*p); hasFallback && isRecordTrusted && current.isSoaking(p.Active) {
 			current.rejectActive(p, reason)
 		} else {
 			p.RepeatedFailure = reason

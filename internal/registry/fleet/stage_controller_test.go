@@ -66,7 +66,7 @@ func (f *stageFleet) stepWithoutDelay() protocol.RolloutStatus {
 func TestConcurrentControllersCountNoTimeAndBeginNoStageTwice(t *testing.T) {
 	f := startStages(t, 3, protocol.PauseOnFailure, "site=lab", "site=depot", "percent=100")
 	initial, startTime := f.checkRollout(), time.Now()
-	f.reportVersion("lab", "")
+	require.EqualValues(t, 9, f.reportVersion("lab", "").SoakSeconds)
 	ctx, cancel := context.WithCancel(t.Context())
 	var controllers sync.WaitGroup
 	defer controllers.Wait()

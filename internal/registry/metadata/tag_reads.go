@@ -68,7 +68,7 @@ func (s *TagStore) buildResolution(ctx context.Context, state tagState, site str
 		return protocol.Resolution{}, err
 	}
 	if plan := state.Event.StagePlan; record.Site != "" && plan.IsRunning() {
-		record.Soaking = protocol.FormatVersionPrefix(plan.Candidate)
+		record.Soaking, record.SoakSeconds = protocol.FormatVersionPrefix(plan.Candidate), plan.SoakSeconds*int64(len(plan.Stages))
 	}
 	if record.PolicyRevision, err = s.store.Activation.getRequiredRevision(ctx, site); err != nil {
 		return protocol.Resolution{}, err
