@@ -48,6 +48,9 @@ At first the registry moved a tag to an unsigned version, because robots wait an
 reports one bit, and the guard that protects followers' platforms also requires some signature. Reporting the keys would detect a wrong key too, for 91 bytes a key in each
 session and site record; it was not built.
 
+A version that only a wrong key had signed cancelled a running update, so the robot got neither. A later version now cancels one only once the robot has its signature, which it fetches meanwhile.
+Reading only the record's signatures would have been shorter, but a pin's record has none, and the site would finish each download that a pin replaces. A rollback still cancels at once.
+
 ## Signing again
 
 ECDSA is randomized, so a pipeline that signed an unchanged build filled the version's 16 entries, failed from its 17th run, and left no room for the next key. Each

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -201,6 +202,37 @@ func TestImageFromBeforeTheKeysStartsOnlyOnceSigned(t *testing.T) {
 	trusted.signVersion("app", version)
 	s.waitUntil("the robot has the signature", func() bool { return len(robot.getStatus().UnsignedReferences) == 0 })
 	s.runAdmin(export...)
+}
+
+func TestOnlyASignedVersionCancelsARunningUpdate(t *testing.T) {
+	t.Parallel()
+	for _, isSignedLater := range []bool{false, true} {
+		t.Run(fmt.Sprint("signed=", isSignedLater), func(t *testing.T) {
+			s := startSite(t)
+			trusted := s.newPublisher()
+			running, later := s.pushImage("app:running", fileSizes{"model": 32 * mebibyte}), s.pushImage("app:later", fileSizes{"fix": 100})
+			trusted.signVersion("app", running)
+			s.newPublisher().signVersion("app", later)
+			peer := s.startAgents(1)[0]
+			robot := s.newRobot().startAgent("--follow", followedTag, trusted.formatKeyFlag(), peer.formatPeersFlag())
+			s.uplinkBytes.Store(0)
+			s.isUplinkSlow.Store(true)
+			s.moveTag(running)
+			s.waitForUplinkBytes(mebibyte)
+			s.moveTag(later)
+			s.waitForVersion(later, peer)
+
+			if isSignedLater {
+				trusted.signVersion("app", later)
+				s.waitForVersion(later, robot)
+				require.Less(t, s.uplinkBytes.Load(), int64(32*mebibyte))
+				return
+			}
+			s.isUplinkSlow.Store(false)
+			robot.waitForMissingSignature("app", later)
+			require.True(t, robot.hasImage(running))
+		})
+	}
 }
 
 func TestRegistryRefusesUnsignedVersionsForVerifyingFollowers(t *testing.T) {

@@ -146,16 +146,24 @@ func (u *Updater) installRelease(ctx context.Context, release coordinator.Releas
 	}()
 	defer func() { <-saved }()
 
+	isSigned, stopWatch := u.watchLaterSignatures(ctx, release)
+	defer stopWatch()
 	ctx, cancel := u.coordinator.CancelWhen(ctx, func(snapshot coordinator.Snapshot) error {
 		latest := snapshot.Tags[release.Reference]
 		if latest.Sequence <= release.Sequence {
+			return nil
+		}
+		if u.isRolledBack(snapshot, image) {
+			return errSuperseded
+		}
+		if !isSigned(latest) { // The robot may never be allowed to install it.
 			return nil
 		}
 
 		next, err := u.selectTarget(latest)
 		isSkipped := snapshot.View.HasSkippedImage(image.Image) && next.Manifest != image.Manifest
 		isOutdated := err == nil && snapshot.View.ShouldCancelUpdate(image.Manifest, next.Manifest)
-		if isSkipped || isOutdated || u.isRolledBack(snapshot, image) {
+		if isSkipped || isOutdated {
 			return errSuperseded
 		}
 		if successor := (site.Successor{Reference: release.Reference, Predecessor: image.Manifest, Target: u.describeTarget(next)}); err == nil &&

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -59,6 +62,37 @@ func (u *Updater) waitForSignature(ctx context.Context, release coordinator.Rele
 		return nil
 	}
 	u.publishSuccessor(release.Reference) // The site need not download the version yet.
+	return u.pollSignature(ctx, release, func(cause error) {
+		u.publishFollowFailure(release.Reference, fmt.Sprintf("%s is waiting: %v", release.Reference, cause))
+	})
+}
+
+// watchLaterSignatures fetches the signatures of the releases after release, until stop is called. isSigned reports whether
+// the robot may install one of them.
+func (u *Updater) watchLaterSignatures(ctx context.Context, release coordinator.Release) (isSigned func(coordinator.Release) bool, stop func()) {
+	if !u.config.RequiresSignatures || !release.Reference.IsTag() {
+		return func(coordinator.Release) bool { return true }, func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var signedSequence atomic.Uint64
+	var running sync.WaitGroup
+	running.Go(func() {
+		for ctx.Err() == nil {
+			var err error
+			if release, err = u.waitForLaterRelease(ctx, release); err == nil && u.pollSignature(ctx, release, func(error) {}) == nil {
+				signedSequence.Store(release.Sequence)
+				u.coordinator.Publish(func(*site.Member) {}) // The conditions of CancelWhen are evaluated again.
+			}
+		}
+	})
+	return func(later coordinator.Release) bool { return later.Sequence == signedSequence.Load() }, func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// pollSignature calls report after each unsuccessful attempt. It returns errSuperseded if the tag moves first.
+func (u *Updater) pollSignature(ctx context.Context, release coordinator.Release, report func(cause error)) error {
 	ctx, cancel := u.coordinator.CancelWhen(ctx, func(snapshot coordinator.Snapshot) error {
 		if snapshot.Tags[release.Reference].Sequence > release.Sequence {
 			return errSuperseded
@@ -75,7 +109,7 @@ func (u *Updater) waitForSignature(ctx context.Context, release coordinator.Rele
 		if ctx.Err() != nil || err == nil {
 			return context.Cause(ctx)
 		}
-		u.publishFollowFailure(release.Reference, fmt.Sprintf("%s is waiting: %v", release.Reference, err))
+		report(err)
 		if notify.Sleep(ctx, delays.NextBackOff()) != nil {
 			return context.Cause(ctx)
 		}
