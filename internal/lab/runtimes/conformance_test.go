@@ -19,6 +19,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/publisher"
+	"github.com/wisp-registry/wisp/internal/publisher/publishertest"
 )
 
 // interactiveConfig is the config that containerfile builds.
@@ -70,6 +72,7 @@ func TestRuntimeConformance(t *testing.T) {
 			s.runtime = s.openRuntime()
 			s.checkIntactImagesNeedNoRepair(t)
 			s.checkNameFollowsOnlyTheActiveImage(t)
+			s.checkUnsignedImageLosesItsName(t)
 		})
 	}
 }
@@ -220,6 +223,25 @@ func (s *runtimeSuite) checkIntactImagesNeedNoRepair(t *testing.T) {
 	}
 	require.NoError(t, s.runtime.VerifyBeforeStart(t.Context()))
 	s.waitUntil(func(c *assert.CollectT) { require.Empty(c, s.runtime.ListFailures(t.Context())) })
+}
+
+// checkUnsignedImageLosesItsName adds a publisher key, and then its signature, while one container runs.
+func (s *runtimeSuite) checkUnsignedImageLosesItsName(t *testing.T) {
+	s.activateImage(t, newInteractiveImage(t, "unsigned"))
+	active, err := s.store.ResolveImage(reference)
+	require.NoError(t, err)
+	running, signer := s.startActiveImage(), publishertest.NewSigner(t)
+	running.requireVersion(t, "unsigned")
+
+	require.NoError(t, s.store.SetPublisherKeys([]publisher.Key{signer.Key}))
+	require.NoError(t, s.runtime.RegisterImage(t.Context(), reference))
+	require.Error(t, s.startActiveImage().stopContainer())
+	running.requireVersion(t, "unsigned")
+
+	statement := publisher.Statement{Repository: "app", Version: active.Version}
+	require.NoError(t, s.store.RecordSignature(statement, []publisher.Signature{signer.SignStatement(statement)}))
+	require.NoError(t, s.runtime.RegisterImage(t.Context(), reference))
+	s.requireStartedVersion(t, "unsigned")
 }
 
 // checkNameFollowsOnlyTheActiveImage covers a failed setReady, an update and a rollback, while one container runs.
