@@ -41,9 +41,24 @@ Sixteen runs of 40 to 330 s, on a machine with a load of 50 to 300 on 32 cores, 
 ## Wrong guesses
 
 - **Denser faults test less.** With a node's fault every 2 s, a soak of 3 s once took 206 s, and three runs had 16 advances. With gaps of 10 s, one still took 95 s, and one ended 52 s after the last fault.
-  These were not traced. A question to a silent site can take 20 s, and the other nodes wait 25 s for a node that has failed while it asked. Neither matters beside a soak of minutes.
+  That was taken for the price of the faults, but [most of it was the product's](#slow-soaks).
 - **One schedule is not enough.** A run of 40 s has two releases, so `restarts` and `stages` each repeat one kind.
 - **`monotonic-robots` failed at first,** because an export returns the active image, which a restart slot keeps behind the ready one. For robots with hooks, `selected-robots` checks the exports instead.
+
+## Slow soaks
+
+A build that logged each step of the controller ran `rollouts` for 6 minutes with faults up to 2 s apart (seed 102). A node that failed while it asked the sites left its mark in the soak's record, and the others
+waited 25 s before they took over. They began that wait again after each error, and whenever a robot was not counted at its start or end. Three such waits took 44, 56 and 187 s: 287 of the 376 s of two stages.
+
+The asking node now rewrites the record every second, and the others take over after 3 s without a write. Safety never depended on the wait, because a stage begins by a conditional write.
+Removing the mark would let every node ask every site; asking the cluster whether the node is alive would miss one that has restarted.
+
+| Same seed, one run each, load 60 to 90 on 32 cores | Stages in 6 minutes | Their durations, with the robots' updates |
+|---|--:|---|
+| Before | 2 | 77, 299 s |
+| After | 7 | 6, 15, 19, 35, 46, 56, 70 s |
+
+What remains is intended: a restarted agent must prove the whole soak again, and a silent site gets up to 20 s to answer.
 
 ## Not covered
 
