@@ -48,7 +48,7 @@ Sixteen runs of 40 to 330 s, on a machine with a load of 50 to 300 on 32 cores, 
 ## Slow soaks
 
 A build that logged each step of the controller ran `rollouts` for 6 minutes with faults up to 2 s apart (seed 102). A node that failed while it asked the sites left its mark in the soak's record, and the others
-waited 25 s before they took over. They began that wait again after each error, and whenever a robot was not counted at its start or end. Three such waits took 44, 56 and 187 s: 287 of the 376 s of two stages.
+waited 25 s before they took over. They began that wait again after each error, and whenever a robot was not counted at its start or end. Three takeovers came after 44, 56 and 187 s, including outages: 287 of the 376 s of two stages.
 
 The asking node now rewrites the record every second, and the others take over after 3 s without a write. Safety never depended on the wait, because a stage begins by a conditional write.
 Removing the mark would let every node ask every site; asking the cluster whether the node is alive would miss one that has restarted.

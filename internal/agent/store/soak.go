@@ -20,7 +20,9 @@ func (s *state) getSoakDuration(reference string) time.Duration {
 }
 
 // IsSoakDoubtful reports whether the rollout that IsSoaking describes may have completed.
-func (r ReferenceStatus) IsSoakDoubtful() bool { return r.IsSoaking && r.SoakedDuration >= r.SoakDuration }
+func (r ReferenceStatus) IsSoakDoubtful() bool {
+	return r.IsSoaking && r.SoakedDuration >= r.SoakDuration
+}
 
 // AddSoakedDuration durably increases Activation.SoakedDuration. step must be in PhaseHealthy.
 func (s *Store) AddSoakedDuration(step Activation, duration time.Duration) error {

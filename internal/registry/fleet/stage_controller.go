@@ -23,7 +23,7 @@ const (
 	// askTakeoverDelay without such a write. A wrong takeover only repeats the question.
 	askRenewalInterval = time.Second
 	askTakeoverDelay   = 3 * askRenewalInterval
-	maxRefusalLength = 400
+	maxRefusalLength   = 400
 )
 
 // soakRecord is the progress of a tag's current soak. No backup has it.
