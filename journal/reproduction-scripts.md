@@ -1,0 +1,49 @@
+# The reproduction scripts after this release's changes
+
+The reproduction scripts each show one reported bug on the real programs. They had not run as a whole since packs, the tag log and the hold after a restore.
+
+## Result
+
+At aab9433a, 289 of 293 runs pass: 255 scripts and 38 variants, 28 at a time, in 11 minutes, at load averages of 58 to 140 on 32 cores.
+The script of the external etcd is retired with its feature, and three that only measure were left out.
+
+| Finding | Outcome |
+|---|---|
+| `collections-starve-backup` failed | A regression of the backups of packs, [fixed](bugs/collections-starve-backup.md#again-with-packs) |
+| `third-node-cannot-replace-pair-member` and `snapshotter-copies-image-for-user-namespace` fail, each in two variants | Limits of three voters and of the kernel, in the [known issues](../docs/known-issues.md) |
+| `member-name-collision` got no output from 1 of 150 starts | Not Wisp: `ctr run` of containerd 1.6 loses output under load. With the comparison inside the container, 3 of 1,400 starts printed nothing, and all exited 0 |
+| `lease-livelock-slow-upstream` had failed in 1 of 6 runs of release 3 | [Fixed](bugs/early-startup-exit-slows-download.md). It passed 12 of 12 runs, in 133 to 195 s against a limit of 320 |
+
+## Scripts that passed without testing anything
+
+| Script | Why | Copy |
+|---|---|---|
+| `metadata-bit-flip-is-signed` | Its byte pattern no longer matches a tag's record, so it flipped no bit | Finds the same field, and requires a match |
+| `backup-after-failed-sync` | It read the snapshots from the index file, which no longer lists them, so it verified none | Uses `backup list`. The disk also fails the writes of packs |
+| `ended-container-keeps-disk-full` | It counted files in a directory that is no longer used | Counts them in both, and requires a full disk |
+
+All three copies pass, and fail on release 1 or 2. The other passing scripts were checked by their output and by a search for their uses of files, log lines and routes. No fix was reverted for them.
+
+## Other adapted copies
+
+28 scripts run as copies. No limit of time or bytes changed. The copies of [restores](first-start.md#the-reproductions-of-earlier-fixes), of [upgrades](removals.md#the-reproductions-of-earlier-fixes) and of
+[the revoked leader](bugs/revoked-leader-stalls-site.md) were written again as described there. Those that test a revocation after a restore now always run `token confirm --all`. These are new:
+
+| Scripts | Change |
+|---|---|
+| `damaged-backup-restores-nothing`, `damaged-blob-stops-collections`, `damaged-recipe-stops-backups`, `rebuilt-index-drops-newest-snapshot` | They damage the same object in its pack, or remove that pack. A variant keeps the original fault, in a backup of nodes of release 3 |
+| `delayed-request-reverts-settings` | `robot remove --force`, because the robot runs |
+| `large-database-prevents-pair` | Its loop may create more versions: 9,802 for 162 MB |
+| `containerd2-ignores-documented-cri-setting`, `cri-cannot-pull-ordinary-image` | They read the settings from the manual. With the former settings, both still fail |
+| `docker-boots-before-snapshotter` | It runs the script of the package's drop-in before dockerd. Without that, the container stays stopped, and the robot reports it |
+| `member-name-collision` | It compares the file inside the container, and uses the exit code |
+| `unreachable-leader-keeps-lease` | **A changed expectation** in its variant with a modem: a robot outside the LAN [waits and says why](bugs/split-site-repeats-update.md). A new variant has the former check, with `--isolated` |
+
+17 copies fail on release 1 or 2 with the reported result, `rotation-voids-held-revocations` in only 1 of 2 runs. Nine others show their trigger in the run itself, or by their original.
+`upgrade-erases-robot-states` and `unreachable-leader-keeps-lease` were not run against a faulty build.
+
+The newer runtimes were containerd 2.1.9, Docker 28.5.2, runc 1.4.1 and kubelet 1.34.3. The reports had used containerd 2.4.4 and Docker 29, which were not available.
+
+## The reported bugs without a script
+
+Each was compared with the known issues, the changelog, the journal and the commits that replaced its expected-failure test. Each is fixed or is a known issue. That was judged by reading.
