@@ -179,3 +179,23 @@ func TestNoHeartbeatIntervalMakesALiveMemberSuspect(t *testing.T) {
 		require.Greater(t, min(next.Timeout, maxRelease3Timeout)*suspectStepCount/stepCount, interval)
 	})
 }
+
+func TestChangedReportsTheStartAndTheEndOfASuspicion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		m := newOfflineMesh(t)
+		member := m.findMember(formatMemberName(largeSiteMemberCount - 1))
+		for _, step := range []struct{ isSuspect, expectsSignal bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+			changed := m.Changed("topic")
+			m.mutex.Lock()
+			m.setSuspectLocked(member, step.isSuspect)
+			m.mutex.Unlock()
+			select {
+			case <-changed:
+				require.True(t, step.expectsSignal, "%+v", step)
+			case <-time.After(time.Second):
+				require.False(t, step.expectsSignal, "%+v", step)
+			}
+		}
+	})
+}

@@ -75,7 +75,7 @@ func (m *Mesh) findMemberIndexLocked(name string) int {
 	return index
 }
 
-// Changed returns a channel that is closed when a member next joins, leaves, becomes suspect or changes
+// Changed returns a channel that is closed when a member next joins, leaves, or changes its IsSuspect or
 // its state for topic, or up to a second later in a large site. Call it before Members.
 func (m *Mesh) Changed(topic string) <-chan struct{} {
 	m.mutex.Lock()
@@ -213,7 +213,8 @@ func (m *Mesh) notifyMembershipLocked() {
 }
 
 func (m *Mesh) setSuspectLocked(member *liveMember, isSuspect bool) {
-	if member.IsSuspect = isSuspect; isSuspect && m.members[member.Name] == member {
+	hasChanged := member.IsSuspect != isSuspect
+	if member.IsSuspect = isSuspect; hasChanged && m.members[member.Name] == member {
 		m.notifyTopicsLocked(member.selectSignalSpacing())
 	}
 }
