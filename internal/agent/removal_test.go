@@ -27,3 +27,17 @@ func TestRobotIsRemovedOnlyOnceItHasStopped(t *testing.T) {
 	s.waitForRobotCount(2)
 	s.runAdmin("robot", "remove", "retired", "--site", "depot", "--force")
 }
+
+func TestRemovedFollowerThatResumesIsListedAgain(t *testing.T) {
+	s := startSite(t)
+	leader := s.startAgents(1)[0]
+	follower := s.newRobot().startAgent("--follow", followedTag, "--name", "paused", leader.formatPeersFlag())
+	s.requireRollout("first", leader, follower)
+
+	// The robot's state does not change, so its leader makes no report.
+	require.NoError(t, follower.process.Process.Signal(syscall.SIGSTOP))
+	s.runAdmin("robot", "remove", "paused", "--site", "depot")
+	require.Len(t, s.getFleetStatus().Robots, 1)
+	require.NoError(t, follower.process.Process.Signal(syscall.SIGCONT))
+	s.waitForRobotCount(2)
+}

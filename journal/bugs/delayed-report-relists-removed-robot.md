@@ -9,6 +9,6 @@
 **Fix.** A session's report no longer readmits a robot. It makes the node probe the leader, whose reply provably follows the removal, and the robot is listed if that reply names it.
 Agents of release 3 need no change. The status in a refused lease request still counts at once, because its sender has no session to probe.
 
-**Cost.** One to three probes when a removed robot is reported.
+**Cost.** A probe when a removed robot is reported, and [further ones](resumed-robot-stays-removed.md) while the replies omit it.
 
 **Test.** `TestDelayedReportListsNoRemovedRobot`.

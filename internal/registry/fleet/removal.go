@@ -1,11 +1,12 @@
 package fleet
 
 // A report has no age, so one that names a removed robot may have been made before the removal. The robot is listed again
-// only if its leader still reaches it when the registry asks.
+// only if its leader still reaches it when the registry asks. A leader reports neither an absence of a few minutes nor its
+// end, so the registry asks until the leader reports that the robot is offline. Any later return causes a report.
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -15,66 +16,80 @@ import (
 )
 
 const (
-	// A query is repeated, because a leader omits a robot that has missed a few heartbeats, and does not report its recovery.
-	returnQueryCount    = 3
-	returnQueryInterval = 5 * time.Second
-	readmissionTimeout  = 10 * time.Second
+	// The interval between two queries doubles within these limits.
+	minReturnQueryInterval = time.Second
+	maxReturnQueryInterval = 30 * time.Second
+	readmissionTimeout     = 10 * time.Second
 )
 
-// deferReturnsLocked moves the returns of reports to unconfirmedReturns, and reports whether that was nil and no longer is.
-func (r *Reporter) deferReturnsLocked(reports map[string]robotReport) (needsConfirmation bool) {
+// deferReturnsLocked moves the returns of reports to r.agents.
+func (r *Reporter) deferReturnsLocked(reports map[string]robotReport) {
 	for name, report := range reports {
-		if !report.hasReturned {
-			continue
-		}
-		if r.unconfirmedReturns == nil {
-			r.unconfirmedReturns, needsConfirmation = map[string]int{}, true
-		}
-		r.unconfirmedReturns[name], report.hasReturned = returnQueryCount, false
-		reports[name] = report
-	}
-	return needsConfirmation
-}
-
-// ConfirmReturns lists the removed robots again that the session has reported and queryRobotNames returns. The leader must
-// make that answer after the call. ConfirmReturns returns once no robot remains, or the session and thus ctx has ended.
-// The next session reports every robot again.
-func (r *Reporter) ConfirmReturns(ctx context.Context, queryRobotNames func(context.Context) ([]string, error)) {
-	for r.queryReturns(ctx, queryRobotNames) {
-		if notify.Sleep(ctx, returnQueryInterval) != nil {
-			return
+		cached := r.agents[name]
+		cached.state.IsOffline, cached.hasReturned = report.state.IsOffline, report.hasReturned
+		r.agents[name] = cached
+		if report.hasReturned {
+			report.hasReturned = false
+			reports[name] = report
+			r.returnReported.Broadcast()
 		}
 	}
 }
 
-// queryReturns makes one query, and reports whether another is needed.
+// NewReturnCheck returns a check that lists the removed robots again which may have returned, and which queryRobotNames
+// returns. The leader must make that answer after the call. The next session reports every robot again.
+func (r *Reporter) NewReturnCheck(queryRobotNames func(context.Context) ([]string, error)) notify.Check {
+	var interval time.Duration
+	return func(ctx context.Context, watcher *notify.Watcher) error {
+		watcher.Subscribe(&r.returnReported)
+		r.service.store.Robots.SubscribeToRobots(watcher, r.site)
+		if !r.queryReturns(ctx, queryRobotNames) {
+			interval = 0
+			return nil
+		}
+		interval = min(max(2*interval, minReturnQueryInterval), maxReturnQueryInterval)
+		watcher.WakeAfter(interval)
+		return nil
+	}
+}
+
+// queryReturns makes at most one query, and reports whether another is needed.
 func (r *Reporter) queryReturns(ctx context.Context, queryRobotNames func(context.Context) ([]string, error)) (hasRemaining bool) {
-	r.mutex.Lock()
-	names := slices.Collect(maps.Keys(r.unconfirmedReturns))
-	r.mutex.Unlock()
+	names := r.listPossibleReturns()
+	if len(names) == 0 {
+		return false
+	}
 	presentNames, err := queryRobotNames(ctx)
 	if err != nil {
 		return true
 	}
 
 	for _, name := range names {
-		isPresent := slices.Contains(presentNames, name)
-		if isPresent && r.readmitRobot(name) != nil {
-			continue // The next query repeats it.
+		if !slices.Contains(presentNames, name) || r.readmitRobot(name) != nil {
+			hasRemaining = true
 		}
-		r.mutex.Lock()
-		if r.unconfirmedReturns[name]--; isPresent || r.unconfirmedReturns[name] == 0 {
-			delete(r.unconfirmedReturns, name)
-		}
-		r.mutex.Unlock()
 	}
+	return hasRemaining
+}
 
+// listPossibleReturns returns the removed robots that the leader has last reported as online. One that was removed while it
+// was running also needs a report after its removal.
+func (r *Reporter) listPossibleReturns() (names []string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.unconfirmedReturns) == 0 {
-		r.unconfirmedReturns = nil
+	for _, robot := range r.service.store.Robots.ListRobots(r.site) {
+		cached, isReported := r.agents[robot.Name]
+		if !isReported || cached.state.IsOffline || robot.IsSuperseded || cmp.Or(cached.keyID, robot.KeyID) != robot.KeyID {
+			continue
+		}
+		if !robot.IsRemoved {
+			cached.hasReturned = false
+			r.agents[robot.Name] = cached
+		} else if robot.WasAbsentAtRemoval || cached.hasReturned {
+			names = append(names, robot.Name)
+		}
 	}
-	return r.unconfirmedReturns != nil
+	return names
 }
 
 // readmitRobot does not use the session's context, because the audit log would then name the leader as the actor.

@@ -13,35 +13,66 @@ func answerWith(robotNames ...string) func(context.Context) ([]string, error) {
 	return func(context.Context) ([]string, error) { return robotNames, nil }
 }
 
-// reportRemovedRobot delivers a report that names the robot "retired", after that robot's removal.
-func (f *testFleet) reportRemovedRobot() (*Reporter, protocol.LeaderMessage) {
-	leader, retired := f.addRobot("leader"), f.addRobot("retired")
-	session, report := f.openSession(leader, 1), buildReport(buildState(1), leader, retired)
-	require.NoError(f, f.store.Robots.RemoveRobot(f.Context(), protocol.RobotRequest{Site: "depot", Robot: "retired"}))
+// removeRobot removes the robot "retired".
+func (f *testFleet) removeRobot(requiresAbsence bool) {
+	require.NoError(f, f.store.Robots.RemoveRobot(f.Context(), protocol.RobotRequest{Site: "depot", Robot: "retired", RequiresAbsence: requiresAbsence}))
 	require.NoError(f, f.store.Robots.SyncRobots(f.Context()))
-	require.True(f, session.HandleMessage(report))
-	return session, report
+}
+
+// reportRemovedRobot delivers a report that names the robot "retired", after that robot's removal.
+func (f *testFleet) reportRemovedRobot() (session *Reporter, retired testRobot) {
+	leader, retired := f.addRobot("leader"), f.addRobot("retired")
+	session = f.openSession(leader, 1)
+	f.removeRobot(false)
+	session.HandleMessage(buildReport(buildState(1), leader, retired))
+	return session, retired
 }
 
 func TestDelayedReportListsNoRemovedRobot(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t)
-	session, report := f.reportRemovedRobot()
+	session, retired := f.reportRemovedRobot()
 	require.NotContains(t, f.getRobots(), "retired")
-	require.False(t, session.HandleMessage(report), "one confirmation runs at a time")
-
-	for queryCount := 1; queryCount <= returnQueryCount; queryCount++ {
-		require.Equal(t, queryCount < returnQueryCount, session.queryReturns(t.Context(), answerWith("leader")))
+	for range 3 {
+		require.True(t, session.queryReturns(t.Context(), answerWith("leader")))
 	}
 	require.NotContains(t, f.getRobots(), "retired")
-	require.True(t, session.HandleMessage(report), "a later report needs another confirmation")
+
+	session.HandleMessage(buildReport(protocol.RobotState{IsOffline: true}, retired))
+	require.False(t, session.queryReturns(t.Context(), nil), "the leader reports the return of an offline robot")
+	require.NotContains(t, f.getRobots(), "retired")
+	session.HandleMessage(buildReport(buildState(1), retired))
+	require.True(t, session.queryReturns(t.Context(), answerWith("leader")), "a later report needs another confirmation")
 }
 
-func TestReturnedRobotThatMissesOneQueryIsListed(t *testing.T) {
+func TestReturnedRobotThatMissesQueriesIsListed(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t)
 	session, _ := f.reportRemovedRobot()
-	require.True(t, session.queryReturns(t.Context(), answerWith("leader")))
+	for range 20 {
+		require.True(t, session.queryReturns(t.Context(), answerWith("leader")))
+	}
 	require.False(t, session.queryReturns(t.Context(), answerWith("leader", "retired")))
 	require.Equal(t, buildState(1).Images, f.getRobots()["retired"].Images)
+
+	require.False(t, session.queryReturns(t.Context(), nil))
+	f.removeRobot(false)
+	require.False(t, session.queryReturns(t.Context(), nil), "the report precedes the second removal")
+}
+
+func TestRobotThatReturnsWithoutAReportIsListedUnlessItsRemovalWasForced(t *testing.T) {
+	t.Parallel()
+	for _, requiresAbsence := range []bool{true, false} {
+		f := newTestFleet(t)
+		leader, retired := f.addRobot("leader"), f.addRobot("retired")
+		session := f.openSession(leader, 1)
+		session.HandleMessage(buildReport(buildState(1), leader, retired))
+		f.removeRobot(requiresAbsence)
+		require.Equal(t, requiresAbsence, session.queryReturns(t.Context(), answerWith("leader")))
+		require.NotContains(t, f.getRobots(), "retired")
+
+		require.False(t, session.queryReturns(t.Context(), answerWith("leader", "retired")))
+		_, isListed := f.getRobots()["retired"]
+		require.Equal(t, requiresAbsence, isListed)
+	}
 }

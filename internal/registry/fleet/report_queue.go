@@ -151,7 +151,7 @@ func (s *Service) saveTransaction(ctx context.Context, unwritten map[string]site
 	return batchSize, nil
 }
 
-// readmitRobots lists removed robots again that refused lease requests name as present. Those of a session need ConfirmReturns.
+// readmitRobots lists removed robots again that refused lease requests name as present. Those of a session need NewReturnCheck.
 func (s *Service) readmitRobots(ctx context.Context, site string, reports siteReports) error {
 	for _, report := range reports {
 		for name, robot := range report.robots {

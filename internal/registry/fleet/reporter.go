@@ -55,9 +55,8 @@ type Reporter struct {
 	agents              agentCache
 	// keysChanged reports a change of agents.
 	keysChanged notify.Signal
-	// unconfirmedReturns maps the name of a removed robot that the session has reported to the number of its remaining
-	// queries. It is nil unless ConfirmReturns runs.
-	unconfirmedReturns map[string]int
+	// returnReported reports that a robot of agents has got hasReturned.
+	returnReported notify.Signal
 }
 
 // OpenReporter starts the reports of the session that ctx belongs to. The caller closes the result.
@@ -123,13 +122,13 @@ func (s *Service) ReportRefusal(caller access.Principal, request protocol.LeaseR
 	}
 }
 
-// HandleMessage takes the status, the progress and the transport of message. If needsConfirmation is set, the caller must run ConfirmReturns.
-func (r *Reporter) HandleMessage(message protocol.LeaderMessage) (needsConfirmation bool) {
+// HandleMessage takes the status, the progress and the transport of message.
+func (r *Reporter) HandleMessage(message protocol.LeaderMessage) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	hasReport := len(message.Status) > 0 || message.Progress != nil || message.Transport.Name != ""
 	if r.isClosed || !hasReport {
-		return false
+		return
 	}
 
 	now := r.service.Now()
@@ -139,7 +138,7 @@ func (r *Reporter) HandleMessage(message protocol.LeaderMessage) (needsConfirmat
 			activity := r.service.activity.sumActivity(r.site, now)
 			report.previousContactTime = validateTime(activity.Sessions[r.leaseKey].ContactTime, now)
 		}
-		needsConfirmation = r.deferReturnsLocked(report.robots)
+		r.deferReturnsLocked(report.robots)
 		r.service.reports.addReport(r.site, r.leaseKey, report)
 		r.hasStatus = true
 		if slices.ContainsFunc(message.Status, func(group protocol.StatusGroup) bool { return len(group.KeyIDs) > 0 }) {
@@ -155,7 +154,6 @@ func (r *Reporter) HandleMessage(message protocol.LeaderMessage) (needsConfirmat
 
 	r.session.IsOpen, r.session.ContactTime = true, now.Unix()
 	r.publishSessionLocked()
-	return needsConfirmation
 }
 
 // NewUnlistedKeysCheck returns a check that sends protocol.RegistryMessage.UnlistedKeys whenever it changes. It fails if send does, or the
@@ -227,7 +225,8 @@ func (r *Reporter) publishSessionLocked() {
 	}
 }
 
-// agentCache holds, by robot name, the fields that a session reports only when they change.
+// agentCache holds, by robot name, the fields that a session reports only when they change. deferReturnsLocked
+// adds the state.IsOffline and hasReturned of the latest report.
 type agentCache map[string]robotReport
 
 // expandGroups returns the reports of groups by robot name, within the limits of a record. chainLength is that of their sender.

@@ -127,8 +127,8 @@ func TestRemovedRobotIsListedAgainWhenItReturns(t *testing.T) {
 	session.HandleMessage(buildReport(protocol.RobotState{IsOffline: true}, removed))
 	require.Len(t, f.getRobots(), 1)
 
-	require.True(t, session.HandleMessage(buildReport(buildState(1), removed)))
-	session.ConfirmReturns(t.Context(), answerWith("leader", "removed"))
+	session.HandleMessage(buildReport(buildState(1), removed))
+	require.False(t, session.queryReturns(t.Context(), answerWith("leader", "removed")))
 	require.Len(t, f.getRobots(), 2)
 }
 

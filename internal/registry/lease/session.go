@@ -166,6 +166,7 @@ func (s *session) listChecks(ctx context.Context, request protocol.LeaseRequest)
 		s.checkTrust,
 		s.newActivationCheck(request.PolicyRevision, request.FeatureLevel),
 		s.reporter.NewUnlistedKeysCheck(s.sendMessage),
+		s.reporter.NewReturnCheck(s.queryRobotNames),
 	}
 	if !s.caller.HasEdge() { // An edge sends the heartbeats of its connections.
 		checks = append(checks, s.heartbeats.NewCheck(func() error { return s.sendMessage(ctx, protocol.RegistryMessage{}) }))
@@ -222,9 +223,7 @@ func (s *session) handleMessage(ctx context.Context, message protocol.LeaderMess
 			return err
 		}
 	}
-	if s.reporter.HandleMessage(message) {
-		go s.reporter.ConfirmReturns(ctx, s.queryRobotNames)
-	}
+	s.reporter.HandleMessage(message)
 	if message.Yield {
 		if err := s.updateOwnLease(ctx, func(record *Record) { record.Leader, record.LeaderAddresses = "", nil }); err != nil {
 			return err

@@ -54,6 +54,8 @@ type Robot struct {
 	Machine protocol.Machine `cbor:"16,keyasint,omitzero"`
 	// CreationTime is the Unix time of the key's first enrollment, or 0 if that is unknown.
 	CreationTime int64 `cbor:"17,keyasint,omitempty"`
+	// WasAbsentAtRemoval reports that the removal had protocol.RobotRequest.RequiresAbsence. It applies only with IsRemoved.
+	WasAbsentAtRemoval bool `cbor:"18,keyasint,omitempty"`
 	// FeatureLevel is as in protocol.EnrollRequest.
 	FeatureLevel int `cbor:"60,keyasint,omitempty"`
 
@@ -141,6 +143,7 @@ func (s *RobotStore) setRobotRemoved(ctx context.Context, request protocol.Robot
 		}
 
 		robot.Value.IsRemoved, robot.Value.release3Links = isRemoved, release3Links{}
+		robot.Value.WasAbsentAtRemoval = isRemoved && request.RequiresAbsence
 		transaction.Then = append(transaction.Then, s.robots.Put(robot.Key, robot.Value))
 		return protocol.Empty{}, err
 	})
