@@ -47,6 +47,17 @@ or its node is of release 3. An offer follows an installation within about a sec
 Without the offers, the second build's plan is never precomputed, and the test fails. The gain in time is **not measured**: two attempts to compare the commits timed out while they generated
 the medium corpus, which takes about three minutes. Nor is the cost for 50,000 sites. No test covers the notice of an upload to the other nodes.
 
+## Faults that an independent test found
+
+A model that had not written the code found both by reading, and reproduced them with the tests below.
+
+| Fault | Effect | Fix | Test |
+|---|---|---|---|
+| A push is interrupted, and a collection frees its files before or while its plan is computed | The plan had no base for a renamed file. The repeated push has the same key, so its sites would get 100,014 bytes instead of under 10,000 | A precomputed plan is recorded only if the files of its bundles are still stored. That is one lookup for each. Files that are collected and uploaded again within one planning still pass | `TestPlanOfAnUploadThatLostItsFilesIsNotRecorded` |
+| An offer names a stored object that is no manifest | The first error ended the precomputation for all later sites, and for the rare plans | It continues, and logs the first error | `TestInvalidBaseOfOneOfferPreventsNoOtherPlan` |
+
+With real processes, four consecutive builds needed no plan after their promotion to five sites: two with limited access, two behind an edge, one with two repositories, and one with an agent of release 3.
+
 ## Measurements
 
 `go test ./internal/registry/planner -run '^$' -bench Coverage -benchtime 1x -cpu 4`, one run on a loaded machine: 99 of 100 bases of a 2 MB image had their plans 5.3 s after the push,

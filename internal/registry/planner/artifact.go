@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"
@@ -64,8 +65,9 @@ type job struct {
 // jobOutput is a recipe with its encoded storedPlan, or a bundle with its encoded bundle.Report.Costs.
 type jobOutput struct {
 	part, plan, costs []byte
-	// bases lists the objects that the bundles of a plan will read.
-	bases []object.Digest
+	// bases lists the objects that the bundles of a plan will read besides their targets.
+	bases   []object.Digest
+	bundles []bundle.Spec
 	// content, decodeTime and patchSize are those of a bundle's protocol.Descriptor.
 	content    object.Info
 	decodeTime time.Duration
@@ -238,6 +240,9 @@ func (s *Service) computeLocally(ctx context.Context, job job) (artifact, error)
 
 	for attemptCount := 1; ; attemptCount++ {
 		output, err := encode()
+		if err == nil && job.IsPrecomputed {
+			err = s.requireTargets(ctx, output.bundles)
+		}
 		if packstore.IsDataLoss(err) {
 			err = protocol.Errorf(protocol.CodeNotFound, "the registry has lost or deleted content of the target version: %w", err)
 		}

@@ -3,6 +3,7 @@ package planner_test
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -16,23 +17,28 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/planner"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/registry/visibility"
 )
 
-// startPlanner starts a second planner for the first node, which believes that sites exist.
-func (f fixture) startPlanner(sites [][]protocol.Reference) *planner.Service {
+// startPlanner starts a second planner for the first node, which believes that sites and offers exist.
+func (f fixture) startPlanner(sites [][]protocol.Reference, offers ...protocol.OfferGroup) *planner.Service {
 	node := f.cluster.Nodes[0]
 	nodes, err := node.Metadata.Nodes.ListNodes(f.Context())
 	require.NoError(f, err)
+	index, err := visibility.NewIndex(f.Context(), node.Metadata, node.Packs)
+	require.NoError(f, err)
 	service, err := planner.NewService(f.Context(), planner.Config{
-		NodeName: nodes[0].Name, Metadata: node.Metadata, Packs: node.Packs, SpoolDirectory: f.TempDir(), Logger: slog.Default(),
+		NodeName: nodes[0].Name, Metadata: node.Metadata, Packs: node.Packs, Visibility: index, SpoolDirectory: f.TempDir(), Logger: slog.Default(),
 	})
 	require.NoError(f, err)
 	f.Cleanup(service.Close)
 	service.StartPrecomputation(func(context.Context, map[string]bool) ([][]protocol.Reference, error) { return sites, nil },
-		func(context.Context, string) ([]protocol.OfferGroup, error) { return nil, nil })
+		func(context.Context, string) ([]protocol.OfferGroup, error) { return offers, nil })
 	return service
 }
 
@@ -75,6 +81,43 @@ func TestUploadIsEncodedBeforeItsTagMoves(t *testing.T) {
 	testenv.WaitUntil(t, func() bool { return f.countArtifacts() == 2 })
 	f.requestPlan(request, base.Manifest)
 	require.Equal(t, 2, f.countArtifacts())
+}
+
+func TestInvalidBaseOfOneOfferPreventsNoOtherPlan(t *testing.T) {
+	f := startFixture(t, 1)
+	first, second := f.pushBuild("first", 1), f.pushBuild("second", 2)
+	buildOffer := func(site string, bases ...object.Digest) protocol.OfferGroup {
+		return protocol.OfferGroup{Sites: []string{site}, Platforms: []string{"linux/" + runtime.GOARCH}, Codecs: first.Codecs, Bases: bases}
+	}
+	// A version is a stored object, but no manifest. One base fails in the plan's job, and two fail in their comparison.
+	f.startPlanner(nil, buildOffer("one-base", first.Version), buildOffer("two-bases", first.Version, first.Manifest), buildOffer("valid", second.Manifest))
+	request := f.pushBuild("staged", 3)
+	testenv.WaitUntil(t, func() bool { return f.countArtifacts() == 2 })
+	f.requestPlan(request, second.Manifest)
+	require.Equal(t, 2, f.countArtifacts())
+}
+
+// A collection may free the files of an interrupted push while its plans are computed. The repeated push has the same plan keys.
+func TestPlanOfAnUploadThatLostItsFilesIsNotRecorded(t *testing.T) {
+	f := startFixture(t, 1)
+	base, directory := f.pushBuild("first", 1), f.writeBuild(2)
+	require.NoError(t, os.Rename(filepath.Join(directory, "program"), filepath.Join(directory, "renamed")))
+	source, err := ociimage.Open(t.Context(), "rootfs:"+directory, "")
+	require.NoError(t, err)
+	defer source.Close()
+	packs := f.cluster.Nodes[0].Packs
+	pageWriter := packs.NewWriter()
+	defer pageWriter.Close()
+	imported, err := (&ociimage.Importer{}).Import(t.Context(), source.Images, pageWriter)
+	require.NoError(t, errors.Join(err, pageWriter.Commit(t.Context())))
+	version, err := manifest.LoadVersion(t.Context(), packs, imported.Version)
+	require.NoError(t, err)
+
+	service := f.startPlanner(nil)
+	service.PrecomputeUpload(protocol.Reference{Repository: "app", Tag: "first"}, version)
+	require.NoError(t, service.WaitForUploadPlans(t.Context()))
+	_, bundleSize := f.requestPlan(f.pushDirectory("second", directory), base.Manifest)
+	require.Less(t, bundleSize, int64(programSize/10))
 }
 
 // BenchmarkCoverage measures the time from a push until 100 bases have their plans. Each version edits one of 8 slices of a program.

@@ -400,5 +400,5 @@ func newStoredPlan(request protocol.PlanRequest, content []byte, bases []object.
 
 // newOutput takes the content of the recipe of p.
 func (p *storedPlan) newOutput(content []byte) jobOutput {
-	return jobOutput{part: content, plan: protocol.Marshal(p), bases: listStoredBases(p.Bundles, p.Plan.Inputs)}
+	return jobOutput{part: content, plan: protocol.Marshal(p), bases: listStoredBases(p.Bundles, p.Plan.Inputs), bundles: p.Bundles}
 }

@@ -74,9 +74,7 @@ func (s *Service) precomputeTag(ctx context.Context, event protocol.TagEvent) er
 		if err != nil {
 			return err
 		}
-		if err := s.precomputeCommonPlans(ctx, version, insertBase(histories, base)); err != nil {
-			return err
-		}
+		s.logPrecomputation(ctx, target, s.precomputeCommonPlans(ctx, version, insertBase(histories, base)))
 		s.startRarePlans(target, version, histories)
 	}
 	return nil
@@ -91,7 +89,8 @@ func insertBase(histories []history, base protocol.Reference) []history {
 }
 
 // precomputeCommonPlans computes the first distinct plans of histories, one at a time, so that the most frequent is ready first.
-func (s *Service) precomputeCommonPlans(ctx context.Context, version *manifest.Version, histories []history) error {
+// It continues after a failure that may concern only one site's bases, and returns the first.
+func (s *Service) precomputeCommonPlans(ctx context.Context, version *manifest.Version, histories []history) (firstErr error) {
 	for _, platform := range version.ListImages() {
 		planCount := 0
 		for planJob, err := range s.listPlanJobs(ctx, version, platform, histories[:min(len(histories), maxCommonHistoryCount)]) {
@@ -99,15 +98,15 @@ func (s *Service) precomputeCommonPlans(ctx context.Context, version *manifest.V
 				// findOrAssign bypasses the shared load of getArtifact, which must send a client's job with its priority.
 				_, _, err = s.computeAllParts(ctx, planJob, s.findOrAssign)
 			}
-			if err != nil {
-				return err
+			if firstErr = cmp.Or(firstErr, err); ctx.Err() != nil {
+				return firstErr
 			}
 			if planCount++; planCount == maxCommonPlanCount {
 				break
 			}
 		}
 	}
-	return nil
+	return firstErr
 }
 
 // listPlanJobs yields the distinct jobs, with IsPrecomputed, for the plans from histories to platform.
