@@ -163,3 +163,19 @@ Only the repaired tests were run.
 
 From c81ddb8 to b0387bd, one change lost coverage: c84667a kills the chart's pods at the uninstallation, because the last node can take a minute to exit after
 a SIGTERM to all three. The test's assertions on the new installation are the same. The delay has [since been fixed](bugs/last-node-waits-for-exited-partner.md), and the test sends SIGTERM again.
+
+## The test of expired pins, at e540f9c
+
+The commit let `TestPushThatOutlivesItsPinsIsRefused` repeat collections for up to a minute, instead of requiring that one frees everything. A model that did not write it judged it
+**weaker, and repaired it.** The test now waits for the layer's scan, through a manifest that is refused after that scan, and again requires an empty store after one collection.
+The three versions ran against changes of the product, with `go test -overlay`:
+
+| Change of the product | Before | e540f9c | Repaired |
+|---|---|---|---|
+| None | 60 of 60 pass | 60 of 60 pass | 60 of 60 pass |
+| The scan stores its files up to 40 ms later, which is no fault | 13 of 60 fail | 60 of 60 pass | 60 of 60 pass |
+| Pins never expire | Fails | Fails | Fails |
+| Dead records are not deleted | Fails | Fails | Fails |
+| The first collection leaves dead records to the second | Fails | **Passes** | Fails |
+
+So the commit's diagnosis was right, and its test still failed without either guard. For these runs, its timeout was 4 s.

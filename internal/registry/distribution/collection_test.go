@@ -67,17 +67,23 @@ func TestPinsAgeByUptime(t *testing.T) {
 	testenv.WaitUntil(t, func() bool { return f.getStoredSize() == 0 })
 }
 
+// waitForLayerScan returns once the background scan of an uploaded layer has ended, in a cluster of one node. A manifest
+// waits for that scan, and this one is then refused.
+func (f fixture) waitForLayerScan(repository string, layer content) {
+	invalid := f.buildImage(runtime.GOARCH, ocitest.Layer{Archive: []byte("other"), Blob: layer.data, MediaType: layer.MediaType})
+	f.pushChildren(repository, invalid)
+	f.putManifest(repository, "invalid", invalid).requireError(ocihttp.ManifestInvalid, "expected diff ID")
+}
+
 func TestPushThatOutlivesItsPinsIsRefused(t *testing.T) {
 	f := newFixture(t, 1)
 	image, abandoned := f.buildSimpleImage(1), f.startUpload("app")
 	f.pushChildren("app", image)
+	f.waitForLayerScan("app", image.children[0])
 	f.sendRequest(http.MethodPatch, abandoned, []byte("chunk")).requireStatus(http.StatusAccepted)
 	require.NoError(t, distribution.ExpirePins(t.Context(), f.Nodes[0].Metadata))
-	// The scan of a layer can store its files after its upload has returned, and so after the first collection has begun.
-	testenv.WaitUntil(t, func() bool {
-		f.collectGarbage()
-		return f.getStoredSize() == 0
-	})
+	f.collectGarbage()
+	require.Zero(t, f.getStoredSize())
 
 	f.sendRequest(http.MethodGet, abandoned, nil).requireError(ocihttp.BlobUploadUnknown, "")
 	f.putManifest("app", "latest", image).requireError(ocihttp.ManifestBlobUnknown, "")
