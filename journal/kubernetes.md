@@ -49,6 +49,16 @@ That costs a load balancer for each node.
 With a fixed name and a checksum annotation, `helm upgrade` before `kubectl apply` would restart every pod with the old keys, and a retirement would silently not apply.
 So a Secret is immutable and named after its content. Keys are not Helm values, which Helm would copy into each release's record.
 
+## An independent test
+
+A model that had not written the chart followed the guide with `kubectl`, Helm 4.2 and an API server, and scraped a node and an edge with Prometheus.
+
+| Finding | Change |
+|---|---|
+| The guide stored the status token with its newline. The Prometheus Operator [copies a Secret unchanged](https://github.com/prometheus-operator/prometheus-operator/issues/3277), and with such credentials Prometheus failed every scrape | The guide removes the newline |
+| `podAnnotations: {restart: 1}`, the guide's way to restart, failed the upgrade | The chart converts annotations to strings |
+| With `--server-side=false`, which is Helm 3's method, a new `service.port` silently removed the UDP port, and `udp: false` failed. Such patches identify a port by its number alone | The guide requires Helm 4, and has the remedy |
+
 ## The image
 
 It is one layer, written with go-containerregistry. The CA bundle is Mozilla's, from `golang.org/x/crypto/x509roots`: the build machine's file can hold private roots, and differs between machines.

@@ -51,7 +51,8 @@ func TestChartGivesEachNodeItsOwnKeysZoneAndService(t *testing.T) {
 	runProgram(t, directory, append([]string{testenv.BuildWisp(t)}, strings.Fields("registry init --output-dir . --kubernetes wisp --host registry.example.com "+
 		"--node a --node b --node no --node edge1 --role edge1=edge --zone a=east --zone b=west --zone no=1 --zone edge1=east")...)...)
 	arguments := []string{"chart", "--values", directory + "/kubernetes-values.yaml", "--set", "image.repository=example.com/wisp,monitoring.tokenSecret=status," +
-		"backup.location=s3://bucket/wisp,backup.tokenSecret=admin,backup.environmentSecret=s3,nodes.b.service.udp=false"}
+		"backup.location=s3://bucket/wisp,backup.tokenSecret=admin,backup.environmentSecret=s3,nodes.b.service.udp=false," +
+		"defaults.podAnnotations.restart=1,defaults.podAnnotations.owner=fleet,defaults.service.annotations.internal=true"}
 	runProgram(t, "", append([]string{"helm", "lint", "--strict"}, arguments...)...)
 	rendered := runProgram(t, "", append([]string{"helm", "template"}, arguments...)...)
 	require.NotContains(t, rendered, "PRIVATE KEY")
@@ -59,6 +60,9 @@ func TestChartGivesEachNodeItsOwnKeysZoneAndService(t *testing.T) {
 	secrets := decodeObjects[corev1.Secret](t, runProgram(t, directory, "cat", "kubernetes-secrets.yaml"), "Secret")
 	statefulSets, services := decodeObjects[appsv1.StatefulSet](t, rendered, "StatefulSet"), decodeObjects[corev1.Service](t, rendered, "Service")
 	require.Len(t, secrets, 4)
+	// decodeObjects would convert other types to strings, but the API server does not.
+	require.Contains(t, rendered, `annotations: {"owner":"fleet","restart":"1"}`)
+	require.Contains(t, rendered, `annotations: {"internal":"true"}`)
 	for name, expected := range map[string]struct {
 		zone      string
 		protocols []corev1.Protocol

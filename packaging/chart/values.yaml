@@ -54,7 +54,7 @@ backup:
 
 # A PodMonitor and a PrometheusRule for the Prometheus Operator.
 monitoring:
-  # A Secret with a status token under the key "token". Empty means neither resource.
+  # A Secret with a status token under the key "token", without a newline. Empty means neither resource.
   tokenSecret: ""
   # Labels by which your Prometheus selects both.
   labels: {}

@@ -49,6 +49,13 @@ securityContext:
   capabilities: {drop: [ALL]}
 {{- end }}
 
+{{/* A map with every value as a string, as JSON. Kubernetes refuses the annotation "restart: 1". */}}
+{{- define "wisp.stringMap" -}}
+{{- $strings := dict }}
+{{- range $key, $value := . }}{{ $_ := set $strings $key (ternary $value (toJson $value) (kindIs "string" $value)) }}{{ end }}
+{{- toJson $strings }}
+{{- end }}
+
 {{/* The selector labels of one node's pod. The argument is (list $ NODE_NAME). */}}
 {{- define "wisp.nodeLabels" -}}
 {{ include "wisp.registryLabels" (first .) }}

@@ -21,7 +21,7 @@ spec:
       labels:
         {{- include "wisp.nodeLabels" (list $ $name) | nindent 8 }}
         app.kubernetes.io/component: {{ $node.role }}
-      annotations: {{ toJson $node.podAnnotations }}
+      annotations: {{ include "wisp.stringMap" $node.podAnnotations }}
     spec:
       {{- include "wisp.podFields" $ | nindent 6 }}
       automountServiceAccountToken: false

@@ -20,7 +20,7 @@ kind: Service
 metadata:
   name: {{ $prefix }}-{{ $name }}
   labels: {{- include "wisp.nodeLabels" (list $ $name) | nindent 4 }}
-  annotations: {{ toJson $service.annotations }}
+  annotations: {{ include "wisp.stringMap" $service.annotations }}
 spec:
   type: {{ $service.type }}
   {{- if ne $service.type "ClusterIP" }}
