@@ -32,6 +32,7 @@ The reads must start before the client knows its version, because flattening 200
 
 Holders already remembered which files had passed for a request ID, so that a commit could continue on another node. They now remember chunks, and hold a lock for each request and file.
 Without it, the commit catches up with the guess and then reads every remaining pack a second time beside it. The client takes a new ID if the early reads ended over a minute ago.
+A client cannot see that it was paused before the preparation's answer, or that its commit was delayed, so reads of any age could count. A holder therefore forgets a read after 5 minutes without a use (`TestReadsOfAnIdleRequestExpire`).
 
 The client asks for its 3,000 pages first, and only for the files of the missing ones. An interrupted push leaves pages without their files; the commit then reports those, and the client asks for everything.
 Cached layers are verified beside all of this, and the commit waits for them.

@@ -22,10 +22,10 @@ const (
 // CheckContent implements Node.
 func (d *Directory) CheckContent(ctx context.Context, file File, summary pack.Summary, selected Selection) (bool, error) {
 	progress := d.progress.getProgress(requestCheck{getRequestDigest(ctx), file}, selected)
-	if err := progress.lock.Acquire(ctx, 1); err != nil {
+	if err := progress.beginCheck(ctx); err != nil {
 		return false, err
 	}
-	defer progress.lock.Release(1)
+	defer progress.endCheck()
 	isPresent, err := d.CheckFiles(ctx, []File{file})
 	if err != nil || !isPresent[0] {
 		return false, err

@@ -81,3 +81,25 @@ func TestOnlyCompleteFileIsPresent(t *testing.T) {
 	_, err = directory.ReadRange(t.Context(), Range{File: file, Length: MaxRangeLength + 1})
 	require.True(t, protocol.HasCode(err, protocol.CodeInvalid))
 }
+
+func TestReadsOfAnIdleRequestExpire(t *testing.T) {
+	t.Parallel()
+	directory, content := OpenDirectory(t.TempDir()), new(pack.Builder).Build()
+	summary, err := pack.Summarize(content)
+	require.NoError(t, err)
+	file, ctx := File{PackID: uuid.New(), ReplicaID: uuid.New(), Size: summary.Size}, WithRequestID(t.Context(), "push")
+	require.NoError(t, directory.WriteFile(ctx, WriteRequest{File: file, Summary: summary}, bytes.NewReader(content)))
+	checkAfter := func(idleTime time.Duration) bool {
+		progress := directory.progress.getProgress(requestCheck{getRequestDigest(ctx), file}, Selection{})
+		progress.useTime = progress.useTime.Add(-idleTime)
+		isIntact, err := directory.CheckContent(ctx, file, summary, Selection{})
+		require.NoError(t, err)
+		return isIntact
+	}
+	require.True(t, checkAfter(0))
+
+	require.NoError(t, os.WriteFile(directory.getPath(file), make([]byte, len(content)), 0o600))
+	require.True(t, checkAfter(3*time.Minute))
+	require.True(t, checkAfter(3*time.Minute), "a request that repeats its checks keeps its progress")
+	require.False(t, checkAfter(6*time.Minute))
+}

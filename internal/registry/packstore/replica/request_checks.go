@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -17,6 +18,10 @@ const (
 	chunkOffsetSize   = 8
 )
 
+// maxProgressIdleTime limits how long after a request's last check of a file that check counts. A client has a shorter limit,
+// but cannot see its own pause or a delay of its commit.
+const maxProgressIdleTime = 5 * time.Minute
+
 // requestCheck identifies the content check of a file for one client request.
 type requestCheck struct {
 	requestDigest object.Digest
@@ -25,10 +30,28 @@ type requestCheck struct {
 
 // checkProgress is the content of one file that has passed its check for one request.
 type checkProgress struct {
-	// lock guards passed. It is held during a check, so that concurrent checks of one request read no chunk twice.
+	// lock guards the other fields. It is held during a check, so that concurrent checks of one request read no chunk twice.
 	lock *semaphore.Weighted
 	// passed is nil before the first check has passed.
 	passed *Selection
+	// useTime is the end of the latest check.
+	useTime time.Time
+}
+
+// beginCheck waits for the lock, which endCheck releases.
+func (p *checkProgress) beginCheck(ctx context.Context) error {
+	if err := p.lock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	if time.Since(p.useTime) > maxProgressIdleTime {
+		p.passed = nil
+	}
+	return nil
+}
+
+func (p *checkProgress) endCheck() {
+	p.useTime = time.Now()
+	p.lock.Release(1)
 }
 
 // progressTable has the checkProgress of recent requests. Forgetting one only repeats reads. The zero value is empty.
