@@ -57,6 +57,8 @@ A model that had not written the code found both by reading, and reproduced them
 | An offer names a stored object that is no manifest | The first error ended the precomputation for all later sites, and for the rare plans | It continues, and logs the first error | `TestInvalidBaseOfOneOfferPreventsNoOtherPlan` |
 
 With real processes, four consecutive builds needed no plan after their promotion to five sites: two with limited access, two behind an edge, one with two repositories, and one with an agent of release 3.
+So did a site with site data. **Open:** a site that kept an image after it had lost access to its repository waited for 1 to 3 plans at each of four builds.
+Precomputation uses that base, whereas the site must describe it first.
 
 ## Measurements
 
