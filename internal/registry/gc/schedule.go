@@ -21,6 +21,10 @@ const (
 	schedulePollInterval = metadata.UptimeStep
 	// failureDelay is how long a node whose last scheduled collection failed leaves the next to the other nodes.
 	failureDelay = 3 * schedulePollInterval
+	// heartbeatTimeout is the uptime without a heartbeat after which another node repeats a scheduled collection.
+	heartbeatTimeout = 6 * schedulePollInterval
+	// maxAttemptCount applies to each interval. It keeps a collection that crashes its node from stopping one node after another forever.
+	maxAttemptCount = 3
 )
 
 // schedule is the stored form of protocol.CollectionSchedule, whose wall-clock times are only displayed.
@@ -28,6 +32,25 @@ type schedule struct {
 	protocol.CollectionSchedule
 	// StartUptime is when the current interval began.
 	StartUptime time.Duration `cbor:"6,keyasint,omitempty"`
+	// Attempt is zero once the latest scheduled collection has ended with a result.
+	Attempt collectionAttempt `cbor:"7,keyasint,omitzero"`
+}
+
+// collectionAttempt describes a scheduled collection that runs, or whose node has stopped.
+type collectionAttempt struct {
+	// ID is the revision of the schedule that the attempt has replaced.
+	ID int64 `cbor:"1,keyasint"`
+	// Number counts the attempts of one interval, from 1.
+	Number          int           `cbor:"2,keyasint"`
+	HeartbeatUptime time.Duration `cbor:"3,keyasint"`
+}
+
+func (a collectionAttempt) needsRepetition(uptime time.Duration) bool {
+	return a.Number > 0 && a.Number < maxAttemptCount && uptime-a.HeartbeatUptime >= heartbeatTimeout
+}
+
+func (a collectionAttempt) isSameAttempt(other collectionAttempt) bool {
+	return a.ID == other.ID && a.Number == other.Number
 }
 
 // getInterval returns defaultInterval until one is set.
@@ -63,7 +86,7 @@ func (s *Service) StartScheduler() (stop func()) {
 	}
 }
 
-// collectIfDue runs a collection if one is due and this node is the one that advances the schedule.
+// collectIfDue runs a collection if one is due, or was interrupted, and this node is the one that advances the schedule.
 func (s *Service) collectIfDue(ctx context.Context) error {
 	record, recordErr := s.schedules.Get(ctx, scheduleKey)
 	uptime, uptimeErr := s.metadata.Clock.GetUptime(ctx)
@@ -71,30 +94,74 @@ func (s *Service) collectIfDue(ctx context.Context) error {
 	if s.packs.LacksSpaceForUpdates() {
 		interval = min(interval, shortageInterval)
 	}
-	if err := errors.Join(recordErr, uptimeErr); err != nil || interval == 0 || uptime-record.Value.StartUptime < interval {
+	if err := errors.Join(recordErr, uptimeErr); err != nil || interval == 0 {
 		return err
 	}
-	if s.hasFailedCollection.Load() && uptime-record.Value.StartUptime < interval+failureDelay {
-		return nil
+	if s.hasFailedCollection.Load() {
+		interval += failureDelay
 	}
 
-	record.Value.StartUptime = uptime
+	attempt := collectionAttempt{ID: record.Revision, Number: 1, HeartbeatUptime: uptime}
+	switch {
+	case uptime-record.Value.StartUptime >= interval:
+		record.Value.StartUptime = uptime
+	case record.Value.Attempt.needsRepetition(uptime):
+		attempt.Number = record.Value.Attempt.Number + 1
+	default:
+		return nil
+	}
+	record.Value.Attempt = attempt
 	if _, err := s.schedules.CompareAndPut(ctx, scheduleKey, record.Revision, record.Value); errors.Is(err, kv.ErrConflict) {
 		return nil
 	} else if err != nil {
 		return err
 	}
+	return s.runAttempt(ctx, attempt)
+}
 
+// runAttempt leaves attempt in the schedule if ctx ends, so that another node repeats it.
+func (s *Service) runAttempt(ctx context.Context, attempt collectionAttempt) error {
+	heartbeatContext, stopHeartbeats := context.WithCancel(ctx)
+	var heartbeats sync.WaitGroup
+	heartbeats.Go(func() {
+		for notify.Sleep(heartbeatContext, s.heartbeatInterval) == nil {
+			_ = s.recordHeartbeat(heartbeatContext, attempt) // At worst a second collection runs, which is safe.
+		}
+	})
 	report, failure := s.CollectGarbage(ctx, protocol.CollectionRequest{MinGarbagePercent: protocol.DefaultMinGarbagePercent})
+	stopHeartbeats()
+	heartbeats.Wait()
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+
 	s.hasFailedCollection.Store(failure != nil)
 	_, err := s.schedules.Update(ctx, scheduleKey, func(current schedule) schedule {
 		current.LastUnixTime, current.LastFreedBytes, current.LastError = time.Now().Unix(), report.FreedBytes, ""
 		if failure != nil {
 			current.LastError = failure.Error()
 		}
+		// A collection also fails if its node loses the quorum, which is no reason against a repetition on another.
+		if current.Attempt.isSameAttempt(attempt) && !errors.Is(failure, kv.ErrUnavailable) {
+			current.Attempt = collectionAttempt{}
+		}
 		return current
 	})
 	return errors.Join(failure, err)
+}
+
+func (s *Service) recordHeartbeat(ctx context.Context, attempt collectionAttempt) error {
+	uptime, err := s.metadata.Clock.GetUptime(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = s.schedules.Update(ctx, scheduleKey, func(current schedule) schedule {
+		if current.Attempt.isSameAttempt(attempt) {
+			current.Attempt.HeartbeatUptime = uptime
+		}
+		return current
+	})
+	return err
 }
 
 func (s *Service) updateSchedule(ctx context.Context, interval *time.Duration) (protocol.CollectionSchedule, error) {

@@ -52,3 +52,42 @@ func TestNodeWithAFailedCollectionLeavesTheNextToOthers(t *testing.T) {
 	require.NoError(t, collectAfter(24*time.Hour))
 	require.ErrorIs(t, collectAfter(time.Minute), assert.AnError)
 }
+
+func TestScheduledCollectionIsRepeatedAfterItsNodeStops(t *testing.T) {
+	f := newFixture(t, 1)
+	store := metadatatest.NewStore(t) // No other scheduler uses it.
+	// startsCollection runs the scheduler of a new node once. A collection on that node calls whileRunning, and then the node stops.
+	startsCollection := func(delay time.Duration, whileRunning func(isHeartbeatCurrent func(context.Context) bool)) (hasStarted bool) {
+		ctx, stopNode := context.WithCancel(t.Context())
+		defer stopNode()
+		collector := gc.NewService(store, f.Nodes[0].Packs, nil)
+		isHeartbeatCurrent := gc.ShortenHeartbeats(collector)
+		collector.AddRootProvider(gc.ImageLister(func(context.Context) ([]object.Digest, error) {
+			if hasStarted = true; whileRunning == nil {
+				return nil, assert.AnError
+			}
+			whileRunning(isHeartbeatCurrent)
+			stopNode()
+			return nil, ctx.Err()
+		}))
+		metadatatest.AdvanceUptime(t, store, delay)
+		err := gc.CollectIfDue(collector, ctx)
+		require.Equal(t, hasStarted, err != nil, err)
+		return hasStarted
+	}
+	stopAtOnce := func(func(context.Context) bool) {}
+
+	require.True(t, startsCollection(24*time.Hour, func(isHeartbeatCurrent func(context.Context) bool) {
+		metadatatest.AdvanceUptime(t, store, time.Hour)
+		testenv.WaitUntil(t, func() bool { return isHeartbeatCurrent(t.Context()) })
+		require.False(t, startsCollection(0, stopAtOnce), "the first attempt still runs")
+	}))
+	require.False(t, startsCollection(30*time.Second, stopAtOnce))
+	require.True(t, startsCollection(30*time.Second, stopAtOnce))
+	require.True(t, startsCollection(time.Minute, stopAtOnce))
+	require.False(t, startsCollection(time.Hour, stopAtOnce), "an interval has three attempts")
+
+	require.True(t, startsCollection(22*time.Hour, stopAtOnce), "a repetition does not delay the next interval")
+	require.True(t, startsCollection(time.Minute, nil))
+	require.False(t, startsCollection(time.Hour, stopAtOnce), "the second attempt has ended with a result")
+}

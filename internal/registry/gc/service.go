@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -57,6 +58,7 @@ type Service struct {
 	versionMirror *kv.Mirror[versionDigest]
 	// hasFailedCollection describes the last scheduled collection of this node.
 	hasFailedCollection atomic.Bool
+	heartbeatInterval   time.Duration
 }
 
 // NewService returns the Service of one node.
@@ -69,6 +71,8 @@ func NewService(metadataStore *metadata.Store, packs *packstore.Store, logger *s
 		policies:       kv.NewTable[protocol.RetentionPolicy](metadataStore.KV, "retention"),
 		schedules:      kv.NewTable[schedule](metadataStore.KV, "collection-schedule"),
 		collectionSlot: semaphore.NewWeighted(1),
+
+		heartbeatInterval: schedulePollInterval,
 	}
 }
 
