@@ -73,11 +73,9 @@ func (a *siteActivity) recoverBytes(previous siteActivity) {
 		return
 	}
 	a.TotalBytes += lostBytes
-	if lostMonthBytes := min(lostBytes, previous.MonthBytes); a.Month <= previous.Month {
-		a.addToMonth(previous.Month, lostMonthBytes)
-	} else if a.PreviousMonth == previous.Month {
-		a.PreviousMonthBytes += lostMonthBytes
-	}
+	latestMonth := max(a.Month, previous.Month)
+	a.addToMonth(previous.Month, min(lostBytes, previous.MonthBytes))
+	a.addToMonth(latestMonth, 0)
 }
 
 // setSession replaces the session of key, unless that is a later one.

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
@@ -57,6 +58,8 @@ type Service struct {
 	unannouncedTags sync.Map
 	// pauseFailures maps a protocol.Reference to its pauseFailure.
 	pauseFailures sync.Map
+	// archiveUptime is the result of getArchiveUptime.
+	archiveUptime atomic.Int64
 }
 
 type mirroredTable[Value any] struct {

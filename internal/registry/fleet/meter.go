@@ -183,6 +183,7 @@ func (s *Service) recordSamples(samples []trafficSample) {
 		s.activity.updateSite(sample.site, func(activity *siteActivity) {
 			activity.addBytes(sample.byteCount, formatMonth(now))
 			activity.MonthBytes -= sample.unmeteredBytes
+			activity.pruneMonths(s.getArchiveUptime())
 			activity.ContactTime = max(validateTime(activity.ContactTime, now), contactTime)
 		})
 		if sample.reporter != nil && contactTime != 0 {

@@ -184,6 +184,7 @@ func (s *Service) applyReports(site string, stored siteRecord, reports siteRepor
 	record.MonthlyLayerPulls = stored.MonthlyLayerPulls
 	if addedBytes := record.sumLayerPullBytes() - stored.sumLayerPullBytes(); addedBytes > 0 {
 		record.MonthlyLayerPulls.addToMonth(formatMonth(s.Now()), addedBytes)
+		record.MonthlyLayerPulls.pruneMonths(s.getArchiveUptime())
 	}
 	return record
 }

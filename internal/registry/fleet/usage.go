@@ -1,6 +1,6 @@
 package fleet
 
-// The usage of past months. A month's counts are spread over the nodes' activity and the sites' records, which keep only two months.
+// The usage of past months. A month's counts are spread over the nodes' activity and the sites' records, which keep only recent months.
 // Every node copies their sums into an archive. A sum can lack a part but never exceed the truth, so the highest one is valid.
 
 import (
@@ -91,17 +91,21 @@ type usageArchiveRun struct {
 	startTime time.Time
 }
 
-// archiveUsageIfDue does not wait for usageArchiveInterval after a change of the month, because a second change, as by a wrong
-// clock, deletes the month from the counters.
+// archiveUsageIfDue does not wait for usageArchiveInterval after a change of the month.
 func (s *Service) archiveUsageIfDue(ctx context.Context, latest *usageArchiveRun) {
 	next := usageArchiveRun{month: formatMonth(s.Now()), startTime: time.Now()}
 	if next.month == latest.month && time.Since(latest.startTime) < usageArchiveInterval {
 		return
 	}
-	if s.archiveUsage(ctx) {
+	if uptime, err := s.store.Clock.GetUptime(ctx); err == nil && s.archiveUsage(ctx) {
 		*latest = next
+		s.archiveUptime.Store(int64(uptime))
 	}
 }
+
+// getArchiveUptime returns the cluster's uptime at the start of this node's latest complete archiveUsage, or zero. As the argument of
+// pruneMonths, it keeps every past month that is not archived.
+func (s *Service) getArchiveUptime() time.Duration { return time.Duration(s.archiveUptime.Load()) }
 
 // archiveUsage stores the months before the current one. It writes only the shards in which a count has risen.
 func (s *Service) archiveUsage(ctx context.Context) (isComplete bool) {

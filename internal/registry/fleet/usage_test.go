@@ -1,28 +1,64 @@
 package fleet
 
 import (
+	"fmt"
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
 
-func TestMonthlyCounterContinuesAfterAWrongClock(t *testing.T) {
-	var counter monthlyCounter
-	counter.addToMonth("2026-01", 100)
-	counter.addToMonth("2031-07", 5)
-	counter.addToMonth("2026-01", 20)
-	require.Equal(t, monthlyCounter{Month: "2026-01", MonthBytes: 120, PreviousMonth: "2031-07", PreviousMonthBytes: 5}, counter)
+func TestMonthlyCounterContinuesAfterWrongClocks(t *testing.T) {
+	for wrongMonthCount := 1; wrongMonthCount <= 12; wrongMonthCount++ {
+		var counter monthlyCounter
+		counter.addToMonth("2026-01", 100)
+		expected := map[string]int64{"2026-01": 120}
+		for index := range wrongMonthCount {
+			month := fmt.Sprintf("%d-%02d", 1970+index%2*61, index+1)
+			counter.addToMonth(month, 5)
+			counter.pruneMonths(time.Duration(100+index) * 24 * time.Hour)
+			expected[month] = 5
+		}
+		counter.addToMonth("2026-01", 20)
+		require.EqualValues(t, 120, counter.MonthBytes)
+		require.Equal(t, expected, maps.Collect(counter.listMonths))
+	}
+}
+
+func TestTrafficPrunesAMonthOnlyAfterTheRetentionInUptime(t *testing.T) {
+	f := newTestFleet(t)
+	f.addRobot("robot")
+	f.activity.updateSite("depot", func(activity *siteActivity) { activity.addBytes(100, "2025-11") })
+	getCountAfter := func(delay time.Duration) int64 {
+		metadatatest.AdvanceUptime(t, f.store, delay)
+		f.archiveUsageIfDue(t.Context(), new(usageArchiveRun))
+		f.recordSamples([]trafficSample{{site: "depot", byteCount: 1}})
+		return f.activity.self.sites["depot"].getMonthBytes("2025-11")
+	}
+	require.EqualValues(t, 100, getCountAfter(100*24*time.Hour))
+	require.EqualValues(t, 100, getCountAfter(31*24*time.Hour))
+	require.Zero(t, getCountAfter(2*24*time.Hour))
+
+	rows, err := f.listUplinkUsage(t.Context(), protocol.UsageQuery{Month: "2025-11"})
+	require.NoError(t, err)
+	require.Equal(t, []protocol.SiteUsage{{Month: "2025-11", Site: "depot", UplinkBytes: 100}}, rows)
 }
 
 func TestUsageOutlastsTheCountersAndTheNodes(t *testing.T) {
 	f := newTestFleet(t)
 	f.addRobot("robot")
 	other, currentMonth := openTestFleet(t, f.store, "other"), formatMonth(time.Now())
+	var uptime time.Duration
 	addTraffic := func(node *testFleet, month string, byteCount int64) {
-		node.activity.updateSite("depot", func(activity *siteActivity) { activity.addBytes(byteCount, month) })
+		node.activity.updateSite("depot", func(activity *siteActivity) {
+			activity.addBytes(byteCount, month)
+			uptime += monthRetention + time.Hour
+			activity.pruneMonths(uptime)
+		})
 		node.saveCheckpoint(t.Context())
 		require.NoError(t, f.checkpoints.mirror.Sync(t.Context()))
 		f.archiveUsage(t.Context())
@@ -63,7 +99,7 @@ func TestUsageIsArchivedAsSoonAsTheMonthChanges(t *testing.T) {
 	f.archiveUsageIfDue(t.Context(), &latest)
 	require.Equal(t, formatMonth(f.Now()), latest.month)
 	addTraffic(latest.month)
-	addTraffic("2099-01")
+	f.activity.updateSite("depot", func(activity *siteActivity) { activity.OtherMonths = nil })
 
 	rows, err := f.listUplinkUsage(t.Context(), protocol.UsageQuery{Month: "2025-11"})
 	require.NoError(t, err)
