@@ -83,12 +83,13 @@ type Directory struct {
 	pendingBytes atomic.Int64
 	// corruptFiles has the names of the files that failed VerifyFile.
 	corruptFiles sync.Map
-	// failedFiles has the names of the existing files that FindAbsentFiles has reported.
-	failedFiles sync.Map
-	health      writeHealth
-	hangs       hangDetector
-	checks      *checkQueue
-	progress    progressTable
+	sizeCache    sizeCache
+	// uncachedCheckCount differs from the constant only in tests.
+	uncachedCheckCount int
+	health             writeHealth
+	hangs              hangDetector
+	checks             *checkQueue
+	progress           progressTable
 	// chunkChecksums has the CRC-32C of the stored form of chunks that have matched their digests.
 	chunkChecksums *lru.Cache[object.Digest, uint32]
 }
@@ -97,6 +98,7 @@ type Directory struct {
 // its WriteFailure, because the replicas may still be readable.
 func OpenDirectory(path string) *Directory {
 	d := &Directory{replicaDirectory: filepath.Join(path, "replicas"), temporaryDirectory: filepath.Join(path, "temporary"), checks: newCheckQueue()}
+	d.uncachedCheckCount = uncachedCheckCount
 	d.chunkChecksums, _ = lru.New[object.Digest, uint32](maxChunkChecksumCount) // It fails only for a size below 1.
 	d.hangs.addOverdue(0)
 	_ = os.RemoveAll(d.temporaryDirectory) // A file that remains costs only its space.

@@ -38,7 +38,6 @@ func (d *Directory) DeleteFile(file File) error {
 		return err
 	}
 	d.corruptFiles.Delete(file.Name())
-	d.failedFiles.Delete(file.Name())
 	return nil
 }
 

@@ -1,21 +1,23 @@
 package replica
 
 import (
-	"slices"
 	"strings"
 	"sync"
 
 	"github.com/google/uuid"
 )
 
-// maxSizeCheckCount limits the files whose size one call of FindAbsentFiles reads, at about 3 µs each.
-const maxSizeCheckCount = 10_000
+const (
+	// uncachedCheckCount files are checked in each call of FindAbsentFiles whatever the sizeCache has, at about 3 µs each. That covers
+	// the changes that bypass this machine's kernel, and spares a small registry the cache.
+	uncachedCheckCount = 10_000
+	checkThreadCount   = 4
+)
 
 // FindAbsentFiles returns the replica IDs of the results of listFiles that fail CheckFiles, at the cost of one directory listing, which
-// runs beside listFiles.
-// It checks the sizes of only the first maxSizeCheckCount files, and of those that have had a wrong one, so the caller
-// should vary the order.
-func (d *Directory) FindAbsentFiles(listFiles func() []File) (absent []uuid.UUID, err error) {
+// runs beside listFiles. It reads the sizes of only the files that have changed since its previous call, and of the first
+// uncachedCheckCount, so the caller should vary the order.
+func (d *Directory) FindAbsentFiles(listFiles func() []File) ([]uuid.UUID, error) {
 	var files []File
 	var listing sync.WaitGroup
 	defer listing.Wait()
@@ -36,31 +38,40 @@ func (d *Directory) FindAbsentFiles(listFiles func() []File) (absent []uuid.UUID
 	}
 	d.activeWrites.Range(markSuspect)
 	d.corruptFiles.Range(markSuspect)
-	d.failedFiles.Range(markSuspect)
 
 	listing.Wait()
-	var checked []File
-	for index, file := range files {
-		if packIDs[file.ReplicaID] != file.PackID {
-			absent = append(absent, file.ReplicaID)
-		} else if index < maxSizeCheckCount || isSuspect[file.ReplicaID] {
-			checked = append(checked, file)
+	return callUnlessHung(d, func() (absent []uuid.UUID, _ error) {
+		d.sizeCache.mutex.Lock()
+		defer d.sizeCache.mutex.Unlock()
+		if len(files) > d.uncachedCheckCount || d.sizeCache.sizes != nil {
+			d.sizeCache.applyEvents(d.replicaDirectory)
 		}
-	}
-	return callUnlessHung(d, func() ([]uuid.UUID, error) { return slices.Concat(absent, d.recheckFiles(checked)), nil })
+
+		var checked []File
+		for index, file := range files {
+			if packIDs[file.ReplicaID] != file.PackID {
+				absent = append(absent, file.ReplicaID)
+			} else if index < d.uncachedCheckCount || isSuspect[file.ReplicaID] || !d.sizeCache.hasSize(file) {
+				checked = append(checked, file)
+			}
+		}
+		for index, isPresent := range d.checkFilesInParallel(checked) {
+			if d.sizeCache.recordCheck(checked[index], isPresent); !isPresent {
+				absent = append(absent, checked[index].ReplicaID)
+			}
+		}
+		return absent, nil
+	})
 }
 
-// recheckFiles returns the replica IDs of those of files that fail CheckFiles, and updates d.failedFiles.
-func (d *Directory) recheckFiles(files []File) (failed []uuid.UUID) {
-	for index, isPresent := range d.checkFiles(files) {
-		if isPresent {
-			d.failedFiles.Delete(files[index].Name())
-		} else {
-			d.failedFiles.Store(files[index].Name(), nil)
-			failed = append(failed, files[index].ReplicaID)
-		}
+func (d *Directory) checkFilesInParallel(files []File) []bool {
+	isPresent, partLength := make([]bool, len(files)), max(uncachedCheckCount, len(files)/checkThreadCount+1)
+	var checks sync.WaitGroup
+	for start := 0; start < len(files); start += partLength {
+		checks.Go(func() { copy(isPresent[start:], d.checkFiles(files[start:min(start+partLength, len(files))])) })
 	}
-	return failed
+	checks.Wait()
+	return isPresent
 }
 
 // parseFileName is the inverse of File.Name. The result has Size zero.
