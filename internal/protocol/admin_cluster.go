@@ -5,12 +5,12 @@ var GetClusterStatus = NewRoute[Empty, ClusterStatus]("cluster/status", ScopeSta
 
 // Routes that change the nodes of a cluster.
 var (
-	AddNode   = NewRoute[AddNodeRequest, Empty]("cluster/add", ScopeAdmin).WithRequestIDHeader()
+	AddNode   = NewRoute[AddNodeRequest, Empty]("cluster/add", ScopeAdmin).WithRequestLimit(1 << 20).WithRequestIDHeader()
 	DrainNode = NewRoute[DrainNodeRequest, Empty]("cluster/drain", ScopeAdmin).WithRequestIDHeader()
 	// RemoveNode fails with CodeConflict unless the node is drained and the others have a quorum.
 	RemoveNode = NewRoute[RemoveNodeRequest, NodeRevocation]("cluster/remove", ScopeAdmin).WithRequestIDHeader()
 	// ReplaceNode gives a node's name to another machine. It fails with CodeConflict unless the others have a quorum.
-	ReplaceNode = NewRoute[ReplaceNodeRequest, NodeRevocation]("cluster/replace", ScopeAdmin).WithRequestIDHeader()
+	ReplaceNode = NewRoute[ReplaceNodeRequest, NodeRevocation]("cluster/replace", ScopeAdmin).WithRequestLimit(1 << 20).WithRequestIDHeader()
 	// SetZones changes the zones of the named nodes at once. An empty zone is valid only if no node has one afterwards.
 	SetZones = NewRoute[NodeZones, Empty]("cluster/zones", ScopeAdmin).WithRequestIDHeader()
 	// RecordKeyNumbers makes the removal or replacement of each node also revoke a number with which it has not started.
@@ -33,6 +33,8 @@ type AddNodeRequest struct {
 	// Zone is required exactly if the other nodes have one.
 	Zone string   `cbor:"5,keyasint,omitempty"`
 	Role NodeRole `cbor:"6,keyasint,omitempty"`
+	// TrustChain is that of the node's directory, unless all nodes have it. The registry announces as much of it as introduces KeyNumber.
+	TrustChain TrustChain `cbor:"7,keyasint,omitempty"`
 }
 
 // ReplaceNodeRequest revokes the key of a node, and allows the machine with KeyNumber to join in its place.
@@ -42,6 +44,8 @@ type ReplaceNodeRequest struct {
 	KeyNumber int `cbor:"2,keyasint"`
 	// PendingKeyNumbers is recorded first, as by RecordKeyNumbers.
 	PendingKeyNumbers KeyNumbers `cbor:"3,keyasint,omitempty"`
+	// TrustChain is as in AddNodeRequest.
+	TrustChain TrustChain `cbor:"4,keyasint,omitempty"`
 }
 
 // NodeRevocation states which robots accept the signatures of a removed or replaced node until the keys are rotated and retired.

@@ -1,10 +1,10 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/x509"
-	"fmt"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
@@ -28,7 +28,33 @@ type TrustStore struct {
 
 // PublishTrustChain records chain unless a longer one is recorded, so that every node announces new keys before
 // any node uses them. Call it once, before the other methods that concern trust.
-func (s *TrustStore) PublishTrustChain(ctx context.Context, chain protocol.TrustChain) error {
+func (s *TrustStore) PublishTrustChain(ctx context.Context, chain protocol.TrustChain) (err error) {
+	if err := s.extendChain(ctx, chain); err != nil {
+		return err
+	}
+	if s.trustMirror, err = kv.NewMirror(ctx, s.chains); err != nil {
+		return err
+	}
+	s.trustMirror.Observe(func(kv.Record[protocol.TrustChain]) { s.store.Robots.identities.trustChanged.Broadcast() })
+	return nil
+}
+
+// AnnounceKeyNumber publishes the shortest valid prefix of chain that has a key of number, if there is one. Robots learn of a
+// revoked number only by its announced key, and neither an edge nor a node that never starts calls PublishTrustChain.
+func (s *TrustStore) AnnounceKeyNumber(ctx context.Context, number int, chain protocol.TrustChain) error {
+	for trust := s.initialTrust; len(trust.KeyNumbers) > 0 && trust.Number < len(chain) && !slices.Contains(trust.KeyNumbers, number); {
+		next := trust.ApplyChain(chain[:trust.Number+1])
+		if next.Number == trust.Number {
+			return protocol.Errorf(protocol.CodeConflict, "key change %d of the request does not follow the cluster's: use a current copy of the cluster directory", trust.Number+1)
+		}
+		if trust = next; slices.Contains(trust.KeyNumbers, number) {
+			return cmp.Or(s.extendChain(ctx, chain[:trust.Number]), s.trustMirror.Sync(ctx))
+		}
+	}
+	return nil
+}
+
+func (s *TrustStore) extendChain(ctx context.Context, chain protocol.TrustChain) error {
 	recorded, err := s.chains.Update(ctx, trustChainKey, func(recorded protocol.TrustChain) protocol.TrustChain {
 		if len(chain) > len(recorded) && haveCommonHistory(chain, recorded) {
 			return chain
@@ -39,12 +65,8 @@ func (s *TrustStore) PublishTrustChain(ctx context.Context, chain protocol.Trust
 		return err
 	}
 	if !haveCommonHistory(chain, recorded) {
-		return fmt.Errorf("this node's keys (trust number %d) and the cluster's (trust number %d) were rotated from different copies of the cluster directory", len(chain), len(recorded))
+		return protocol.Errorf(protocol.CodeConflict, "this node's keys (trust number %d) and the cluster's (trust number %d) were rotated from different copies of the cluster directory", len(chain), len(recorded))
 	}
-	if s.trustMirror, err = kv.NewMirror(ctx, s.chains); err != nil {
-		return err
-	}
-	s.trustMirror.Observe(func(kv.Record[protocol.TrustChain]) { s.store.Robots.identities.trustChanged.Broadcast() })
 	return nil
 }
 

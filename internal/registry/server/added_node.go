@@ -20,7 +20,7 @@ func (d ClusterDirectory) WriteAddedNode(status protocol.ClusterStatus, added No
 		nodes = append(nodes, added)
 		secrets.Keys.AssignKeyNumber(added.Name)
 	}
-	request.KeyNumber = secrets.Keys.KeyNumbers[added.Name]
+	request.KeyNumber, request.TrustChain = secrets.Keys.KeyNumbers[added.Name], secrets.getUndeliveredChain(status)
 	return request, d.writeOneNode(secrets, status, nodes, added)
 }
 
@@ -38,7 +38,16 @@ func (d ClusterDirectory) WriteReplacedNode(status protocol.ClusterStatus, name 
 	}
 	request.PendingKeyNumbers = secrets.Keys.ListPendingNumbers(status)
 	request.KeyNumber = secrets.Keys.AssignKeyNumber(name)
+	request.TrustChain = secrets.getUndeliveredChain(status)
 	return request, d.writeOneNode(secrets, status, nodes, nodes[index])
+}
+
+// getUndeliveredChain returns nil if every node of status has all key changes.
+func (s clusterSecrets) getUndeliveredChain(status protocol.ClusterStatus) protocol.TrustChain {
+	if !slices.ContainsFunc(status.ListCoreNodes(), func(node protocol.NodeStatus) bool { return node.TrustNumber < len(s.Keys.Chain) }) {
+		return nil
+	}
+	return s.Keys.Chain
 }
 
 func (d ClusterDirectory) writeOneNode(secrets clusterSecrets, status protocol.ClusterStatus, nodes []NodeAddress, node NodeAddress) error {

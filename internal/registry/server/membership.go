@@ -153,6 +153,9 @@ func (n *Node) updateNodes(ctx context.Context, modify func([]metadata.Node) ([]
 
 func (n *Node) addNode(ctx context.Context, request protocol.AddNodeRequest) error {
 	added := NodeAddress{Name: request.Name, Address: request.Address, RaftAddress: request.RaftAddress, Zone: request.Zone, Role: request.Role}
+	if err := n.Metadata.Trust.AnnounceKeyNumber(ctx, request.KeyNumber, request.TrustChain); err != nil {
+		return err
+	}
 	return n.updateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
 		if existing, _ := metadata.FindNode(nodes, added.Name); existing.Name != "" && toAddress(existing) == added {
 			return nodes, nil

@@ -76,6 +76,9 @@ func (n *Node) replaceNode(ctx context.Context, request protocol.ReplaceNodeRequ
 	if err := n.Metadata.Nodes.RecordKeyNumbers(ctx, request.PendingKeyNumbers); err != nil {
 		return revocation, err
 	}
+	if err := n.Metadata.Trust.AnnounceKeyNumber(ctx, request.KeyNumber, request.TrustChain); err != nil {
+		return revocation, err
+	}
 	err = n.Metadata.Nodes.ReplaceNode(ctx, request.Name, func(nodes []metadata.Node) ([]metadata.Node, error) {
 		index := slices.IndexFunc(nodes, func(node metadata.Node) bool { return node.Name == request.Name })
 		if index < 0 {

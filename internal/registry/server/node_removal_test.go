@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -365,4 +366,40 @@ func TestKeysFromAnnouncesKeysOnlyOnRequest(t *testing.T) {
 	require.ErrorContains(t, last.InitializeFrom(source, nodes, nil), "--announce-keys")
 	require.NoError(t, last.InitializeFromLatest(source, nodes, nil))
 	require.Equal(t, 1, countChanges(last))
+}
+
+func TestRobotsLearnOfRemovedEdgesBeyondTheSpareKeys(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	admin, address := cluster.NewClient(cluster.AdminToken), server.NodeAddress{Name: "edge", Address: servertest.FindFreeAddress(t), Role: protocol.RoleEdge}
+	addEdge := func(maxKeyNumber int) (keyNumber int) {
+		status := getClusterStatus(t, cluster)
+		status.MaxKeyNumber = maxKeyNumber
+		_, err := cluster.Directory.WriteAddedNode(status, address) // This attempt changes the keys, and does not reach the registry.
+		require.NoError(t, err)
+		request, err := cluster.Directory.WriteAddedNode(status, address)
+		require.NoError(t, err)
+		servertest.CallRoute(t, admin, protocol.AddNode, request)
+		return request.KeyNumber
+	}
+	removeEdge := func(keyNumber int) {
+		servertest.CallRoute(t, admin, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: address.Name})
+		require.NoError(t, cluster.Nodes[0].Metadata.Nodes.SyncRevokedKeys(t.Context()))
+		list, err := cluster.Nodes[0].Metadata.Trust.GetTrustUpdate("depot").Revocations.DecodeUnverified()
+		require.NoError(t, err)
+		require.True(t, slices.ContainsFunc(list.NodeKeys, func(key protocol.NodeKey) bool { return key.Number == keyNumber }), "expected key number %d in %v", keyNumber, list.NodeKeys)
+	}
+	removeEdge(addEdge(100))
+
+	addEdge(0)
+	status := getClusterStatus(t, cluster)
+	status.MaxKeyNumber = 200
+	request, err := cluster.Directory.WriteReplacedNode(status, address.Name)
+	require.NoError(t, err)
+	servertest.CallRoute(t, admin, protocol.ReplaceNode, request)
+	removeEdge(request.KeyNumber)
+
+	cluster.StopNode(0)
+	cluster.StartStoppedNodes()
+	cluster.EnrollRobot("depot", "robot")
 }
