@@ -21,6 +21,7 @@ const quorumTimeout = 1500 * time.Millisecond
 // CoreService answers edges on a core node.
 type CoreService struct {
 	Nodes   *metadata.NodeStore
+	Tokens  *metadata.TokenStore
 	Leases  *lease.Service
 	Fleet   *fleet.Service
 	Planner *planner.Service
@@ -41,6 +42,7 @@ func (s CoreService) RegisterRoutes(router *access.Router) {
 		return s.Nodes.ListNodes(ctx)
 	})
 	access.Register(router, checkCallers, s.checkCallers)
+	access.Register(router, listDisabledTokens, s.Tokens.ListDisabledTokens)
 	router.Handle(readPart.Pattern(), readPart.Scope, readPart.NewStreamHandler(s.writePart))
 	access.Register(router, authorizePart, func(ctx context.Context, request partRequest) (protocol.RepositoryPatterns, error) {
 		ctx, err := s.withClient(ctx, request.Authorization, protocol.StreamSegments.Scope)
@@ -93,7 +95,7 @@ func (s CoreService) checkCallers(ctx context.Context, checks []check) ([]checkR
 func (s CoreService) checkCaller(ctx context.Context, current check) (checkResult, error) {
 	ctx, err := s.withClient(ctx, current.Authorization, current.Scope)
 	client := access.GetPrincipal(ctx)
-	result := checkResult{Scope: client.Scope, Site: client.Site, Robot: client.Robot, Repositories: client.Repositories}
+	result := checkResult{Scope: client.Scope, Site: client.Site, Robot: client.Robot, Repositories: client.Repositories, TokenID: client.TokenID}
 	if err != nil || !current.IsCredit {
 		return result, err
 	}

@@ -68,6 +68,8 @@ func Start(config Config) (*Service, error) {
 	s.checks, s.traffic = newCheckQueue(s.cores, sender), &trafficReporter{cores: s.cores}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.checks.runRounds(ctx) })
+	revocations := newRevocationWatcher(s.checks)
+	tasks.Go(func() { revocations.runPolls(ctx) })
 	tasks.Go(func() { s.traffic.runReports(ctx) })
 
 	pingTLS := transport.NewTLSConfig()
@@ -87,7 +89,7 @@ func Start(config Config) (*Service, error) {
 	s.router = access.NewRouter(s.authenticateRequest)
 	s.router.ObserveRequests(s.traffic.meter.ObserveRequest)
 	sender.RegisterRoutes(s.router)
-	s.router.Handle(protocol.WatchNodes.Pattern(), protocol.WatchNodes.Scope, s.checks.cancelOnRevocation(protocol.WatchNodes.Scope, alerts.NewHandler()))
+	s.router.Handle(protocol.WatchNodes.Pattern(), protocol.WatchNodes.Scope, revocations.cancelOnRevocation(protocol.WatchNodes.Scope, alerts.NewHandler()))
 	s.router.Handle(protocol.OpenSession.Pattern(), protocol.OpenSession.Scope, alerts.WrapSession(http.HandlerFunc(s.serveSession)))
 	s.router.Handle("/", protocol.ScopePublic, transport.RequireProgress(newForwarder(s.cores, &s.traffic.meter)))
 	source := &segmentSource{lifetime: ctx, cores: s.cores, checks: s.checks, sender: sender, parts: parts, grants: newGrantCache()}
@@ -134,7 +136,7 @@ func (s *Service) authenticateRequest(request *http.Request) (access.Principal, 
 		scope = protocol.ScopeFleet
 	}
 	result, err := s.checks.runCheck(request.Context(), current, check{Scope: scope})
-	return access.Principal{Scope: result.Scope, Site: result.Site, Robot: result.Robot, Repositories: result.Repositories}, err
+	return access.Principal{Scope: result.Scope, Site: result.Site, Robot: result.Robot, Repositories: result.Repositories, TokenID: result.TokenID}, err
 }
 
 // CheckCertificate fails unless certificate is that of the current machine of one of nodes, in its role.

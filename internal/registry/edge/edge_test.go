@@ -91,21 +91,45 @@ func TestRevocationEndsACreditThatAClientReadsSlowly(t *testing.T) {
 	require.Equal(t, protocol.CodeUnauthenticated, code)
 }
 
+// openStandbyStream returns a channel that receives the error which ends the stream.
+func (f *fixture) openStandbyStream(ctx context.Context, token string) <-chan error {
+	alerts, err := protocol.WatchNodes.Open(ctx, tokenTransport{f.newTransport(), token}, f.edge.Endpoint, protocol.WatchNodesRequest{})
+	require.NoError(f.t, err)
+	ended := make(chan error, 1)
+	go func() {
+		defer alerts.Close()
+		_, err := io.Copy(io.Discard, alerts)
+		ended <- err
+	}()
+	return ended
+}
+
+// The stream of a robot has no idle check.
 func TestRevocationEndsAStandbyStream(t *testing.T) {
 	f := startFixture(t, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	alerts, err := protocol.WatchNodes.Open(ctx, tokenTransport{f.newTransport(), f.EnrollRobot(siteName, "robot").Token}, f.edge.Endpoint, protocol.WatchNodesRequest{})
-	require.NoError(t, err)
-	defer alerts.Close()
-	ended := make(chan error, 1)
-	go func() {
-		_, err := io.Copy(io.Discard, alerts)
-		ended <- err
-	}()
+	ends := map[string]<-chan error{}
+	for _, site := range []string{siteName, "harbor"} {
+		ends[site] = f.openStandbyStream(ctx, f.EnrollRobot(site, "robot").Token)
+	}
+
+	for site, ended := range ends {
+		require.Never(t, func() bool { return len(ended) > 0 }, 3*edge.IdleCheckInterval, pollInterval)
+		servertest.CallRoute(t, f.admin, protocol.RevokeRobot, protocol.RobotRequest{Site: site, Robot: "robot"})
+		require.Error(t, <-ended)
+		require.NoError(t, ctx.Err())
+	}
+}
+
+func TestExpiryEndsAStandbyStream(t *testing.T) {
+	f := startFixture(t, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	ended := f.openStandbyStream(ctx, f.CreateLimitedToken(protocol.CreateTokenRequest{Scope: protocol.ScopeSite, Site: siteName, Lifetime: time.Hour}))
 	require.Never(t, func() bool { return len(ended) > 0 }, 3*edge.IdleCheckInterval, pollInterval)
 
-	servertest.CallRoute(t, f.admin, protocol.RevokeRobot, protocol.RobotRequest{Site: siteName, Robot: "robot"})
+	f.Nodes[0].Metadata.Clock.SetClock(func() time.Time { return time.Now().Add(2 * time.Hour) })
 	require.Error(t, <-ended)
 	require.NoError(t, ctx.Err())
 }

@@ -28,6 +28,8 @@ var (
 	listNodes = protocol.NewRoute[protocol.Empty, metadata.Topology]("edge/nodes", protocol.ScopeEdge)
 	// checkCallers has one result for each check. All of them include every write that preceded the request.
 	checkCallers = protocol.NewRoute[[]check, []checkResult]("edge/check", protocol.ScopeEdge).WithRequestLimit(1 << 20)
+	// listDisabledTokens takes the Revision of its previous result, or zero.
+	listDisabledTokens = protocol.NewRoute[int64, metadata.DisabledTokens]("edge/disabled-tokens", protocol.ScopeEdge)
 	// readPart returns the content of a part. authorizePart fails as readPart would, or returns the patterns that suffice to read it.
 	readPart      = protocol.NewRoute[partRequest, protocol.Stream]("edge/part", protocol.ScopeEdge)
 	authorizePart = protocol.NewRoute[partRequest, protocol.RepositoryPatterns]("edge/part-access", protocol.ScopeEdge)
@@ -57,6 +59,7 @@ type checkResult struct {
 	Site         string                      `cbor:"3,keyasint,omitempty"`
 	Robot        string                      `cbor:"4,keyasint,omitempty"`
 	Repositories protocol.RepositoryPatterns `cbor:"5,keyasint,omitempty"`
+	TokenID      string                      `cbor:"8,keyasint,omitempty"`
 	// LeaseKey is set for the credit of a robot. BitsPerSecond is then that of the site's protocol.UplinkPolicy.
 	LeaseKey      string `cbor:"6,keyasint,omitempty"`
 	BitsPerSecond int64  `cbor:"7,keyasint,omitempty"`

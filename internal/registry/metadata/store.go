@@ -112,6 +112,7 @@ func (s *Store) openMirrors(ctx context.Context) (err error) {
 		return err
 	}
 	s.Tags.tagMirror.Observe(s.Tags.observePinExpiry)
+	s.Tokens.tokenMirror.Observe(s.Tokens.observeDisabledToken)
 	s.Tokens.tokenMirror.Observe(s.Sites.siteTokens.observeToken)
 	if err := s.Robots.openIdentityIndex(ctx); err != nil {
 		return err

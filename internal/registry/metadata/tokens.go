@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
@@ -65,6 +66,8 @@ type TokenStore struct {
 	subject
 	tokens      *kv.Table[tokenState]
 	tokenMirror *kv.Mirror[tokenState]
+	// disabledRevision is the highest revision of a disabled token in tokenMirror.
+	disabledRevision atomic.Int64
 }
 
 // CreateToken registers a token. If the token is known, revoked or not, it is returned unchanged.

@@ -145,7 +145,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 		WatchAccess: n.cancelOnRevocation,
 	}).RegisterRoutes(router)
 	edge.CoreService{
-		Nodes: n.Metadata.Nodes, Leases: leaseService, Fleet: fleetService, Planner: plannerService,
+		Nodes: n.Metadata.Nodes, Tokens: n.Metadata.Tokens, Leases: leaseService, Fleet: fleetService, Planner: plannerService,
 		CheckPreference: func() error { return cmp.Or(n.checkSpeed(), n.checkOwnKey()) },
 		Authorize: func(ctx context.Context, authorization string, scope protocol.Scope) (access.Principal, error) {
 			return authorizeEdgeClient(ctx, router, authorization, scope)
