@@ -4,6 +4,7 @@ package access
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -108,10 +109,10 @@ func (r *Router) Authorize(request *http.Request, scope protocol.Scope) (Princip
 	if err != nil {
 		return Principal{}, err
 	}
-	if err := principal.CheckScope(scope); err != nil {
+	if err := principal.CheckScope(scope); err != nil || slices.Contains(trustPaths, request.URL.Path) {
 		return principal, err
 	}
-	return principal, r.checkHold(request, principal, scope)
+	return principal, r.CheckHold(request.Context(), principal, scope)
 }
 
 // ServeHTTP implements http.Handler.

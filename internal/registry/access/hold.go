@@ -2,7 +2,6 @@ package access
 
 import (
 	"context"
-	"net/http"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -21,12 +20,13 @@ var (
 // Call it before serving.
 func (r *Router) SetHoldCheck(isHeld func(context.Context) (bool, error)) { r.isHeld = isHeld }
 
-func (r *Router) checkHold(request *http.Request, caller Principal, routeScope protocol.Scope) error {
+// CheckHold repeats the router's check for caller, whose request of a route with routeScope may be older than a restore.
+func (r *Router) CheckHold(ctx context.Context, caller Principal, routeScope protocol.Scope) error {
 	isAffected := slices.Contains(heldTokenScopes, caller.Scope) && slices.Contains(heldRouteScopes, routeScope)
-	if r.isHeld == nil || !isAffected || slices.Contains(trustPaths, request.URL.Path) {
+	if r.isHeld == nil || !isAffected {
 		return nil
 	}
-	if isHeld, err := r.isHeld(request.Context()); err != nil || !isHeld {
+	if isHeld, err := r.isHeld(ctx); err != nil || !isHeld {
 		return err
 	}
 	// An agent would poll after a retryable code. Its session announces the end of the hold instead.

@@ -11,7 +11,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
-	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 func (f *fixture) confirmRestore() (wasHeld bool) {
@@ -23,12 +22,7 @@ func (f *fixture) readResponse(token, pattern string) string {
 	method, path, _ := strings.Cut(pattern, " ")
 	request, err := http.NewRequestWithContext(f.t.Context(), method, f.Endpoints[0]+path, nil)
 	require.NoError(f.t, err)
-	request.Header.Set("Authorization", "Bearer "+token)
-	tlsConfig := transport.NewTLSConfig()
-	tlsConfig.RootCAs = f.Roots
-	roundTripper := transport.NewTransport(tlsConfig)
-	defer roundTripper.CloseIdleConnections()
-	response, err := roundTripper.RoundTrip(request)
+	response, err := f.newTransport(token).RoundTrip(request)
 	require.NoError(f.t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)

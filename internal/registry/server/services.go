@@ -139,6 +139,9 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	plannerService.RegisterRoutes(router, n.jobs)
 	delivery.NewService(delivery.Config{
 		BeginRead: func(ctx context.Context, epoch uint64) (delivery.SentLog, error) {
+			if err := router.CheckHold(ctx, access.GetPrincipal(ctx), protocol.StreamSegments.Scope); err != nil {
+				return nil, err
+			}
 			return leaseService.BeginRead(ctx, epoch)
 		},
 		LoadPart: plannerService.LoadPart, GetUplinkPolicy: fleetService.GetUplinkPolicy, WaitForCPU: n.downloads.waitForCPU, Datagrams: n.datagrams,
