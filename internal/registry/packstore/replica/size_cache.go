@@ -14,7 +14,7 @@ import (
 const watchedEvents = unix.IN_MODIFY | unix.IN_CREATE | unix.IN_DELETE | unix.IN_MOVE | unix.IN_DELETE_SELF | unix.IN_MOVE_SELF
 
 // sizeCache has the sizes of the files that have passed CheckFiles, and for which inotify has reported no change since. It is
-// empty without a watch. Its user holds mutex from applyEvents until the results of the following checks are stored.
+// empty without a watch. Its user holds mutex from a check until recordCheck, so that no event of a later change is applied in between.
 type sizeCache struct {
 	mutex sync.Mutex
 	// sizes is keyed by replica ID. It is nil exactly if there is no watch.

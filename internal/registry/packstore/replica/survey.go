@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"strings"
 	"sync"
 
@@ -19,9 +20,14 @@ const (
 // uncachedCheckCount, so the caller should vary the order.
 func (d *Directory) FindAbsentFiles(listFiles func() []File) ([]uuid.UUID, error) {
 	var files []File
+	var isCached []bool
+	var cacheErr error
 	var listing sync.WaitGroup
 	defer listing.Wait()
-	listing.Go(func() { files = listFiles() })
+	listing.Go(func() {
+		files = listFiles()
+		isCached, cacheErr = callUnlessHung(d, func() ([]bool, error) { return d.findCachedSizes(files), nil })
+	})
 	stored, err := d.ListFiles()
 	if err != nil {
 		return nil, err
@@ -39,29 +45,45 @@ func (d *Directory) FindAbsentFiles(listFiles func() []File) ([]uuid.UUID, error
 	d.activeWrites.Range(markSuspect)
 	d.corruptFiles.Range(markSuspect)
 
-	listing.Wait()
-	return callUnlessHung(d, func() (absent []uuid.UUID, _ error) {
-		d.sizeCache.mutex.Lock()
-		defer d.sizeCache.mutex.Unlock()
-		if len(files) > d.uncachedCheckCount || d.sizeCache.sizes != nil {
-			d.sizeCache.applyEvents(d.replicaDirectory)
+	if listing.Wait(); cacheErr != nil {
+		return nil, cacheErr
+	}
+	var absent []uuid.UUID
+	var checked []File
+	for index, file := range files {
+		if packIDs[file.ReplicaID] != file.PackID {
+			absent = append(absent, file.ReplicaID)
+		} else if !isCached[index] || isSuspect[file.ReplicaID] {
+			checked = append(checked, file)
 		}
+	}
+	return callUnlessHung(d, func() ([]uuid.UUID, error) { return slices.Concat(absent, d.recheckFiles(checked)), nil })
+}
 
-		var checked []File
-		for index, file := range files {
-			if packIDs[file.ReplicaID] != file.PackID {
-				absent = append(absent, file.ReplicaID)
-			} else if index < d.uncachedCheckCount || isSuspect[file.ReplicaID] || !d.sizeCache.hasSize(file) {
-				checked = append(checked, file)
-			}
+// findCachedSizes reports for each of files whether its size needs no check.
+func (d *Directory) findCachedSizes(files []File) []bool {
+	d.sizeCache.mutex.Lock()
+	defer d.sizeCache.mutex.Unlock()
+	if len(files) > d.uncachedCheckCount || d.sizeCache.sizes != nil {
+		d.sizeCache.applyEvents(d.replicaDirectory)
+	}
+	isCached := make([]bool, len(files))
+	for index := d.uncachedCheckCount; index < len(files); index++ {
+		isCached[index] = d.sizeCache.hasSize(files[index])
+	}
+	return isCached
+}
+
+// recheckFiles returns the replica IDs of those of files that fail CheckFiles, and updates d.sizeCache.
+func (d *Directory) recheckFiles(files []File) (failed []uuid.UUID) {
+	d.sizeCache.mutex.Lock()
+	defer d.sizeCache.mutex.Unlock()
+	for index, isPresent := range d.checkFilesInParallel(files) {
+		if d.sizeCache.recordCheck(files[index], isPresent); !isPresent {
+			failed = append(failed, files[index].ReplicaID)
 		}
-		for index, isPresent := range d.checkFilesInParallel(checked) {
-			if d.sizeCache.recordCheck(checked[index], isPresent); !isPresent {
-				absent = append(absent, checked[index].ReplicaID)
-			}
-		}
-		return absent, nil
-	})
+	}
+	return failed
 }
 
 func (d *Directory) checkFilesInParallel(files []File) []bool {
