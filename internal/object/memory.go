@@ -53,3 +53,13 @@ func (s *MemoryStore) ListDigests() []Digest {
 	defer s.mutex.RUnlock()
 	return slices.Collect(maps.Keys(s.objects))
 }
+
+// SumSizes returns the total size of the objects.
+func (s *MemoryStore) SumSizes() (byteCount int64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, content := range s.objects {
+		byteCount += int64(len(content))
+	}
+	return byteCount
+}

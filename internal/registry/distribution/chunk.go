@@ -14,6 +14,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
@@ -24,9 +25,9 @@ const (
 	mergeShift = 5
 )
 
-// appendChunk commits the body of request to writer, and returns state with that chunk added.
-func (s *Service) appendChunk(ctx context.Context, request *http.Request, state record, writer *packstore.Writer) (record, error) {
-	body, err := newChunkReader(request, state.Content.Size)
+// appendChunk commits the body of e to writer, and returns state with that chunk added.
+func (s *Service) appendChunk(ctx context.Context, e exchange, state record, writer *packstore.Writer) (record, error) {
+	body, err := newChunkReader(e.request, state.Content.Size)
 	if err != nil {
 		return state, err
 	}
@@ -47,15 +48,15 @@ func (s *Service) appendChunk(ctx context.Context, request *http.Request, state 
 	keptCount := len(state.Parts) - bits.TrailingZeros(uint(state.ChunkCount))/mergeShift*(1<<mergeShift-1)
 	merged := s.openParts(ctx, state.Parts[keptCount:])
 	defer merged.Close()
-	part, err := s.storePart(ctx, io.MultiReader(merged, chunk), writer, state.ChunkCount == 1)
+	part, err := s.storePart(ctx, e.Repository, io.MultiReader(merged, chunk), writer, state.ChunkCount == 1)
 	state.Parts, state.Content.Size = append(slices.Clone(state.Parts[:keptCount]), part), body.offset
 	return state, err
 }
 
-func (s *Service) storePart(ctx context.Context, content io.Reader, writer *packstore.Writer, isFirstChunk bool) (part object.Info, err error) {
+func (s *Service) storePart(ctx context.Context, repository string, content io.Reader, writer *packstore.Writer, isFirstChunk bool) (part object.Info, err error) {
 	if isFirstChunk {
-		scan := s.startScan()
-		defer func() { s.finishScanInput(scan, part) }()
+		scan := s.startScan(access.GetPrincipal(ctx).Repositories, repository)
+		defer func() { s.finishScanInput(ctx, scan, part) }()
 		content = io.TeeReader(content, scan)
 	}
 	if part, err = writer.PutObject(ctx, content); err == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
@@ -39,7 +40,7 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 		return "", err
 	}
 	defer s.imports.Release(1)
-	session := &importSession{Service: s, documentTree: tree, sink: newDeduplicatingSink(ctx, s.Packs)}
+	session := &importSession{Service: s, documentTree: tree, sink: s.newPushSink(ctx, access.GetPrincipal(ctx).Repositories, repository)}
 	defer session.sink.Close()
 	version, err := session.buildVersion(ctx)
 	if err == nil && tag != "" {
@@ -122,7 +123,7 @@ func (s *Service) renewRecords(ctx context.Context, tree *documentTree) error {
 }
 
 func (i *importSession) storePages(ctx context.Context) error {
-	missing, err := i.Packs.FindMissing(ctx, i.pages.ListDigests())
+	missing, err := i.sink.filter.selectWrites(ctx, i.pages.ListDigests(), i.pages.SumSizes())
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 )
 
 const (
@@ -40,7 +42,7 @@ type scanOutcome struct {
 }
 
 // startScan returns a scan whose caller must call finishScanInput. At the node's limit, that scan fails at once.
-func (s *Service) startScan() *uploadScan {
+func (s *Service) startScan(patterns protocol.RepositoryPatterns, repository string) *uploadScan {
 	u := &uploadScan{queue: make(chan []byte, scanQueueLength), scanOutcome: &scanOutcome{done: make(chan struct{})}}
 	if !s.scans.TryAcquire(1) {
 		u.hasOverflowed = true
@@ -50,7 +52,7 @@ func (s *Service) startScan() *uploadScan {
 	s.background.Go(func() {
 		defer close(u.done)
 		defer s.scans.Release(1)
-		result, err := s.scanUpload(s.lifetime, u)
+		result, err := s.scanUpload(s.lifetime, u, patterns, repository)
 		if u.hasTooManyMembers = errors.Is(err, ociimage.ErrTooManyMembers); err == nil {
 			u.result = result
 			s.recordScan(s.lifetime, u.chunk.Digest, result)
@@ -77,15 +79,20 @@ func (u *uploadScan) Write(data []byte) (int, error) {
 }
 
 // finishScanInput ends the writes to u. chunk is durable, or zero if the upload failed.
-func (s *Service) finishScanInput(u *uploadScan, chunk object.Info) {
+func (s *Service) finishScanInput(ctx context.Context, u *uploadScan, chunk object.Info) {
 	u.chunk, u.block = chunk, nil
 	close(u.queue)
 	// The entry does not reference the queue, which a failed scan leaves full.
-	s.recentScans.Add(chunk.Digest, u.scanOutcome)
+	s.recentScans.Add(getScanKey(ctx, chunk.Digest), u.scanOutcome)
 }
 
-func (s *Service) scanUpload(ctx context.Context, u *uploadScan) (layerScan, error) {
-	sink, input := newDeduplicatingSink(ctx, s.Packs), &scanInput{ctx: ctx, packs: s.Packs, scan: u, current: bytes.NewReader(nil)}
+// getScanKey keeps the scan of another token's upload from shortening a push of the caller of ctx.
+func getScanKey(ctx context.Context, blob object.Digest) accessKey {
+	return newAccessKey(access.GetPrincipal(ctx).Repositories, blob.String())
+}
+
+func (s *Service) scanUpload(ctx context.Context, u *uploadScan, patterns protocol.RepositoryPatterns, repository string) (layerScan, error) {
+	sink, input := s.newPushSink(ctx, patterns, repository), &scanInput{ctx: ctx, packs: s.Packs, scan: u, current: bytes.NewReader(nil)}
 	defer sink.Close()
 	defer input.Close()
 	listing, diffID, err := ociimage.ScanStream(ctx, input, sink)
@@ -135,7 +142,7 @@ func (r *scanInput) Close() error {
 
 // waitForScan returns the outcome of this node's recent scan of blob, or zero.
 func (s *Service) waitForScan(ctx context.Context, blob object.Digest) scanOutcome {
-	if outcome, found := s.recentScans.Get(blob); found {
+	if outcome, found := s.recentScans.Get(getScanKey(ctx, blob)); found {
 		select {
 		case <-outcome.done:
 			return *outcome

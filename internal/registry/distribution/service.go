@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -24,6 +23,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
+	"github.com/wisp-registry/wisp/internal/registry/visibility"
 )
 
 // These limits bound a node's memory. An import or export holds a whole file list.
@@ -42,6 +42,8 @@ type Config struct {
 	Metadata *metadata.Store
 	Packs    *packstore.Store
 	Logger   *slog.Logger
+	// Visibility is needed for the pushes of tokens with repository patterns.
+	Visibility *visibility.Index
 	// FollowerGuard is optional.
 	FollowerGuard *ingest.FollowerGuard
 	// KeepsOriginalLayers stops collections on this node from replacing layers with recipes. It makes standard
@@ -56,7 +58,7 @@ type Service struct {
 	records                 *kv.Table[record]
 	uploads, downloads      *semaphore.Weighted
 	scans, imports, exports *semaphore.Weighted
-	recentScans             *lru.Cache[object.Digest, *scanOutcome]
+	recentScans             *lru.Cache[accessKey, *scanOutcome]
 	runningExports          singleflight.Group
 	// readableKeys has the repository in which one of the blobChecks found a record.
 	readableKeys *lru.Cache[accessKey, string]
@@ -76,7 +78,7 @@ func NewService(config Config) *Service {
 		imports: semaphore.NewWeighted(maxConcurrentImports), exports: semaphore.NewWeighted(maxConcurrentExports),
 		downloads: semaphore.NewWeighted(maxConcurrentDownloads), blobChecks: semaphore.NewWeighted(1),
 	}
-	s.recentScans, _ = lru.New[object.Digest, *scanOutcome](recentScanCount) // Fails only if the size is not positive.
+	s.recentScans, _ = lru.New[accessKey, *scanOutcome](recentScanCount) // Fails only if the size is not positive.
 	s.readableKeys, _ = lru.New[accessKey, string](readableKeyCount)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	return s

@@ -24,11 +24,11 @@ const (
 
 var batchBuffers = sync.Pool{New: func() any { return new([batchCapacity]byte) }}
 
-// deduplicatingSink is an object.Sink that writes only the objects that the cluster lacks.
+// deduplicatingSink is an object.Sink that writes only the objects that its filter selects.
 type deduplicatingSink struct {
 	// lifetime bounds flushes, which outlive the calls that start them.
 	lifetime context.Context
-	packs    *packstore.Store
+	filter   *writeFilter
 	writer   *packstore.Writer
 	// writesStoredObjects also writes what the cluster has, because a collection may remove that before it is referenced.
 	writesStoredObjects bool
@@ -44,7 +44,10 @@ type deduplicatingSink struct {
 }
 
 func newDeduplicatingSink(lifetime context.Context, packs *packstore.Store) *deduplicatingSink {
-	return &deduplicatingSink{lifetime: lifetime, packs: packs, writer: packs.NewWriter(), isSeen: map[object.Digest]bool{}, batch: map[object.Digest]io.Reader{}}
+	return &deduplicatingSink{
+		lifetime: lifetime, filter: &writeFilter{findMissing: packs.FindMissing}, writer: packs.NewWriter(),
+		isSeen: map[object.Digest]bool{}, batch: map[object.Digest]io.Reader{},
+	}
 }
 
 // skipObjects excludes objects from all later writes.
@@ -95,20 +98,20 @@ func (d *deduplicatingSink) putLargeObject(content io.Reader) (object.Info, erro
 		return info, spooled.Close()
 	}
 	d.isSeen[info.Digest] = true
-	return info, d.startFlush(map[object.Digest]io.Reader{info.Digest: spooled}, func() { spooled.Close() })
+	return info, d.startFlush(map[object.Digest]io.Reader{info.Digest: spooled}, info.Size, func() { spooled.Close() })
 }
 
 func (d *deduplicatingSink) flushBatch() error {
 	if d.buffer == nil {
 		return nil
 	}
-	buffer, batch := d.buffer, d.batch
+	buffer, batch, byteCount := d.buffer, d.batch, int64(d.usedSize)
 	d.buffer, d.usedSize, d.batch = nil, 0, map[object.Digest]io.Reader{}
-	return d.startFlush(batch, func() { batchBuffers.Put(buffer) })
+	return d.startFlush(batch, byteCount, func() { batchBuffers.Put(buffer) })
 }
 
-// startFlush writes the missing objects among contents in the background, and then calls release.
-func (d *deduplicatingSink) startFlush(contents map[object.Digest]io.Reader, release func()) error {
+// startFlush writes the selected objects among contents, which have byteCount bytes, in the background, and then calls release.
+func (d *deduplicatingSink) startFlush(contents map[object.Digest]io.Reader, byteCount int64, release func()) error {
 	if d.background.Wait(); d.flushErr != nil || len(contents) == 0 {
 		release()
 		return d.flushErr
@@ -117,7 +120,7 @@ func (d *deduplicatingSink) startFlush(contents map[object.Digest]io.Reader, rel
 		defer release()
 		missing := slices.Collect(maps.Keys(contents))
 		if !d.writesStoredObjects {
-			missing, d.flushErr = d.packs.FindMissing(d.lifetime, missing)
+			missing, d.flushErr = d.filter.selectWrites(d.lifetime, missing, byteCount)
 		}
 		for ; d.flushErr == nil && len(missing) > 0; missing = missing[1:] {
 			_, d.flushErr = d.writer.PutObject(d.lifetime, contents[missing[0]])

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/google/uuid"
 	"github.com/opencontainers/go-digest"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
@@ -114,7 +116,7 @@ func (s *Service) receiveChunk(ctx context.Context, e exchange, previous upload)
 	}
 	writer := s.Packs.NewWriter()
 	defer writer.Close()
-	state, err := s.appendChunk(ctx, e.request, previous.Value, writer)
+	state, err := s.appendChunk(ctx, e, previous.Value, writer)
 	if err != nil {
 		return err
 	}
@@ -155,6 +157,9 @@ func (s *Service) finishUpload(ctx context.Context, e exchange, previous upload,
 		// The new parts replace a recipe too, which repairs a damaged blob.
 		blob := &stored.Value
 		blob.Content, blob.Parts, blob.Recipe = state.Content, state.Parts, object.Digest{}
+		if caller := access.GetPrincipal(ctx); caller.IsLimited() && !slices.ContainsFunc(blob.PushedTo, caller.Repositories.Allows) {
+			blob.Scan = layerScan{} // The listing of another repository's upload would shorten the push.
+		}
 		pin(blob)
 		blob.addGrant(ctx, e.Repository)
 		if previous.Exists() {

@@ -73,7 +73,9 @@ func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (
 	n.ingest.FollowerGuard, n.ingest.Visibility = &n.followerGuard, n.visibility
 	n.ingest.RegisterRoutes(router)
 	debuginfod.NewService(n.Packs, n.visibility).RegisterRoutes(router)
-	ociService := distribution.NewService(distribution.Config{FollowerGuard: &n.followerGuard, Metadata: n.Metadata, Packs: n.Packs, Logger: n.logger, KeepsOriginalLayers: n.config.KeepsOriginalLayers})
+	ociService := distribution.NewService(distribution.Config{
+		FollowerGuard: &n.followerGuard, Metadata: n.Metadata, Packs: n.Packs, Visibility: n.visibility, Logger: n.logger, KeepsOriginalLayers: n.config.KeepsOriginalLayers,
+	})
 	n.deferStop(ociService.Close)
 	ociService.RegisterRoutes(router)
 	n.Collector.AddRootProvider(ociService)
