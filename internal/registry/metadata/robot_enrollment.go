@@ -49,6 +49,9 @@ func (s *RobotStore) EnrollRobot(ctx context.Context, siteToken protocol.TokenIn
 		if err := s.beginEnrollment(ctx, e); err != nil {
 			return "", err
 		}
+		if err := s.checkSiteDataMove(e, request.FeatureLevel); err != nil {
+			return "", err
+		}
 		// Without a move or rename, two running robots with one store location would supersede each other indefinitely.
 		previous := e.previous.Value
 		hasNewSettings := previous.Site != e.robot.Site || previous.StoreLocation != e.robot.StoreLocation
@@ -72,6 +75,16 @@ func (s *RobotStore) EnrollRobot(ctx context.Context, siteToken protocol.TokenIn
 		return token, err
 	})
 	return robot, token, err
+}
+
+// checkSiteDataMove refuses to move an agent of release 3, which keeps the site data that it has relayed, and would serve it to its new peers.
+func (s *RobotStore) checkSiteDataMove(e *enrollment, featureLevel int) error {
+	formerSite := e.previous.Value.Site
+	if isMove := e.previous.Exists() && formerSite != e.robot.Site; !isMove || featureLevel > 0 || !s.store.Sites.HasSiteData() {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeConflict, "the robot runs release 3, which would carry the data of its former site to site %s: "+
+		"install the current package on it, or delete its data directory", e.robot.Site)
 }
 
 // isLocationShared reports whether so many active robots have the store location of robot that it identifies no machine.
