@@ -89,6 +89,9 @@ func readFleetStatus(command *cobra.Command, query protocol.FleetQuery) (status 
 			return status, errors.New("a node of release 3 has ignored --selector: repeat the command after the upgrade")
 		}
 		if page.Totals.SiteCount == 0 {
+			if err := markWithdrawnVersions(command.Context(), registry, page); err != nil {
+				return status, err
+			}
 			page = convertRelease3Status(page, query)
 		}
 		page.Robots, page.Sites = append(status.Robots, page.Robots...), append(status.Sites, page.Sites...)
@@ -96,25 +99,6 @@ func readFleetStatus(command *cobra.Command, query protocol.FleetQuery) (status 
 			return status, nil
 		}
 	}
-}
-
-// convertRelease3Status returns the last page of query. A node of release 3 lists everything, and omits the totals and some counts of tags.
-func convertRelease3Status(status protocol.FleetStatus, query protocol.FleetQuery) protocol.FleetStatus {
-	for index := range status.Sites {
-		status.Totals.AddSite(&status.Sites[index])
-	}
-	summary := protocol.SummarizeRobots(status.Robots)
-	for index := range status.Tags {
-		tag := &status.Tags[index]
-		counts := summary.GetProgress(tag.Tag).TagCounts
-		counts.RolloutCounts = tag.RolloutCounts // It includes the failures of a withheld candidate.
-		tag.TagCounts = counts
-	}
-
-	isOmitted := func(site string) bool { return query.Detail == protocol.DetailTotals || site <= query.AfterSite }
-	status.Sites = slices.DeleteFunc(status.Sites, func(site protocol.SiteStatus) bool { return isOmitted(site.Name) })
-	status.Robots = slices.DeleteFunc(status.Robots, func(robot protocol.RobotStatus) bool { return isOmitted(robot.Site) })
-	return status
 }
 
 func formatFleetSummary(status protocol.FleetStatus) [][]any {

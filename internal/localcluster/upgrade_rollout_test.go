@@ -108,6 +108,19 @@ func (f *stagedFleet) listRecords() (records struct {
 	return records
 }
 
+// requireWithdrawnRobot expects the current command to report only spare as withdrawn, whichever release answers.
+func (f *stagedFleet) requireWithdrawnRobot() {
+	f.t.Helper()
+	command := *f.clusterProcess
+	command.executable = ""
+	var status protocol.FleetStatus
+	require.NoError(f.t, json.Unmarshal([]byte(command.requireSuccess("fleet", "status", "--json")), &status))
+	require.Equal(f.t, 1, status.Tags[0].WithdrawnCount)
+	for _, robot := range status.Robots {
+		require.Equal(f.t, robot.Name == "spare", robot.Tags[0].IsActiveWithdrawn, robot.Name)
+	}
+}
+
 // requireStagedRollout reads the version of each site, and the access of each token, through every node.
 func (f *stagedFleet) requireStagedRollout() {
 	f.t.Helper()
@@ -185,6 +198,7 @@ func TestUpgradeFromRelease3DuringAStagedRolloutLosesNothing(t *testing.T) {
 	}
 
 	f.requireStagedRollout()
+	f.requireWithdrawnRobot()
 	for _, upgrade := range []func(){
 		func() { f.upgradeNode(f.Nodes[0]) },
 		func() { f.upgradeNode(f.Nodes[1]) },
@@ -197,6 +211,7 @@ func TestUpgradeFromRelease3DuringAStagedRolloutLosesNothing(t *testing.T) {
 		expected := f.listRecords()
 		upgrade()
 		require.Equal(t, expected, f.listRecords())
+		f.requireWithdrawnRobot()
 		f.requireStagedRollout()
 	}
 	f.requireSuccess("gc", "--min-garbage-percent", "0")

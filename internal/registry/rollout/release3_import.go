@@ -102,6 +102,11 @@ func (i *Importer) AddEvent(event protocol.TagEvent, action protocol.RolloutActi
 	i.previous = event
 }
 
+// IsWithdrawn reports whether the events so far have withdrawn version from site.
+func (i *Importer) IsWithdrawn(site string, version object.Digest) bool {
+	return i.state.IsWithdrawn(site, version)
+}
+
 // inferAction cannot tell "start --percent 100" from a push. BuildState corrects the withdrawals of such a move.
 func (i *Importer) inferAction(event protocol.TagEvent) protocol.RolloutAction {
 	before, after := i.previous.Rollout, event.Rollout
