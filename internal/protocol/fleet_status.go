@@ -92,8 +92,6 @@ type TagStatus struct {
 	Event        TagEvent      `cbor:"-" json:"-"`
 	Digest       object.Digest `cbor:"14,keyasint,omitzero" json:"digest,omitzero"`
 	NewestDigest object.Digest `cbor:"15,keyasint,omitzero" json:"newest_digest,omitzero"`
-	// RolledBackDigest is the version that a rollback has replaced with NewestDigest, or zero. It is set only within a node.
-	RolledBackDigest object.Digest `cbor:"-" json:"-"`
 	TagCounts
 	// UplinkBytes is all traffic, since the release of NewestDigest, of the sites that get it. It is nil if the node
 	// that answers has started since then.

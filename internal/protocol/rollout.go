@@ -240,6 +240,8 @@ type RolloutDetails struct {
 	Soak         *SoakStatus
 	PauseFailure string
 	NamedRobots  []NamedRobot
+	// RolledBackDigest is the version that a rollback has replaced with the tag's newest one, or zero.
+	RolledBackDigest object.Digest
 	// RollbackTarget is the version that the tag's followers get after a rollback. If it is zero, RollbackRefusal has the reason.
 	RollbackTarget  object.Digest
 	RollbackRefusal string

@@ -179,3 +179,12 @@ func TestPlotStartsAtTheRelease(t *testing.T) {
 	require.Equal(t, [2]int64{1000, 1500}, [2]int64{actual.StartTime, actual.EndTime})
 	require.Equal(t, []string{"0,75.0", "249,75.0", "250,50.0"}, slices.Concat(points[:1], points[249:251]))
 }
+
+func TestPageNamesARolledBackVersion(t *testing.T) {
+	fleet := newStagedFleet("")
+	fleet.Tags[0].Event.Rollout, fleet.Tags[0].Event.StagePlan = protocol.Rollout{}, nil
+	fleet.details = protocol.RolloutDetails{RolledBackDigest: fleet.Tags[0].NewestDigest}
+	server, tab := startServer(t, fleet), browser.Start(t)
+	server.openPageAs(tab, protocol.ScopeAdmin, "")
+	tab.WaitForText(`rolled back.* 11507a0e2f5e was rolled back to `)
+}

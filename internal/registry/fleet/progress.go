@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
 // tagAssessor compares robots with the tags that they follow. It reads each tag once, so all of its callers see the same event
@@ -53,9 +52,6 @@ func (t *tagAssessor) getTag(tag protocol.Reference) *protocol.TagStatus {
 		t.tags[tag], t.readErr = &protocol.TagStatus{Tag: tag, IsMissing: true}, cmp.Or(t.readErr, err)
 		if found {
 			t.tags[tag] = &protocol.TagStatus{Tag: tag, Event: event, Digest: event.Version, NewestDigest: event.GetNewestVersion()}
-		}
-		if state, hasLog := event.SiteRecords.(*rollout.State); found && hasLog {
-			t.tags[tag].RolledBackDigest = state.GetRolledBackVersion()
 		}
 	}
 	return t.tags[tag]

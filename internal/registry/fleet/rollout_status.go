@@ -6,7 +6,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
-	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
 // maxBehindCount limits protocol.RolloutStatus.Behind.
@@ -41,18 +40,18 @@ func (s *Service) getRolloutStatus(ctx context.Context, reference protocol.Refer
 
 // DescribeRollout describes event, which is from a status that the caller of ctx has received.
 func (s *Service) DescribeRollout(ctx context.Context, event protocol.TagEvent) (details protocol.RolloutDetails, err error) {
-	if access.GetPrincipal(ctx).VisibleSite != "" { // The details cover all sites.
+	state, err := s.store.Tags.GetRolloutState(ctx, event)
+	if err != nil {
+		return details, err
+	}
+	details.RolledBackDigest = state.GetRolledBackVersion()
+	if access.GetPrincipal(ctx).VisibleSite != "" { // The other details cover all sites.
 		return details, nil
 	}
-	switch state, hasLog := event.SiteRecords.(*rollout.State); {
-	case !event.Rollout.Candidate.IsZero():
+	if !event.Rollout.Candidate.IsZero() {
 		details.RollbackTarget = event.Version
-	case !hasLog:
-		details.RollbackRefusal = "the tag still has the format of release 3: use 'wisp rollout rollback'"
-	default:
-		if details.RollbackTarget, err = state.FindRollbackTarget(event.Reference()); err != nil {
-			details.RollbackRefusal = err.Error()
-		}
+	} else if details.RollbackTarget, err = state.FindRollbackTarget(event.Reference()); err != nil {
+		details.RollbackRefusal = err.Error()
 	}
 
 	details.PauseFailure = s.getPauseFailure(event)

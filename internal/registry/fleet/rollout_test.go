@@ -349,3 +349,28 @@ func TestFailedAutomaticPauseIsShownUntilItSucceeds(t *testing.T) {
 	require.True(t, status.Tag.Rollout.IsPaused)
 	require.Empty(t, status.PauseFailure)
 }
+
+func TestRolloutDetailsDescribeRollbacksInEitherFormat(t *testing.T) {
+	t.Parallel()
+	f := rolloutFleet{testFleet: openTestFleet(t, metadatatest.NewStore(t), "node")}
+	f.runCommands("push a", "push b", "push c")
+	describeRollout := func(visibleSite string) protocol.RolloutDetails {
+		event, err := f.store.Tags.GetTag(t.Context(), stableTag)
+		require.NoError(t, err)
+		if visibleSite != "" {
+			event = omitOtherSites(event, visibleSite)
+		}
+		details, err := f.DescribeRollout(access.WithPrincipal(t.Context(), access.Principal{VisibleSite: visibleSite}), event)
+		require.NoError(t, err)
+		return details
+	}
+	getDigest := func(name string) object.Digest { return f.pushVersion(name, "").Digest }
+	require.Equal(t, protocol.RolloutDetails{RollbackTarget: getDigest("b")}, describeRollout(""))
+
+	f.runCommands("rollback")
+	for range 2 {
+		require.Equal(t, protocol.RolloutDetails{RolledBackDigest: getDigest("c"), RollbackTarget: getDigest("a")}, describeRollout(""))
+		require.Equal(t, protocol.RolloutDetails{RolledBackDigest: getDigest("c")}, describeRollout("depot"))
+		f.completeUpgrade()
+	}
+}

@@ -109,10 +109,7 @@ func (s *TagStore) FindWithdrawals(ctx context.Context, query protocol.Withdrawa
 	if err := requireTag(query.Tag); err != nil {
 		return result, err
 	}
-	state, err := s.resolutions.Read(ctx, query.Tag)
-	if err == nil && !state.hasLog() {
-		state.rollouts, err = s.replayHistory(ctx, state)
-	}
+	state, err := s.readWithRolloutState(ctx, query.Tag)
 	if err != nil {
 		return result, err
 	}

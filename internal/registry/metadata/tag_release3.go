@@ -57,6 +57,24 @@ func (s *TagStore) replayHistory(ctx context.Context, tag tagState) (*rollout.St
 	return state, nil
 }
 
+// GetRolloutState returns the state of the tag of event, which a read has returned. In the format of release 3, the state may be later than event.
+func (s *TagStore) GetRolloutState(ctx context.Context, event protocol.TagEvent) (*rollout.State, error) {
+	if state, hasLog := event.SiteRecords.(*rollout.State); hasLog {
+		return state, nil
+	}
+	tag, err := s.readWithRolloutState(ctx, event.Reference())
+	return tag.rollouts, err
+}
+
+// readWithRolloutState returns a tag whose rollouts are set in either format.
+func (s *TagStore) readWithRolloutState(ctx context.Context, reference protocol.Reference) (tagState, error) {
+	tag, err := s.resolutions.Read(ctx, reference)
+	if err == nil && !tag.hasLog() {
+		tag.rollouts, err = s.replayHistory(ctx, tag)
+	}
+	return tag, err
+}
+
 // setRelease3Fields completes t, which target has made of previous. addedVersion is as in tagChange.
 func (t *tagState) setRelease3Fields(previous tagState, target rollout.Target, addedVersion []byte) (err error) {
 	_, t.rollouts = previous.rollouts.BuildChange(previous.rollouts.GetDirectory(), target)
