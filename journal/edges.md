@@ -36,6 +36,7 @@ is deleted after an idle minute also if its takeover has not committed, because 
 | Whom a takeover closes | All core nodes, and the edges among the senders | All 64 edges for every takeover |
 | Standby alerts | Edges and core nodes ping all nodes, with the existing service | Edges that report only edges: a site may list both roles. A core node's failure now costs each site an alert and a ping |
 | The edge's certificate | The registry CA, with an organizational unit that the API and Raft listeners check | A second CA: agents of release 3 would not trust it |
+| Revoked standby streams | The edge polls for the tokens that were disabled since a revision. Robots' streams then need no periodic check | A check of each stream every 5 minutes, as at first: a late end, and 170 checks a second at 50,000 sites. A check before each alert: it waits for the node that has just failed |
 | Byte counts | Repeated until a core node answers | Exactly once: it needs state across core nodes, to avoid counting one second twice |
 | The cache | Files without fsync, verified at each read | Packs with an index: nothing in it is worth recovering |
 

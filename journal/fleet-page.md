@@ -25,7 +25,7 @@ notice of an outage scrolled out of view; it is now sticky.
 | A lost answer | The sequence alone; an idempotency key too | Both. With only the sequence, the repetition of a successful rollback would be reported as refused |
 | Where the confirmation lives | In `main`; a copy outside it | A copy, with the request that the server encoded. A refresh would otherwise change the versions under the pointer. A sequence can exceed a JavaScript number |
 | Waiting and selected robots | One table for each; filters on one table | Filters. Each site's cached summary counts them, so a page reads the robots of at most 100 sites, and 1,000 downloading robots hide no waiting one |
-| "Rolled back" | A field in the tag's record; the replayed log | The log already has each action, so no format changes. A tag that is still in the format of release 3 says "released" |
+| "Rolled back" | A field in the tag's record; the replayed log | The log already has each action, so no format changes. For a tag that is still in the format of release 3, the page replays its history |
 | A selected digest during a refresh | Skip the refresh; patch the DOM; select it again | Select it again, in the row with the same ID. Skipping leaves old data unmarked, and patching can put another digest under the selection |
 
 The chart used the first report of a digest, which precedes a lock, a window and the health check. The time is now that of the report that ends them.

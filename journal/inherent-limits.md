@@ -64,7 +64,7 @@ build or robot. Only the operator can replace them.
 The registry stores a file once for all repositories, so a second push of it uses no more space. Whoever can measure the nodes' disks can see that. Hiding it
 means storing the file again.
 
-Not inherent: the difference in response times, which equal work for both cases could remove.
+The difference in response times was not inherent: both kinds of push now [write the same in both cases](repository-isolation.md#oci-pushes).
 
 ## A mount has no character device 0:0
 
@@ -77,3 +77,21 @@ of `/` are a choice, made because runtimes give a container a root directory of 
 
 The OCI distribution specification asks for case-insensitive order, and its conformance suite [expects byte order](oci-specification-review.md). For tags of mixed case,
 no list satisfies both. Wisp follows the suite.
+
+## An overlay's index needs distinct UUIDs
+
+The index that keeps hardlinks together stores file handles, which name their filesystem by its UUID. With `--verify-on-access`, the lower layers include the verifier's FUSE filesystem,
+which cannot have one, and the store. If the store's has none either, the kernel cannot tell them apart, and mounts without an index.
+`TestKnownIssueWriteSeparatesAHardlinkOnAccessWithoutAUUID` shows it.
+
+Not inherent from Linux 6.5, and not tried: the store could be a data-only layer. That moves its lookup from the verifier's lookup to the first `open`, which changes the order on which a verified
+start rests, and needs a second mount layout for earlier kernels. Serving the content through FUSE would slow every read.
+
+## The space for decoding is known only from the bundle
+
+A robot reserves space when it has the recipe, which the registry signs before it has encoded the bundles. Only the encoder finds that a file contains xz or executables, and with which dictionary.
+Reserving the worst case of 576 MiB for each changed file of some size would stall updates that fit today. A shortage fails the attempt as a full disk, and never yields a wrong file.
+`TestKnownIssueTemporarySizeOmitsTheTablesOfXZ` shows it.
+
+Not inherent, but a change of the format: each descriptor could state its bundle's temporary bytes, and the reservation could grow with it, as it does for segments. Every codec with temporary files would have to
+predict its decoder's peak, and cached bundles would lack the number.

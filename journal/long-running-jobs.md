@@ -18,7 +18,8 @@ release 3's blocking route, because progress and checkpoints travel in the conte
 
 A collection's checkpoint is only its report. Marks are never taken from a caller or another node: they decide what is deleted. So a failure costs one mark.
 
-The cost of this choice: a job does not outlive its command. A scheduled collection whose node fails is still repeated only at the next interval.
+The cost of this choice: a job does not outlive its command. A scheduled collection has no command, so it writes the cluster's uptime into the schedule every 10 s, and another node repeats it after a minute without that heartbeat.
+Polling the first node instead would need its name and process ID, and collections may overlap anyway. An interval has three attempts, because the collection may be what crashes the nodes.
 
 Through HAProxy with a timeout of 3 s, that `fsck` now ends after 8 s, and a collection that converts a layer after 29 s.
 

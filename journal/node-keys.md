@@ -68,6 +68,7 @@ Most faults had one of three causes: a fact that only the offline secrets held, 
 | Only peers need the enrolled keys | A restored registry accepts them too, from a list of a current node | |
 | A robot tells a node that its number is revoked. It refused the connection first | It then sends only its lists, without a token, and reads no result | Writing the used numbers back to the source: it may be read-only or one of several copies, and drills would consume the spare keys |
 | `--keys-from` announces keys under the guards of a rotation. It has no cluster to ask, and forked the chain like the rejected design | It refuses without `--announce-keys`. A restore compares the signature of the latest change, not only the count | Announcing early from commands that reach the cluster: that makes the case rarer, but an old copy still reaches it |
+| A node announces the further spare keys in its directory when it starts. An edge never does, so its revoked number had no key to be listed by | `cluster add` and `replace` send the chain, and the registry publishes the prefix that introduces the number | Listing numbers without keys: no retirement would ever remove them |
 
 ## Costs
 

@@ -39,4 +39,22 @@ since the request: a replica that was listed meanwhile, and never written, would
 The first version took 2.7 to 3.3 s for only 300,000 packs on a loaded machine. Its profile had cache misses in the catalog, the parsing of file names, and garbage collection.
 With the directory listed beside the catalog, and the summary in four parts, the status takes [1.3 to 2.0 s](earlier-measurements.md#zones-before-and-after). Those changes were not measured separately.
 
-A node checks the sizes of only 10,000 files in each call, so a truncated file in a large store may count for several scans. No deletion rests on a report.
+A node at first checked the sizes of only 10,000 files in each call, so the status could succeed with a truncated replica. It now keeps the sizes that it has checked, and inotify
+deletes those of changed files. The kernel queues an event before the changing call returns, so the answer is exact. An overflow, or a moved directory, empties the cache.
+
+| Option | Result |
+|---|---|
+| Check every size in each call | The cost of a first call, below, in every status: over the target of 2 s |
+| Check all sizes in the background | The status is wrong until the next pass |
+| Replace the listing with inotify too | Faster, but a deletion that bypasses this kernel would no longer be seen |
+| **A cache of sizes, read beside the listing** | Chosen. The sample of 10,000 stays, for changes without an event, as through a hardlink elsewhere |
+
+One node's call for 500,000 files, as in `BenchmarkSurvey`, with four threads on a machine at a load of about 100. These are medians of 11 alternating calls. The whole command was not measured again.
+
+| Call | Time | Range | CPU s |
+|---|--:|--:|--:|
+| With only the sample | 0.64 s | 0.56-0.95 s | 0.64 |
+| With the cache | 0.62 s | 0.51-0.96 s | 0.72 |
+| The first of a process | 1.38 s | 1.12-1.95 s | 2.50 |
+
+The repair scan after a start normally makes the first call. Without a free inotify instance, every call is like the first. No deletion rests on a report.

@@ -32,9 +32,22 @@ Node CPU seconds for a one-file push of 180,000 files, on a loaded machine, with
 | Limited; look up every object's pack, then walk | 4.3-4.5 |
 | Chosen: walk one version, and look up only the rest | 4.0 |
 
+## OCI pushes
+
+The node unpacks a pushed layer, and used to write only the files that the cluster lacked. It also reused the listing of another customer's upload of the same layer. Both shortened the push.
+
+| Option | Result |
+|---|---|
+| Write every file of a limited push | A layer with one changed file would be stored once more until the next collection |
+| The search of `wisp push` for each batch of 8 MiB | It walks a manifest each time, about 1 CPU s at 180,000 files |
+| Delay the answer by an estimate | The estimate's error is the signal |
+| **Walk the token's newest versions once, and write whatever they lack** | Chosen. Up to 16 versions or about 200,000 objects, and none for under 256 KiB |
+
+The test compares written bytes, not times. A file of an older version of the same customer is now stored again until a collection.
+
 ## What remains
 
-- Response times and disk use can show that another repository has a file which the caller already has.
+- Disk use can show that another repository has a file which the caller already has. A commit may also confirm the other repository's copy, in both kinds of push. That difference in time was not measured.
 - A plan is visible if its target is. A token that learns the ID of another customer's plan for an image that both have can read that plan's deltas.
   Checking the bases too would refuse plans with a described base, and would end a running download when retention deletes its base.
 - A robot that was revoked after the newest snapshot [can read after a restore](bugs/restore-readmits-revoked-token.md) until another returns the revocation.

@@ -21,6 +21,9 @@ A session stays open, and its tag watches start only after the confirmation. Hol
 would deliver the snapshot's record first, and the operator's correction second. The uplink policy carries the reason, because agents of release 3
 already stop their downloads for it.
 
+A stream of credits outlasts that refusal. One that was opened on the empty cluster, over TCP or UDP, received restored parts during the hold: the uplink policy only asks a leader to stop.
+Each credit now repeats the check, as it already did through an edge (`TestHoldAppliesToStreamsThatWereOpenBeforeTheRestore`).
+
 **Wrong guesses.** The first version refused robots with a retryable code. An agent without a tag record then repeats its read every few seconds
 for the whole hold. After a definite refusal it waits for its session. Sending the reason as a tag conflict would have shown it on agents of release 3,
 but only a later record clears a conflict, and none comes for a tag that the snapshot lacks. Those agents show the reason only if they have no record of a tag, or a download.

@@ -49,6 +49,9 @@ plan in every case. The time of a rollout, 9 to 11 s in every case, was mostly t
 
 Equal files at two sites get different manifests, through a label, so that no plan or index entry collects sites.
 
+An agent of release 3 keeps what it has relayed, and nothing can make it delete that. The registry knows the former site of its key, and so refuses the move. Refusing only moves from sites
+that have data now would miss deleted data. A robot that enrolls with a new key and an old store is not recognized.
+
 ## Files without a platform
 
 Listing one manifest under each common platform would let release 3 follow such a tag, but its Docker import would treat the files as an image, and a release

@@ -23,3 +23,8 @@ nodes and their own.
 its own nodes remain, but tag reads had no load either, and are back. "No loss of availability" therefore holds for everything except downloads by release 1.
 
 The hold and the separate lease are [removed](removals.md): agents of release 1 are now refused.
+
+## Withdrawn robots in the status of release 3
+
+A node of release 3 keeps each site's withdrawals to itself, and resolves a tag only for the caller's own site. So `wisp fleet status` replays the tag's history with the importer of the conversion.
+Without the node's table, it takes a `rollout start --percent 100` of an earlier version for a `tag set`.

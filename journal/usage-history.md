@@ -18,6 +18,9 @@ so nothing is deleted. At 50,000 sites that is 18 MB a year.
 
 The old counter also lost a month's count when the clock jumped ahead and back, which reset the budget. It now returns to its previous month.
 
+Two months in each counter still lost the count after two wrong months in a row. Any fixed number fails after that many, and the archive cannot restore one node's part of a sum.
+So the wall clock now deletes nothing: a counter drops a month after 32 days of the cluster's uptime without use, as read at a complete run of the archive. With right clocks it holds two or three months.
+
 ## A token for one site
 
 The token's `Site` field makes a caller a member of that site in a dozen places: metering, access patterns, revocation. So the limit is a separate field.
