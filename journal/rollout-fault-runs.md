@@ -59,6 +59,7 @@ Removing the mark would let every node ask every site; asking the cluster whethe
 | After | 7 | 6, 15, 19, 35, 46, 56, 70 s |
 
 What remains is intended: a restarted agent must prove the whole soak again, and a silent site gets up to 20 s to answer.
+Afterward all six schedules ran twice, for 3 and 2 minutes (seeds 201-206 and 301-306), with 869 faults and no violation. In the first six runs, 27 stages took 7 to 63 s.
 
 ## Not covered
 
