@@ -42,6 +42,16 @@ func (r *runner) startConditions(ctx context.Context) error {
 	return nil
 }
 
+func (r *runner) setUplinkRate(mbps float64) error {
+	for _, s := range r.sites {
+		s.down.BitsPerSecond = mbps * 1e6
+		if err := s.Uplink().SetConditions(s.down, s.group.Uplink.buildConfig().Up); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *site) rebindPeriodically(ctx context.Context) {
 	for interval := convertSeconds(s.group.Uplink.RebindSeconds); interval > 0 && notify.Sleep(ctx, interval) == nil; {
 		s.Uplink().DropConnections()

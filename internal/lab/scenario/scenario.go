@@ -97,8 +97,10 @@ type Step struct {
 	// OutputPattern must match a container's standard output or a failing push's standard error.
 	OutputPattern string  `toml:"output_pattern"`
 	Seconds       float64 `toml:"seconds"`
-	Faults        []Fault `toml:"faults"`
-	Limits        Limits  `toml:"limits"`
+	// UplinkMbps, unless zero, replaces the downstream rate of every uplink from this step on.
+	UplinkMbps float64 `toml:"uplink_mbps"`
+	Faults     []Fault `toml:"faults"`
+	Limits     Limits  `toml:"limits"`
 }
 
 // Fault is injected during a step, AfterSeconds after Site has received AtFraction of the step's ChangeBytes.

@@ -31,6 +31,11 @@ func (r *runner) runStep(ctx context.Context, step Step, report *Report) error {
 			return err
 		}
 	}
+	if step.UplinkMbps != 0 {
+		if err := r.setUplinkRate(step.UplinkMbps); err != nil {
+			return err
+		}
+	}
 	execute := r.executeWithFaults
 	if step.Action == actionPlainDownload {
 		execute = r.runPlainDownloads

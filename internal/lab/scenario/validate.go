@@ -100,6 +100,7 @@ func (s Step) validateStep(releaseCount int) error {
 		s.validateKeys(),
 		checkRange("change_bytes", s.ChangeBytes, 0, math.MaxInt64),
 		checkRange("seconds", s.Seconds, 0, maxSeconds),
+		checkRange("uplink_mbps", s.UplinkMbps, 0, 1e6),
 	)
 }
 
