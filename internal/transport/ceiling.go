@@ -166,7 +166,7 @@ func (c *rateCeiling) detectLoss(latest linkSample, isQueueEmpty bool) {
 		if c.limit == 0 {
 			c.randomLoss, c.uncongestedBytes = min(c.randomLoss, maxEntryLoss), min(c.uncongestedBytes, 2*initialBytes)
 		}
-		c.reduction = reduction{start: latest, sendRate: c.limit / (1 + c.growth/2)}
+		c.reduction = reduction{start: latest, sendRate: min(c.limit/(1+c.growth/2), cmp.Or(latest.verifierLimit, maxSocketRate))}
 		c.measureCapacity(latest, c.onset)
 	case c.excessBytes <= 0 && isQueueEmpty && c.limit <= c.capacity:
 		c.acceptLoss(latest)

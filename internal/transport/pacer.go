@@ -53,6 +53,7 @@ type pacer struct {
 	sockets    map[*net.TCPConn]*pacedSocket
 	controller pacingController
 	ceiling    rateCeiling
+	verifier   rateVerifier
 	latest     linkSample
 	// rateLimit is the operator's, or zero.
 	rateLimit, rate, socketRate float64
@@ -119,6 +120,7 @@ func (p *pacer) requestTurn(sender *Sender, rank Rank, byteCount int) time.Durat
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now, connection := time.Now(), sender.socket.TCPConn
+	p.verifyRateAfterIdle(float64(rank.Priority), now)
 	if p.activeTime = now; !p.isSampling {
 		p.isSampling = true
 		go p.sampleUntilIdle()
@@ -145,6 +147,15 @@ func (p *pacer) requestTurn(sender *Sender, rank Rank, byteCount int) time.Durat
 	p.queue.latestGroupID = sender.groupID
 	p.queue.removeSender(sender)
 	return 0
+}
+
+// verifyRateAfterIdle must precede each write. A first download needs no limit, because the kernel starts slowly.
+func (p *pacer) verifyRateAfterIdle(remainingBytes float64, now time.Time) {
+	if !p.activeTime.IsZero() && now.Sub(p.activeTime) > maxIdleTime+p.controller.baseRoundTrip {
+		p.verifier = newRateVerifier(remainingBytes, min(p.controller.linkRate, p.getMaxRate()), p.controller.baseRoundTrip, now)
+		p.rate = min(p.rate, p.verifier.limit)
+		p.ceiling.settleTime = p.verifier.resultTime.Add(p.controller.baseRoundTrip / 2) // The probe's losses are no measure of the capacity.
+	}
 }
 
 func (p *pacer) computeDelay(connection *net.TCPConn, now time.Time) time.Duration {
@@ -210,16 +221,21 @@ func (p *pacer) updateRate() bool {
 	p.socketRate = p.computeSocketRate(senderCount, now)
 	p.applySocketRate(now)
 
-	p.isSampling = now.Sub(p.activeTime) < pacerIdleTimeout
+	if p.isSampling = now.Sub(p.activeTime) < pacerIdleTimeout; !p.isSampling {
+		for connection, socket := range p.sockets { // A small update is pushed without a turn.
+			socket.limitRate(connection, min(minLinkRate, p.getMaxRate()), false)
+		}
+	}
 	return p.isSampling
 }
 
 // applySample derives p.rate from p.latest.
 func (p *pacer) applySample() {
-	p.latest.pacingRate = p.rate
+	p.latest.pacingRate, p.latest.verifierLimit = p.rate, p.verifier.limit
 	rate := p.controller.computeRate(p.latest)
+	p.verifier.addSample(p.latest, p.controller.history.getEarlierSample(verificationTime))
 	p.ceiling.addSample(p.latest, &p.controller)
-	p.rate = min(rate, p.getMaxRate())
+	p.rate = min(rate, p.getMaxRate(), cmp.Or(p.verifier.limit, maxSocketRate))
 
 	windowGain := 1 + lossWindowGain*max(p.ceiling.randomLoss*(1-p.ceiling.computeUncertainty())-baseLoss, 0)
 	if p.controller.linkRate*min(p.controller.baseRoundTrip, maxPathRoundTrip).Seconds()*windowGain >= MaxSingleConnectionBytes {
@@ -305,5 +321,5 @@ func (p *pacer) computeSocketRate(senderCount int, now time.Time) float64 {
 	} else if p.isShared(now) {
 		rate = max(rate, minTurnGain*p.controller.linkRate) // A lower limit would last until the socket's next acknowledgment.
 	}
-	return min(rate, p.getMaxRate())
+	return min(rate, p.getMaxRate(), cmp.Or(p.verifier.limit, maxSocketRate))
 }

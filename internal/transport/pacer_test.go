@@ -112,3 +112,16 @@ func TestSocketGetsATurnOnceItsRetransmissionsAreAcknowledged(t *testing.T) {
 	socket.info = &unix.TCPInfo{Backoff: 1}
 	require.Zero(t, sender.RequestTurn(Rank{}, 1))
 }
+
+func TestIdlePacerLeavesItsSocketsAtTheLowestLinkRate(t *testing.T) {
+	t.Parallel()
+	var pacers PacerSet
+	sender := addTestSender(t.Context(), t, &pacers, "site")
+	sender.pacer.controller = newPacingController(600e3)
+	require.False(t, sender.pacer.updateRate())
+	require.NoError(t, controlSocket(sender.socket.TCPConn, func(descriptor int) error {
+		rate, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE)
+		require.EqualValues(t, minLinkRate, rate)
+		return err
+	}))
+}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -42,22 +43,31 @@ func (s *linkSample) receiveFeedback(packet modelPacket) {
 
 // simulatePacing runs a sender that only the pacer limits.
 func (l modelLink) simulatePacing() modelResult {
-	p, random := newPacer(0), rand.New(rand.NewPCG(1, 1))
+	return l.simulateDownload(newPacer(0), time.Unix(1e9, 0), math.Inf(1))
+}
+
+// simulateDownload ends after modelDuration, or when byteCount bytes have been delivered.
+func (l modelLink) simulateDownload(p *pacer, startTime time.Time, byteCount float64) modelResult {
+	random, endOffset := rand.New(rand.NewPCG(1, 1)), p.latest.deliveredBytes+byteCount
 	p.latest.roundTripTime, p.latest.minRoundTripTime = convertSeconds(l.roundTrip), convertSeconds(l.roundTrip)
 	var inFlight []modelPacket
 	var delays []float64
 	var sendTime, busyUntil, busyTime, sentCount, dropCount float64
 
-	for now := 0.0; now < modelDuration; now += pacingInterval.Seconds() {
+	now := 0.0
+	for ; now < modelDuration && p.latest.deliveredBytes < endOffset; now += pacingInterval.Seconds() {
 		if now > modelChangeTime {
 			l.roundTrip, l.rate = p.latest.minRoundTripTime.Seconds()+l.extraDelay, cmp.Or(l.laterRate, l.rate)
 		}
 		for ; len(inFlight) > 0 && inFlight[0].feedbackTime <= now; inFlight = inFlight[1:] {
 			p.latest.receiveFeedback(inFlight[0])
 		}
-		p.latest.time, p.latest.inFlightBytes = time.Unix(1e9, 0).Add(convertSeconds(now)), float64(len(inFlight)*modelPacketSize)
+		p.latest.time, p.latest.inFlightBytes = startTime.Add(convertSeconds(now)), float64(len(inFlight)*modelPacketSize)
 
 		for p.applySample(); sendTime < now+pacingInterval.Seconds(); sendTime += modelPacketSize / p.rate {
+			if p.latest.deliveredBytes+float64(len(inFlight)*modelPacketSize) >= endOffset {
+				continue
+			}
 			delay := max(busyUntil-sendTime, 0)
 			isDropped := delay > l.queueTime
 			if sentCount++; isDropped {
@@ -72,7 +82,8 @@ func (l modelLink) simulatePacing() modelResult {
 		}
 	}
 	slices.Sort(delays)
-	return modelResult{busyTime / modelDuration, dropCount / sentCount, delays[len(delays)*95/100]}
+	p.activeTime = p.latest.time
+	return modelResult{busyTime / now, dropCount / sentCount, delays[len(delays)*95/100]}
 }
 
 func TestPacingFillsLinkWithLittleDelayAndFewDrops(t *testing.T) {
@@ -115,6 +126,30 @@ func TestDownloadResumesNearTheRateOfALinkThatWasFull(t *testing.T) {
 		sample.time = sample.time.Add(pacingInterval)
 		c.resumptionEnd = sample.time
 		assert.Greater(t, c.computeRate(sample), 1.2*linkRate)
+	}
+}
+
+// simulateLaterDownload precedes the download with a long one on earlier, and an idle minute.
+func (l modelLink) simulateLaterDownload(earlier modelLink, byteCount float64) modelResult {
+	p := newPacer(0)
+	earlier.simulateDownload(p, time.Unix(1e9, 0), 20e6)
+	startTime := p.activeTime.Add(time.Minute)
+	p.verifyRateAfterIdle(byteCount, startTime)
+	return l.simulateDownload(p, startTime, byteCount)
+}
+
+func TestDownloadDropsLittleAfterTheRateHasFallen(t *testing.T) {
+	t.Parallel()
+	for _, queueTime := range []float64{0.02, 0.1, 2} {
+		for _, roundTrip := range []float64{0.3, 0.8} {
+			fast, slow := modelLink{rate: 600e3, roundTrip: roundTrip, queueTime: queueTime}, modelLink{rate: 120e3, roundTrip: roundTrip, queueTime: queueTime}
+			for _, byteCount := range []float64{50e3, 200e3, 1e6} {
+				result := slow.simulateLaterDownload(fast, byteCount)
+				assert.Less(t, result.dropFraction, 0.15, "%g bytes on %+v", byteCount, slow)
+				assert.Less(t, result.p95Delay, 1.0, "%g bytes on %+v", byteCount, slow)
+			}
+			assert.Greater(t, fast.simulateLaterDownload(fast, 3e6).utilization, 0.7, "%+v", fast)
+		}
 	}
 }
 

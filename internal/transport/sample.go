@@ -19,8 +19,8 @@ type linkSample struct {
 	// deliveredBytes and lostBytes are cumulative. The former includes bytes that arrived out of order.
 	deliveredBytes, lostBytes float64
 	inFlightBytes             float64
-	// pacingRate has applied since the previous sample.
-	pacingRate float64
+	// pacingRate has applied since the previous sample, and so has verifierLimit unless it is zero.
+	pacingRate, verifierLimit float64
 	// remainingBytes is the client's estimate for the current download, or zero.
 	remainingBytes float64
 	// isShared reports that several sockets take turns.

@@ -49,7 +49,10 @@ type PacerSet struct {
 // without a site has its own. wake, of capacity 1, receives a value when RequestTurn should be called again.
 func (s *PacerSet) NewSender(ctx context.Context, site string, hint protocol.LinkHint, wake chan<- struct{}) *Sender {
 	socket := GetSocket(ctx)
-	if socket == nil || !IsUplink(socket.TCPConn) {
+	if socket == nil {
+		return nil
+	}
+	if socket.beginDownload(); !IsUplink(socket.TCPConn) {
 		return nil
 	}
 	if site == "" {

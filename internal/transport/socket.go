@@ -36,6 +36,8 @@ type Socket struct {
 	mutex       sync.Mutex
 	ipByteCount int64
 	receiveTime time.Time
+	// RestartAfterIdle sets hasIdleLimit only before the first download.
+	hasIdleLimit, hasDownloaded bool
 
 	// channel is the latest datagram channel, or nil. datagramByteCount has the IP bytes of all of them.
 	channel           atomic.Pointer[datagram.Channel]
