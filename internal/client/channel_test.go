@@ -343,6 +343,22 @@ func TestSessionReceivesPushedPartsOrGoesOnWithoutThem(t *testing.T) {
 	require.Less(t, bed.streamBytes.Load(), int64(protocol.SegmentSize))
 }
 
+func TestSmallPushStaysInItsSessionMessage(t *testing.T) {
+	t.Parallel()
+	bed := newChannelTestbed(t, 1, true)
+	bed.content = bed.content[:20_000]
+	session, err := bed.client.OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	defer session.Close()
+	bed.requireDownload(t, func(int) {})
+
+	bed.isUDPBlocked.Store(true)
+	require.NoError(t, session.Send(protocol.LeaderMessage{}))
+	message, err := session.Receive()
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(bed.content, slices.Concat(message.Plan.Response.Parts...)))
+}
+
 func TestCreditUsesPushedFirstSegmentsOrRequestsThem(t *testing.T) {
 	t.Parallel()
 	const segmentCount, pushedCount = 5, protocol.MaxInlineBytes / protocol.SegmentSize

@@ -15,6 +15,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/transport/datagram"
 )
 
+// minChannelPushBytes is where a channel's smaller headers pay for its ping, its reports and the message that names the push.
+const minChannelPushBytes = 24 << 10
+
 var errChannelReplaced = errors.New("the client has replaced its datagram channel")
 
 // pushCount numbers the protocol.ChannelParts of this process.
@@ -85,7 +88,8 @@ func (s *Socket) getReachableChannel() *datagram.Channel {
 }
 
 // PushPlanParts moves the content of plan to the datagram channel of s, if that is reachable. Otherwise parts stay in plan,
-// because TCP delivers them sooner than a channel that waits for a report, and FirstSegments are omitted. s may be nil.
+// because TCP delivers them sooner than a channel that waits for a report, and FirstSegments are omitted.
+// Parts below minChannelPushBytes stay too. s may be nil.
 func (s *Socket) PushPlanParts(plan *protocol.PushedPlan) {
 	first := plan.FirstSegments
 	plan.FirstSegments = nil
@@ -104,10 +108,11 @@ func (s *Socket) PushPlanParts(plan *protocol.PushedPlan) {
 	if plan.Response != nil {
 		parts = &plan.Response.Parts
 	}
-	if len(*parts) == 0 {
+	content := slices.Concat(*parts...)
+	if len(content) < minChannelPushBytes {
 		return
 	}
-	if pushID, err := pushContent(channel, slices.Concat(*parts...), 0); err == nil {
+	if pushID, err := pushContent(channel, content, 0); err == nil {
 		plan.ChannelParts = &protocol.ChannelParts{ID: pushID}
 		for _, part := range *parts {
 			plan.ChannelParts.Sizes = append(plan.ChannelParts.Sizes, uint32(len(part)))

@@ -14,9 +14,11 @@ const (
 	maxGroupSize, maxRepairCount = 200, 56
 	// A shard is the size of a fragment, the fragment with its header, and zeros. That of any other packet is empty.
 	shardPrefixSize = 2
-	// repairProbability is how often the repair packets of a group suffice. In a group of at most smallGroupSize, each would
-	// add 2% or more to a small update, so smallRepairProbability applies.
-	repairProbability, smallRepairProbability, smallGroupSize = 0.97, 0.9, 50
+	// repairProbability is how often the repair packets of a group suffice.
+	repairProbability = 0.97
+	// maxUnusedRepairFraction limits the repair packets of a transfer that replace no retransmission. It is below the 1.8% by
+	// which TCP's headers and acknowledgments exceed those of a channel, so that no update costs more than over TCP.
+	maxUnusedRepairFraction = 1.0 / 72
 )
 
 type fieldTables struct {
@@ -101,10 +103,6 @@ func recoverShards(shards [][]byte, missingColumns []int, repairs []repair) {
 // computeRepairCount returns the least count for which packetCount+count packets have at most count losses with
 // repairProbability.
 func computeRepairCount(packetCount int, loss float64) (count int) {
-	probability := repairProbability
-	if packetCount <= smallGroupSize {
-		probability = smallRepairProbability
-	}
 	for ; count < maxRepairCount; count++ {
 		total := float64(packetCount + count)
 		term, sum := math.Pow(1-loss, total), 0.0
@@ -112,7 +110,7 @@ func computeRepairCount(packetCount int, loss float64) (count int) {
 			sum += term
 			term *= (total - lostCount) / (lostCount + 1) * loss / (1 - loss)
 		}
-		if sum >= probability {
+		if sum >= repairProbability {
 			break
 		}
 	}

@@ -74,8 +74,12 @@ type sender struct {
 	resolvedCount, protectedCount int
 	repairs                       []pendingRepair
 	coveredLosses                 []coveredLoss
+	// repairBudget is the number of repair packets that this transfer may still send.
+	repairBudget float64
 
 	pingTime, pingInterval time.Duration
+	// isPingRequested means that the next packet is due by pingTime even if all messages have arrived.
+	isPingRequested bool
 	// pendingFlags go with the next packet.
 	pendingFlags packetFlags
 
@@ -123,11 +127,12 @@ func (s *sender) getSendTime() time.Duration { return min(s.getContentTime(), s.
 
 // requestPing makes some packet, with flags, leave by deadline.
 func (s *sender) requestPing(flags packetFlags, deadline time.Duration) {
-	s.pendingFlags, s.pingTime = s.pendingFlags|flags, min(s.pingTime, deadline)
+	s.pendingFlags, s.pingTime, s.isPingRequested = s.pendingFlags|flags, min(s.pingTime, deadline), true
 }
 
 // buildPacket appends the plaintext of the next packet to output.
 func (s *sender) buildPacket(output []byte, now time.Duration) (number int, plaintext []byte) {
+	s.isPingRequested = false
 	if s.getContentTime() > now {
 		if s.pingTime = never; s.completeCount < s.messageCount && s.pingInterval < maxPingInterval {
 			s.pendingFlags |= flagReportNow
@@ -136,6 +141,9 @@ func (s *sender) buildPacket(output []byte, now time.Duration) (number int, plai
 		return s.buildEmptyPacket(output, kindPing, now)
 	}
 
+	if s.controller.GetStatus(now).IsIdle {
+		s.repairBudget = 0
+	}
 	s.controller.StartTransfer(s.backlog.byteCount+s.followingBytes, now)
 	number, status := s.getSentCount(), s.controller.GetStatus(now)
 	sent, plaintext := s.appendContent(append(output, make([]byte, packetHeaderSize)...))
@@ -149,6 +157,7 @@ func (s *sender) buildPacket(output []byte, now time.Duration) (number int, plai
 	appendPacketHeader(plaintext[:len(output)], sent.kind, s.pendingFlags, s.inputEnd)
 	s.pendingFlags, s.pingInterval = 0, status.RoundTrip+2*reportInterval
 
+	s.repairBudget += maxUnusedRepairFraction + status.LeastLoss
 	// Under a rate limit, the client's credits are so far apart that each one looks like the last.
 	if sent.kind == kindFragment && s.backlog.byteCount+s.followingBytes == 0 && !status.IsLimited {
 		s.protectTail(status.RandomLoss)
@@ -194,7 +203,9 @@ func (s *sender) protectTail(loss float64) {
 	start := max(s.resolvedCount, s.protectedCount, end-2*maxGroupSize)
 	for groupCount := divideRoundingUp(end-start, maxGroupSize); groupCount > 0; groupCount-- {
 		members := s.inFlight[start-s.resolvedCount:][:(end-start)/groupCount]
-		group, shards := &repairGroup{spareCount: computeRepairCount(len(members), loss)}, make([][]byte, len(members))
+		repairCount := min(computeRepairCount(len(members), loss), int(s.repairBudget)/groupCount)
+		s.repairBudget -= float64(repairCount)
+		group, shards := &repairGroup{spareCount: repairCount}, make([][]byte, len(members))
 		for index := range members {
 			if members[index].group = group; members[index].kind == kindFragment && group.spareCount > 0 {
 				shards[index] = appendShard(nil, members[index].content.appendFragment(nil))
@@ -231,6 +242,9 @@ func (s *sender) handleReport(r report, now time.Duration) error {
 	if len(s.inFlight) == 0 && len(s.repairs) == 0 { // The receiver has had every repair packet that it will get.
 		s.repeatCoveredLosses(nil)
 		s.inFlight = nil
+	}
+	if s.completeCount == s.messageCount && !s.isPingRequested {
+		s.pingTime = never
 	}
 	if s.completeCount < s.messageCount && s.pingTime == never && s.getContentTime() == never {
 		s.pingInterval = s.controller.GetStatus(now).RoundTrip + 2*reportInterval

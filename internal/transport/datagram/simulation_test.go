@@ -42,10 +42,13 @@ type simulatedLink struct {
 	overhead  int
 	mtu       int
 	byteCount int
+	// byteCountByKind is valid for the node's packets.
+	byteCountByKind [kindMask + 1]int
 }
 
 func (l *simulatedLink) sendPacket(number int, plaintext []byte, now time.Duration) {
 	size := l.overhead + len(plaintext)
+	l.byteCountByKind[plaintext[0]&kindMask] += size
 	if l.byteCount += size; size > l.mtu {
 		return
 	}

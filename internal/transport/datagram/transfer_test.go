@@ -136,3 +136,42 @@ func TestOnlyAFastOrLossyPathNeedsALargeWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestTransferWithoutLossCostsLessThanOverTCP(t *testing.T) {
+	t.Parallel()
+	// TCP sends 1,448 bytes in a packet of 1,500, and acknowledges every second one with 52.
+	const tcpByteRatio, pingSize = (1500 + 26) / 1448.0, ipv4HeaderSize + numberSize + packetHeaderSize + tagSize
+	conditions := newConditions(2, 600, 0, 600)
+	for _, size := range []int{32e3, 50e3, 64e3} {
+		simulated := newSimulation(conditions, 1)
+		simulated.sender.addMessage(nil, segmentContent[:size], 0)
+		simulated.wakeTime = 0
+		simulated.runIdle(time.Minute)
+		require.Len(t, simulated.receiver.assembler.messages, 1)
+		require.Less(t, float64(simulated.down.byteCount+simulated.up.byteCount)/float64(size), tcpByteRatio, size)
+		require.Equal(t, pingSize, simulated.down.byteCountByKind[kindPing], "only the ping after the last of %d bytes", size)
+	}
+}
+
+func TestRepairPacketsFollowTheSizeOfEachTransfer(t *testing.T) {
+	t.Parallel()
+	conditions := simulatedLinks["5-800-1"]
+	simulated := newSimulation(conditions, 1)
+	requireTransfer(t, simulated, 5e6, conditions)
+	for _, size := range []int{3e3, 32e3, 200e3} {
+		initialBytes := simulated.down.byteCountByKind[kindRepair]
+		requireTransfer(t, simulated, size, conditions)
+		repairBytes := simulated.down.byteCountByKind[kindRepair] - initialBytes
+		require.Less(t, repairBytes, size/40)
+		require.Equal(t, size >= 200e3, repairBytes > 0, size)
+	}
+}
+
+func TestOutageBeforeALongerRouteIsNotTakenForASlowerLink(t *testing.T) {
+	t.Parallel()
+	const size = 10e6
+	conditions := simulatedLinks["handovers"]
+	for seed := range uint64(20) {
+		require.Less(t, requireTransfer(t, newSimulation(conditions, seed), size, conditions).duration, conditions.TransmissionTime(size), "seed %d", seed)
+	}
+}

@@ -73,7 +73,9 @@ func (c *Controller) SetRateLimit(bytesPerSecond float64) {
 // Status is a Controller's current estimate of its link.
 type Status struct {
 	Capacity, RandomLoss float64
-	RoundTrip            time.Duration
+	// LeastLoss is a lower estimate of RandomLoss.
+	LeastLoss float64
+	RoundTrip time.Duration
 	// BurstDuration is how much of its sending time the link's queue accepts at once.
 	BurstDuration                time.Duration
 	IsPoliced, IsLimited, IsIdle bool
@@ -86,7 +88,7 @@ func (c *Controller) GetStatus(now time.Duration) Status {
 		burstDuration = 0 // The gaps between bursts would lower the measured rate.
 	}
 	return Status{
-		Capacity: c.path.capacity, RandomLoss: c.path.getRandomLoss(), RoundTrip: convertSeconds(c.roundTrip),
+		Capacity: c.path.capacity, RandomLoss: c.path.getRandomLoss(), LeastLoss: c.path.getLeastLoss(), RoundTrip: convertSeconds(c.roundTrip),
 		BurstDuration: convertSeconds(burstDuration), IsPoliced: c.path.isPoliced(), IsLimited: !math.IsInf(c.rateLimit, 1),
 		IsIdle: c.isIdle(now.Seconds()),
 	}

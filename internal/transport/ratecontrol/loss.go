@@ -94,8 +94,7 @@ func (c *Controller) reduceCapacity(end int) {
 		deliveryRate = max(deliveryRate, 0.9*test.previous.capacity*(1-loss))
 	}
 	// An overestimate of the random loss would confirm itself through drops.
-	leastLoss := min(max(link.lostCount-math.Sqrt(link.lostCount), 0)/link.packetCount, maxRandomLoss)
-	link.capacity = max(min(test.previous.capacity, deliveryRate/(1-leastLoss)), minRate)
+	link.capacity = max(min(test.previous.capacity, deliveryRate/(1-link.getLeastLoss())), minRate)
 	link.hasOverflowed, link.queueDepth, c.probe.rememberedCapacity, c.probe.doubtedCapacity = true, sample.upperDelay, 0, 0
 }
 

@@ -1,5 +1,7 @@
 package ratecontrol
 
+import "math"
+
 const (
 	// policerQueueLimit is the queueing delay at loss below which the link counts as policed.
 	policerQueueLimit = 0.006
@@ -27,6 +29,11 @@ func (p *path) getRandomLoss() float64 { return min(p.lostCount/p.packetCount, m
 func (p *path) isPoliced() bool        { return p.hasOverflowed && p.queueDepth < policerQueueLimit }
 func (p *path) hasShortQueue() bool    { return p.hasOverflowed && p.queueDepth < shortQueueLimit }
 func (p *path) hasLongQueue() bool     { return p.queueDepth >= shortQueueLimit }
+
+// getLeastLoss returns a lower estimate of the random loss, which is zero until a packet has been lost.
+func (p *path) getLeastLoss() float64 {
+	return min(max(p.lostCount-math.Sqrt(p.lostCount), 0)/p.packetCount, maxRandomLoss)
+}
 
 // getJitterAllowance returns the part of a packet's extra delay that does not count as queueing.
 func (p *path) getJitterAllowance() float64 { return 2.2 * max(p.jitter-0.008, 0) }

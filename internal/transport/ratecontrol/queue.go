@@ -15,6 +15,8 @@ const (
 	maxForeignDelay = 3.0
 	// minStallDuration is the step in delay that shows a stalled link, not a slower one.
 	minStallDuration = 0.25
+	// minPauseDuration exceeds the gaps between bursts.
+	minPauseDuration = 0.05
 	// The two clocks drift apart. So the queue is drained for drainDuration in each basePeriod, and the least delay
 	// of the period replaces the base.
 	basePeriod, drainDuration = 60.0, 1.0
@@ -84,13 +86,16 @@ func (c *Controller) measureDelay(firstNew int) bool {
 	return true
 }
 
-// findRecentPackets returns the first packet of the last half second since any stall, and the first one after which
+// findRecentPackets returns the first packet of the last half second since any stall or pause, and the first one after which
 // all have waited for at least busyDelay.
 func (c *Controller) findRecentPackets(busyDelay float64) (start, busyStart int) {
 	busyStart = -1
 	newestArrival, laterDelay, emptyDelay := math.Inf(-1), math.Inf(-1), c.getEmptyDelay()
 	for start = c.history.resolvedCount; start > c.history.firstNumber; start-- {
 		packet := c.history.getPacket(start - 1)
+		if start < c.history.resolvedCount && c.isPauseAfter(start-1) {
+			break
+		}
 		if !packet.isTimed {
 			continue
 		}
@@ -104,6 +109,16 @@ func (c *Controller) findRecentPackets(busyDelay float64) (start, busyStart int)
 		}
 	}
 	return start, max(start, busyStart)
+}
+
+// isPauseAfter reports whether the queue ran empty before the next packet was sent. The delays do not show that if the route
+// has just become longer.
+func (c *Controller) isPauseAfter(number int) bool {
+	packet, queueDelay := c.history.getPacket(number), c.queue.delay
+	if packet.isTimed {
+		queueDelay = packet.delay - c.queue.baseDelay
+	}
+	return c.history.getPacket(number+1).sendTime-packet.sendTime > queueDelay+max(minPauseDuration, 3*fullPacketSize/c.path.capacity)
 }
 
 // estimateCapacity measures the arrival rate of packets that all waited in the queue. Other packets can only raise it.
