@@ -174,7 +174,7 @@ func (c *channel) readCredit(ctx context.Context, download *segmentDownload) err
 		return err
 	}
 	frame := download.buildFrame()
-	frame.UnrequestedBytes = uint64(c.owner.remainingBytes.Load())
+	frame.UnrequestedBytes = uint64(download.UnrequestedBytes)
 	return c.segments.readCredit(ctx, download, frame)
 }
 

@@ -213,7 +213,7 @@ func (s *channelSelector) closeChannel() {
 	}
 }
 
-// countSegment compares the transports, when a carrier may be throttling UDP. remainingBytes are not yet requested.
+// countSegment compares the transports, when a carrier may be throttling UDP. remainingBytes have not arrived.
 func (s *channelSelector) countSegment(byteCount int, remainingBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -14,6 +14,9 @@ type Credit struct {
 	FirstSegment, SegmentCount int
 	// Priority orders the credits of one Client. The lowest value is served first.
 	Priority uint64
+	// UnrequestedBytes estimates what the caller will request from this credit on, or is zero. A datagram channel protects
+	// the end of a download against loss.
+	UnrequestedBytes int64
 	// Withdrawn, once closed, ends the credit with an error after the segments that the registry has already sent.
 	Withdrawn <-chan struct{}
 }

@@ -49,7 +49,7 @@ type stripe struct {
 	requestedBytes int64
 }
 
-// PrepareDownload states how much of a download is not requested yet, which lets ReadCredit open additional
+// PrepareDownload states how much of a download has not arrived yet, which lets ReadCredit open additional
 // connections. It returns the best size, in segments, for each of the next credits, given a limit of allowedCount.
 func (c *Client) PrepareDownload(remainingBytes int64, allowedCount int) (segmentCount int) {
 	c.mutex.Lock()

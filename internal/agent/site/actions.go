@@ -62,8 +62,9 @@ type Credit struct {
 	Segments protocol.SegmentRange
 	// Priority is as in client.Credit.
 	Priority uint64
-	// RemainingBytes estimates how much the site is going to request, this credit included. It is zero under a rate limit.
-	RemainingBytes int64
+	// RemainingBytes estimates how much the site is going to receive, and UnrequestedBytes the part from this credit on. Both
+	// are zero under a rate limit.
+	RemainingBytes, UnrequestedBytes int64
 	// IsRepeated reports that an unreachable robot may hold the segments, and that the holder timeout has ended.
 	IsRepeated bool
 }

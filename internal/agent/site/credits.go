@@ -149,13 +149,13 @@ func (l *leader) fetchDescriptors(d *download, parts []int) {
 }
 
 // issueCredit requests the next segments of a demand if they fit in freeBytes, and returns their size. totalBytes
-// remain of all downloads.
-func (l *leader) issueCredit(next demand, freeBytes, totalBytes int64) (byteCount int64) {
+// remain of all downloads, and unrequestedBytes of those have no credit.
+func (l *leader) issueCredit(next demand, freeBytes, totalBytes, unrequestedBytes int64) (byteCount int64) {
 	d, p := next.download, next.download.progress
 	segments, _ := next.findCreditableRange()
 	minCount, maxCount := minCreditSegments, maxCreditSegments
 	if l.policy.BitsPerSecond > 0 { // Each response is a burst at the link's rate, and needs no additional connection.
-		minCount, maxCount, totalBytes = 1, 1, 0
+		minCount, maxCount, totalBytes, unrequestedBytes = 1, 1, 0, 0
 	}
 	if segments.SegmentCount > maxCount || segments.CountBytes(p.state.PartSizes[segments.Part]) > freeBytes {
 		if segments.SegmentCount = min(maxCount, int(freeBytes/protocol.SegmentSize)); segments.SegmentCount < minCount {
@@ -164,7 +164,8 @@ func (l *leader) issueCredit(next demand, freeBytes, totalBytes int64) (byteCoun
 	}
 
 	l.startDownloadAction(d, Credit{
-		Epoch: l.lease.Epoch, Plan: d.planID, Segments: segments, Priority: l.computePriority(next), RemainingBytes: totalBytes, IsRepeated: p.isRepeated,
+		Epoch: l.lease.Epoch, Plan: d.planID, Segments: segments, Priority: l.computePriority(next), IsRepeated: p.isRepeated,
+		RemainingBytes: totalBytes, UnrequestedBytes: unrequestedBytes,
 	})
 	added := p.state.newSegmentSet(segments)
 	p.credited, p.inFlight = p.credited.Union(added), p.inFlight.Union(added)

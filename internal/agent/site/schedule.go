@@ -63,9 +63,11 @@ func (l *leader) issueCredits() {
 		l.requestDescriptors(next)
 	}
 	demands = l.omitHeldDemands(demands)
-	var totalBytes int64
+	var totalBytes, unrequestedBytes int64
 	for _, next := range demands {
+		p := next.download.progress
 		totalBytes += next.remainingBytes
+		unrequestedBytes += estimateBytes(p.state, next.segments.Intersection(p.listRequestable()))
 	}
 
 	for freeBytes := l.computeWindowSize() - l.countUsedBytes(); l.isAllowedByPolicy(); {
@@ -80,7 +82,7 @@ func (l *leader) issueCredits() {
 			next, next.remainingBytes = oldest, 0
 		}
 		allowedBytes := l.limitUnrecordedBytes(next.download, freeBytes)
-		byteCount := l.issueCredit(next, allowedBytes, totalBytes)
+		byteCount := l.issueCredit(next, allowedBytes, totalBytes, unrequestedBytes)
 		if byteCount == 0 && allowedBytes == freeBytes {
 			return
 		}
@@ -89,6 +91,7 @@ func (l *leader) issueCredits() {
 			continue
 		}
 
+		unrequestedBytes = max(unrequestedBytes-byteCount, 0)
 		if freeBytes -= byteCount; next.download == oldest.download {
 			l.bypassedBytes = max(0, l.bypassedBytes-(oldestShareDivisor-1)*byteCount)
 		} else {

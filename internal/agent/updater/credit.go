@@ -92,7 +92,7 @@ func (u *Updater) readSegments(ctx context.Context, credit site.Credit, withdraw
 
 	request := client.Credit{
 		Epoch: credit.Epoch, Descriptor: descriptor, FirstSegment: segments.FirstSegment, SegmentCount: segments.SegmentCount, Priority: credit.Priority,
-		Withdrawn: withdrawn,
+		UnrequestedBytes: credit.UnrequestedBytes, Withdrawn: withdrawn,
 	}
 	return u.config.Registry.ReadCredit(ctx, request, func(index int, data []byte) error {
 		if credit.IsRepeated {
