@@ -16,6 +16,9 @@ var (
 	RequestPermit = NewRoute[PermitRequest, PermitResponse]("activation/permit", ScopeSite).WithRequestLimit(1 << 10)
 )
 
+// MaxPermitBatchSize limits LeaderMessage.Permits.
+const MaxPermitBatchSize = 32
+
 // MaxSlotDuration limits PermitRequest.SlotDuration.
 const MaxSlotDuration = 7 * 24 * time.Hour
 

@@ -49,6 +49,8 @@ type LeaderMessage struct {
 	Heartbeats HeartbeatMode `cbor:"17,keyasint,omitempty"`
 	// Transport, unless zero, replaces that of the site's downloads.
 	Transport Transport `cbor:"42,keyasint,omitzero"`
+	// Permits are up to MaxPermitBatchSize calls of RequestPermit, which the registry applies in order.
+	Permits []PermitRequest `cbor:"45,keyasint,omitempty"`
 }
 
 // HeartbeatMode states which heartbeats a leader accepts. A leader that states none ignores UplinkPolicy.HeartbeatInterval.
@@ -84,14 +86,22 @@ type RegistryMessage struct {
 	Uplink *UplinkPolicy `cbor:"16,keyasint,omitempty"`
 	// Activation is the site's policy whenever its revision is not LeaseRequest.PolicyRevision, or the one last sent.
 	Activation Signed[ActivationPolicy] `cbor:"40,keyasint,omitzero"`
+	// Permits answers each of a LeaderMessage.Permits. That of a failed request is zero.
+	Permits []PermitResponse `cbor:"45,keyasint,omitempty"`
 	// UnlistedKeys, unless nil, replaces the keys of the reported robots that must renew their identities to be listed.
 	UnlistedKeys *[]KeyID `cbor:"30,keyasint,omitempty"`
 	// Version is SessionVersion. It comes with the first Decision.
 	Version int `cbor:"23,keyasint,omitempty"`
 }
 
-// StartsUpdate reports whether the loss of m would delay an update.
-func (m RegistryMessage) StartsUpdate() bool { return m.Tag != nil || m.Plan != nil }
+// NeedsFollowUp reports whether the loss of m would delay an update, and no later message of that update would reveal it.
+func (m RegistryMessage) NeedsFollowUp() bool {
+	if m.Plan == nil {
+		return m.Tag != nil && len(m.PromisedManifests) == 0
+	}
+	hasParts := len(m.Plan.EarlyParts) > 0 || m.Plan.ChannelParts != nil
+	return m.Plan.Response != nil || !hasParts
+}
 
 // MaxLeaseAddresses is the limit on LeaseRequest.Addresses.
 const MaxLeaseAddresses = 8

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
@@ -40,6 +42,10 @@ type activationExchange struct {
 	policy  protocol.ActivationPolicy
 	signed  protocol.Signed[protocol.ActivationPolicy]
 	changed notify.Signal
+
+	// relay is that of the latest session, or nil. isSlotAwaited is this robot's own state.
+	relay         atomic.Pointer[permitRelay]
+	isSlotAwaited atomic.Bool
 }
 
 func (a *activationExchange) getPolicy() protocol.ActivationPolicy {
@@ -194,10 +200,27 @@ func (c *Coordinator) sendPermitRequest(ctx context.Context, request protocol.Pe
 	if err == nil && !isSelf && leader.Agent.FeatureLevel > 0 {
 		return peer.Call(ctx, c.config.Mesh, leader.Name, permitRoute, request)
 	}
-	if !isSelf {
-		defer c.scheduleConnectionClose()
+	if isSelf {
+		return c.relayPermitRequest(ctx, request)
+	}
+	defer c.scheduleConnectionClose()
+	return client.Call(ctx, c.config.Registry, protocol.RequestPermit, request)
+}
+
+// relayPermitRequest uses the leader's session if that answers.
+func (c *Coordinator) relayPermitRequest(ctx context.Context, request protocol.PermitRequest) (protocol.PermitResponse, error) {
+	maxDelay := permitBatchDelay
+	if isRelease := request.ReleasedSlotID != 0 && request.SlotID == 0; isRelease && c.isSlotAwaited() {
+		maxDelay = slotHandoverDelay
+	}
+	if response, isAnswered := c.activation.relay.Load().requestPermit(ctx, request, maxDelay); isAnswered {
+		return response, nil
 	}
 	return client.Call(ctx, c.config.Registry, protocol.RequestPermit, request)
+}
+
+func (c *Coordinator) isSlotAwaited() bool {
+	return c.activation.isSlotAwaited.Load() || slices.Contains(slices.Collect(maps.Values(c.ListSlotStates())), permit.SlotAwaited)
 }
 
 func (c *Coordinator) servePermit(ctx context.Context, request protocol.PermitRequest) (protocol.PermitResponse, error) {
@@ -207,11 +230,12 @@ func (c *Coordinator) servePermit(ctx context.Context, request protocol.PermitRe
 	case request.Robot != peer.GetCaller(ctx).Name:
 		return protocol.PermitResponse{}, protocol.Errorf(protocol.CodeForbidden, "robot %s cannot request a permit for robot %.80q", peer.GetCaller(ctx).Name, request.Robot)
 	}
-	return client.Call(ctx, c.config.Registry, protocol.RequestPermit, request)
+	return c.relayPermitRequest(ctx, request)
 }
 
 // PublishSlotState implements permit.Site. It sends nothing at a site that has never had a policy.
 func (c *Coordinator) PublishSlotState(state permit.SlotState) {
+	c.activation.isSlotAwaited.Store(state == permit.SlotAwaited)
 	if c.activation.getPolicy().Revision != 0 {
 		c.config.Mesh.SetState(slotTopic, []byte{byte(state)})
 	}

@@ -20,7 +20,7 @@ const (
 	// checkConnectionTimeout closes the connection of a follower that has not become the leader.
 	checkConnectionTimeout = 30 * time.Second
 	silencePollInterval    = time.Second
-	// statusDelay collects the status changes of robots that finish an update together into one message.
+	// statusDelay collects the status changes and the transfer records of robots that finish an update together into one message.
 	statusDelay = time.Second
 )
 
@@ -167,7 +167,9 @@ func (c *Coordinator) serveLease(ctx context.Context, session *client.Session, c
 	sendContext, stopSending := context.WithCancel(context.WithoutCancel(ctx))
 	go c.closeOnRelayedKeyChange(sendContext, session, chainLength)
 	go c.sendReports(sendContext, leaseContext.Done(), session)
-	err := c.receiveMessages(session)
+	relay := startPermitRelay(sendContext, session.Send)
+	c.activation.relay.Store(relay)
+	err := c.receiveMessages(session, relay)
 	c.config.Logger.Debug("registry session ended", "error", err)
 	session.Close() // It precedes endLease, so a failed session does not yield.
 	stopSending()
@@ -188,7 +190,7 @@ func (c *Coordinator) WatchLease(ctx context.Context, epoch uint64) (context.Con
 }
 
 // receiveMessages always returns the error that ended the session.
-func (c *Coordinator) receiveMessages(session *client.Session) error {
+func (c *Coordinator) receiveMessages(session *client.Session, relay *permitRelay) error {
 	for {
 		message, err := session.Receive()
 		if err != nil {
@@ -215,6 +217,9 @@ func (c *Coordinator) receiveMessages(session *client.Session) error {
 			c.applyUplinkPolicy(*message.Uplink)
 		}
 		c.receiveActivationPolicy(message.Activation)
+		if len(message.Permits) > 0 {
+			relay.receiveAnswers(message.Permits)
+		}
 		if message.TransfersSaved != 0 {
 			c.applyEvent(func() { c.machine.HandleTransfersSaved(message.TransfersSaved) })
 		}
@@ -249,7 +254,7 @@ func (c *Coordinator) sendReports(ctx context.Context, leaseEnded <-chan struct{
 		if hasSendFailed || isYielding {
 			return
 		}
-		if isStatusDue = false; statusTimer == nil && len(reporter.listStatusChanges(snapshot)) > 0 {
+		if isStatusDue = false; statusTimer == nil && reporter.hasDeferredChanges(snapshot) {
 			statusTimer = time.After(statusDelay)
 		}
 		select {

@@ -104,6 +104,9 @@ func (g *Gate) sendRequest(ctx context.Context, request protocol.PermitRequest) 
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 
+	if request.ReleasedSlotID != 0 { // The next robot's request can then share the leader's message.
+		g.publishSlotState()
+	}
 	request.Robot, request.Nonce = g.config.Robot, g.config.GenerateID()
 	if permit, err = g.config.Site.RequestPermit(ctx, request); err == nil {
 		g.failures = retryDelay{}

@@ -128,11 +128,14 @@ func (g *Gate) hasSlotFor(duration time.Duration) bool {
 // shouldRequestSlot lets the waiting robots ask in the order of their names, as slots become free.
 func (g *Gate) shouldRequestSlot(slotCount int) bool {
 	now := g.config.ReadClock()
-	if g.queue.timeoutTime == 0 {
+	// The robots of a site become ready together, so the first attempt assumes that all are about to wait.
+	isFirstAttempt := g.queue.timeoutTime == 0
+	if isFirstAttempt {
 		g.queue.timeoutTime = now + queueTimeout
 	}
 	for name, state := range g.config.Site.ListSlotStates() {
-		if state == SlotHeld || (state == SlotAwaited && name < g.config.Robot) {
+		mayBeWaiting := state == SlotAwaited || isFirstAttempt
+		if state == SlotHeld || (mayBeWaiting && name < g.config.Robot) {
 			slotCount--
 		}
 	}

@@ -154,7 +154,7 @@ func (s *session) relayRegistryMessage(ctx context.Context, input *bufio.Reader)
 	if len(message.PromisedManifests) > 0 && !s.hasRunningTransfer.Load() {
 		socket.RestartAfterIdle()
 	}
-	if message.StartsUpdate() {
+	if message.NeedsFollowUp() {
 		defer s.followUps.ScheduleFollowUp(ctx, func() { _ = s.sendMessage(ctx, protocol.RegistryMessage{}) }) // The next message reports a failure.
 	}
 	if message.Plan == nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/restart"
 	"github.com/wisp-registry/wisp/internal/registry/visibility"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
@@ -53,6 +54,7 @@ type Service struct {
 	sender   *Sender
 
 	planner Planner
+	permits *restart.Service
 	// trustClaims maps a robotID to its latest trustClaim.
 	trustClaims sync.Map
 }
@@ -65,6 +67,7 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 		return nil, err
 	}
 	service := &Service{config: config, table: table, mirror: mirror, updater: kv.NewBatchUpdater(mirror)}
+	service.permits = restart.NewService(config.Metadata, config.Fleet, config.Signer)
 	service.sender = NewSender(func(key string) (Summary, error) { return service.GetSummary(key), nil })
 	return service, nil
 }

@@ -146,7 +146,7 @@ func (s *session) writeMessages(ctx context.Context, output *protocol.ResponseSt
 				return err
 			}
 			s.heartbeats.WatchDelivery(ctx)
-			if message.StartsUpdate() {
+			if message.NeedsFollowUp() {
 				s.followUps.ScheduleFollowUp(ctx, func() { _ = s.sendMessage(ctx, protocol.RegistryMessage{}) }) // It fails only if the session has ended.
 			}
 		case <-ctx.Done():
@@ -224,6 +224,9 @@ func (s *session) handleMessage(ctx context.Context, message protocol.LeaderMess
 		}
 	}
 	s.reporter.HandleMessage(message)
+	if err := s.answerPermitRequests(ctx, message.Permits); err != nil {
+		return err
+	}
 	if message.Yield {
 		if err := s.updateOwnLease(ctx, func(record *Record) { record.Leader, record.LeaderAddresses = "", nil }); err != nil {
 			return err

@@ -46,7 +46,7 @@ func NewService(store *metadata.Store, fleet Fleet, signer protocol.Signer) *Ser
 func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.ChangeActivationPolicy, s.changePolicy)
 	access.Register(router, protocol.ListActivationPolicies, s.listPolicies)
-	access.Register(router, protocol.RequestPermit, s.issuePermit)
+	access.Register(router, protocol.RequestPermit, s.IssuePermit)
 }
 
 func (s *Service) changePolicy(ctx context.Context, change protocol.ActivationChange) (_ protocol.SiteActivation, err error) {
@@ -157,8 +157,8 @@ func (s *Service) buildSchedule(policy protocol.ActivationPolicy) (protocol.Sche
 	return protocol.Schedule{UnixMilliseconds: now.UnixMilli(), Windows: windows[:min(len(windows), maxScheduleWindowCount)]}, nil
 }
 
-// issuePermit implements protocol.RequestPermit.
-func (s *Service) issuePermit(ctx context.Context, request protocol.PermitRequest) (response protocol.PermitResponse, err error) {
+// IssuePermit implements protocol.RequestPermit.
+func (s *Service) IssuePermit(ctx context.Context, request protocol.PermitRequest) (response protocol.PermitResponse, err error) {
 	caller := access.GetPrincipal(ctx)
 	if caller.Robot == "" {
 		return response, protocol.Errorf(protocol.CodeForbidden, "a permit needs the token of an enrolled robot")

@@ -53,6 +53,34 @@ func TestConcurrentRequestsAtAllNodesShareTheSlots(t *testing.T) {
 	require.EqualValues(t, 2, grantCount.Load())
 }
 
+func TestSessionAnswersABatchOfPermitRequestsInOrder(t *testing.T) {
+	cluster, robot := startSite(t, 1)
+	session, err := cluster.NewClient(robot.Token).OpenSession(t.Context(), protocol.LeaseRequest{FeatureLevel: protocol.CurrentFeatureLevel})
+	require.NoError(t, err)
+	defer session.Close()
+	requests := []protocol.PermitRequest{{SlotID: 1}, {SlotID: 2}, {SlotID: 3}, {ReleasedSlotID: 1}, {SlotID: 4, SlotDuration: -1}, {SlotID: 5}}
+	require.NoError(t, session.Send(protocol.LeaderMessage{Permits: requests}))
+
+	var message protocol.RegistryMessage
+	for len(message.Permits) == 0 {
+		message, err = session.Receive()
+		require.NoError(t, err)
+	}
+	var isGranted []bool
+	for index, response := range message.Permits {
+		permit, err := response.Permit.DecodeUnverified()
+		require.Equal(t, requests[index].SlotDuration < 0, err != nil)
+		isGranted = append(isGranted, permit.IsSlotGranted)
+	}
+	require.Equal(t, []bool{true, true, false, false, false, true}, isGranted)
+
+	require.NoError(t, session.Send(protocol.LeaderMessage{Permits: make([]protocol.PermitRequest, protocol.MaxPermitBatchSize+1)}))
+	for err == nil {
+		message, err = session.Receive()
+		require.Empty(t, message.Permits)
+	}
+}
+
 func TestDelayedRequestDoesNotAcquireAReleasedSlot(t *testing.T) {
 	cluster, robot := startSite(t, 1)
 	registry := cluster.NewClient(robot.Token)
