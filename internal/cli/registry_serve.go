@@ -17,18 +17,15 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/server"
 )
 
-const (
-	// nodeGCPercent is below the default, because most of the heap is caches without pointers, which are cheap to mark.
-	nodeGCPercent = 50
-	// minRestartInterval limits the rate of restarts while a disk stays full.
-	minRestartInterval = time.Second
-)
+// minRestartInterval limits the rate of restarts while a disk stays full.
+const minRestartInterval = time.Second
 
 // runNode serves until ctx ends. A full or failing disk delays or restarts the node, but does not end the process.
 func runNode(ctx context.Context, config server.Config, dataDirectory string, logger *slog.Logger) error {
 	limitMemory(computeNodeMemoryLimit(measureMachineMemory()))
 	config.MemoryLimit = debug.SetMemoryLimit(-1)
 	debug.SetGCPercent(nodeGCPercent)
+	go tuneGCPercent(ctx)
 	// A node dials only other nodes and etcd. etcd's transports have no proxy setting, and read this variable.
 	if err := os.Setenv("NO_PROXY", "*"); err != nil {
 		return err

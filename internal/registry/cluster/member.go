@@ -87,6 +87,7 @@ type Member struct {
 	// callers maps the name of each node that has sent its address to its metadata.Node. The stored list may be outdated.
 	callers               sync.Map
 	readProbe, writeProbe probeTimer
+	load                  loadMonitor
 	getHeapBytes          func() uint64
 	// isReleaseSupported maps the name of each node that has reported to the result of acceptRelease.
 	isReleaseSupported sync.Map
@@ -167,6 +168,7 @@ func (m *Member) startBackgroundTasks(ctx context.Context) {
 	m.background.Go(func() { m.runMaintenance(lifetime) })
 	m.background.Go(func() { m.runComparisons(lifetime) })
 	m.background.Go(func() { m.runReadProbes(lifetime) })
+	m.background.Go(func() { m.runLoadSamples(lifetime) })
 	m.background.Go(func() { m.runWriteProbes(lifetime) })
 	m.background.Go(func() { m.watchHeap(lifetime, m.getHeapBytes) })
 	m.background.Go(func() {

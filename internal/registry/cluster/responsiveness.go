@@ -132,7 +132,8 @@ func (m *Member) yieldIfSlow(ctx context.Context, statuses map[string]protocol.M
 
 	fasterNames := listFasterNodes(statuses, m.config.Self.Name, len(m.ListNodes()))
 	period := m.speed.Load()
-	if len(fasterNames) == 0 && (len(m.ListNodes()) == 1 || !isStalledAlone(statuses, m.config.Self.Name)) {
+	isStalled := len(m.ListNodes()) > 1 && isStalledAlone(statuses, m.config.Self.Name) && !m.isBusy()
+	if len(fasterNames) == 0 && !isStalled {
 		if period.lifetime.Err() != nil {
 			m.speed.Store(newSpeedPeriod())
 		}

@@ -38,6 +38,7 @@ func TestHungMemberLeavesClientsAndChecksToOthers(t *testing.T) {
 
 	t.Run("clients", func(t *testing.T) {
 		require.Eventually(t, func() bool { return c.members[2].WatchSpeed().Err() != nil }, testTimeout, stepInterval)
+		require.False(t, c.members[2].IsProgressing())
 	})
 	t.Run("scrub", func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)

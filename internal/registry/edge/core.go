@@ -25,22 +25,17 @@ type CoreService struct {
 	Leases  *lease.Service
 	Fleet   *fleet.Service
 	Planner *planner.Service
-	// CheckPreference fails while clients should prefer another node, although this one may have a quorum.
-	CheckPreference func() error
+	// CheckSpeed fails while clients should prefer a faster node, and CheckKey while they must not use this one.
+	CheckSpeed, CheckKey func() error
+	// IsProgressing tells a slow node from one that hangs or is cut off.
+	IsProgressing func() bool
 	// Authorize treats an Authorization header as that of a new request for a route with the given scope.
 	Authorize func(ctx context.Context, authorization string, scope protocol.Scope) (access.Principal, error)
 }
 
 // RegisterRoutes serves the routes with protocol.ScopeEdge.
 func (s CoreService) RegisterRoutes(router *access.Router) {
-	access.Register(router, listNodes, func(ctx context.Context, _ protocol.Empty) (metadata.Topology, error) {
-		if err := s.CheckPreference(); err != nil {
-			return nil, protocol.Errorf(protocol.CodeUnavailable, "%w", err)
-		}
-		ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
-		defer cancel()
-		return s.Nodes.ListNodes(ctx)
-	})
+	access.Register(router, listNodes, s.answerPoll)
 	access.Register(router, checkCallers, s.checkCallers)
 	access.Register(router, listDisabledTokens, s.Tokens.ListDisabledTokens)
 	router.Handle(readPart.Pattern(), readPart.Scope, readPart.NewStreamHandler(s.writePart))
@@ -56,6 +51,26 @@ func (s CoreService) RegisterRoutes(router *access.Router) {
 		s.Fleet.RecordEdgeTraffic(traffic)
 		return protocol.Empty{}, nil
 	})
+}
+
+// answerPoll fails with protocol.CodeOverloaded if the edge may leave its sessions on this node.
+func (s CoreService) answerPoll(ctx context.Context, _ protocol.Empty) (nodes metadata.Topology, err error) {
+	if err := s.CheckKey(); err != nil {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "%w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	speedErr := s.CheckSpeed()
+	if err = speedErr; err == nil {
+		nodes, err = s.Nodes.ListNodes(ctx)
+	}
+
+	if isLate := speedErr != nil || ctx.Err() != nil; err != nil && isLate && s.IsProgressing() {
+		return nil, protocol.Errorf(protocol.CodeOverloaded, "%s", err.Error())
+	} else if speedErr != nil {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "%w", speedErr)
+	}
+	return nodes, err
 }
 
 // withClient replaces the edge that is the caller of ctx with its client.

@@ -25,6 +25,8 @@ const (
 	nodesFileName = "nodes.v1"
 )
 
+var errLatePoll = protocol.Errorf(protocol.CodeOverloaded, "the node sends data, but has not answered a poll within %s", pollTimeout)
+
 // coreSet follows the list of nodes, and polls each core node. It is safe for concurrent use.
 type coreSet struct {
 	config    Config
@@ -123,8 +125,11 @@ func (s *coreSet) pollNode(ctx context.Context, core *upstream) {
 	defer cancel()
 	nodes, err := listNodes.Invoke(pollContext, core.getTransport(classControl), core.node.Endpoint, protocol.Empty{})
 	if err != nil {
-		if ctx.Err() == nil && core.recordFailure(err, s.getLatestAnswerTime()) {
-			s.config.Logger.Warn("a core node has failed", "core_node", core.node.Name, "error", err)
+		if pollContext.Err() != nil && !core.isSilent() {
+			err = errLatePoll
+		}
+		if ctx.Err() == nil {
+			s.handlePollFailure(core, err, pollTime)
 		}
 		return
 	}
@@ -133,6 +138,16 @@ func (s *coreSet) pollNode(ctx context.Context, core *upstream) {
 	if s.replaceNodes(nodes) {
 		s.polls.Go(s.saveNodes) // A slow disk must not delay the next poll.
 	}
+}
+
+func (s *coreSet) handlePollFailure(core *upstream, err error, pollTime time.Time) {
+	wasSlow := core.getHealth().state == upstreamSlow
+	if core.recordFailure(err, s.getLatestAnswerTime()) {
+		s.config.Logger.Warn("a core node has failed", "core_node", core.node.Name, "error", err)
+	} else if !wasSlow && core.getHealth().state == upstreamSlow {
+		s.config.Logger.Warn("a core node is slow", "core_node", core.node.Name, "error", err)
+	}
+	s.drainIfSlow(core, time.Since(pollTime)+pollInterval)
 }
 
 func (s *coreSet) saveNodes() {
@@ -152,12 +167,12 @@ func (s *coreSet) getLatestAnswerTime() (latest time.Time) {
 	return latest
 }
 
-// checkHealth fails with protocol.CodeUnavailable unless a core node has answered its latest poll.
+// checkHealth fails with protocol.CodeUnavailable unless a core node is healthy or only slow.
 func (s *coreSet) checkHealth() error {
 	var reason string
 	for _, core := range s.listUpstreams() {
 		health := core.getHealth()
-		if health.state == upstreamHealthy {
+		if health.state == upstreamHealthy || health.state == upstreamSlow {
 			return nil
 		}
 		reason = core.node.Name + ": " + health.err.Error()
@@ -214,7 +229,7 @@ func callCore[Request, Response any](ctx context.Context, cores *coreSet, key st
 }
 
 func callUpstream[Request, Response any](ctx context.Context, core *upstream, route protocol.Route[Request, Response], request Request) (Response, error) {
-	ctx, cancel := core.withLifetime(ctx)
+	ctx, cancel := core.withLifetime(ctx, classControl)
 	defer cancel()
 	return route.Invoke(ctx, core.getTransport(classControl), core.node.Endpoint, request)
 }

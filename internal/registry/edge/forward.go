@@ -103,7 +103,7 @@ func (f *forwarder) bufferBody(request *http.Request) (body []byte, isReplayable
 }
 
 func sendToUpstream(request *http.Request, core *upstream) (*http.Response, error) {
-	ctx, cancel := core.withLifetime(request.Context())
+	ctx, cancel := core.withLifetime(request.Context(), classBulk)
 	request.URL.Scheme, request.URL.Host = "https", strings.TrimPrefix(core.node.Endpoint, "https://")
 	response, err := core.getTransport(classBulk).RoundTrip(request.WithContext(ctx))
 	if err != nil {

@@ -109,7 +109,7 @@ func (s *segmentSource) fetchPart(request partRequest) (content []byte, err erro
 	ctx, cancel := context.WithTimeout(s.lifetime, fetchTimeout)
 	defer cancel()
 	err = s.cores.tryUpstreams(ctx, request.Part.Part.Hex(), func(core *upstream) error {
-		ctx, cancel := core.withLifetime(ctx)
+		ctx, cancel := core.withLifetime(ctx, classBulk)
 		defer cancel()
 		body, err := readPart.Open(ctx, core.getTransport(classBulk), core.node.Endpoint, request)
 		if err != nil {

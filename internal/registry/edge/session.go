@@ -58,7 +58,7 @@ func (s *Service) serveSession(writer http.ResponseWriter, request *http.Request
 }
 
 func openCoreStream(request *http.Request, core *upstream, first cbor.RawMessage) (coreStream, error) {
-	ctx, cancel := core.withLifetime(request.Context())
+	ctx, cancel := core.withLifetime(request.Context(), classSessions)
 	var firstFrame bytes.Buffer
 	_ = protocol.WriteFrame(&firstFrame, first) // A Buffer never fails.
 	pipeInput, pipeOutput := io.Pipe()

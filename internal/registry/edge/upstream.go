@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -21,7 +22,9 @@ import (
 
 const (
 	pingInterval, pingTimeout = time.Second, 4 * time.Second
-	dialTimeout               = 5 * time.Second
+	// silenceTimeout is between pingInterval and pollTimeout.
+	silenceTimeout = 1500 * time.Millisecond
+	dialTimeout    = 5 * time.Second
 )
 
 // trafficClass selects separate connections, so that a check never waits behind a part or an upload.
@@ -40,6 +43,8 @@ type upstreamState int
 const (
 	// upstreamHealthy has answered its latest poll.
 	upstreamHealthy upstreamState = iota
+	// upstreamSlow makes progress, but has not answered its latest poll. It keeps its requests until drainIfSlow ends them.
+	upstreamSlow
 	// upstreamSuspect is unpolled, or refuses as all do during an election. It keeps its requests.
 	upstreamSuspect
 	// upstreamFailed gets no request.
@@ -55,11 +60,16 @@ type upstream struct {
 	transports [trafficClassCount]*http2.Transport
 	// stopPolls belongs to the coreSet.
 	stopPolls context.CancelFunc
+	// readTime is the time.Duration from creationTime to the latest arrival of data.
+	creationTime time.Time
+	readTime     atomic.Int64
 
 	mutex  sync.Mutex
 	health upstreamHealth
 	// endLifetime ends health.lifetime.
 	endLifetime context.CancelFunc
+	// requests has the running results of withLifetime.
+	requests [trafficClassCount]map[*context.CancelFunc]struct{}
 }
 
 type upstreamHealth struct {
@@ -68,6 +78,8 @@ type upstreamHealth struct {
 	err error
 	// answerTime is the start of the latest successful poll, and refusalTime the end of the first failed one since.
 	answerTime, refusalTime time.Time
+	// healthyTime is the start of the first successful poll since the last failed one.
+	healthyTime time.Time
 	// lifetime has ended exactly in upstreamFailed.
 	lifetime context.Context
 }
@@ -81,19 +93,39 @@ func newUpstream(node metadata.Node, config *tls.Config, processID lease.Process
 		}
 		return nil
 	}
-	dialer := &tls.Dialer{NetDialer: &net.Dialer{KeepAlive: -1, Timeout: dialTimeout}, Config: config}
 
-	created := &upstream{node: node, processID: strconv.FormatUint(uint64(processID), 10), health: upstreamHealth{state: upstreamSuspect, err: errNotPolled}}
+	created := &upstream{node: node, creationTime: time.Now(), processID: strconv.FormatUint(uint64(processID), 10), health: upstreamHealth{state: upstreamSuspect, err: errNotPolled}}
 	created.health.lifetime, created.endLifetime = context.WithCancel(context.Background())
 	for class := range created.transports {
+		created.requests[class] = map[*context.CancelFunc]struct{}{}
 		created.transports[class] = &http2.Transport{
 			DialTLSContext: func(ctx context.Context, network, address string, _ *tls.Config) (net.Conn, error) {
-				return dialer.DialContext(ctx, network, address)
+				return created.dialNode(ctx, network, address, config)
 			},
 			DisableCompression: true, ReadIdleTimeout: pingInterval, PingTimeout: pingTimeout, IdleConnTimeout: time.Minute,
 		}
 	}
 	return created
+}
+
+// dialNode returns a *tls.Conn, which HTTP/2 can close even if its peer reads nothing.
+func (u *upstream) dialNode(ctx context.Context, network, address string, config *tls.Config) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	plain, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has parsed it.
+	}
+	connection := tls.Client(observedConnection{plain, u}, config)
+	if err := connection.HandshakeContext(ctx); err != nil {
+		_ = plain.Close() // Nothing was sent that matters.
+		return nil, err
+	}
+	return connection, nil
 }
 
 // roundTripFunc implements http.RoundTripper.
@@ -115,13 +147,6 @@ func (u *upstream) getHealth() upstreamHealth {
 	return u.health
 }
 
-// withLifetime returns a context that also ends when the node fails.
-func (u *upstream) withLifetime(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	stop := context.AfterFunc(u.getHealth().lifetime, cancel)
-	return ctx, func() { stop(); cancel() }
-}
-
 func (u *upstream) recordAnswer(pollTime time.Time) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
@@ -129,11 +154,14 @@ func (u *upstream) recordAnswer(pollTime time.Time) {
 	if u.health.state == upstreamFailed {
 		lifetime, u.endLifetime = context.WithCancel(context.Background())
 	}
-	u.health = upstreamHealth{state: upstreamHealthy, answerTime: pollTime, lifetime: lifetime}
+	if u.health.state != upstreamHealthy {
+		u.health.healthyTime = pollTime
+	}
+	u.health = upstreamHealth{state: upstreamHealthy, answerTime: pollTime, healthyTime: u.health.healthyTime, lifetime: lifetime}
 }
 
 // recordFailure reports whether the node has just entered upstreamFailed. otherAnswerTime is the latest answerTime of
-// all nodes: a refusal shows a fault of this one only if another has had a quorum since.
+// all nodes: a refusal shows a fault of this one only if another has had a quorum since. protocol.CodeOverloaded shows none.
 func (u *upstream) recordFailure(err error, otherAnswerTime time.Time) bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
@@ -144,6 +172,10 @@ func (u *upstream) recordFailure(err error, otherAnswerTime time.Time) bool {
 		u.health.refusalTime = time.Now()
 	}
 
+	if protocol.HasCode(err, protocol.CodeOverloaded) {
+		u.health.state = upstreamSlow
+		return false
+	}
 	_, isRefusal := errors.AsType[*protocol.Error](err)
 	if isRefusal && !otherAnswerTime.After(u.health.refusalTime) {
 		u.health.state = upstreamSuspect

@@ -48,12 +48,21 @@ func (s *Service) recordBaselines(ctx context.Context, waitForUpdate func(contex
 			continue
 		}
 
-		baseline, now := releaseBaseline{event.ReleaseSequence, map[string]int64{}}, s.Now()
-		for _, site := range s.store.Robots.ListSites() {
-			baseline.totalBytes[site] = s.activity.sumActivity(site, now).TotalBytes
-		}
-		s.releases.baselines.Add(event.Reference(), baseline)
+		s.releases.baselines.Add(event.Reference(), releaseBaseline{event.ReleaseSequence, s.activity.sumTotalBytes()})
 	}
+}
+
+// sumTotalBytes returns the TotalBytes of sumActivity for every site.
+func (t *activityTable) sumTotalBytes() map[string]int64 {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	totalBytes := make(map[string]int64, len(t.self.sites))
+	for _, node := range t.nodes {
+		for site, activity := range node.sites {
+			totalBytes[site] += activity.TotalBytes
+		}
+	}
+	return totalBytes
 }
 
 // addReleaseCosts sets protocol.TagStatus.UplinkBytes for the tags that have a baseline.

@@ -86,12 +86,16 @@ func (s *Store) readRange(ctx context.Context, key string, options ...clientv3.O
 			revision = requestedRevision
 		}
 		response, err := s.executeOperation(ctx, clientv3.OpGet(key, append(options, clientv3.WithRev(revision), clientv3.WithSerializable())...))
-		// A member that has just rejoined may not have the revision yet.
-		if !errors.Is(err, rpctypes.ErrFutureRev) && !errors.Is(err, rpctypes.ErrCompacted) {
+		if !isRevisionMissing(err) {
 			return response.Get(), revision, err
 		}
 	}
 	return s.readLinearizably(ctx, requestedRevision, key, options...)
+}
+
+// isRevisionMissing reports whether a local read must be repeated. A member that has just rejoined may not have the revision yet.
+func isRevisionMissing(err error) bool {
+	return errors.Is(err, rpctypes.ErrFutureRev) || errors.Is(err, rpctypes.ErrCompacted)
 }
 
 // readLinearizably reads the current revision if revision is 0.

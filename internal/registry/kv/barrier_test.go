@@ -30,7 +30,7 @@ func (b *countingBackend) Do(ctx context.Context, operation clientv3.Op) (client
 	return b.Backend.Client().Do(ctx, operation)
 }
 
-func openBareStore(t *testing.T, backend kv.Backend, nodeName string) *kv.Store {
+func openBareStore(t testing.TB, backend kv.Backend, nodeName string) *kv.Store {
 	store := kv.New(t.Context(), backend, kv.Options{NodeName: nodeName, InterceptCommit: func(ctx context.Context, transaction kv.Transaction, send kv.CommitFunc) (int64, error) {
 		return send(ctx, transaction)
 	}})

@@ -22,10 +22,8 @@ type Mirror[V any] struct {
 	table         *Table[V]
 	changed       notify.Signal
 	recordChanged notify.KeyedSignal
-	advanced      notify.Signal
+	waiters       *revisionWaiters
 	syncs         *batch.Reader[struct{}, struct{}]
-	// progressRequests asks the watch to report its revision even though the table did not change.
-	progressRequests chan struct{}
 
 	mutex     sync.RWMutex
 	records   map[string]Record[V]
@@ -35,7 +33,7 @@ type Mirror[V any] struct {
 
 // NewMirror loads table and keeps the copy current until the store closes. ctx bounds only the load.
 func NewMirror[V any](ctx context.Context, table *Table[V]) (*Mirror[V], error) {
-	m := &Mirror[V]{table: table, records: map[string]Record[V]{}, progressRequests: make(chan struct{}, 1)}
+	m := &Mirror[V]{table: table, records: map[string]Record[V]{}, waiters: newRevisionWaiters()}
 	m.syncs = batch.NewReader(func(ctx context.Context, key struct{}) (struct{}, error) {
 		return key, m.waitForCurrentRevision(ctx)
 	})
@@ -140,31 +138,29 @@ func (m *Mirror[V]) waitForCurrentRevision(ctx context.Context) error {
 // WaitForRevision returns once the mirror includes every write up to revision, which may come from a
 // read or write of any table.
 func (m *Mirror[V]) WaitForRevision(ctx context.Context, revision int64) error {
+	if m.Revision() >= revision {
+		return nil
+	}
+	reached, remove := m.waiters.addWaiter(revision)
+	defer remove()
+	if m.Revision() >= revision {
+		return nil
+	}
+
 	ctx, cancel := context.WithTimeoutCause(ctx, operationTimeout, ErrUnavailable)
 	defer cancel()
-	for {
-		advanced := m.advanced.Wait()
-		if m.Revision() >= revision {
-			return nil
-		}
-		// etcd ignores the request while the watch is catching up, so it is repeated after retryInterval.
-		select {
-		case m.progressRequests <- struct{}{}:
-		default:
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("wait for metadata revision %d: %w", revision, context.Cause(ctx))
-		case <-advanced:
-		case <-time.After(retryInterval):
-		}
+	select {
+	case <-reached:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("wait for metadata revision %d: %w", revision, context.Cause(ctx))
 	}
 }
 
 func (m *Mirror[V]) followTable() {
 	ctx := m.table.store.lifetime
 	for {
-		err := m.table.watchWithProgress(ctx, m.Revision(), m.progressRequests, m.applyChanges)
+		err := m.table.watchWithProgress(ctx, m.Revision(), m.waiters.progressRequests, m.applyChanges)
 		if ctx.Err() == nil {
 			m.table.store.logger.Warn("metadata watch failed; reloading the table", "error", err)
 		}
@@ -217,6 +213,6 @@ func (m *Mirror[V]) applyChanges(changes []Record[V], revision int64) {
 	}
 	if revision != m.revision {
 		m.revision = revision
-		m.advanced.Broadcast()
+		m.waiters.wakeWaiters(revision)
 	}
 }

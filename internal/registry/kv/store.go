@@ -71,6 +71,7 @@ type Store struct {
 	outcomeSlots    chan *outcomeSlot
 	unknownFields   unknownFields
 	progress        readProgress
+	sharedReads     sharedReads
 	// conflictRetries lets one request at a time repeat its transaction after a conflict.
 	conflictRetries *semaphore.Weighted
 
@@ -94,6 +95,7 @@ func New(ctx context.Context, backend Backend, options Options) *Store {
 		conflictRetries: semaphore.NewWeighted(1),
 	}
 	s.lifetime, s.stop = context.WithCancel(context.WithoutCancel(ctx))
+	s.sharedReads = newSharedReads(s)
 	s.outcomeSlots = newOutcomeSlots(s.keyPrefix + "receipts/" + options.NodeName + "/")
 	s.requests = NewTable[requestOutcome](s, "requests")
 	s.counters = NewTable[uint64](s, "counters")

@@ -73,7 +73,7 @@ func (t *Table[V]) Get(ctx context.Context, key string) (Record[V], error) {
 
 // GetWithValueCondition also returns a condition that holds while the record has the same value, or stays absent.
 func (t *Table[V]) GetWithValueCondition(ctx context.Context, key string) (Record[V], Condition, error) {
-	response, _, err := t.store.readRange(ctx, t.keyPrefix+key)
+	response, err := t.store.readKey(ctx, t.keyPrefix+key)
 	if err != nil || len(response.Kvs) == 0 {
 		return Record[V]{Key: key}, t.IfRevision(key, 0), err
 	}

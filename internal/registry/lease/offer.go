@@ -4,12 +4,20 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/wisp-registry/wisp/internal/base/batch"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
+
+// maxReleaseDuration lets a node announce a tag to at least 320 sites a second for each core, even if all wait for their plans.
+const maxReleaseDuration = 200 * time.Millisecond
+
+// releaseLimiter shares the process's cores among the sessions that one move of a tag wakes.
+var releaseLimiter = batch.NewLimiter(maxReleaseDuration)
 
 // standingOffer is what remains of a session's protocol.PlanOffer.
 type standingOffer struct {
@@ -88,6 +96,13 @@ func (o *standingOffer) takeBytes(byteCount int64) bool {
 
 // sendRelease sends a tag record, and then the plans that the offer asks for.
 func (s *session) sendRelease(ctx context.Context, record protocol.TagRecord, resolution protocol.Resolution) error {
+	release, err := releaseLimiter.AcquireSlot(ctx)
+	if err != nil {
+		return err
+	}
+	var pushes sync.WaitGroup
+	defer func() { go func() { pushes.Wait(); release() }() }()
+
 	var requests []protocol.PlanRequest
 	if version, err := manifest.DecodeVersion(resolution.Version); err == nil { // Robots report a version that they cannot decode.
 		requests = s.offer.takeRequests(record, version)
@@ -106,7 +121,7 @@ func (s *session) sendRelease(ctx context.Context, record protocol.TagRecord, re
 	}
 
 	for _, request := range requests {
-		go s.pushPlan(ctx, request)
+		pushes.Go(func() { s.pushPlan(ctx, request) })
 	}
 	return nil
 }

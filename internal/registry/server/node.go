@@ -144,7 +144,7 @@ func (n *Node) startComponents(ctx context.Context) error {
 	n.listenForDatagrams(ctx, listener.Addr())
 	access.Register(startupRouter, getNodeStatus, n.getNodeStatus)
 	n.registerHealthRoutes(startupRouter)
-	startupRouter.Handle("/", protocol.ScopePublic, refuseUnsupportedClients(http.HandlerFunc(n.dispatchToServices)))
+	startupRouter.Handle("/", protocol.ScopePublic, refuseUnsupportedClients(limitSessionStarts(http.HandlerFunc(n.dispatchToServices))))
 	n.server = transport.NewServer(startupRouter, n.handshakes.throttleHandshakes(n.credentials.NewServerTLSConfig()))
 	n.edges.ServeConnections(n.server)
 	go func() { n.serveErrors <- n.server.ServeTLS(listener, "", "") }()

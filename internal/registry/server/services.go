@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"path/filepath"
 
@@ -151,7 +150,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	}).RegisterRoutes(router)
 	edge.CoreService{
 		Nodes: n.Metadata.Nodes, Tokens: n.Metadata.Tokens, Leases: leaseService, Fleet: fleetService, Planner: plannerService,
-		CheckPreference: func() error { return cmp.Or(n.checkSpeed(), n.checkOwnKey()) },
+		CheckSpeed: n.checkSpeed, CheckKey: n.checkOwnKey, IsProgressing: n.member.IsProgressing,
 		Authorize: func(ctx context.Context, authorization string, scope protocol.Scope) (access.Principal, error) {
 			return authorizeEdgeClient(ctx, router, authorization, scope)
 		},
