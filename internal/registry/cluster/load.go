@@ -77,13 +77,13 @@ func (m *Member) runLoadSamples(ctx context.Context) {
 	}
 }
 
-// IsProgressing reports whether the member is at worst slow: it has answered its latest probe, or still applies entries.
+// IsProgressing reports whether the member is at worst slow: its read probe is not overdue, or still applies entries.
 func (m *Member) IsProgressing() bool {
 	isDiskHung := m.writeProbe.getDuration() >= writeProbeGracePeriod+slowProbeDuration
 	if isDiskHung || m.IsHung() || !m.instance.Load().isServing() {
 		return false
 	}
-	return m.readProbe.getDuration() < readProbeInterval || m.load.getState().isProgressing(time.Now())
+	return m.readProbe.getDuration() < slowProbeDuration || m.load.getState().isProgressing(time.Now())
 }
 
 // isBusy reports whether the use of the CPU explains an overdue probe.

@@ -11,7 +11,7 @@ import (
 
 const (
 	// drainDelay is how long a node must have been slow. The other nodes must have been healthy throughout.
-	drainDelay = 2 * time.Second
+	drainDelay = 4 * time.Second
 	// drainRate is the number of sessions that all edges together move off one node in a second.
 	drainRate = 500
 )

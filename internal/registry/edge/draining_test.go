@@ -18,8 +18,8 @@ import (
 
 func TestSessionsLeaveOnlyAHungNodeAtOnce(t *testing.T) {
 	t.Parallel()
-	const sessionCount, edgeCount, pollCount = 1000, 5, 16
-	const movedCount = drainRate / edgeCount * 2 // drainDelay leaves 2 of the 4 seconds.
+	const sessionCount, edgeCount, pollCount = 1000, 5, 24
+	const movedCount = drainRate / edgeCount * 2 // drainDelay leaves 2 of the 6 seconds.
 	busy, hung := protocol.Errorf(protocol.CodeOverloaded, "busy"), protocol.Errorf(protocol.CodeUnavailable, "hung")
 	for name, test := range map[string]struct {
 		// pollErrors has one cycle of results for each node. The first node has the sessions.
