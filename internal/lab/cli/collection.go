@@ -25,19 +25,20 @@ func newCollectionCommand() *cobra.Command {
 	var options collection.Options
 	flags := command.Flags()
 	flags.StringVar(&options.Executable, "wisp", "wisp", "the wisp binary under test")
-	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the generated builds")
-	flags.IntVar(&options.VersionCount, "versions", 40_000, "number of versions to store first")
-	flags.IntVar(&options.RepositoryCount, "repositories", 200, "number of repositories")
-	flags.IntVar(&options.FileCount, "files", 18_000, "number of files in each version")
-	flags.IntVar(&options.ChangedFileCount, "changed-files", 36, "number of files that an average stored build rewrites")
+	command.PersistentFlags().Uint64Var(&options.Seed, "seed", 1, "seed of the generated builds")
+	command.PersistentFlags().IntVar(&options.VersionCount, "versions", 40_000, "number of versions to store first")
+	command.PersistentFlags().IntVar(&options.RepositoryCount, "repositories", 200, "number of repositories")
+	command.PersistentFlags().IntVar(&options.FileCount, "files", 18_000, "number of files in each version")
+	command.PersistentFlags().IntVar(&options.ChangedFileCount, "changed-files", 36, "number of files that an average stored build rewrites")
 	flags.IntVar(&options.PusherCount, "pushers", 9, "number of repositories that get a push each second during a phase")
 	flags.IntVar(&options.NodeCount, "nodes", 3, "number of registry nodes")
 	flags.StringSliceVar(&options.Phases, "phases", collection.PhaseNames, "phases to run, in order; idle waits 12 minutes for etcd's compaction")
-	flags.IntVar(&options.MedianFileSize, "file-size", 200, "median file size in bytes")
+	command.PersistentFlags().IntVar(&options.MedianFileSize, "file-size", 200, "median file size in bytes")
 	flags.IntVar(&options.SiteCount, "sites", 5, "number of sites that receive releases")
 	flags.DurationVar(&options.BaselineDuration, "baseline", 45*time.Second, "how long to measure pushes without a collection")
 	parentDirectory := flags.String("work-dir", os.TempDir(), "existing directory in which the run creates its own directory, which only a failed run leaves")
 	isJSON := flags.Bool("json", false, "print the result as JSON")
+	command.AddCommand(newStoreHistoriesCommand(&options))
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.Directory, err = os.MkdirTemp(*parentDirectory, "wisp-lab-"); err != nil {
 			return err
@@ -56,4 +57,16 @@ func newCollectionCommand() *cobra.Command {
 		return errors.Join(err, immutable.RemoveAll(options.Directory))
 	}
 	return command
+}
+
+func newStoreHistoriesCommand(options *collection.Options) *cobra.Command {
+	return &cobra.Command{
+		Use:   "store CONFIG_FILE DATA_DIRECTORY",
+		Short: "Run a stopped node of a test cluster, store the versions through it, and exit",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options.Directory, options.Logger = arguments[1], slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			return collection.StoreHistories(command.Context(), *options, arguments[0])
+		},
+	}
 }

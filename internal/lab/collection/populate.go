@@ -52,6 +52,27 @@ func (r *run) populateRegistry(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := r.storeHistories(ctx, nodes); err != nil {
+		return err
+	}
+	r.tables, err = measureTables(ctx, nodes[0].Metadata)
+	return err
+}
+
+// StoreHistories runs the stopped node of configPath and options.Directory inside this process, and stores the histories
+// of options through it. The other nodes of its cluster must be running.
+func StoreHistories(ctx context.Context, options Options, configPath string) error {
+	if err := options.validate(); err != nil {
+		return err
+	}
+	node, err := startEmbeddedNode(ctx, configPath, options.Directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join((&run{Options: options}).storeHistories(ctx, []*server.Node{node}), node.Close())
+}
+
+func (r *run) storeHistories(ctx context.Context, nodes []*server.Node) error {
 	// The additional history, with one version, is the released one.
 	histories := make([]*history, r.RepositoryCount+1)
 	writers, ctx := errgroup.WithContext(ctx)
@@ -61,7 +82,7 @@ func (r *run) populateRegistry(ctx context.Context) (err error) {
 			if histories[index], err = newHistory(r.Options, index); err != nil {
 				return err
 			}
-			err = storeHistory(ctx, nodes[index%r.NodeCount], histories[index], versionCount)
+			err = storeHistory(ctx, nodes[index%len(nodes)], histories[index], versionCount)
 			histories[index].maxChangedModules = measuredChangedModules
 			return err
 		})
@@ -69,11 +90,8 @@ func (r *run) populateRegistry(ctx context.Context) (err error) {
 			r.Logger.Info("storing versions", "repository_index", index)
 		}
 	}
-	err = writers.Wait()
+	err := writers.Wait()
 	r.histories, r.released = histories[:r.RepositoryCount], histories[r.RepositoryCount]
-	if err == nil {
-		r.tables, err = measureTables(context.WithoutCancel(ctx), nodes[0].Metadata)
-	}
 	return err
 }
 
@@ -103,16 +121,21 @@ func (r *run) startEmbeddedNodes(ctx context.Context) ([]*server.Node, error) {
 	nodes := make([]*server.Node, r.NodeCount)
 	starts, ctx := errgroup.WithContext(ctx)
 	for index, process := range r.cluster.Nodes {
-		starts.Go(func() error {
-			config, err := server.LoadConfig(process.Command[slices.Index(process.Command, "--config")+1])
-			if err == nil {
-				nodes[index], err = server.Start(ctx, config, process.DataDirectory, slog.New(slog.DiscardHandler))
-			}
+		starts.Go(func() (err error) {
+			nodes[index], err = startEmbeddedNode(ctx, process.Command[slices.Index(process.Command, "--config")+1], process.DataDirectory)
 			return err
 		})
 	}
 	err := starts.Wait()
 	return slices.DeleteFunc(nodes, func(node *server.Node) bool { return node == nil }), err
+}
+
+func startEmbeddedNode(ctx context.Context, configPath, dataDirectory string) (*server.Node, error) {
+	config, err := server.LoadConfig(configPath)
+	if err != nil {
+		return nil, err
+	}
+	return server.Start(ctx, config, dataDirectory, slog.New(slog.DiscardHandler))
 }
 
 func storeHistory(ctx context.Context, node *server.Node, h *history, versionCount int) error {

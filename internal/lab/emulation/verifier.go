@@ -18,8 +18,10 @@ import (
 // Verifier decodes each distinct download once. A site has hashed each of its segments, so sites with equal plans and
 // descriptors have equal bytes. The zero value is ready, and safe for concurrent use.
 type Verifier struct {
-	// images maps a manifest's digest to an *object.MemoryStore with exactly its pages and files.
+	// images maps a manifest's digest to its objectSet.
 	images sync.Map
+	// sources maps the digest of each hashed object to the object.Source that has it.
+	sources sync.Map
 	// downloads maps the digest of a plan and its descriptors to a *download.
 	downloads sync.Map
 }
@@ -32,14 +34,26 @@ type download struct {
 	isVerified bool
 }
 
-// AddImage copies an image that may be the base of a download. It fails unless source has all of it, intact.
+// objectSet has exactly the pages and files of an image.
+type objectSet map[object.Digest]struct{}
+
+// AddImage adds an image that may be the base of a download. It fails unless source has all of it, intact. source must keep it.
 func (v *Verifier) AddImage(ctx context.Context, source object.Source, root object.Digest) error {
-	image := new(object.MemoryStore)
+	image := objectSet{}
+	addObjects := func(ctx context.Context, digests []object.Digest) error {
+		for _, digest := range digests {
+			if err := v.verifyObject(ctx, source, digest); err != nil {
+				return err
+			}
+			image[digest] = struct{}{}
+		}
+		return nil
+	}
 	walker := manifest.Walker{
 		Source:     source,
-		VisitPages: func(ctx context.Context, pages []object.Digest) error { return copyObjects(ctx, image, source, pages) },
+		VisitPages: addObjects,
 		VisitObjects: func(ctx context.Context, objects []object.Info) error {
-			return copyObjects(ctx, image, source, object.ListDigests(objects))
+			return addObjects(ctx, object.ListDigests(objects))
 		},
 	}
 	if err := walker.Walk(ctx, root); err != nil {
@@ -49,15 +63,42 @@ func (v *Verifier) AddImage(ctx context.Context, source object.Source, root obje
 	return nil
 }
 
-func copyObjects(ctx context.Context, target *object.MemoryStore, source object.Source, digests []object.Digest) error {
-	for _, digest := range digests {
-		content, err := object.ReadAll(ctx, source, digest, object.MaxSize)
-		if err != nil {
-			return err
+// verifyObject hashes each object once for each source that stores it.
+func (v *Verifier) verifyObject(ctx context.Context, source object.Source, digest object.Digest) error {
+	if decoded, isDecoded := source.(*decodedImage); isDecoded {
+		if decoded.hasBaseObject(digest) {
+			return nil
 		}
-		target.Add(content)
+		source = &decoded.MemoryStore
 	}
+	if verified, _ := v.sources.Load(digest); verified == source {
+		return nil
+	}
+	if _, err := object.ReadAll(ctx, source, digest, object.MaxSize); err != nil {
+		return err
+	}
+	v.sources.LoadOrStore(digest, source)
 	return nil
+}
+
+// decodedImage has the objects of a plan's bases, and those that were decoded from its parts.
+type decodedImage struct {
+	object.MemoryStore
+	verifier *Verifier
+	bases    []objectSet
+}
+
+func (d *decodedImage) hasBaseObject(digest object.Digest) bool {
+	return slices.ContainsFunc(d.bases, func(base objectSet) bool { _, found := base[digest]; return found })
+}
+
+// OpenObject implements object.Source.
+func (d *decodedImage) OpenObject(ctx context.Context, digest object.Digest) (object.Reader, error) {
+	if d.hasBaseObject(digest) {
+		source, _ := d.verifier.sources.Load(digest)
+		return source.(object.Source).OpenObject(ctx, digest)
+	}
+	return d.MemoryStore.OpenObject(ctx, digest)
 }
 
 // recordDownload keeps the parts of a complete transfer, for a site that holds heldManifests.
@@ -104,16 +145,13 @@ func (v *Verifier) verifyDownload(ctx context.Context, d *download) error {
 		return nil
 	}
 
-	objects := new(object.MemoryStore)
+	objects := &decodedImage{verifier: v}
 	for _, base := range d.plan.Bases {
 		stored, found := v.images.Load(base)
 		if !found {
 			return fmt.Errorf("base %s of plan %s has not been verified", base, d.plan.ID)
 		}
-		image := stored.(*object.MemoryStore)
-		if err := copyObjects(ctx, objects, image, image.ListDigests()); err != nil {
-			return err
-		}
+		objects.bases = append(objects.bases, stored.(objectSet))
 	}
 	update, err := recipe.Load(ctx, d.parts[0], d.plan.Manifest, manifest.Loader{Source: objects}, d.plan.Bases)
 	if err != nil {

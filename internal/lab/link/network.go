@@ -28,6 +28,8 @@ type Network struct {
 	shaperCount atomic.Uint64
 	lanCount    atomic.Int64
 	dataCenter  *LAN
+	// ExcludedRange contains no site. Set it before the first call of AddSite.
+	ExcludedRange netip.Prefix
 
 	// mutex also guards each LAN's hosts.
 	mutex   sync.RWMutex
@@ -53,7 +55,7 @@ func (n *Network) AddSite(uplink UplinkConfig, lan LANConfig) (*LAN, error) {
 	if err := errors.Join(uplink.Validate(), lan.Validate()); err != nil {
 		return nil, fmt.Errorf("add site: %w", err)
 	}
-	index := int(n.lanCount.Add(1))
+	index := n.skipExcludedRange(int(n.lanCount.Add(1)))
 	if index >= maxLANCount {
 		return nil, fmt.Errorf("add site: the limit is %d sites", maxLANCount-1)
 	}
@@ -147,4 +149,16 @@ func (n *Network) isBlocked(source, destination *Host) bool {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	return n.blocked[hostPair{source, destination}]
+}
+
+// skipExcludedRange returns the index of the /24 subnet that is the given one outside n.ExcludedRange.
+func (n *Network) skipExcludedRange(index int) int {
+	if !n.ExcludedRange.Overlaps(siteAddressRange) {
+		return index
+	}
+	start := n.ExcludedRange.Masked().Addr().As4()
+	if n.ExcludedRange.Bits() > siteAddressRange.Bits() && index < int(start[1])<<8|int(start[2]) {
+		return index
+	}
+	return index + 1<<max(0, 24-n.ExcludedRange.Bits())
 }

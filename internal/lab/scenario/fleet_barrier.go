@@ -27,9 +27,10 @@ type shardMessage struct {
 	ShardCount int    `json:"shard_count"`
 	Error      string `json:"error,omitempty"`
 	// The remaining fields describe the previous step.
-	Sites  []FleetSiteResult `json:"sites,omitempty"`
-	Faults []FaultResult     `json:"faults,omitempty"`
-	Host   HostResult        `json:"host"`
+	Sites   []FleetSiteResult `json:"sites,omitempty"`
+	Faults  []FaultResult     `json:"faults,omitempty"`
+	Host    HostResult        `json:"host"`
+	Profile Profile           `json:"profile,omitempty"`
 	// TreeDigests counts the robots that have each digest.
 	TreeDigests map[string]int `json:"tree_digests,omitempty"`
 	// EmulatedRobotCount counts the robots of emulated sites whose downloads are verified.

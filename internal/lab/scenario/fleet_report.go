@@ -34,6 +34,7 @@ type FleetStepResult struct {
 	Summary            FleetSummary      `json:"summary"`
 	Faults             []FaultResult     `json:"faults,omitempty"`
 	Sites              []FleetSiteResult `json:"sites"`
+	Profile            Profile           `json:"profile,omitempty"`
 	// Hosts is keyed by shard index.
 	Hosts          map[int]HostResult `json:"hosts"`
 	ControllerHost HostResult         `json:"controller_host"`
@@ -54,7 +55,9 @@ type FleetSiteResult struct {
 	LossPercent     float64 `json:"loss_percent"`
 	IsEmulated      bool    `json:"is_emulated,omitempty"`
 	// ReconnectSeconds is an emulated site's longest time from noticing a failed session until it had another.
-	ReconnectSeconds float64 `json:"reconnect_seconds,omitempty"`
+	ReconnectSeconds float64         `json:"reconnect_seconds,omitempty"`
+	Phases           Phases          `json:"phases,omitzero"`
+	ActivitySeconds  ActivitySeconds `json:"activity_seconds,omitempty"`
 }
 
 // FleetSummary holds distributions over robots (times), shards (saturation) and sites (the rest).
@@ -72,6 +75,7 @@ type FleetSummary struct {
 // Distribution holds nearest-rank percentiles.
 type Distribution struct {
 	Median float64 `json:"p50"`
+	P90    float64 `json:"p90"`
 	P99    float64 `json:"p99"`
 	Max    float64 `json:"max"`
 }
@@ -83,7 +87,7 @@ func NewDistribution(values []float64) Distribution {
 	}
 	slices.Sort(values)
 	getPercentile := func(percent int) float64 { return math.Round(1000*values[(len(values)*percent+99)/100-1]) / 1000 }
-	return Distribution{getPercentile(50), getPercentile(99), getPercentile(100)}
+	return Distribution{getPercentile(50), getPercentile(90), getPercentile(99), getPercentile(100)}
 }
 
 func (d Distribution) formatValues(decimals int) string {
@@ -97,6 +101,7 @@ func mergeResults(name string, messages []shardMessage) FleetStepResult {
 		result.Sites = append(result.Sites, message.Sites...)
 		result.Faults = append(result.Faults, message.Faults...)
 		result.Hosts[message.Shard] = message.Host
+		result.Profile.addProfile(message.Profile)
 		saturated = append(saturated, float64(message.Host.countSaturatedSeconds()))
 	}
 	slices.SortFunc(result.Sites, func(a, b FleetSiteResult) int { return strings.Compare(a.Name, b.Name) })
@@ -164,7 +169,16 @@ func (r *FleetReport) WriteTable(w io.Writer) error {
 	for _, step := range r.Steps {
 		step.writeRegistryRow(table)
 	}
-	fmt.Fprintln(table, "\nThree values are p50 / p99 / maximum: over robots for ready times, over commands for status, over shards for saturation, otherwise over sites.")
+	fmt.Fprintln(table, "\nSTEP\tTAGS MOVED, S\tFIRST MESSAGE, S\t10% SENT, S\t98% SENT, S\tREADY, S")
+	for _, step := range r.Steps {
+		step.writePhaseRow(table)
+	}
+	fmt.Fprintln(table, "\nSTEP\tROBOTS\tCOMPUTING\tCPU QUEUE\tDISK\tUPLINK\tWAIT: RELEASE\tWAIT: DOWNLOAD\tWAIT: PEERS")
+	for _, step := range r.Steps {
+		step.writeActivityRows(table)
+	}
+	fmt.Fprintln(table, "\nFour values are p50 / p90 / p99 / maximum over robots.")
+	fmt.Fprintln(table, "Three values are p50 / p99 / maximum: over robots for ready times, over commands for status, over shards for saturation, otherwise over sites.")
 	return table.Flush()
 }
 

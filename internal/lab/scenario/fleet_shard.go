@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,8 @@ type FleetOptions struct {
 	// ControllerAddress is the host:port of the controller.
 	ControllerAddress string
 	ShardCount        int
+	// ExcludedRange has the addresses of the machines, which no site may get.
+	ExcludedRange netip.Prefix
 }
 
 // shard runs one machine's sites.
@@ -59,6 +62,7 @@ func RunShard(ctx context.Context, fleet *Fleet, options FleetOptions, index int
 	config := testbed.Config{Executable: s.Executable, Directory: s.Directory, Seed: fleet.Seed + uint64(index)}
 	if s.testbed, err = testbed.Attach(ctx, config, options.Registry); err == nil {
 		defer func() { err = errors.Join(err, s.testbed.Close(), s.disks.unmountAll()) }()
+		s.testbed.Network.ExcludedRange = options.ExcludedRange
 		err = s.runSteps(s.testbed.Context())
 	}
 	if err != nil {
@@ -162,10 +166,18 @@ func (s *shard) runFleetStep(ctx context.Context, fleetStep FleetStep) error {
 		}
 	}
 	expected := map[*testbed.Robot]tagMove{}
-	result, err := s.measureStep(ctx, step, func(ctx context.Context, step Step, result *StepResult) (timings *readiness, err error) {
+	var samples [][]siteSample
+	var timings *readiness
+	var moveTime time.Time
+	result, err := s.measureStep(ctx, step, func(ctx context.Context, step Step, result *StepResult) (*readiness, error) {
+		stopProbe := startActivityProbe(ctx, s.sites)
+		defer func() { samples = stopProbe() }()
 		moves, err := s.waitAtBarrier(ctx)
 		if err != nil {
 			return nil, err
+		}
+		if len(moves) > 0 {
+			moveTime = time.Now().Add(-moves[0].Age)
 		}
 		for index, drawn := range s.drawnSites {
 			for _, robot := range s.sites[index].Robots() {
@@ -181,6 +193,7 @@ func (s *shard) runFleetStep(ctx context.Context, fleetStep FleetStep) error {
 		return timings, err
 	})
 	s.recordResult(step, result)
+	s.recordProfile(samples, timings, moveTime)
 	if err != nil || step.Action == actionIdle {
 		return err
 	}

@@ -122,9 +122,9 @@ func TestMergedResultsHavePercentilesAndAPlot(t *testing.T) {
 		{Sites: []FleetSiteResult{{SiteResult: SiteResult{ReadySeconds: []float64{11, 12, 13}, FloorSeconds: 8}}}},
 		{Sites: []FleetSiteResult{{SiteResult: SiteResult{ReadySeconds: []float64{9}}}}, Host: HostResult{[]float64{89, 90, 100}}},
 	})
-	require.Equal(t, Distribution{Median: 11, P99: 13, Max: 13}, actual.Summary.ReadySeconds)
-	require.Equal(t, Distribution{Median: 2, P99: 9, Max: 9}, actual.Summary.ExcessSeconds)
-	require.Equal(t, Distribution{Median: 0, P99: 2, Max: 2}, actual.Summary.SaturatedSeconds)
+	require.Equal(t, Distribution{Median: 11, P90: 13, P99: 13, Max: 13}, actual.Summary.ReadySeconds)
+	require.Equal(t, Distribution{Median: 2, P90: 9, P99: 9, Max: 9}, actual.Summary.ExcessSeconds)
+	require.Equal(t, Distribution{Median: 0, P90: 2, P99: 2, Max: 2}, actual.Summary.SaturatedSeconds)
 	var plot struct {
 		Texts []string `xml:"text"`
 	}
