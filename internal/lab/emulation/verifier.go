@@ -5,8 +5,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -25,6 +28,9 @@ type Verifier struct {
 	// downloads maps the digest of a plan and its descriptors to a *download.
 	downloads sync.Map
 }
+
+// decodingSlots limits the memory of the downloads that are decoded at once.
+var decodingSlots = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
 
 type download struct {
 	plan protocol.Plan
@@ -145,6 +151,10 @@ func (v *Verifier) verifyDownload(ctx context.Context, d *download) error {
 		return nil
 	}
 
+	if err := decodingSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer decodingSlots.Release(1)
 	objects := &decodedImage{verifier: v}
 	for _, base := range d.plan.Bases {
 		stored, found := v.images.Load(base)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -145,7 +144,8 @@ func (s *shard) verifyEmulatedSites(ctx context.Context) error {
 		s.message.Sites[index].ReconnectSeconds = target.TakeMaxDisconnection().Seconds()
 		s.message.EmulatedRobotCount += target.RobotCount
 	}
-	return testbed.RunForEach(ctx, runtime.GOMAXPROCS(0), s.emulatedSites, func(ctx context.Context, target *emulatedSite) error {
+	// Sites with equal downloads wait for each other, so the verifier limits the concurrency.
+	return testbed.RunForEach(ctx, -1, s.emulatedSites, func(ctx context.Context, target *emulatedSite) error {
 		if err := target.VerifyImage(ctx); err != nil {
 			return fmt.Errorf("verify the download of %s: %w", target.formatName(), err)
 		}
