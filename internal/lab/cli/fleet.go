@@ -121,10 +121,11 @@ func newShardCommand() *cobra.Command {
 	command := &cobra.Command{Use: "shard FLEET_FILE", Short: "Run this machine's share of the sites (requires root)", Args: cobra.ExactArgs(1)}
 	index := command.Flags().Int("index", 0, "index of this shard, from 0")
 	gatewayPort := command.Flags().Uint16("gateway-port", defaultGatewayPort, "port of the gateway on each registry machine")
+	seedDirectory := command.Flags().String("seed-dir", "", "existing directory for the initial images of real agents, which are left there (default: the run's directory)")
 	var excludedRange netip.Prefix
 	command.Flags().TextVar(&excludedRange, "exclude-range", netip.Prefix{}, "`CIDR` range of the test network, if it is within 10.0.0.0/8; no site gets its addresses")
 	return configureFleetCommand(command, func(fleet *scenario.Fleet, options scenario.FleetOptions) error {
-		options.Registry.GatewayPort, options.ExcludedRange = *gatewayPort, excludedRange
+		options.Registry.GatewayPort, options.ExcludedRange, options.SeedDirectory = *gatewayPort, excludedRange, *seedDirectory
 		return scenario.RunShard(command.Context(), fleet, options, *index)
 	})
 }

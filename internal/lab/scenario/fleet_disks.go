@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,7 @@ const upperDirectoryName = "upper"
 // seedDisks gives each layout tag to its robots. All tags are pulled into one store, outside the uplinks,
 // so the files that they share are downloaded and cached once.
 func (s *shard) seedDisks(ctx context.Context, robotsByTag map[string][]*testbed.Robot) error {
-	directory, err := os.MkdirTemp(s.Directory, "seeds")
+	directory, err := os.MkdirTemp(cmp.Or(s.options.SeedDirectory, s.Directory), "seeds")
 	if err != nil {
 		return err
 	}

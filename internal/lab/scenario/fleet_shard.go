@@ -32,6 +32,8 @@ type FleetOptions struct {
 	ShardCount        int
 	// ExcludedRange has the addresses of the machines, which no site may get.
 	ExcludedRange netip.Prefix
+	// SeedDirectory, unless empty, replaces Directory for the initial images of real agents.
+	SeedDirectory string
 }
 
 // shard runs one machine's sites.
