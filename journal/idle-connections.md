@@ -24,3 +24,13 @@ Six sites idled for 30 minutes on the link emulator: 4,182 bytes at both sites w
 `scenarios/dropped-connection.toml` drops the connection just after its last use, which is the worst case: the sites were ready
 after 83.7 s (2/600/1%) and 88.5 s (2/800/3%). Seed 51400 then passed, which alone is weak evidence, because process timing varies.
 `TestIdleSessionDetectsDroppedConnection` drops the connection at every phase of the cycle, on a simulated clock.
+
+## A wrong estimate of the idle timeout
+
+In the [first run with 50,000 sites](main-job-profile.md), overloaded nodes ended each session two or three times. About 125 sites saw two ends after similar idle times of 8 to 11 s,
+took that for a NAT's timeout, and asked for a heartbeat every 6 s. That is 2 MB a day, and they also dropped their standby connections. The estimate was to last a day,
+but its age was checked only at the next failure, so it never expired on a good link. The lab noticed because those uplinks were never idle.
+
+Ignoring every orderly end failed the test with HAProxy, which ends idle streams that way. An edge now sends an empty message first, so the session was not idle, also for agents of release 3.
+An estimate now expires without a failure: the first after an hour, which limits a wrong one to 84 KB,
+and each later one after eight times as long.

@@ -6,3 +6,45 @@ One machine of 32 cores holds about 4,000 emulated sites, or 100 agents that dec
 
 1. With 50,000 sites, 100 versions in use, 40,000 stored versions and 128 registry cores: what limits a release, also as a zone fails or all sites reconnect?
 2. With 2,400 real agents and the 12 GB image: where does a robot's time go, and which robots are last?
+
+## Method
+
+`wisp-lab fleet` samples every uplink's counters and every agent's threads ten times a second ([definitions](../docs/internals/fleet-testing.md#where-the-time-goes)).
+The machines are virtual, with 8 cores unless stated. Their speeds differ by up to a factor of 2, their hosts took up to half of the time of some, and tunnels between them use about a third of a core.
+A process there can have 20,000 descriptors, so an edge holds at most 8,750 connections. [One site with the real 12 GB image](push-to-start.md) has its own table.
+
+## 50,000 sites, before any change
+
+`scenarios/fleet/50000-sites.toml`, with the product of e540f9cc. Five core nodes in three zones and 21 edges of 4 cores are 124 cores. They store 40,000 versions of 1,800 tiny files, in 42,286 packs.
+374 robots in 200 sites are real agents on 10 machines, and the other sites are emulated on 30. Robots start from 100 versions of the 1.2 GB image, and a tenth have another version than their site.
+A real build of about 55 kB is pushed, and 50 tags move to it 30 s later. One run. It ended at the lab's timeout, so the emulated downloads were not verified.
+
+**The limit is about 1 s for an emulated site, and 3.3 s for an agent.** Staging leaves time for all planning. The slowest link needs 0.4 s for the announcement and 0.45 s for the bytes. The edges need 0.3 s for all 22 Gbit,
+at one core for each Gbit/s. An agent decodes for 4.5 CPU seconds on 2 cores. **The last site needed 527 s.**
+
+| Seconds from the move | Half | 90% | 99% | Last | Tail, from 90% |
+|---|--:|--:|--:|--:|--:|
+| Agents: first message | 3.7 | 4.8 | 9.7 | 9.7 | 5 |
+| Agents: a tenth of the bytes | 24 | 56 | 83 | 87 | 31 |
+| Agents: ready | 47 | 179 | 331 | 434 | 255 |
+| Emulated sites of one machine, by their logs: first action | 5.9 | 7.6 | 57 | 87 | 79 |
+| The same: last action | 27 | 81 | 434 | 527 | 446 |
+| One `wisp fleet status` with all sites | 9.4 | | 57 | 57 | |
+
+| Share of the time | Computing | Waiting for a CPU | Disk | Uplink | Waiting for the announcement | Waiting for the plan and its bytes |
+|---|--:|--:|--:|--:|--:|--:|
+| Agents, until 90% were ready | 3% | 2% | 0% | 0% | 6% | 87% |
+| The sites of the last 1% | 2% | 1% | 0% | 0% | 1% | 95% |
+
+In the first four minutes, the core nodes were 58 to 89% busy, the edges 24%, and the machines of emulated sites under 20%. No disk was waited for.
+
+**The last sites were those with an unusual set of versions.** Sites waited, and the core nodes computed. That had three causes, none of which a run on one machine had shown:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Each combination of bases was planned from the start | About 2,500 plans of 5 CPU seconds, at 60 a minute on each node. Half of that read and divided the same files again | Planning by content |
+| A busy node counted as failed, and its 10,000 sessions moved to the others, which then failed too | 147,000 session starts for 50,000 sites, mostly within 70 s. One commit of 0.5 s also moved all sessions of an idle node | Sessions stay on a busy node |
+| Sites took those ends of sessions for a NAT's timeout | 125 uplinks carried a heartbeat every 6 s from then on | [Idle connections](idle-connections.md#a-wrong-estimate-of-the-idle-timeout) |
+
+**Wrong guess:** that sessions and bytes would limit this size, as with [12,500 sites](fleet-scale.md#what-12500-sites-cost-the-registry). That run had three versions in use. Enrolling all robots took 150 s,
+and all sites then connected within 40 s.

@@ -71,6 +71,7 @@ func (s *Session) applyHeartbeatInterval(owner *Client, interval time.Duration) 
 func (s *Session) watchHeartbeats() {
 	var missTime time.Time
 	for missCount, delay := 0, transport.MinHeartbeatInterval; notify.Sleep(s.lifetime, delay) == nil; {
+		s.connection.closeIfEstimateExpired()
 		silence, err := s.connection.measureSilence()
 		if err != nil {
 			return
