@@ -13,7 +13,7 @@ import json
 import pathlib
 import shutil
 import tarfile
-from typing import Any
+from typing import IO, Any, cast
 
 REFERENCE_ANNOTATION = "org.opencontainers.image.ref.name"
 
@@ -33,7 +33,7 @@ def replace_layer(source: pathlib.Path, target: pathlib.Path, descriptor: dict[s
     """Returns the descriptor and the diff ID of the layer with filler."""
     compressed = io.BytesIO()
     with tarfile.open(get_blob_path(source, descriptor), "r|gz") as original, gzip.GzipFile(fileobj=compressed, mode="wb", compresslevel=4, mtime=0) as stream:
-        with tarfile.open(fileobj=stream, mode="w|", format=tarfile.PAX_FORMAT, bufsize=1 << 20) as copy:
+        with tarfile.open(fileobj=cast(IO[bytes], stream), mode="w|", format=tarfile.PAX_FORMAT, bufsize=1 << 20) as copy:
             for member in original:
                 pattern = hashlib.sha256(member.name.encode(errors="surrogateescape")).digest()
                 copy.addfile(member, io.BytesIO(pattern * (member.size // len(pattern) + 1)) if member.isfile() else None)
