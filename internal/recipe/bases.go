@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"sync"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -28,6 +29,8 @@ type Comparison struct {
 	otherPaths object.Digest
 	// versions has, by index, the changed target files that isSampled selects, unless the base has only a placeholder.
 	versions map[int]fileVersion
+	// getVersionsDigest caches computeVersionsDigest.
+	getVersionsDigest func() object.Digest
 }
 
 // Compare returns the input of SelectBases for one base.
@@ -60,7 +63,9 @@ func CompareChunks(target, base *manifest.Chunked) *Comparison {
 }
 
 func newComparison(targetConfig, baseConfig []byte) *Comparison {
-	return &Comparison{isOtherPlatform: readArchitecture(targetConfig) != readArchitecture(baseConfig), versions: map[int]fileVersion{}}
+	c := &Comparison{isOtherPlatform: readArchitecture(targetConfig) != readArchitecture(baseConfig), versions: map[int]fileVersion{}}
+	c.getVersionsDigest = sync.OnceValue(c.computeVersionsDigest)
+	return c
 }
 
 // compareEntries returns the indexes of the target entries for each content that differs from that at its path in base.

@@ -83,6 +83,14 @@ func selectMeanChunkSize(size int64) int { return int(max(minMeanChunkSize, size
 
 // readChunks splits an object into chunks of about meanSize bytes.
 func readChunks(ctx context.Context, source object.Source, digest object.Digest, meanSize int) (*chunkList, error) {
+	result, err := loadSummary(ctx, source, summaryKey{digest, meanSize}, func() (summary, error) {
+		list, err := splitObject(ctx, source, digest, meanSize)
+		return summary{chunks: list}, err
+	})
+	return result.chunks, err
+}
+
+func splitObject(ctx context.Context, source object.Source, digest object.Digest, meanSize int) (*chunkList, error) {
 	reader, err := source.OpenObject(ctx, digest)
 	if err != nil {
 		return nil, err

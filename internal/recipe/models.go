@@ -35,15 +35,13 @@ type modelSearch struct {
 
 // readModel returns nil unless the object is readable and its middle consists of numbers.
 func (s *modelSearch) readModel(ctx context.Context, info object.Info) *weights.Model {
-	const sampleSize = 64 << 10
 	model, isKnown := s.models[info.Digest]
 	if isKnown || info.Size < minModelSize || len(s.models) >= 2*maxInspectedCount {
 		return model
 	}
 	s.models[info.Digest] = nil
 
-	sample, err := bundle.ReadBase(ctx, s.source, bundle.Base{Digest: info.Digest, Extents: []bundle.Extent{{Offset: info.Size / 2, Length: sampleSize}}})
-	if err != nil || !weights.Detect(sample) {
+	if !isModel(ctx, s.source, info) {
 		return nil
 	}
 	reader, err := s.source.OpenObject(ctx, info.Digest)
@@ -53,6 +51,16 @@ func (s *modelSearch) readModel(ctx context.Context, info object.Info) *weights.
 	s.readers = append(s.readers, reader)
 	s.models[info.Digest] = weights.ReadModel(reader, info.Size)
 	return s.models[info.Digest]
+}
+
+// isModel reports whether the object is large enough for a model, is readable, and its middle consists of numbers.
+func isModel(ctx context.Context, source object.Source, info object.Info) bool {
+	const sampleSize = 64 << 10
+	if info.Size < minModelSize {
+		return false
+	}
+	sample, err := bundle.ReadBase(ctx, source, bundle.Base{Digest: info.Digest, Extents: []bundle.Extent{{Offset: info.Size / 2, Length: sampleSize}}})
+	return err == nil && weights.Detect(sample)
 }
 
 func canBeModel(entry *manifest.Entry) bool {

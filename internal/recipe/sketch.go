@@ -34,21 +34,36 @@ func (s *sketch) measureSimilarity(other *sketch) (count int) {
 
 // readSketch leaves s empty if info is unreadable, so that it is similar to nothing.
 func (s *sketch) readSketch(ctx context.Context, source object.Source, info object.Info) {
+	result, err := loadSummary(ctx, source, summaryKey{info.Digest, sketchChunkSize}, func() (summary, error) {
+		computed, err := computeSketch(ctx, source, info)
+		return summary{sketch: computed}, err
+	})
+	if err == nil {
+		*s = *result.sketch
+	}
+}
+
+func computeSketch(ctx context.Context, source object.Source, info object.Info) (*sketch, error) {
 	extents := []bundle.Extent{{Length: info.Size}}
 	if last := info.Size - sketchSampleSize; last > 2*sketchSampleSize {
 		extents = []bundle.Extent{{Length: sketchSampleSize}, {Offset: last / 2, Length: sketchSampleSize}, {Offset: last, Length: sketchSampleSize}}
 	}
-	content, _ := bundle.ReadBase(ctx, source, bundle.Base{Digest: info.Digest, Extents: extents})
+	content, err := bundle.ReadBase(ctx, source, bundle.Base{Digest: info.Digest, Extents: extents})
+	if err != nil {
+		return nil, err
+	}
 	if plain := decompressSample(content); len(plain) >= minSearchedSize {
 		content = plain
 	}
 
+	var s sketch
 	var hash uint64
 	for _, value := range content {
 		hash = hash<<4 + gearTable[value]
 		bucket := &s[hash>>(64-sketchBits)]
 		*bucket = max(*bucket, uint32(hash>>(32-sketchBits)))
 	}
+	return &s, nil
 }
 
 // decompressSample returns the first plain bytes of a gzip or zstd file that starts with sample, or nil. One changed

@@ -195,10 +195,7 @@ func selectBestVersions(ctx context.Context, source object.Source, files []*file
 }
 
 func (f *file) selectBestVersion(ctx context.Context, source object.Source, versions []object.Info) error {
-	meanSize := selectMeanChunkSize(f.Size)
-	if f.Size < minCheckedSize {
-		meanSize = minExcerptChunkSize
-	}
+	meanSize := selectVersionChunkSize(f.Size)
 	target, err := readChunks(ctx, source, f.Digest, meanSize)
 	if err != nil {
 		return err
@@ -216,6 +213,14 @@ func (f *file) selectBestVersion(ctx context.Context, source object.Source, vers
 		}
 	}
 	return nil
+}
+
+// selectVersionChunkSize returns the mean size of the chunks by which the versions of a file of size bytes are compared.
+func selectVersionChunkSize(size int64) int {
+	if size < minCheckedSize {
+		return minExcerptChunkSize
+	}
+	return selectMeanChunkSize(size)
 }
 
 // countMatches returns how many digests and anchors of chunks l has.

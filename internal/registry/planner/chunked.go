@@ -43,7 +43,7 @@ func (s *Service) buildPlanFromChunks(ctx context.Context, request protocol.Plan
 		manifests = append(manifests, loaded)
 	}
 
-	built, err := encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (recipe.EncodedRecipe, error) {
+	built, err := searchSource(ctx, s, func(ctx context.Context, source object.Source) (recipe.EncodedRecipe, error) {
 		return recipe.BuildFromChunks(ctx, source, manifests[0], manifests[1:], isLost, codecs)
 	})
 	if err != nil {

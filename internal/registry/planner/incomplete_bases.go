@@ -13,6 +13,9 @@ import (
 // must not displace the images that have other versions of those files.
 func (s *Service) selectRequestBases(ctx context.Context, request protocol.PlanRequest) ([]object.Digest, error) {
 	selected, err := s.selectBases(ctx, request.Manifest, request.Bases)
+	if err == nil && request.Mode == protocol.PlanComplete {
+		return s.removeUselessBases(ctx, request.Manifest, selected)
+	}
 	if err != nil || request.Mode != protocol.PlanContentOnly || len(selected) == len(request.Bases) {
 		return selected, err
 	}

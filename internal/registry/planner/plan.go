@@ -205,9 +205,12 @@ func (s *Service) selectBases(ctx context.Context, target object.Digest, bases [
 		return append(selected, unknown...), nil
 	}
 
-	key := object.ComputeDigest(protocol.Marshal(append([]object.Digest{target}, selected[:len(nearest)]...)))
-	hasReplacedFile, err := s.replacements.getValue(ctx, key, func(ctx context.Context) (bool, error) {
-		return encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (bool, error) {
+	var nearestComparisons []*recipe.Comparison
+	for _, index := range nearest {
+		nearestComparisons = append(nearestComparisons, comparisons[index])
+	}
+	hasReplacedFile, err := s.replacements.getValue(ctx, recipe.ComputeVersionsKey(nearestComparisons), func(ctx context.Context) (bool, error) {
+		return searchSource(ctx, s, func(ctx context.Context, source object.Source) (bool, error) {
 			return recipe.HasReplacedFile(ctx, source, nearest, comparisons), nil
 		})
 	})
@@ -318,7 +321,7 @@ func (s *Service) buildPlan(ctx context.Context, request protocol.PlanRequest, i
 		return output, err
 	}
 	var used []recipe.Input
-	built, err := encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (built *recipe.Recipe, err error) {
+	built, err := searchSource(ctx, s, func(ctx context.Context, source object.Source) (built *recipe.Recipe, err error) {
 		built, used, err = buildRecipe(ctx, source, request, target, bases, roots, isLost, inputs, codecs)
 		return built, err
 	})

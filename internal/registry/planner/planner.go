@@ -30,6 +30,7 @@ const (
 	planCacheSize       = 128 << 20
 	artifactCacheSize   = 32 << 20
 	comparisonCacheSize = 32 << 20
+	summaryCacheSize    = 128 << 20
 	variantCacheSize    = 1 << 20
 	// entrySize approximates the memory of one manifest entry or bundle item.
 	entrySize = 256
@@ -94,9 +95,15 @@ type Service struct {
 	comparisons *cache[*recipe.Comparison]
 	// replacements has the results of recipe.HasReplacedFile.
 	replacements *cache[bool]
-	plans        *cache[*storedPlan]
-	variants     *cache[planVariant]
-	objects      *cache[[]byte]
+	// betterVersions and relatedContents have the results of recipe.FindBetterVersions and recipe.FindRelatedContents, and
+	// searchSlots limits their concurrent calls.
+	betterVersions  *cache[[]bool]
+	relatedContents *cache[*recipe.RelatedContents]
+	searchSlots     *semaphore.Weighted
+	summaries       *recipe.SummaryCache
+	plans           *cache[*storedPlan]
+	variants        *cache[planVariant]
+	objects         *cache[[]byte]
 	// progressTables has the results of bundle.MeasureProgress.
 	progressTables *cache[[]int64]
 }
@@ -110,25 +117,29 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 	}
 	tasks := newTaskGroup()
 	s := &Service{
-		repairSlot:     semaphore.NewWeighted(1),
-		deferredSlots:  semaphore.NewWeighted(encodeAheadCount),
-		config:         config,
-		precomputation: newPrecomputation(),
-		sharedPacks:    newSharedPackWriter(tasks, config.Packs),
-		tasks:          tasks,
-		workers:        newBundleScheduler(runtime.GOMAXPROCS(0), config.MemoryLimit),
-		planners:       newScheduler(2, 0),
-		artifactTable:  artifactTable,
-		recordedPlans:  recordedPlans,
-		artifacts:      newCache(tasks, artifactCacheSize, func(artifact) int { return entrySize }),
-		manifests:      newCache(tasks, manifestCacheSize, measureManifest),
-		chunks:         manifest.NewChunkCache(config.Packs),
-		replacements:   newCache(tasks, maxCachedReplacements, func(bool) int { return 1 }),
-		comparisons:    newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
-		plans:          newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
-		variants:       newCache(tasks, variantCacheSize, func(variant planVariant) int { return entrySize + len(variant.Choices) }),
-		progressTables: newCache(tasks, artifactCacheSize, func(progress []int64) int { return entrySize + 8*len(progress) }),
-		objects:        newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
+		repairSlot:      semaphore.NewWeighted(1),
+		deferredSlots:   semaphore.NewWeighted(encodeAheadCount),
+		config:          config,
+		precomputation:  newPrecomputation(),
+		sharedPacks:     newSharedPackWriter(tasks, config.Packs),
+		tasks:           tasks,
+		workers:         newBundleScheduler(runtime.GOMAXPROCS(0), config.MemoryLimit),
+		planners:        newScheduler(2, 0),
+		artifactTable:   artifactTable,
+		recordedPlans:   recordedPlans,
+		artifacts:       newCache(tasks, artifactCacheSize, func(artifact) int { return entrySize }),
+		manifests:       newCache(tasks, manifestCacheSize, measureManifest),
+		chunks:          manifest.NewChunkCache(config.Packs),
+		replacements:    newCache(tasks, maxCachedReplacements, func(bool) int { return 1 }),
+		betterVersions:  newCache(tasks, maxCachedReplacements, func([]bool) int { return 1 }),
+		relatedContents: newCache(tasks, comparisonCacheSize, func(related *recipe.RelatedContents) int { return entrySize + related.MeasureSize() }),
+		searchSlots:     semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 2))),
+		summaries:       recipe.NewSummaryCache(summaryCacheSize),
+		comparisons:     newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
+		plans:           newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
+		variants:        newCache(tasks, variantCacheSize, func(variant planVariant) int { return entrySize + len(variant.Choices) }),
+		progressTables:  newCache(tasks, artifactCacheSize, func(progress []int64) int { return entrySize + 8*len(progress) }),
+		objects:         newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
 	}
 	s.attempts = newAttemptLog(config.Metadata, config.NodeName, s.getProcessID)
 	return s, nil
