@@ -50,6 +50,8 @@ PHASES = {
     "copy": "agent/decoding session.copyContent descriptor.Index",
     "files": "recipe extractor.extractGroups",
     "pages": "manifest Diff.StoreTarget",
+    "burst": "base/durable Pacer.RunBurst int(p.rate)>>20",
+    "writeback": "base/durable Writeback.Wait",
     "sync": "agent/store Batch.commitStaged",
     "layers": "agent/rootfs Manager.PrepareLayers",
     "ready": "agent/store Store.setReady",
@@ -80,10 +82,10 @@ func init() {
 		for start := range time.Tick(40 * time.Millisecond) {
 			var usage syscall.Rusage
 			syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-			paths, _ := filepath.Glob("/proc/self/task/*/stat")
+			threads, _ := os.ReadDir("/proc/self/task")
 			blockedCount, networkBytes := 0, 0
-			for _, path := range paths {
-				if fields := readFields(path); len(fields) > 2 && fields[2] == "D" { blockedCount++ }
+			for _, thread := range threads {
+				if fields := readFields("/proc/self/task/" + thread.Name() + "/stat"); len(fields) > 2 && fields[2] == "D" { blockedCount++ }
 			}
 			fields := readFields("/proc/self/net/dev")
 			for index, field := range fields {

@@ -7,6 +7,9 @@ import (
 	"io"
 	"slices"
 	"sort"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/wire"
@@ -142,19 +145,49 @@ func (r *changeReader) loadChunk(ctx context.Context, m *storedManifest, current
 	if entries = r.entries[current.key]; entries != nil {
 		return entries, nil
 	}
-	if entries, err = r.loader.loadChunks(ctx, m.tree, current, &r.budget); err == nil && len(entries) == 0 {
-		err = fmt.Errorf("%w: empty entry page", ErrInvalid)
-	}
-	if err == nil {
+	if entries, err = r.decodeChunk(ctx, m, current); err == nil {
 		r.entries[current.key] = entries
 	}
 	return entries, err
+}
+
+// decodeChunk is safe for concurrent use.
+func (r *changeReader) decodeChunk(ctx context.Context, m *storedManifest, current chunk) (entries []Entry, err error) {
+	if entries, err = r.loader.loadChunks(ctx, m.tree, current, &r.budget); err == nil && len(entries) == 0 {
+		err = fmt.Errorf("%w: empty entry page", ErrInvalid)
+	}
+	return entries, err
+}
+
+// loadUnsharedChunks adds the chunks that only m has to r.entries. It decodes them concurrently.
+func (r *changeReader) loadUnsharedChunks(ctx context.Context, m *storedManifest) error {
+	var mutex sync.Mutex
+	loads, ctx := errgroup.WithContext(ctx)
+	loads.SetLimit(decodeConcurrency)
+	for _, current := range m.chunks {
+		if r.sideCounts[current.key] != 1 {
+			continue
+		}
+		loads.Go(func() error {
+			entries, err := r.decodeChunk(ctx, m, current)
+			mutex.Lock()
+			defer mutex.Unlock()
+			r.entries[current.key] = entries
+			return err
+		})
+	}
+	return loads.Wait()
 }
 
 // selectEntries loads the chunks that only one side has, and those that hold the directories above them.
 func (r *changeReader) selectEntries(ctx context.Context, sides [2]*storedManifest) error {
 	for _, current := range slices.Concat(sides[0].chunks, sides[1].chunks) {
 		r.sideCounts[current.key]++
+	}
+	for _, side := range sides {
+		if err := r.loadUnsharedChunks(ctx, side); err != nil {
+			return err
+		}
 	}
 
 	for _, side := range sides {
@@ -213,7 +246,14 @@ func (r *changeReader) readFirstPath(ctx context.Context, page object.Digest) (_
 }
 
 func (r *changeReader) buildSubset(m *storedManifest) *Manifest {
-	subset := &Manifest{Config: m.config}
+	maxEntryCount := len(r.isAncestor)
+	for _, current := range m.chunks {
+		if r.sideCounts[current.key] == 1 {
+			maxEntryCount += len(r.entries[current.key])
+		}
+	}
+
+	subset := &Manifest{Config: m.config, Entries: make([]Entry, 0, maxEntryCount)}
 	for _, current := range m.chunks {
 		for _, entry := range r.entries[current.key] {
 			if r.sideCounts[current.key] == 1 || r.isAncestor[entry.Path] {

@@ -34,7 +34,7 @@ type chunkContent struct {
 	entries []Entry
 	// prefixes has the getPrefix of each entry's digest, in a compact form that is fast to scan.
 	prefixes     []uint32
-	variableSize sizeBudget
+	variableSize int
 }
 
 func getPrefix(digest object.Digest) uint32 { return binary.LittleEndian.Uint32(digest[:]) }
@@ -43,6 +43,7 @@ func newChunkContent(entries []Entry) *chunkContent {
 	content := &chunkContent{entries: entries, prefixes: make([]uint32, 0, len(entries))}
 	for index := range entries {
 		content.prefixes = append(content.prefixes, getPrefix(entries[index].Digest))
+		content.variableSize += measureVariableSize(&entries[index])
 	}
 	return content
 }
@@ -114,18 +115,34 @@ func (c *ChunkCache) loadChunks(ctx context.Context, root object.Digest) (*Chunk
 	}
 
 	result := &Chunked{root: root, config: config, source: loader.Source, chunks: tree.listChunks()}
-	var totalSize sizeBudget
-	for _, current := range result.chunks {
-		content, err := c.loadContent(ctx, tree, current)
-		if err != nil {
-			return nil, err
-		}
+	if result.contents, err = c.loadContents(ctx, tree, result.chunks); err != nil {
+		return nil, err
+	}
+	totalSize := 0
+	for index, current := range result.chunks {
+		content := result.contents[index]
 		if totalSize += content.variableSize; totalSize > maxVariableSize || len(content.entries) != current.entries.end-current.entries.start {
 			return nil, fmt.Errorf("%w: a chunk of %d entries contradicts its pages, or exceeds %d bytes of paths", ErrInvalid, len(content.entries), maxVariableSize)
 		}
-		result.contents = append(result.contents, content)
 	}
 	return result, nil
+}
+
+// loadContents decodes those of chunks that are not cached, concurrently.
+func (c *ChunkCache) loadContents(ctx context.Context, tree *pageTree, chunks []chunk) ([]*chunkContent, error) {
+	contents := make([]*chunkContent, len(chunks))
+	var budget sizeBudget
+	loads, ctx := errgroup.WithContext(ctx)
+	loads.SetLimit(decodeConcurrency)
+	for index, current := range chunks {
+		if contents[index] = c.findContent(current); contents[index] == nil {
+			loads.Go(func() (err error) {
+				contents[index], err = c.loadContent(ctx, tree, current, &budget)
+				return err
+			})
+		}
+	}
+	return contents, loads.Wait()
 }
 
 // numberLeaves sets treeNode.end.
@@ -168,21 +185,19 @@ func accumulateEnds(leaves []treeNode) (total int) {
 	return total
 }
 
-func (c *ChunkCache) loadContent(ctx context.Context, tree *pageTree, current chunk) (*chunkContent, error) {
+// findContent returns nil unless the chunk is cached.
+func (c *ChunkCache) findContent(current chunk) *chunkContent {
 	cached, _ := c.contents.Load(current.key)
-	if pointer, found := cached.(weak.Pointer[chunkContent]); found {
-		if content := pointer.Value(); content != nil {
-			return content, nil
-		}
-	}
+	pointer, _ := cached.(weak.Pointer[chunkContent])
+	return pointer.Value()
+}
 
-	var variableSize sizeBudget
-	entries, err := c.reader.loader.loadChunks(ctx, tree, current, &variableSize)
+func (c *ChunkCache) loadContent(ctx context.Context, tree *pageTree, current chunk, budget *sizeBudget) (*chunkContent, error) {
+	entries, err := c.reader.loader.loadChunks(ctx, tree, current, budget)
 	if err != nil {
 		return nil, err
 	}
 	content := newChunkContent(entries)
-	content.variableSize = variableSize
 
 	pointer := weak.Make(content)
 	c.contents.Store(current.key, pointer)

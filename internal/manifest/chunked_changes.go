@@ -3,6 +3,7 @@ package manifest
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -27,11 +28,21 @@ func SelectChanges(target *Chunked, bases ...*Chunked) Changes {
 		isOmitted[current.key] = baseCounts[current.key] >= len(bases) && len(bases) > 0
 	}
 	target.includeDuplicates(isOmitted)
+	return copyManifests(target, bases, isOmitted)
+}
 
-	changes := Changes{Target: target.omitChunks(isOmitted)}
-	for _, base := range bases {
-		changes.Bases = append(changes.Bases, base.omitChunks(isOmitted))
+// FlattenAll is SelectChanges that omits nothing.
+func FlattenAll(target *Chunked, bases ...*Chunked) Changes { return copyManifests(target, bases, nil) }
+
+// copyManifests copies concurrently, because the page faults of one large manifest take about 0.1 s.
+func copyManifests(target *Chunked, bases []*Chunked, isOmitted map[object.Digest]bool) Changes {
+	changes := Changes{Bases: make(Bases, len(bases))}
+	var copies sync.WaitGroup
+	for index, base := range bases {
+		copies.Go(func() { changes.Bases[index] = base.omitChunks(isOmitted) })
 	}
+	changes.Target = target.omitChunks(isOmitted)
+	copies.Wait()
 	return changes
 }
 

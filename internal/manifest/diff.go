@@ -74,9 +74,14 @@ func (b Bases) EntryAt(index int) *Entry {
 
 // IndexObjects maps each file content to the index of the first entry that has it.
 func (b Bases) IndexObjects() map[object.Digest]int {
+	return b.IndexSelectedObjects(func(object.Digest) bool { return true })
+}
+
+// IndexSelectedObjects is IndexObjects for the contents that isSelected accepts.
+func (b Bases) IndexSelectedObjects(isSelected func(object.Digest) bool) map[object.Digest]int {
 	indexes := map[object.Digest]int{}
 	for index := b.EntryCount() - 1; index >= 0; index-- {
-		if entry := b.EntryAt(index); entry.HasObject() {
+		if entry := b.EntryAt(index); entry.HasObject() && isSelected(entry.Digest) {
 			indexes[entry.Digest] = index
 		}
 	}

@@ -105,13 +105,15 @@ func ComparePaths(left, right string) int {
 }
 
 func countCommonPrefix(left, right string) int {
-	limit := min(len(left), len(right))
-	for index := range limit {
-		if left[index] != right[index] {
-			return index
-		}
+	const wordSize = 8
+	limit, count := min(len(left), len(right)), 0
+	for count+wordSize <= limit && left[count:count+wordSize] == right[count:count+wordSize] {
+		count += wordSize
 	}
-	return limit
+	for count < limit && left[count] == right[count] {
+		count++
+	}
+	return count
 }
 
 // splitPath returns the parent directory and the last component of path.

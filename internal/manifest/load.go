@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
@@ -67,6 +70,33 @@ func (l Loader) Load(ctx context.Context, root object.Digest) (*Manifest, error)
 		return nil, fmt.Errorf("load manifest %s: %w", root, err)
 	}
 	return m, nil
+}
+
+// LoadAll returns the manifests with the given root digests. It loads a few at once, but calls VisitPages for one at a time,
+// so that a page which several have is fetched once.
+func (l Loader) LoadAll(ctx context.Context, roots []object.Digest) (Bases, error) {
+	const concurrency = 3
+	if visitPages := l.VisitPages; visitPages != nil {
+		turn := semaphore.NewWeighted(1)
+		l.VisitPages = func(ctx context.Context, pages []object.Digest) error {
+			if err := turn.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer turn.Release(1)
+			return visitPages(ctx, pages)
+		}
+	}
+
+	manifests := make(Bases, len(roots))
+	loads, ctx := errgroup.WithContext(ctx)
+	loads.SetLimit(concurrency)
+	for index, root := range roots {
+		loads.Go(func() (err error) {
+			manifests[index], err = l.Load(ctx, root)
+			return err
+		})
+	}
+	return manifests, loads.Wait()
 }
 
 func (l Loader) readPages(ctx context.Context, digests []object.Digest, maxSize int64, visit pageVisitor) error {
@@ -145,13 +175,19 @@ func (l Loader) loadEntries(ctx context.Context, tree object.Digest) ([]Entry, e
 	entries := make([]Entry, entryCount)
 	remaining := entries
 	var budget sizeBudget
+	var decoders errgroup.Group
+	decoders.SetLimit(decodeConcurrency)
 	for index, page := range pages {
-		if err := readEntries(wire.NewReader(page.data), remaining[:page.entryCount], &budget); err != nil {
-			return nil, fmt.Errorf("%w: entry page %d: %w", ErrInvalid, index, err)
-		}
+		pageEntries := remaining[:page.entryCount]
 		remaining = remaining[page.entryCount:]
+		decoders.Go(func() error {
+			if err := readEntries(wire.NewReader(page.data), pageEntries, &budget); err != nil {
+				return fmt.Errorf("%w: entry page %d: %w", ErrInvalid, index, err)
+			}
+			return nil
+		})
 	}
-	return entries, nil
+	return entries, decoders.Wait()
 }
 
 // treeReader reads one tree. It bounds the expansion of index pages that reference a child repeatedly.

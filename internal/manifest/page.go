@@ -21,6 +21,8 @@ const (
 	maxTreePageSize = 512 << 10
 
 	pageConcurrency = 16
+	// decodeConcurrency limits the pages or chunks of one manifest that are decoded at once.
+	decodeConcurrency = 8
 	// A batch ends after pageBatchLength pages or pageBatchSize bytes.
 	pageBatchLength, pageBatchSize = 512, 4 << 20
 )

@@ -80,6 +80,14 @@ func SelectSubsets(ctx context.Context, target *Chunked, bases []*Chunked, isNee
 	if len(bases) == 0 {
 		return nil
 	}
+	maxEntryCount, changedCount := target.EntryCount()/2, 0
+	for _, run := range target.ListUnsharedRuns(bases[0]) {
+		changedCount += len(run.Entries)
+	}
+	if changedCount > maxEntryCount {
+		return nil
+	}
+
 	chunkedTarget, chunkedBases := newChunkedManifest(target), make([]*chunkedManifest, len(bases))
 	for index, base := range bases {
 		chunkedBases[index] = newChunkedManifest(base)
@@ -87,7 +95,7 @@ func SelectSubsets(ctx context.Context, target *Chunked, bases []*Chunked, isNee
 	selectChunks(chunkedTarget, chunkedBases, isNeeded)
 
 	subsets := buildSubsets(chunkedTarget, chunkedBases)
-	if len(subsets.Target.Entries) > target.EntryCount()/2 || !subsets.yieldsTarget(ctx, chunkedTarget, chunkedBases) {
+	if len(subsets.Target.Entries) > maxEntryCount || !subsets.yieldsTarget(ctx, chunkedTarget, chunkedBases) {
 		return nil
 	}
 	return subsets

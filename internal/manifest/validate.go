@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync/atomic"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -164,12 +165,15 @@ func measureXattrs(xattrs []Xattr) int {
 }
 
 // sizeBudget is the running total of the variable-length fields of a manifest's entries. Decoders update
-// it for each entry, because prefix coding lets a small input describe a large manifest.
-type sizeBudget int
+// it for each entry, because prefix coding lets a small input describe a large manifest. It is safe for concurrent use.
+type sizeBudget struct{ total atomic.Int64 }
+
+func measureVariableSize(entry *Entry) int {
+	return len(entry.Path) + len(entry.LinkTarget) + len(entry.HardlinkGroup) + measureXattrs(entry.Xattrs)
+}
 
 func (b *sizeBudget) addEntry(entry *Entry) error {
-	*b += sizeBudget(len(entry.Path) + len(entry.LinkTarget) + len(entry.HardlinkGroup) + measureXattrs(entry.Xattrs))
-	if *b > maxVariableSize {
+	if b.total.Add(int64(measureVariableSize(entry))) > maxVariableSize {
 		return fmt.Errorf("paths, link targets and xattrs exceed the limit of %d bytes", maxVariableSize)
 	}
 	return nil

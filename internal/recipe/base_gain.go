@@ -28,7 +28,7 @@ func EstimateBaseGain(ctx context.Context, source object.Source, target *manifes
 	}
 	set.addFiles(ctx, files)
 	searched := set.findUncertainFiles(ctx, files)
-	set.matchContents(searched, set.addCandidates(ctx, searched, listRemovedContents(target, entries), entries))
+	set.matchContents(searched, set.addCandidates(ctx, searched, listRemovedContents(target, candidates), entries))
 
 	for _, current := range files {
 		base := bases[current.Digest]

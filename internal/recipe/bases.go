@@ -99,7 +99,7 @@ func (c *Comparison) compareEntries(target, base []manifest.Run) map[object.Dige
 // pathCursor consumes runs in the order of their paths.
 type pathCursor struct {
 	runs []manifest.Run
-	// skippedPaths hashes the paths of the files that advanceTo did not return.
+	// skippedPaths, unless nil, hashes the paths of the files that advanceTo did not return.
 	skippedPaths *object.Hasher
 }
 
@@ -113,7 +113,7 @@ func (c *pathCursor) advanceTo(target *manifest.Entry) *manifest.Entry {
 				return next
 			case target != nil && manifest.ComparePaths(next.Path, target.Path) > 0:
 				return nil
-			case next.HasObject():
+			case next.HasObject() && c.skippedPaths != nil:
 				_, _ = c.skippedPaths.Write([]byte(next.Path)) // Hasher.Write never fails.
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -37,8 +38,8 @@ func Build(ctx context.Context, source object.Source, target *manifest.Manifest,
 func newRecipe(target *manifest.Manifest, bases []*manifest.Manifest, bundles []bundle.Spec) *Recipe {
 	isNeeded := listBaseDigests(bundles)
 	if len(bases) > 1 {
-		for _, info := range target.Objects() {
-			isNeeded[info.Digest] = true
+		for _, entry := range listChangedEntries(target, bases[0]) { // The first base is kept in any case.
+			isNeeded[entry.Digest] = true
 		}
 	}
 	return &Recipe{Target: target, Bases: removeUnusedBases(bases, isNeeded), Bundles: bundles}
@@ -76,10 +77,20 @@ func BuildManifestOnly(target *manifest.Manifest, bases []*manifest.Manifest) *R
 
 // selectManifests returns the result of SelectBases, and the bases with other versions of missing files, as a new slice.
 func selectManifests(target *manifest.Manifest, bases []*manifest.Manifest) (selected []*manifest.Manifest) {
-	comparisons := make([]*Comparison, len(bases))
-	for index, base := range bases {
-		comparisons[index] = Compare(target, base)
+	if len(bases) <= 1 {
+		return slices.Clone(bases)
 	}
+	comparisons := make([]*Comparison, len(bases))
+	var group parallel.Group
+	group.SetLimit(readConcurrency)
+	for index, base := range bases {
+		group.Go(func() error {
+			comparisons[index] = Compare(target, base)
+			return nil
+		})
+	}
+	_ = group.Wait() // No comparison returns an error.
+
 	for _, index := range AddEarlierVersions(SelectBases(comparisons), comparisons) {
 		selected = append(selected, bases[index])
 	}
@@ -170,18 +181,41 @@ func orderDeltas(files []*file) []*file {
 	return slices.Concat(small, large, models)
 }
 
+// listMissingFiles returns, in order, the first entry of each content of target that is in none of bases and not in isExcluded.
 func listMissingFiles(target *manifest.Manifest, bases []*manifest.Manifest, isExcluded map[object.Digest]bool) (files []*file) {
-	isPresent := make(map[object.Digest]bool, len(target.Entries))
+	first := &manifest.Manifest{}
+	if len(bases) > 0 {
+		first = bases[0]
+	}
+	changed := listChangedEntries(target, first)
+	isMissing := make(map[object.Digest]bool, len(changed))
+	for _, entry := range changed {
+		isMissing[entry.Digest] = !isExcluded[entry.Digest]
+	}
 	for _, base := range bases {
 		for index := range base.Entries {
-			isPresent[base.Entries[index].Digest] = true
+			delete(isMissing, base.Entries[index].Digest)
 		}
 	}
-	for index := range target.Entries {
-		if entry := &target.Entries[index]; entry.HasObject() && !isPresent[entry.Digest] && !isExcluded[entry.Digest] {
-			isPresent[entry.Digest] = true
+
+	for _, entry := range changed {
+		if isMissing[entry.Digest] {
+			delete(isMissing, entry.Digest)
 			files = append(files, &file{Entry: entry, fileType: getFileType(entry.Path)})
 		}
 	}
 	return files
+}
+
+// listChangedEntries returns the entries of image with a content that other lacks at their path. Unlike a set of all
+// contents, it needs memory only for the changes.
+func listChangedEntries(image, other *manifest.Manifest) (changed []*manifest.Entry) {
+	cursor := pathCursor{runs: []manifest.Run{{Entries: other.Entries}}}
+	for index := range image.Entries {
+		entry := &image.Entries[index]
+		if counterpart := cursor.advanceTo(entry); entry.HasObject() && (counterpart == nil || counterpart.Digest != entry.Digest) {
+			changed = append(changed, entry)
+		}
+	}
+	return changed
 }

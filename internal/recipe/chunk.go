@@ -12,6 +12,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/member"
+	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -120,6 +121,26 @@ func splitObject(ctx context.Context, source object.Source, digest object.Digest
 	list := newChunkList(chunks)
 	list.isExecutable, list.memberOffsets = isExecutable, memberOffsets
 	return list, nil
+}
+
+// readChunkLists calls readChunks for each of objects, the largest first. The list of an unreadable object is nil, which matches nothing.
+func readChunkLists(ctx context.Context, source object.Source, objects []object.Info, meanSize, concurrency int) []*chunkList {
+	lists, indexes := make([]*chunkList, len(objects)), make([]int, len(objects))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(left, right int) int { return compareBySize(objects[right], objects[left]) })
+
+	var reads parallel.Group
+	reads.SetLimit(concurrency)
+	for _, index := range indexes {
+		reads.Go(func() (err error) {
+			lists[index], err = readChunks(ctx, source, objects[index].Digest, meanSize)
+			return err
+		})
+	}
+	_ = reads.Wait() // The caller sees which lists are nil.
+	return lists
 }
 
 // findChunkEnd skips minSize bytes, and then ends the chunk with a probability of 1/minSize at each byte.

@@ -24,7 +24,7 @@ func BuildFromChunks(ctx context.Context, source object.Source, target *manifest
 ) (result EncodedRecipe, err error) {
 	changes := manifest.SelectChanges(target, bases...)
 	if len(isLost) > 0 || len(matchPaths(listMissingFiles(changes.Target, changes.Bases, nil), changes.Bases)) > 0 {
-		changes.Target, changes.Bases = target.Flatten(), flattenManifests(bases)
+		changes = manifest.FlattenAll(target, bases...)
 	}
 	built, err := Build(ctx, source, changes.Target, changes.Bases, isLost, codecs)
 	if err != nil {
@@ -38,14 +38,8 @@ func BuildFromChunks(ctx context.Context, source object.Source, target *manifest
 	}
 	result.Bundles = built.Bundles
 	result.Content, err = built.encodeSubsets(ctx, target, used, func() ([]byte, error) {
-		return (&Recipe{Target: target.Flatten(), Bases: flattenManifests(used), Bundles: built.Bundles}).Encode()
+		whole := manifest.FlattenAll(target, used...)
+		return (&Recipe{Target: whole.Target, Bases: whole.Bases, Bundles: built.Bundles}).Encode()
 	})
 	return result, err
-}
-
-func flattenManifests(chunked []*manifest.Chunked) (manifests []*manifest.Manifest) {
-	for _, current := range chunked {
-		manifests = append(manifests, current.Flatten())
-	}
-	return manifests
 }

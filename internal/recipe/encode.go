@@ -47,7 +47,7 @@ func (r *Recipe) Encode() ([]byte, error) {
 	}
 	encoder := itemEncoder{
 		bases: r.Bases, references: references, objects: bundled, objectIndexes: objectIndexes, objectIndex: -1,
-		getBaseIndexes: sync.OnceValue(manifest.Bases(r.Bases).IndexObjects),
+		getBaseIndexes: sync.OnceValue(r.indexBaseObjects),
 	}
 	for index, spec := range r.Bundles {
 		if err := encoder.encodeBundle(spec); err != nil {
@@ -64,6 +64,12 @@ func (r *Recipe) Encode() ([]byte, error) {
 		return nil, fmt.Errorf("encode recipe: size %d exceeds the limit of %d bytes", len(output), MaxEncodedSize)
 	}
 	return output, nil
+}
+
+// indexBaseObjects returns the index in r.Bases of each content that r's bundles read.
+func (r *Recipe) indexBaseObjects() map[object.Digest]int {
+	isBase := listBaseDigests(r.Bundles)
+	return manifest.Bases(r.Bases).IndexSelectedObjects(func(digest object.Digest) bool { return isBase[digest] })
 }
 
 // listBundledObjects returns the objects that r's bundles yield, in order of first use in the target, and

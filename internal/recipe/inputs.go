@@ -106,6 +106,9 @@ func (i Inputs) insertManifests(target *manifest.Manifest, held []*manifest.Mani
 
 // appendUsedBases adds to used the whole files of i that bundles need as bases, and that the site does not hold.
 func (i Inputs) appendUsedBases(used []Input, bundles []bundle.Spec, held []*manifest.Manifest, isExcluded map[object.Digest]bool) []Input {
+	if len(i.Manifests) == 0 {
+		return used
+	}
 	isNeeded := listBaseDigests(bundles)
 	for _, input := range used {
 		delete(isNeeded, input.File)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -106,16 +105,7 @@ func (s *movedContentSearch) readObjects(ctx context.Context, source object.Sour
 	for _, info := range objects {
 		totalSize += info.Size
 	}
-	lists := make([]*chunkList, len(objects))
-	var reads parallel.Group
-	reads.SetLimit(readConcurrency)
-	for index, info := range objects {
-		reads.Go(func() (err error) {
-			lists[index], err = readChunks(ctx, source, info.Digest, selectMeanChunkSize(totalSize/2))
-			return err
-		})
-	}
-	_ = reads.Wait() // An unreadable object matches nothing.
+	lists := readChunkLists(ctx, source, objects, selectMeanChunkSize(totalSize/2), readConcurrency)
 	s.chunks, s.baseIndexes = map[object.Digest]*chunkList{}, map[uint64]int32{}
 	for index, list := range lists {
 		s.chunks[objects[index].Digest] = list

@@ -58,7 +58,7 @@ func selectFileBases(ctx context.Context, source object.Source, files []*file, t
 	}
 	selectBestVersions(ctx, source, files, bases)
 	set := newSketchSet(source)
-	listRemoved := sync.OnceValue(func() sizeIndex { return listRemovedContents(target, entries) })
+	listRemoved := sync.OnceValue(func() sizeIndex { return listRemovedContents(target, bases...) })
 	if searched := set.findUncertainFiles(ctx, files); len(searched) > 0 {
 		set.matchContents(searched, set.addCandidates(ctx, searched, listRemoved(), entries))
 		matchCompressedFiles(searched, target, entries)
@@ -72,19 +72,24 @@ func selectFileBases(ctx context.Context, source object.Source, files []*file, t
 	return findMovedContent(ctx, source, files, listRemoved)
 }
 
-// listRemovedContents returns the contents of the entries that target deletes or replaces.
-func listRemovedContents(target *manifest.Manifest, entries []*manifest.Entry) (removed sizeIndex) {
-	for _, entry := range entries {
-		if replacement := target.FindEntry(entry.Path); replacement == nil || replacement.Digest != entry.Digest {
+// listRemovedContents returns the contents of bases that target deletes or replaces.
+func listRemovedContents(target *manifest.Manifest, bases ...*manifest.Manifest) (removed sizeIndex) {
+	for _, base := range bases {
+		for _, entry := range listChangedEntries(base, target) {
 			removed = append(removed, entry.Object())
 		}
 	}
 	return newSizeIndex(removed)
 }
 
+// sortLargestFirst returns a sorted copy of files.
+func sortLargestFirst(files []*file) []*file {
+	return slices.SortedFunc(slices.Values(files), func(left, right *file) int { return compareBySize(right.Object(), left.Object()) })
+}
+
 // findUncertainFiles sketches and returns the files whose base is absent, ambiguous or dissimilar, largest first.
 func (s *sketchSet) findUncertainFiles(ctx context.Context, files []*file) []*file {
-	files = slices.SortedFunc(slices.Values(files), func(left, right *file) int { return compareBySize(right.Object(), left.Object()) })
+	files = sortLargestFirst(files)
 	var ambiguous, large, small []*file
 	for _, current := range files {
 		switch {

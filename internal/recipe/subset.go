@@ -55,12 +55,9 @@ func Load(ctx context.Context, data []byte, root object.Digest, loader manifest.
 		return loadOutlined(ctx, wire.NewReader(data[1:]), root, loader, baseRoots)
 	}
 
-	bases := make([]*manifest.Manifest, len(baseRoots))
-	for index, baseRoot := range baseRoots {
-		var err error
-		if bases[index], err = loader.Load(ctx, baseRoot); err != nil {
-			return nil, err
-		}
+	bases, err := loader.LoadAll(ctx, baseRoots)
+	if err != nil {
+		return nil, err
 	}
 	return Decode(data, root, bases)
 }

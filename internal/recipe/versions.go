@@ -24,6 +24,8 @@ const (
 	maxVersionSizeRatio = 16
 	// maxWhollyComparedSize limits the files that HasReplacedFile reads whole, because it delays the lookup of a plan.
 	maxWhollyComparedSize = 64 << 20
+	// minConcurrentVersionSize is the size from which the versions of one file are read at once, so that it does not delay the plan.
+	minConcurrentVersionSize = 16 << 20
 )
 
 func canBeVersions(target, base *manifest.Entry) bool {
@@ -179,7 +181,7 @@ func addVersions(selected []int, comparisons []*Comparison, versionCount, minSco
 func selectBestVersions(ctx context.Context, source object.Source, files []*file, bases []*manifest.Manifest) {
 	var group parallel.Group
 	group.SetLimit(readConcurrency)
-	for _, current := range files {
+	for _, current := range sortLargestFirst(files) {
 		var versions []object.Info
 		for _, base := range slices.Backward(bases) { // addVersions appends the nearest builds.
 			if entry := base.FindEntry(current.Path); entry != nil && entry.HasObject() && canBeVersions(current.Entry, entry) &&
@@ -188,31 +190,36 @@ func selectBestVersions(ctx context.Context, source object.Source, files []*file
 			}
 		}
 		if len(versions) > 0 {
-			group.Go(func() error { return current.selectBestVersion(ctx, source, versions) })
+			group.Go(func() error {
+				current.selectBestVersion(ctx, source, versions)
+				return nil
+			})
 		}
 	}
-	_ = group.Wait() // An unreadable file fails the encoding of its bundle.
+	_ = group.Wait() // No selection returns an error.
 }
 
-func (f *file) selectBestVersion(ctx context.Context, source object.Source, versions []object.Info) error {
-	meanSize := selectVersionChunkSize(f.Size)
-	target, err := readChunks(ctx, source, f.Digest, meanSize)
-	if err != nil {
-		return err
+func (f *file) selectBestVersion(ctx context.Context, source object.Source, versions []object.Info) {
+	versions = slices.DeleteFunc(slices.Insert(versions, 0, f.base), func(version object.Info) bool { return version.Size > maxVersionSizeRatio*f.Size })
+	concurrency := 1
+	if f.Size >= minConcurrentVersionSize {
+		concurrency = 1 + len(versions)
+	}
+	lists := readChunkLists(ctx, source, append(versions, f.Object()), selectVersionChunkSize(f.Size), concurrency)
+	target := lists[len(versions)]
+	if target == nil { // An unreadable file fails the encoding of its bundle.
+		return
 	}
 
 	bestCount := 0
-	for _, version := range slices.Insert(versions, 0, f.base) {
-		if version.Size > maxVersionSizeRatio*f.Size {
+	for index, version := range versions {
+		if lists[index] == nil {
 			continue
 		}
-		if list, err := readChunks(ctx, source, version.Digest, meanSize); err == nil { // An unreadable version matches nothing.
-			if count := list.countMatches(target.chunks); count > bestCount {
-				f.base, bestCount = version, count
-			}
+		if count := lists[index].countMatches(target.chunks); count > bestCount {
+			f.base, bestCount = version, count
 		}
 	}
-	return nil
 }
 
 // selectVersionChunkSize returns the mean size of the chunks by which the versions of a file of size bytes are compared.

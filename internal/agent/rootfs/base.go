@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
 	"github.com/wisp-registry/wisp/internal/base/durable"
@@ -144,7 +145,11 @@ func computeLayer(ctx context.Context, base layerStack, request layerRequest) (l
 	if len(base) > maxPatchCount || (len(base) > 1 && maxEntryCount < maxThinEntryCount) {
 		maxEntryCount = maxThinEntryCount
 	}
-	lower, upper := layerdiff.NewTree(changes.Old), layerdiff.NewTree(changes.New)
+	var lower layerdiff.Tree
+	var indexing sync.WaitGroup
+	indexing.Go(func() { lower = layerdiff.NewTree(changes.Old) })
+	upper := layerdiff.NewTree(changes.New)
+	indexing.Wait()
 	content := layerContent{entries: upper.ComputeLayer(lower.Index), origin: baseOrigin{Counted: changes.Counted}, lowerRoot: origin.Root}
 	// The subsets may lack the other paths of a hardlink, and the entries that the base omits.
 	if len(content.entries) <= maxEntryCount && (origin.IsPartial || !slices.Equal(lower.IndexHardlinks(), upper.IndexHardlinks())) {

@@ -109,7 +109,7 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 	if err := bases.obtainObjects(ctx, update.BaseObjects()); err != nil && (!errors.Is(err, errNotAtSite) || slices.Contains(i.partialPlans, source.ID())) {
 		return err
 	}
-	missing, err := i.reserveReusedObjects(ctx, source.Plan(), update.ReusedObjects(), output)
+	missing, err := i.reserveReusedObjects(ctx, source.Plan(), update, output)
 	if err != nil {
 		return err
 	}
@@ -167,10 +167,10 @@ func (i *installation) decodeUpdate(ctx context.Context, update *recipe.Update, 
 }
 
 // reserveReusedObjects is workspace.reserveObjects, without lookups if the objects are in this robot's images.
-func (i *installation) reserveReusedObjects(ctx context.Context, plan protocol.Plan, objects []object.Info, output *workspace) ([]object.Info, error) {
+func (i *installation) reserveReusedObjects(ctx context.Context, plan protocol.Plan, update *recipe.Update, output *workspace) ([]object.Info, error) {
 	self := i.coordinator.Snapshot().View[0]
 	if plan.Mode != protocol.PlanComplete || slices.ContainsFunc(plan.Bases, func(base object.Digest) bool { return !self.HasManifest(base) }) {
-		return output.reserveObjects(ctx, objects)
+		return output.reserveObjects(ctx, update.ReusedObjects())
 	}
 	for _, root := range plan.Bases {
 		if err := output.ProtectImage(root); err != nil {

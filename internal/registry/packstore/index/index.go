@@ -22,7 +22,7 @@ const (
 
 	// A lookup of at least minParallelDigestCount digests seeks in partitionCount key ranges concurrently.
 	minParallelDigestCount = 4096
-	partitionCount         = 4
+	partitionCount         = 16
 )
 
 // Location is one copy of an object.
