@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -165,6 +166,28 @@ func TestPushResumesAfterInterruption(t *testing.T) {
 
 	result := pushAndVerify(t, cluster, registry, location)
 	require.Less(t, result.UploadedBytes, batchCount*minBatchSize-durableSize.Load()+metadataAllowance)
+}
+
+func TestPushSendsFurtherBatchesWhileEarlierOnesAreSynced(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	var storedCount atomic.Int32
+	areAllStored := make(chan struct{})
+	registry := interceptRoute(t, cluster, protocol.UploadObjects.Path, func(_ int32, writer http.ResponseWriter, forward func(http.ResponseWriter)) {
+		response := httptest.NewRecorder()
+		if forward(response); storedCount.Add(1) == maxActiveBatchCount {
+			close(areAllStored)
+		}
+		select {
+		case <-areAllStored:
+		case <-time.After(time.Minute):
+			t.Errorf("expected %d unacknowledged batches, actual %d", maxActiveBatchCount, storedCount.Load())
+		}
+		maps.Copy(writer.Header(), response.Header())
+		writer.WriteHeader(response.Code)
+		_, _ = response.Body.WriteTo(writer) // The client repeats the request.
+	})
+	pushAndVerify(t, cluster, registry, ocitest.BuildSource(t, buildRandomLayer(t, 1, maxActiveBatchCount, minBatchSize)))
 }
 
 func TestPushSurvivesFailureOfAnyNode(t *testing.T) {

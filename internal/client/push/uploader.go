@@ -22,7 +22,11 @@ import (
 )
 
 const (
+	// requestConcurrency limits the requests that send their body at once.
 	requestConcurrency = 6
+	// A busy registry takes longer to sync a batch than to receive it. So up to maxActiveBatchCount batches, of maxActiveSize
+	// uncompressed bytes together, are being compressed, sent or synced.
+	maxActiveBatchCount, maxActiveSize = 16, 320 << 20
 	// A batch is the unit of resumption, which favors small ones, and costs the registry at least one pack
 	// record, which favors large ones. A push aims at targetBatchCount batches within these uncompressed sizes.
 	targetBatchCount = 32
@@ -33,13 +37,14 @@ const (
 // uploader groups objects into batches, and compresses and sends them concurrently.
 type uploader struct {
 	// ctx ends at the first failure of the producer or of a request.
-	ctx           context.Context
-	group         *errgroup.Group
-	requests      *semaphore.Weighted
-	registry      *client.Client
-	batchSize     int64
-	meter         ociimage.Meter
-	uploadedBytes *atomic.Int64
+	ctx   context.Context
+	group *errgroup.Group
+	// activeSize admits batches by computeBatchWeight, and senders admits their bodies to the connection.
+	activeSize, senders *semaphore.Weighted
+	registry            *client.Client
+	batchSize           int64
+	meter               ociimage.Meter
+	uploadedBytes       *atomic.Int64
 	// sendsPieces is set once a batch has reached maxBatchInterruptionCount.
 	sendsPieces atomic.Bool
 
@@ -52,7 +57,7 @@ type uploader struct {
 func newUploader(ctx context.Context, registry *client.Client, totalSize int64, meter ociimage.Meter, uploadedBytes *atomic.Int64) *uploader {
 	group, ctx := errgroup.WithContext(ctx)
 	return &uploader{
-		ctx: ctx, group: group, requests: semaphore.NewWeighted(requestConcurrency), registry: registry,
+		ctx: ctx, group: group, activeSize: semaphore.NewWeighted(maxActiveSize), senders: semaphore.NewWeighted(requestConcurrency), registry: registry,
 		batchSize: min(max(totalSize/targetBatchCount, minBatchSize), maxBatchSize), meter: meter, uploadedBytes: uploadedBytes,
 	}
 }
@@ -68,7 +73,7 @@ func (u *uploader) runProducer(produce func(context.Context) error) error {
 	return u.group.Wait()
 }
 
-// addObject consumes content. It is safe for concurrent use, and blocks while all requests are busy.
+// addObject consumes content. It is safe for concurrent use, and blocks while no further batch is admitted.
 func (u *uploader) addObject(info object.Info, content io.Reader) error {
 	if info.Size > maxBatchSize {
 		return u.addLargeObject(info, content)
@@ -87,15 +92,21 @@ func (u *uploader) addObject(info object.Info, content io.Reader) error {
 	return u.flushBatch()
 }
 
+// computeBatchWeight returns the share of maxActiveSize that a batch of size bytes takes. It always admits requestConcurrency batches.
+func computeBatchWeight(size int64) int64 {
+	return min(max(size, maxActiveSize/maxActiveBatchCount), maxActiveSize/requestConcurrency)
+}
+
 // flushBatch starts the upload of the pending objects. The caller has exclusive access to them.
 func (u *uploader) flushBatch() error {
-	if err := u.requests.Acquire(u.ctx, 1); err != nil {
+	weight := computeBatchWeight(u.pendingSize)
+	if err := u.activeSize.Acquire(u.ctx, weight); err != nil {
 		return err
 	}
 	stream, size := u.pending, u.pendingSize
 	u.pending, u.pendingSize = nil, 0
 	u.group.Go(func() error {
-		defer u.requests.Release(1)
+		defer u.activeSize.Release(weight)
 		var body bytes.Buffer
 		err := compressStream(&body, 1, func(output io.Writer) error {
 			_, err := stream.WriteTo(output)
@@ -117,18 +128,19 @@ func (u *uploader) flushBatch() error {
 // kept in a temporary file.
 func (u *uploader) addLargeObject(info object.Info, content io.Reader) error {
 	const compressionConcurrency = 4
-	if err := u.requests.Acquire(u.ctx, 1); err != nil {
+	weight := computeBatchWeight(info.Size)
+	if err := u.activeSize.Acquire(u.ctx, weight); err != nil {
 		return err
 	}
 	body, err := spool.Create(func(file io.Writer) error {
 		return compressStream(file, compressionConcurrency, func(output io.Writer) error { return object.WriteStreamObject(output, info, content) })
 	})
 	if err != nil {
-		u.requests.Release(1)
+		u.activeSize.Release(weight)
 		return err
 	}
 	u.group.Go(func() error {
-		defer u.requests.Release(1)
+		defer u.activeSize.Release(weight)
 		defer body.Close()
 		status, err := body.Stat()
 		if err != nil {
@@ -149,14 +161,35 @@ func compressStream(output io.Writer, concurrency int, write func(io.Writer) err
 }
 
 func (u *uploader) postBatch(ctx context.Context, body io.ReaderAt, bodySize int64) error {
+	if err := u.senders.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	releaseSender := sync.OnceFunc(func() { u.senders.Release(1) })
+	defer releaseSender()
+
 	err := u.registry.Do(ctx, protocol.UploadObjects.Path,
-		func() io.Reader { return io.NewSectionReader(body, 0, bodySize) },
+		func() io.Reader { return io.NewSectionReader(observedBody{body, bodySize, releaseSender}, 0, bodySize) },
 		func(response io.Reader) error { return protocol.ReadMessage(response, &protocol.Empty{}) })
 	if err != nil {
 		return fmt.Errorf("upload batch of %d bytes: %w", bodySize, err)
 	}
 	u.uploadedBytes.Add(bodySize)
 	return nil
+}
+
+// observedBody calls reportEnd whenever its last byte is read.
+type observedBody struct {
+	body      io.ReaderAt
+	size      int64
+	reportEnd func()
+}
+
+func (b observedBody) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := b.body.ReadAt(buffer, offset)
+	if offset+int64(count) == b.size {
+		b.reportEnd()
+	}
+	return count, err
 }
 
 // meteredBody reports progress within one request, scaled to contentSize. A retry adds only what it sends
