@@ -38,6 +38,8 @@ type Service struct {
 	// ObserveUpload is optional, and must not block. It receives a version whose objects are all stored, before the
 	// commit that may move tag to it.
 	ObserveUpload func(tag protocol.Reference, version *manifest.Version)
+	// ObserveManifests is like ObserveUpload, but receives a valid version whose files may still be missing.
+	ObserveManifests func(tag protocol.Reference, version *manifest.Version)
 
 	metadata     *metadata.Store
 	packs        *packstore.Store

@@ -71,7 +71,10 @@ func (s *Service) prepareVersion(ctx context.Context, request protocol.PrepareRe
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.Go(func() (err error) {
 		content, err = s.validateVersion(ctx, protocol.CommitRequest{Version: request.Version, AllowsLargeXattrs: true})
-		return err
+		if err != nil || s.ObserveManifests == nil {
+			return err
+		}
+		return reportVersion(s.ObserveManifests, request.Target, content)
 	})
 	checks.Go(func() error {
 		missing, err := s.findUnusable(ctx, listed.digests, isHidden)
@@ -83,7 +86,7 @@ func (s *Service) prepareVersion(ctx context.Context, request protocol.PrepareRe
 	if err := checks.Wait(); err != nil {
 		return err
 	}
-	return s.observeVersion(request.Target, content)
+	return reportVersion(s.ObserveUpload, request.Target, content)
 }
 
 // waitForUploads returns once each of digests has been uploaded.
@@ -120,14 +123,14 @@ func (s *Service) announceUpload(ctx context.Context, target protocol.Reference,
 		return
 	}
 	if missing, err := s.packs.FindMissing(ctx, digests); err == nil && len(missing) == 0 {
-		_ = s.observeVersion(target, encodedVersion) // The version is valid.
+		_ = reportVersion(s.ObserveUpload, target, encodedVersion) // The version is valid.
 	}
 }
 
-func (s *Service) observeVersion(target protocol.Reference, encodedVersion []byte) error {
+func reportVersion(observe func(protocol.Reference, *manifest.Version), target protocol.Reference, encodedVersion []byte) error {
 	decoded, err := manifest.DecodeVersion(encodedVersion)
 	if err == nil {
-		s.ObserveUpload(target, decoded)
+		observe(target, decoded)
 	}
 	return err
 }

@@ -24,11 +24,13 @@ func TestPreparationAnnouncesAVersionOnlyOnceItsFilesAreStored(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, announcementCount.Load())
 
-	results := make(chan error)
+	results, manifestTags := make(chan error), make(chan protocol.Reference, 1)
+	f.ObserveManifests = func(tag protocol.Reference, _ *manifest.Version) { manifestTags <- tag }
 	go func() {
 		_, err := f.PrepareCommit(t.Context(), request)
 		results <- err
 	}()
+	require.Equal(t, testTarget, <-manifestTags, "the manifests are announced before the file is stored")
 	require.NoError(t, f.uploadTestFile())
 	require.NoError(t, <-results)
 	require.EqualValues(t, 1, announcementCount.Load())
@@ -38,6 +40,7 @@ func TestPreparationAnnouncesAVersionOnlyOnceItsFilesAreStored(t *testing.T) {
 func TestPreparationAnnouncesNoAbsentOrInvalidVersion(t *testing.T) {
 	f := newFixture(t)
 	f.ObserveUpload = func(protocol.Reference, *manifest.Version) { t.Error("unexpected announcement") }
+	f.ObserveManifests = f.ObserveUpload
 	require.NoError(t, f.uploadTestFile())
 	for _, version := range []object.Digest{{1}, testFile.Digest} {
 		_, err := f.PrepareCommit(t.Context(), protocol.PrepareRequest{Target: testTarget, Version: version})

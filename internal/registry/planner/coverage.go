@@ -29,7 +29,7 @@ const (
 	maxRareJobCount = 48
 	// A rare bundle with more input than maxUnpreemptedSize could keep a worker from an update for over a second.
 	maxUnpreemptedSize = 4 << 20
-	// maxUploadCount limits the concurrent calls of PrecomputeUpload.
+	// maxUploadCount limits the concurrent calls of PrecomputeUpload, and those of CompareUpload.
 	maxUploadCount = 2
 )
 
@@ -49,9 +49,9 @@ type history struct {
 
 // precomputation is the state of StartPrecomputation.
 type precomputation struct {
-	listSiteVersions       ListSiteVersionsFunc
-	listOffers             ListOffersFunc
-	uploadSlots, rareSlots *semaphore.Weighted
+	listSiteVersions                        ListSiteVersionsFunc
+	listOffers                              ListOffersFunc
+	uploadSlots, comparisonSlots, rareSlots *semaphore.Weighted
 	// runs has the latest computation of each version's rare plans. Only the loop over tag updates uses it.
 	runs *simplelru.LRU[protocol.Reference, coverageRun]
 }
@@ -64,7 +64,10 @@ type coverageRun struct {
 
 func newPrecomputation() *precomputation {
 	runs, _ := simplelru.NewLRU(maxCoveredVersionCount, func(_ protocol.Reference, run coverageRun) { run.cancel() }) // Only a count below 1 is an error.
-	return &precomputation{uploadSlots: semaphore.NewWeighted(maxUploadCount), rareSlots: semaphore.NewWeighted(maxRareJobCount), runs: runs}
+	return &precomputation{
+		uploadSlots: semaphore.NewWeighted(maxUploadCount), comparisonSlots: semaphore.NewWeighted(maxUploadCount),
+		rareSlots: semaphore.NewWeighted(maxRareJobCount), runs: runs,
+	}
 }
 
 // listHistories uses the reports only of sites without an offer.

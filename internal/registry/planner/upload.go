@@ -14,10 +14,12 @@ const uploadNoticeTimeout = 2 * time.Second
 
 var uploadRoute = protocol.NewRoute[uploadNotice, protocol.Empty]("node/precompute-upload", protocol.ScopeNode)
 
-// uploadNotice has the arguments of PrecomputeUpload.
+// uploadNotice has the arguments of PrecomputeUpload or CompareUpload.
 type uploadNotice struct {
 	Tag     protocol.Reference `cbor:"1,keyasint"`
 	Version manifest.Version   `cbor:"2,keyasint"`
+	// LacksFiles means that the notice is from CompareUpload.
+	LacksFiles bool `cbor:"3,keyasint,omitempty"`
 }
 
 // PrecomputeUpload starts the plans that precomputeTag will need once tag has moved to version, whose objects are all
@@ -25,8 +27,16 @@ type uploadNotice struct {
 // a site's bases with the target itself to find the key of the plan. A plan expires if its version is never committed.
 // It requires StartPrecomputation.
 func (s *Service) PrecomputeUpload(tag protocol.Reference, version *manifest.Version) {
-	notice := uploadNotice{Tag: tag, Version: *version}
-	if !s.startUploadPlans(notice) {
+	s.broadcastUploadNotice(uploadNotice{Tag: tag, Version: *version})
+}
+
+// CompareUpload does the part of PrecomputeUpload that needs only the valid manifests of version, while its files are uploaded.
+func (s *Service) CompareUpload(tag protocol.Reference, version *manifest.Version) {
+	s.broadcastUploadNotice(uploadNotice{Tag: tag, Version: *version, LacksFiles: true})
+}
+
+func (s *Service) broadcastUploadNotice(notice uploadNotice) {
+	if !s.startUploadTask(notice) {
 		return
 	}
 	s.tasks.startTask(func(ctx context.Context) {
@@ -45,24 +55,44 @@ func (s *Service) PrecomputeUpload(tag protocol.Reference, version *manifest.Ver
 }
 
 func (s *Service) receiveUploadNotice(_ context.Context, notice uploadNotice) (protocol.Empty, error) {
-	s.startUploadPlans(notice)
+	s.startUploadTask(notice)
 	return protocol.Empty{}, nil
 }
 
-func (s *Service) startUploadPlans(notice uploadNotice) (isStarted bool) {
-	if protocol.IsSiteData(notice.Tag.Repository) || !s.precomputation.uploadSlots.TryAcquire(1) {
+func (s *Service) startUploadTask(notice uploadNotice) (isStarted bool) {
+	slots, run := s.precomputation.uploadSlots, s.precomputeCommonPlans
+	if notice.LacksFiles {
+		slots, run = s.precomputation.comparisonSlots, s.compareFirstHistory
+	}
+	if protocol.IsSiteData(notice.Tag.Repository) || !slots.TryAcquire(1) {
 		return false
 	}
 	s.tasks.startTask(func(ctx context.Context) {
-		defer s.precomputation.uploadSlots.Release(1)
+		defer slots.Release(1)
 		base := protocol.Reference{Repository: notice.Tag.Repository}
 		if resolution, err := s.config.Metadata.Tags.Resolve(ctx, notice.Tag); err == nil {
 			base.Digest = object.ComputeDigest(resolution.Version)
 		}
 		// precomputeTag repeats the work after a failure, and reports it.
 		if histories, err := s.precomputation.listHistories(ctx, notice.Tag.Repository); err == nil {
-			_ = s.precomputeCommonPlans(ctx, &notice.Version, insertBase(histories, base))
+			_ = run(ctx, &notice.Version, insertBase(histories, base))
 		}
 	})
 	return true
+}
+
+// compareFirstHistory fills the caches of manifests and comparisons for the plan that precomputeCommonPlans computes first.
+// It reads no file.
+func (s *Service) compareFirstHistory(ctx context.Context, version *manifest.Version, histories []history) error {
+	if len(histories) == 0 {
+		return nil
+	}
+	for _, platform := range version.ListImages() {
+		for _, base := range s.predictRequest(ctx, histories[0], version, platform).Bases {
+			if _, err := s.compareManifests(ctx, platform.Manifest, base); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

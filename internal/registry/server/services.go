@@ -156,7 +156,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 		},
 	}.RegisterRoutes(router)
 	plannerService.StartPrecomputation(fleetService.ListSiteVersions, leaseService.ListOffers)
-	n.ingest.ObserveUpload = plannerService.PrecomputeUpload
+	n.ingest.ObserveManifests, n.ingest.ObserveUpload = plannerService.CompareUpload, plannerService.PrecomputeUpload
 	n.Collector.AddRootProvider(planner.ArtifactRoots{Planner: plannerService, ListPinnedPlans: leaseService.ListPinnedPlans})
 	return nil
 }
