@@ -22,6 +22,8 @@ const (
 	initialGrowth, steadyGrowth = 1.04, 1.005
 	// stallBackoff multiplies the rate after a stall.
 	stallBackoff = 0.65
+	// A stall was not due to the rate once that has grown by outgrownStallFactor without another. initialGrowth then applies again.
+	outgrownStallFactor = 1.4
 )
 
 // Pacer spaces bursts of writes so that the disk's queue stays short, and another program's fsync finds little ahead of it. It
@@ -29,10 +31,11 @@ const (
 // is safe for concurrent use.
 type Pacer struct {
 	// mutex is held during a burst, so that its duration measures the disk.
-	mutex      sync.Mutex
-	rate       float64
-	hasStalled bool
-	nextTime   time.Time
+	mutex sync.Mutex
+	rate  float64
+	// stalledRate is the rate at the latest stall, or zero.
+	stalledRate float64
+	nextTime    time.Time
 	// fullBurstCount is the number of bursts since the writer last had too little for one.
 	fullBurstCount int
 	// contendedSize, unless zero, is the size of the next burst.
@@ -61,9 +64,9 @@ func (p *Pacer) RunBurst(write func(maxSize int64) (size int64, err error)) erro
 	case duration >= stallDuration && p.rate == minRate:
 		p.contendedSize = int64(min(contendedRate*duration.Seconds(), maxContendedSize))
 	case duration >= stallDuration:
-		p.rate, p.hasStalled = max(p.rate*stallBackoff, minRate), true
+		p.rate, p.stalledRate = max(p.rate*stallBackoff, minRate), p.rate
 	case p.fullBurstCount < minFullBurstCount:
-	case p.hasStalled:
+	case p.rate < outgrownStallFactor*p.stalledRate:
 		p.rate = min(p.rate*steadyGrowth, maxRate)
 	default:
 		p.rate = min(p.rate*initialGrowth, maxRate)

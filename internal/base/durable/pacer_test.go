@@ -64,6 +64,34 @@ func TestPacerUsesMostOfAnyDiskInShortBursts(t *testing.T) {
 	}
 }
 
+func TestPacerRecoversFromAStallOfAnotherProgram(t *testing.T) {
+	for name, newDisk := range map[string]func(float64) diskModel{"steady": newSteadyDisk, "throttled": newThrottledDisk} {
+		for _, rate := range []float64{100e6, 1e9} {
+			for _, stalledBurstNumber := range []int{1, 20, 200} {
+				synctest.Test(t, func(t *testing.T) {
+					const duration = 5 * time.Second
+					var pacer durable.Pacer
+					var writtenBytes int64
+					write, startTime := newDisk(rate), time.Now()
+					for burstNumber := 1; time.Since(startTime) < duration; burstNumber++ {
+						require.NoError(t, pacer.RunBurst(func(maxSize int64) (int64, error) {
+							if burstNumber == stalledBurstNumber {
+								time.Sleep(50 * time.Millisecond)
+							}
+							burstTime := time.Now()
+							write(maxSize)
+							require.Less(t, time.Since(burstTime), 100*time.Millisecond, "%s disk, rate %g", name, rate)
+							writtenBytes += maxSize
+							return maxSize, nil
+						}))
+					}
+					require.Greater(t, float64(writtenBytes)/duration.Seconds(), 0.5*rate, "%s disk, rate %g, stall of burst %d", name, rate, stalledBurstNumber)
+				})
+			}
+		}
+	}
+}
+
 func TestPacerIsNotStarvedByAnotherWriter(t *testing.T) {
 	for _, queueDelay := range []time.Duration{40 * time.Millisecond, 500 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
