@@ -22,6 +22,9 @@ const (
 	initialGrowth, steadyGrowth = 1.04, 1.005
 	// stallBackoff multiplies the rate after a stall.
 	stallBackoff = 0.65
+	// A rate that exceeds the disk's stalls again within confirmationTime. Until then, a stall below certainStallDuration only
+	// stops the growth, because a journal commit or a busy CPU also delays one burst.
+	confirmationTime, certainStallDuration = 250 * time.Millisecond, 2 * stallDuration
 	// A stall was not due to the rate once that has grown by outgrownStallFactor without another. initialGrowth then applies again.
 	outgrownStallFactor = 1.4
 )
@@ -35,7 +38,9 @@ type Pacer struct {
 	rate  float64
 	// stalledRate is the rate at the latest stall, or zero.
 	stalledRate float64
-	nextTime    time.Time
+	// confirmationEnd is confirmationTime after the latest stall.
+	confirmationEnd time.Time
+	nextTime        time.Time
 	// fullBurstCount is the number of bursts since the writer last had too little for one.
 	fullBurstCount int
 	// contendedSize, unless zero, is the size of the next burst.
@@ -64,8 +69,11 @@ func (p *Pacer) RunBurst(write func(maxSize int64) (size int64, err error)) erro
 	case duration >= stallDuration && p.rate == minRate:
 		p.contendedSize = int64(min(contendedRate*duration.Seconds(), maxContendedSize))
 	case duration >= stallDuration:
-		p.rate, p.stalledRate = max(p.rate*stallBackoff, minRate), p.rate
-	case p.fullBurstCount < minFullBurstCount:
+		if duration >= certainStallDuration || startTime.Before(p.confirmationEnd) {
+			p.rate, p.stalledRate = max(p.rate*stallBackoff, minRate), p.rate
+		}
+		p.confirmationEnd = time.Now().Add(confirmationTime)
+	case p.fullBurstCount < minFullBurstCount, startTime.Before(p.confirmationEnd):
 	case p.rate < outgrownStallFactor*p.stalledRate:
 		p.rate = min(p.rate*steadyGrowth, maxRate)
 	default:

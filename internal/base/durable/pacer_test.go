@@ -76,7 +76,7 @@ func TestPacerRecoversFromAStallOfAnotherProgram(t *testing.T) {
 					for burstNumber := 1; time.Since(startTime) < duration; burstNumber++ {
 						require.NoError(t, pacer.RunBurst(func(maxSize int64) (int64, error) {
 							if burstNumber == stalledBurstNumber {
-								time.Sleep(50 * time.Millisecond)
+								time.Sleep(80 * time.Millisecond)
 							}
 							burstTime := time.Now()
 							write(maxSize)
@@ -90,6 +90,27 @@ func TestPacerRecoversFromAStallOfAnotherProgram(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestPacerKeepsItsRateAfterIsolatedShortStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration, rate, stallInterval = 5 * time.Second, 1e9, 600 * time.Millisecond
+		var pacer durable.Pacer
+		var writtenBytes int64
+		write, startTime := newSteadyDisk(rate), time.Now()
+		for stallTime := startTime; time.Since(startTime) < duration; {
+			require.NoError(t, pacer.RunBurst(func(maxSize int64) (int64, error) {
+				if !time.Now().Before(stallTime) {
+					stallTime = stallTime.Add(stallInterval)
+					time.Sleep(40 * time.Millisecond)
+				}
+				write(maxSize)
+				writtenBytes += maxSize
+				return maxSize, nil
+			}))
+		}
+		require.Greater(t, float64(writtenBytes)/duration.Seconds(), 0.5*rate)
+	})
 }
 
 func TestPacerIsNotStarvedByAnotherWriter(t *testing.T) {
