@@ -24,6 +24,8 @@ const (
 	maxVersionSizeRatio = 16
 	// maxWhollyComparedSize limits the files that HasReplacedFile reads whole, because it delays the lookup of a plan.
 	maxWhollyComparedSize = 64 << 20
+	// largestFileCount is the number of files that HasReplacedFile compares first, and whatever their size.
+	largestFileCount = 64
 	// minConcurrentVersionSize is the size from which the versions of one file are read at once, so that it does not delay the plan.
 	minConcurrentVersionSize = 16 << 20
 )
@@ -74,35 +76,48 @@ func HasReplacedFile(ctx context.Context, source object.Source, selected []int, 
 		return true
 	}
 	set.budget = math.MaxInt64
-	for _, target := range targets {
-		for _, info := range append(bases[target], target) {
-			set.addObject(ctx, info)
+	resemblesSketch := func(target, base object.Info) bool {
+		if target.Size < minLargeSize {
+			return set.measureSimilarity(target, base) >= minStrongSimilarity
+		}
+		return set.measureSimilarity(target, base) >= len(sketch{})*7/8
+	}
+	// The sketches of the largest files often decide, which spares reading thousands of others.
+	largestCount := min(len(targets), largestFileCount)
+	for _, batch := range [][]object.Info{targets[:largestCount], targets[largestCount:]} {
+		for _, target := range batch {
+			for _, info := range append(bases[target], target) {
+				set.addObject(ctx, info)
+			}
+		}
+		_ = set.reads.Wait() // No read returns an error.
+		if hasUnmatchedTarget(batch, bases, resemblesSketch) {
+			return true
 		}
 	}
-	_ = set.reads.Wait() // No read returns an error.
 
 	wholeBudget := int64(maxWhollyComparedSize)
+	return hasUnmatchedTarget(targets, bases, func(target, base object.Info) bool {
+		if isSimilar := resemblesSketch(target, base); !isSimilar || target.Size < minLargeSize {
+			return isSimilar
+		}
+		if target.Size > wholeBudget {
+			return !hasReplacedRange(ctx, source, target, base)
+		}
+		wholeBudget -= target.Size
+		return !hasReplacedChunks(ctx, source, target, base)
+	})
+}
+
+// hasUnmatchedTarget reports whether isMatch accepts none of the bases of one of targets.
+func hasUnmatchedTarget(targets []object.Info, bases map[object.Info][]object.Info, isMatch func(target, base object.Info) bool) bool {
 	return slices.ContainsFunc(targets, func(target object.Info) bool {
-		return !slices.ContainsFunc(bases[target], func(base object.Info) bool {
-			similarity := set.measureSimilarity(target, base)
-			if target.Size < minLargeSize {
-				return similarity >= minStrongSimilarity
-			}
-			if similarity < len(sketch{})*7/8 {
-				return false
-			}
-			if target.Size > wholeBudget {
-				return !hasReplacedRange(ctx, source, target, base)
-			}
-			wholeBudget -= target.Size
-			return !hasReplacedChunks(ctx, source, target, base)
-		})
+		return !slices.ContainsFunc(bases[target], func(base object.Info) bool { return isMatch(target, base) })
 	})
 }
 
 // exceedsComparisonLimit reports whether the targets after the largest ones, which come first, exceed maxWhollyComparedSize.
 func exceedsComparisonLimit(targets []object.Info) bool {
-	const largestFileCount = 64
 	var readCost int64
 	for _, target := range targets[min(len(targets), largestFileCount):] {
 		readCost += max(target.Size, minReadCost)
