@@ -26,7 +26,7 @@ const (
 	requestConcurrency = 6
 	// A busy registry takes longer to sync a batch than to receive it. So up to maxActiveBatchCount batches, of maxActiveSize
 	// uncompressed bytes together, are being compressed, sent or synced.
-	maxActiveBatchCount, maxActiveSize = 16, 320 << 20
+	maxActiveBatchCount, maxActiveSize = 24, 432 << 20
 	// A batch is the unit of resumption, which favors small ones, and costs the registry at least one pack
 	// record, which favors large ones. A push aims at targetBatchCount batches within these uncompressed sizes.
 	targetBatchCount = 32
