@@ -27,7 +27,7 @@ func BenchmarkCachedLayer(b *testing.B) {
 	})
 	b.Run("flatten", func(b *testing.B) {
 		for b.Loop() {
-			_, err := Flatten(nil, []*Listing{listing})
+			_, err := flattenListings(nil, []*Listing{listing})
 			require.NoError(b, err)
 		}
 	})

@@ -14,16 +14,21 @@ import (
 
 const setgidBit = 0o2000
 
-// Flatten returns the tree that containerd and podman show for listings: each layer is unpacked into an empty directory,
-// and overlayfs merges those. So a member's path never follows a symlink of another layer. It does not modify listings.
-func Flatten(config []byte, listings []*Listing) (*manifest.Manifest, error) {
+// Flatten returns the tree that containerd and podman show for some layers: each layer is unpacked into an empty directory,
+// and overlayfs merges those. So a member's path never follows a symlink of another layer. It modifies no listing.
+// It merges each layer before it calls waitForListing for the next.
+func Flatten(config []byte, layerCount int, waitForListing func(index int) (*Listing, error)) (*manifest.Manifest, error) {
 	merged := &tree{root: &node{inode: newImplicitDirectory(&manifest.Entry{})}}
-	for layerIndex, listing := range listings {
+	for layerIndex := range layerCount {
+		listing, err := waitForListing(layerIndex)
+		if err != nil {
+			return nil, err
+		}
 		layer := unpackedLayer{tree: tree{root: &node{inode: merged.root.inode}}, lower: merged}
 		for index := range listing.Changes {
 			change := &listing.Changes[index]
 			if err := layer.applyChange(change); err != nil {
-				return nil, fmt.Errorf("layer %d of %d: entry %q: %w", layerIndex+1, len(listings), change.Entry.Path, err)
+				return nil, fmt.Errorf("layer %d of %d: entry %q: %w", layerIndex+1, layerCount, change.Entry.Path, err)
 			}
 		}
 		layer.root.isOpaque = false // Overlayfs always merges the root.

@@ -38,7 +38,7 @@ func flattenStack(t *testing.T, files object.Sink, stack layerStack) (*manifest.
 		}
 		listings = append(listings, listing)
 	}
-	return Flatten([]byte("{}"), listings)
+	return flattenListings([]byte("{}"), listings)
 }
 
 // describeTree returns "directory/", "file=content" or "symlink->target" for each entry below the root, with
@@ -141,7 +141,7 @@ func TestRepeatedListingCreatesSeparateInodes(t *testing.T) {
 	t.Parallel()
 	create := &Listing{Changes: []Change{{OperationCreate, manifest.Entry{Path: "a", Type: manifest.TypeFIFO}}}}
 	link := &Listing{Changes: []Change{{OperationLink, manifest.Entry{Path: "b", LinkTarget: "a"}}}}
-	flattened, err := Flatten(nil, []*Listing{create, link, create})
+	flattened, err := flattenListings(nil, []*Listing{create, link, create})
 	require.NoError(t, err)
 	require.Equal(t, "a b", describeTree(t, nil, flattened))
 }
@@ -155,9 +155,13 @@ func BenchmarkFlatten(b *testing.B) {
 				listing.Changes = append(listing.Changes, Change{OperationCreate, entry})
 			}
 			for b.Loop() {
-				_, err := Flatten(nil, []*Listing{listing})
+				_, err := flattenListings(nil, []*Listing{listing})
 				require.NoError(b, err)
 			}
 		})
 	}
+}
+
+func flattenListings(config []byte, listings []*Listing) (*manifest.Manifest, error) {
+	return Flatten(config, len(listings), func(index int) (*Listing, error) { return listings[index], nil })
 }

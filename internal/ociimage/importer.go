@@ -3,6 +3,7 @@ package ociimage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -61,7 +62,16 @@ type Result struct {
 
 type scannedLayer struct {
 	Layer
-	listing *Listing
+	// listing is valid once isScanned is closed. It stays nil after a failure.
+	listing   *Listing
+	isScanned chan struct{}
+}
+
+func (l *scannedLayer) waitForListing() (*Listing, error) {
+	if <-l.isScanned; l.listing == nil {
+		return nil, errors.New("the scan of a layer has failed")
+	}
+	return l.listing, nil
 }
 
 // deduplicateLayers returns the distinct layers of images, and each image's layers as references to them.
@@ -72,7 +82,7 @@ func deduplicateLayers(images []Image) (distinct []*scannedLayer, byImage [][]*s
 		for _, layer := range image.Layers {
 			key := layer.getKey()
 			if key.IsZero() || byKey[key] == nil {
-				byKey[key] = &scannedLayer{Layer: layer}
+				byKey[key] = &scannedLayer{Layer: layer, isScanned: make(chan struct{})}
 				distinct = append(distinct, byKey[key])
 			}
 			byImage[index] = append(byImage[index], byKey[key])
@@ -103,9 +113,9 @@ func (i Importer) Import(ctx context.Context, images []Image, pages object.Sink)
 		}
 	}
 	layers, layersByImage := deduplicateLayers(images)
-	if err := i.scanLayers(ctx, layers); err != nil {
-		return nil, err
-	}
+	// The lower layers are usually cached, and are merged while the new ones are scanned.
+	var scan errgroup.Group
+	scan.Go(func() error { return i.scanLayers(ctx, layers) })
 
 	result := &Result{layers: layers, originals: map[object.Info]object.Digest{}}
 	version, debugFiles, isListed := &manifest.Version{}, manifest.DebugFiles{}, map[object.Digest]bool{}
@@ -121,6 +131,9 @@ func (i Importer) Import(ctx context.Context, images []Image, pages object.Sink)
 	}
 	for index, image := range images {
 		flattened, err := i.flattenImage(image, layersByImage[index], result)
+		if scanErr := scan.Wait(); scanErr != nil {
+			return nil, scanErr
+		}
 		if err != nil {
 			return nil, fmt.Errorf("platform %s: %w", image.Platform, err)
 		}
@@ -148,11 +161,7 @@ func (i Importer) Import(ctx context.Context, images []Image, pages object.Sink)
 
 // flattenImage applies i.Exclusion, and counts its effect in result.
 func (i Importer) flattenImage(image Image, layers []*scannedLayer, result *Result) (*manifest.Manifest, error) {
-	var listings []*Listing
-	for _, layer := range layers {
-		listings = append(listings, layer.listing)
-	}
-	flattened, err := Flatten(image.Config, listings)
+	flattened, err := Flatten(image.Config, len(layers), func(index int) (*Listing, error) { return layers[index].waitForListing() })
 	if err != nil {
 		return nil, err
 	}
@@ -180,9 +189,12 @@ func (i Importer) scanLayers(ctx context.Context, layers []*scannedLayer) error 
 	verificationSlots := semaphore.NewWeighted(int64(getConcurrency()))
 	// A large layer that started last would leave the other cores idle.
 	for _, layer := range slices.SortedStableFunc(slices.Values(layers), func(left, right *scannedLayer) int { return cmp.Compare(right.getSize(), left.getSize()) }) {
-		group.Go(func() (err error) {
-			var isCached bool
-			if layer.listing, isCached, err = i.loadListing(scanContext, layer, &budget); err != nil || !isCached {
+		group.Go(func() error {
+			listing, isCached, err := i.loadListing(scanContext, layer, &budget)
+			if err == nil {
+				layer.listing = listing
+			}
+			if close(layer.isScanned); err != nil || !isCached {
 				return err
 			}
 			if i.Verifications == nil {

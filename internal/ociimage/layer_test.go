@@ -191,7 +191,7 @@ func requireListingRoundTrip(t *testing.T, expected *Listing) {
 	actual, err := DecodeListing(data)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
-	if _, err := Flatten(nil, []*Listing{expected, actual}); err != nil {
+	if _, err := flattenListings(nil, []*Listing{expected, actual}); err != nil {
 		require.ErrorIs(t, err, ErrInvalid)
 	}
 }

@@ -20,7 +20,7 @@ func TestDeepPathsAreRefusedBeforeTheyExpand(t *testing.T) {
 		for index := range 1000 {
 			listing.Changes = append(listing.Changes, Change{OperationCreate, manifest.Entry{Path: fmt.Sprintf("%d/%sfile", index, directory), Type: manifest.TypeRegular}})
 		}
-		_, err := Flatten(nil, []*Listing{listing})
+		_, err := flattenListings(nil, []*Listing{listing})
 		require.ErrorIs(t, err, ErrInvalid)
 		require.ErrorContains(t, err, expected)
 	}

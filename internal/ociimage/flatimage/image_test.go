@@ -20,7 +20,7 @@ import (
 func importArchive(t *testing.T, archive io.Reader, files object.Sink) *manifest.Manifest {
 	listing, _, err := ociimage.ScanStream(t.Context(), archive, files)
 	require.NoError(t, err)
-	flattened, err := ociimage.Flatten([]byte(`{"config":{"Cmd":["a<b"]},"history":[{}],"custom":1}`), []*ociimage.Listing{listing})
+	flattened, err := ociimage.Flatten([]byte(`{"config":{"Cmd":["a<b"]},"history":[{}],"custom":1}`), 1, func(int) (*ociimage.Listing, error) { return listing, nil })
 	require.NoError(t, err)
 	return flattened
 }
