@@ -70,6 +70,7 @@ func FindBetterVersions(ctx context.Context, source object.Source, comparisons [
 		return slices.Repeat([]bool{true}, len(comparisons))
 	}
 
+	slices.SortFunc(files, func(left, right *versionedFile) int { return compareBySize(right.target, left.target) })
 	var group parallel.Group
 	group.SetLimit(readConcurrency)
 	for _, current := range files {
@@ -132,9 +133,9 @@ func (f *versionedFile) listVersions(isSelected []bool) (versions []object.Info)
 
 func (f *versionedFile) readSummaries(ctx context.Context, source object.Source) {
 	f.chunks, f.sketches = map[object.Info]*chunkList{}, newSketchSet(source)
-	for _, info := range f.objects {
-		f.sketches.addObject(ctx, info)
-		f.chunks[info], _ = readChunks(ctx, source, info.Digest, selectVersionChunkSize(f.target.Size)) // The list of an unreadable object is nil.
+	for index, list := range readVersionChunks(ctx, source, f.objects, f.target.Size) {
+		f.sketches.addObject(ctx, f.objects[index])
+		f.chunks[f.objects[index]] = list
 	}
 	_ = f.sketches.reads.Wait() // No read returns an error.
 	f.isModel = isModel(ctx, source, f.target)

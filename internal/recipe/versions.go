@@ -216,11 +216,7 @@ func selectBestVersions(ctx context.Context, source object.Source, files []*file
 
 func (f *file) selectBestVersion(ctx context.Context, source object.Source, versions []object.Info) {
 	versions = slices.DeleteFunc(slices.Insert(versions, 0, f.base), func(version object.Info) bool { return version.Size > maxVersionSizeRatio*f.Size })
-	concurrency := 1
-	if f.Size >= minConcurrentVersionSize {
-		concurrency = 1 + len(versions)
-	}
-	lists := readChunkLists(ctx, source, append(versions, f.Object()), selectVersionChunkSize(f.Size), concurrency)
+	lists := readVersionChunks(ctx, source, append(versions, f.Object()), f.Size)
 	target := lists[len(versions)]
 	if target == nil { // An unreadable file fails the encoding of its bundle.
 		return
@@ -235,6 +231,15 @@ func (f *file) selectBestVersion(ctx context.Context, source object.Source, vers
 			f.base, bestCount = version, count
 		}
 	}
+}
+
+// readVersionChunks is readChunkLists for a file of size bytes and its versions.
+func readVersionChunks(ctx context.Context, source object.Source, objects []object.Info, size int64) []*chunkList {
+	concurrency := 1
+	if size >= minConcurrentVersionSize {
+		concurrency = maxVersionCount
+	}
+	return readChunkLists(ctx, source, objects, selectVersionChunkSize(size), concurrency)
 }
 
 // selectVersionChunkSize returns the mean size of the chunks by which the versions of a file of size bytes are compared.
