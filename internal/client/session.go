@@ -32,6 +32,9 @@ type Session struct {
 	stopStandby  context.CancelFunc
 }
 
+// leaseRequestCount belongs to the process, as protocol.LeaseRequest.ProcessNonce does.
+var leaseRequestCount atomic.Uint64
+
 // OpenSession requests the site lease. The session lasts until ctx ends or Close is called. The registry may
 // answer watches right after a grant, or ignore them, so the caller must send them again.
 func (c *Client) OpenSession(ctx context.Context, request protocol.LeaseRequest, watches ...protocol.TagWatch) (*Session, error) {
@@ -40,6 +43,9 @@ func (c *Client) OpenSession(ctx context.Context, request protocol.LeaseRequest,
 	err := c.retryCall(ctx, func(current *connection) (err error) {
 		request := request // An earlier attempt may still be sending its own.
 		request.IsUnmetered = current.isUnmetered()
+		if request.ProcessNonce != 0 {
+			request.Number = leaseRequestCount.Add(1)
+		}
 		session, err = openSession(ctx, current, protocol.LeaderMessage{Lease: &request, Watch: watches, Version: protocol.SessionVersion, Heartbeats: c.selectHeartbeatMode()})
 		return err
 	})

@@ -131,6 +131,8 @@ type LeaseRequest struct {
 	// and a lower ProcessNonce has had the lease, unless IsDuplicate states that the robot knows of its copy.
 	ProcessNonce uint32 `cbor:"22,keyasint,omitempty"`
 	IsDuplicate  bool   `cbor:"23,keyasint,omitempty"`
+	// Number increases with each request that has ProcessNonce. A request cannot replace the grant of a later one.
+	Number uint64 `cbor:"19,keyasint,omitempty"`
 	// IsUnmetered reports that the session's connection has UnmeteredHeader.
 	IsUnmetered bool `cbor:"42,keyasint,omitempty"`
 }

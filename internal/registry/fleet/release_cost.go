@@ -75,9 +75,11 @@ func (m releaseMeter) addReleaseCosts(tags []protocol.TagStatus, sites []protoco
 		}
 
 		tag.UplinkBytes = new(int64)
+		hasSelectedSites := len(tag.Event.Rollout.Sites) > 0
+		isWithheld := func(site string) bool { return hasSelectedSites && tag.Event.Rollout.IsWithheld(site) }
 		for index := range sites {
 			site := &sites[index]
-			if progress := site.GetProgress(tag.Tag); progress.RobotCount > 0 || progress.WithheldCount > 0 || tag.Event.Rollout.IsWithheld(site.Name) {
+			if progress := site.GetProgress(tag.Tag); progress.RobotCount > 0 || progress.WithheldCount > 0 || isWithheld(site.Name) {
 				*tag.UplinkBytes += max(0, site.UplinkBytes-baseline.totalBytes[site.Name])
 			}
 		}

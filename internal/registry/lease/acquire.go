@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -36,15 +37,20 @@ func (s *Service) requestLease(ctx context.Context, caller access.Principal, req
 	}
 
 	var isContinued bool
+	var orderErr error
 	previous, err := s.updater.Update(ctx, result.key, func(current Record) Record {
-		if isContinued = current.IsHeldBy(caller.Robot, request.Epoch); isContinued {
+		orderErr = current.checkRequestOrder(caller.Robot, request)
+		if isContinued = orderErr == nil && current.IsHeldBy(caller.Robot, request.Epoch); isContinued {
 			return current.AddSession(request, s.getSendingProcess(caller)).AddEdge(caller.Edge.Name)
 		}
 		return current
 	})
-	if err != nil || isContinued {
-		result.record, result.decision = previous, previous.DescribeGrant(true)
+	if err = cmp.Or(err, orderErr); err != nil {
 		return result, err
+	}
+	if isContinued {
+		result.record, result.decision = previous, previous.DescribeGrant(true)
+		return result, nil
 	}
 
 	if previous.NeedsProbe(caller.Robot) {
@@ -62,8 +68,11 @@ func (s *Service) requestLease(ctx context.Context, caller access.Principal, req
 // takeOver grants a new epoch to challenger, unless a robot has opened a session since previous was read.
 func (s *Service) takeOver(ctx context.Context, key string, previous Record, challenger access.Principal, request protocol.LeaseRequest) (Record, protocol.LeaseDecision, error) {
 	latest, err := s.table.Get(ctx, key)
-	if err != nil || latest.Value.SessionCount != previous.SessionCount {
-		return latest.Value, latest.Value.DescribeRefusal(), err
+	if err != nil {
+		return previous, protocol.LeaseDecision{}, err
+	}
+	if latest.Value.SessionCount != previous.SessionCount {
+		return latest.Value.refuseTakeover(challenger.Robot, request)
 	}
 	closed, err := s.closeEpoch(ctx, key, latest.Value)
 	if err != nil {
@@ -77,8 +86,11 @@ func (s *Service) takeOver(ctx context.Context, key string, previous Record, cha
 		}
 		return current
 	})
-	if err != nil || !isGranted {
-		return record, record.DescribeRefusal(), err
+	if err != nil {
+		return previous, protocol.LeaseDecision{}, err
+	}
+	if !isGranted {
+		return record.refuseTakeover(challenger.Robot, request)
 	}
 	return record, record.DescribeGrant(false), nil
 }

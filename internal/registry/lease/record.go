@@ -28,6 +28,9 @@ type Record struct {
 	AddedPlans []object.Digest `cbor:"21,keyasint,omitempty"`
 	// IsUnmetered is that of the latest granted request. A node of release 3 erases it, so that the site's budget applies.
 	IsUnmetered bool `cbor:"42,keyasint,omitempty"`
+	// ProcessNonce and RequestNumber are those of the latest granted request.
+	ProcessNonce  uint32 `cbor:"22,keyasint,omitempty"`
+	RequestNumber uint64 `cbor:"23,keyasint,omitempty"`
 }
 
 // ProcessID is a random number that identifies one run of a node.
@@ -78,6 +81,7 @@ func (r Record) AddSession(request protocol.LeaseRequest, process ProcessID) Rec
 		r.Senders, r.Edges = nil, nil
 	}
 	r.LeaderAddresses, r.IsUnmetered = request.Addresses, request.IsUnmetered
+	r.ProcessNonce, r.RequestNumber = request.ProcessNonce, request.Number
 	r.SessionCount++
 	return r.AddSender(process)
 }
@@ -136,6 +140,7 @@ func (r Record) TakeOver(challenger string, request protocol.LeaseRequest, proce
 	return Record{
 		Epoch: r.Epoch + 1, Leader: challenger, LeaderAddresses: request.Addresses, Transfers: transfers,
 		SessionCount: r.SessionCount + 1, Senders: []ProcessID{process}, AddedPlans: r.AddedPlans, IsUnmetered: request.IsUnmetered,
+		ProcessNonce: request.ProcessNonce, RequestNumber: request.Number,
 	}
 }
 

@@ -73,6 +73,9 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	if err := s.config.Fleet.CheckProcessNonce(ctx, caller, *first.Lease); err != nil {
 		return err
 	}
+	if err := s.mirror.Get(getLeaseKey(caller, first.Lease.IsIsolated)).Value.checkRequestOrder(caller.Robot, *first.Lease); err != nil {
+		return err // It must not displace the current session from s.sessions.
+	}
 	current := &session{service: s, caller: caller, outgoing: make(chan protocol.RegistryMessage), isWatched: map[protocol.Reference]bool{}}
 	// The session is visible before the grant, so that a probe right after the grant finds it.
 	id := robotID{caller.Site, caller.Robot}
