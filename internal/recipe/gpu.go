@@ -27,7 +27,7 @@ func findGPUUnits(ctx context.Context, source object.Source, files []*file) {
 			continue
 		}
 		group.Go(func() error {
-			if !hasFatbinSection(ctx, source, current.Digest) || isMostlyHoles(ctx, source, current) {
+			if format, err := readFormat(ctx, source, current.Digest); err != nil || !format.hasFatbinSection || isMostlyHoles(ctx, source, current) {
 				return nil
 			}
 			base, target, _ := readBothSides(current, func(digest object.Digest) (*gpu.Library, error) {
@@ -49,15 +49,6 @@ func findGPUUnits(ctx context.Context, source object.Source, files []*file) {
 		})
 	}
 	_ = group.Wait()
-}
-
-func hasFatbinSection(ctx context.Context, source object.Source, digest object.Digest) bool {
-	reader, err := source.OpenObject(ctx, digest)
-	if err != nil {
-		return false
-	}
-	defer reader.Close()
-	return gpu.HasFatbinSection(reader, reader.Size())
 }
 
 // splitGPUFile returns one piece for each unit of current, and the results of splitHost for the ranges between them.

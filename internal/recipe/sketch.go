@@ -34,7 +34,7 @@ func (s *sketch) measureSimilarity(other *sketch) (count int) {
 
 // readSketch leaves s empty if info is unreadable, so that it is similar to nothing.
 func (s *sketch) readSketch(ctx context.Context, source object.Source, info object.Info) {
-	result, err := loadSummary(ctx, source, summaryKey{info.Digest, sketchChunkSize}, func() (summary, error) {
+	result, err := loadSummary(ctx, source, summaryKey{info.Digest, kindSketch}, func() (summary, error) {
 		computed, err := computeSketch(ctx, source, info)
 		return summary{sketch: computed}, err
 	})

@@ -149,10 +149,11 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	var signature []byte
 	hasOtherBases := current.hasOtherBases()
 	if size >= minIndexedSize || hasOtherBases {
-		header := bundle.Base{Digest: current.Digest, Extents: []bundle.Extent{{Length: min(current.Size, member.KernelHeaderSize)}}}
-		if signature, err = bundle.ReadBase(ctx, s.source, header); err != nil {
+		format, err := readFormat(ctx, s.source, current.Digest)
+		if err != nil {
 			return nil, err
 		}
+		signature = format.header
 	}
 	isExecutable := bytes.HasPrefix(signature, elfSignature)
 	hasPrefix := func(prefix []byte) bool { return bytes.HasPrefix(signature, prefix) }

@@ -13,11 +13,15 @@ import (
 const (
 	// summaryOverhead approximates the memory of one cache entry, and chunkMemory that of a chunk with its two index entries.
 	summaryOverhead, chunkMemory = 768, 160
-	// sketchChunkSize is the summaryKey.meanChunkSize of a sketch.
-	sketchChunkSize = 0
 )
 
-// SummaryCache holds the sketches and chunk lists of objects, so that recipes for the same files read them once. It is safe for
+// The values of summaryKey.kind other than the mean size of the chunks of a list.
+const (
+	kindSketch = -1 - iota
+	kindFormat
+)
+
+// SummaryCache holds the sketches, chunk lists and formats of objects, so that recipes for the same files read them once. It is safe for
 // concurrent use.
 type SummaryCache struct {
 	capacity int
@@ -30,14 +34,15 @@ type SummaryCache struct {
 }
 
 type summaryKey struct {
-	digest        object.Digest
-	meanChunkSize int
+	digest object.Digest
+	kind   int
 }
 
 // summary has one of its fields, which is immutable.
 type summary struct {
 	chunks *chunkList
 	sketch *sketch
+	format *fileFormat
 }
 
 func (s summary) measureSize() int {

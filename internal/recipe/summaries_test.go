@@ -38,12 +38,17 @@ func TestSummaryCacheReadsOnceAndKeepsNoFailure(t *testing.T) {
 	require.ErrorIs(t, err, object.ErrNotFound)
 	new(sketch).readSketch(t.Context(), failing, info)
 
+	_, err = readFormat(t.Context(), failing, info.Digest)
+	require.ErrorIs(t, err, object.ErrNotFound)
+
 	var readers sync.WaitGroup
 	for range 8 {
 		readers.Go(func() {
 			var actual sketch
 			actual.readSketch(t.Context(), cache.WrapSource(source), info)
 			assert.NotZero(t, actual)
+			_, err := readFormat(t.Context(), cache.WrapSource(source), info.Digest)
+			assert.NoError(t, err)
 			for _, meanSize := range []int{minMeanChunkSize, 2 * minMeanChunkSize} {
 				_, err := readChunks(t.Context(), cache.WrapSource(source), info.Digest, meanSize)
 				assert.NoError(t, err)
@@ -51,7 +56,7 @@ func TestSummaryCacheReadsOnceAndKeepsNoFailure(t *testing.T) {
 		})
 	}
 	readers.Wait()
-	require.EqualValues(t, 3, source.openCount.Load())
+	require.EqualValues(t, 4, source.openCount.Load())
 }
 
 func TestSummaryCacheStaysWithinItsCapacity(t *testing.T) {

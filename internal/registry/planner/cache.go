@@ -105,6 +105,9 @@ func (c *cache[Value]) findValue(key object.Digest) (Value, bool) {
 func (c *cache[Value]) addValue(key object.Digest, value Value) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.values.Contains(key) {
+		return
+	}
 	for c.freeSize -= c.measureSize(value); c.freeSize < 0 && c.values.Len() > 0; {
 		_, oldest, _ := c.values.RemoveOldest()
 		c.freeSize += c.measureSize(oldest)

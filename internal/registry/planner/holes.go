@@ -33,7 +33,7 @@ func (s *Service) measureHoles(ctx context.Context, bundles []bundle.Spec) (map[
 				}
 				group.Go(func() error {
 					// An unreadable file fails the encoding of its bundle.
-					if size, err := measureObjectHoles(ctx, source, item.Target.Digest); err == nil && size > 0 {
+					if size, err := s.loadHoleSize(ctx, source, item.Target.Digest); err == nil && size > 0 {
 						mutex.Lock()
 						defer mutex.Unlock()
 						holeSizes[index] += size
@@ -44,6 +44,18 @@ func (s *Service) measureHoles(ctx context.Context, bundles []bundle.Spec) (map[
 		}
 		return holeSizes, group.Wait()
 	})
+}
+
+// loadHoleSize shares no running read, because source must see the errors of its plan.
+func (s *Service) loadHoleSize(ctx context.Context, source object.Source, digest object.Digest) (int64, error) {
+	if size, found := s.holeSizes.findValue(digest); found {
+		return size, nil
+	}
+	size, err := measureObjectHoles(ctx, source, digest)
+	if err == nil {
+		s.holeSizes.addValue(digest, size)
+	}
+	return size, err
 }
 
 // measureObjectHoles returns 0 unless a sampled block is a hole, because reading every file would delay the plan.

@@ -116,7 +116,7 @@ func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingT
 	if s.shouldPreempt(task.job) {
 		return jobOutput{}, errPreempted
 	}
-	if !task.job.IsDeferred && !task.job.IsQuick && !task.job.IsRare && task.job.Request == nil {
+	if s.isUpdateJob(task.job) {
 		s.updates.recordUpdate()
 	}
 	defer s.attempts.startAttempt(ctx, task.job.Key)()

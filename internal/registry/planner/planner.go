@@ -31,6 +31,7 @@ const (
 	artifactCacheSize   = 32 << 20
 	comparisonCacheSize = 32 << 20
 	summaryCacheSize    = 128 << 20
+	holeCacheSize       = 4 << 20
 	variantCacheSize    = 1 << 20
 	// entrySize approximates the memory of one manifest entry or bundle item.
 	entrySize = 256
@@ -49,6 +50,9 @@ func newBundleScheduler(coreCount int, memoryLimit int64) *scheduler {
 	workerCount := min(max(coreCount-1, 1), maxWorkerCount)
 	return newScheduler(workerCount, max(encoderMemory, min(memoryLimit/encoderMemoryDivisor, int64(workerCount)*workerMemory)))
 }
+
+// countPlanWorkers returns how many plans a node builds at once. Each also reads files concurrently, and may copy whole manifests.
+func countPlanWorkers() int { return min(max(runtime.GOMAXPROCS(0)/2, 2), maxWorkerCount/2) }
 
 // Config holds the dependencies of a Service.
 type Config struct {
@@ -100,10 +104,12 @@ type Service struct {
 	betterVersions  *cache[[]bool]
 	relatedContents *cache[*recipe.RelatedContents]
 	searchSlots     *semaphore.Weighted
-	summaries       *recipe.SummaryCache
-	plans           *cache[*storedPlan]
-	variants        *cache[planVariant]
-	objects         *cache[[]byte]
+	// holeSizes has the results of measureObjectHoles.
+	holeSizes *cache[int64]
+	summaries *recipe.SummaryCache
+	plans     *cache[*storedPlan]
+	variants  *cache[planVariant]
+	objects   *cache[[]byte]
 	// progressTables has the results of bundle.MeasureProgress.
 	progressTables *cache[[]int64]
 }
@@ -124,7 +130,7 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 		sharedPacks:     newSharedPackWriter(tasks, config.Packs),
 		tasks:           tasks,
 		workers:         newBundleScheduler(runtime.GOMAXPROCS(0), config.MemoryLimit),
-		planners:        newScheduler(2, 0),
+		planners:        newScheduler(countPlanWorkers(), 0),
 		artifactTable:   artifactTable,
 		recordedPlans:   recordedPlans,
 		artifacts:       newCache(tasks, artifactCacheSize, func(artifact) int { return entrySize }),
@@ -133,7 +139,8 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 		replacements:    newCache(tasks, maxCachedReplacements, func(bool) int { return 1 }),
 		betterVersions:  newCache(tasks, maxCachedReplacements, func([]bool) int { return 1 }),
 		relatedContents: newCache(tasks, comparisonCacheSize, func(related *recipe.RelatedContents) int { return entrySize + related.MeasureSize() }),
-		searchSlots:     semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 2))),
+		searchSlots:     semaphore.NewWeighted(int64(countPlanWorkers())),
+		holeSizes:       newCache(tasks, holeCacheSize, func(int64) int { return entrySize }),
 		summaries:       recipe.NewSummaryCache(summaryCacheSize),
 		comparisons:     newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
 		plans:           newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),

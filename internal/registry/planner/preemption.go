@@ -42,6 +42,14 @@ func (a *updateActivity) waitUntilIdle(ctx context.Context, duration time.Durati
 	return err
 }
 
+// isUpdateJob reports whether job suspends deferred jobs. The plan of a first pull does not, because its own bundles are deferred.
+func (s *Service) isUpdateJob(job job) bool {
+	if job.Request == nil {
+		return !job.IsDeferred && !job.IsQuick && !job.IsRare
+	}
+	return len(job.Request.Bases) > 0 && s.planners.hasDemand(job.Key)
+}
+
 // shouldPreempt reports whether an update needs the core and the memory of job.
 func (s *Service) shouldPreempt(job job) bool {
 	return job.IsDeferred && s.updates.measureIdleTime() < updateDuration && !s.workers.hasDemand(job.Key)
