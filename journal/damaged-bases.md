@@ -45,3 +45,19 @@ overwritten in place on the updating robot is detected by the first export, whic
 
 That remainder needs no change of a format. A robot could first request the damaged base image like any other, which repairs it through the window, and then decode the stored plan
 again. It was not built: it needs a rule for a base whose version is deleted, and for an image that has lost much more than the base.
+
+## Small lost bases
+
+The objection to reading a file by its digest applies only to large files. Before it requests another plan, the leader now reads the lost bases of a complete plan through the route for
+manifest pages, decodes that plan, and lets the robots copy its files. It does so if the bases have at most 480 KiB, half a window, and are smaller than both the blocked deltas' content and their bundles.
+A base arrives uncompressed, so without that condition a compressible file could cost more than its replacement.
+
+An update that adds 300,000 bytes behind the delta of a lost base, in bytes beyond those and one copy of the base:
+
+| Lost base | Before | After |
+|---|--:|--:|
+| 100,000 bytes | 318,944 | 11,225 |
+| 600,000 bytes | Not measured | 322,553 |
+
+A limited token could read only pages that way. It can now also read the files of its own manifests, which any plan gives it too. A node of release 3 refuses it, and the site then requests a new plan as before.
+Larger bases stay a known issue: a failure of the leader would repeat them whole, beyond the 1 MiB that it may cost.

@@ -120,25 +120,39 @@ func TestKnownIssueDownloadBehindATCPProxyQueuesOverOneSecond(t *testing.T) {
 	testenv.ExpectFailure(t, queuedBytes <= slowProxyRate, "queued bytes:", queuedBytes)
 }
 
-func TestKnownIssueCorruptBaseRepeatsTheOtherDeltasOfItsBundle(t *testing.T) {
+// measureRepeatedBytes returns what an update costs beyond its new bytes and one copy of a delta base of baseSize bytes, which
+// the site loses during that update. The base precedes a large delta in their bundle.
+func measureRepeatedBytes(t *testing.T, baseSize int) int64 {
 	s := startSite(t)
 	robot, directory := s.startAgents(1)[0], t.TempDir()
-	s.pushImage(followedTag, fileSizes{"library": 100_000, "map": 100_000})
+	s.pushImage(followedTag, fileSizes{"library": baseSize, "map": 100_000})
 	robot.pullImage(followedTag)
-	writeTree(t, directory, fileSizes{"library": 100_001})
+	other := s.newRobot()
+	other.token = s.createToken("--scope", "pull")
+	other.pullImage(followedTag)
+	writeTree(t, directory, fileSizes{"library": baseSize + 1})
 	const addedBytes = 300_000
 	content := hex.AppendEncode(testenv.GenerateContent("map", 100_000), testenv.GenerateContent("added", addedBytes))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "map"), content, 0o644))
 	digest := s.pushSource("rootfs:"+directory, "app:next")
+	other.pullImage("app:next") // During a slow encoding, the robot would detect the damage before it downloads the bundle.
 
 	s.uplinkBytes.Store(0)
 	s.upstreamMutex.Lock()
 	s.moveTag(digest)
 	robot.waitForLogText("Version:" + digest.String()) // The request for the plan does not know of the damage.
 	// This is the state after a quarantine. A decoder that opens the corrupt file before that still yields "map".
-	require.NoError(t, immutable.RemoveAll(robot.getObjectPath("library", 100_000)))
+	require.NoError(t, immutable.RemoveAll(robot.getObjectPath("library", baseSize)))
 	s.upstreamMutex.Unlock()
 	s.waitUntil("the update is ready", func() bool { return robot.hasImage(digest) })
-	byteCount := s.uplinkBytes.Load()
-	testenv.ExpectFailure(t, byteCount <= 100_000+addedBytes+controlBytes, "uplink bytes:", byteCount)
+	return s.uplinkBytes.Load() - int64(baseSize) - addedBytes
+}
+
+func TestLostSmallBaseRepeatsNoOtherDeltaOfItsBundle(t *testing.T) {
+	require.LessOrEqual(t, measureRepeatedBytes(t, 100_000), int64(controlBytes))
+}
+
+func TestKnownIssueLostLargeBaseRepeatsTheOtherDeltasOfItsBundle(t *testing.T) {
+	byteCount := measureRepeatedBytes(t, 600_000)
+	testenv.ExpectFailure(t, byteCount <= controlBytes, "repeated bytes:", byteCount)
 }

@@ -34,7 +34,7 @@ var (
 	// ComparePlans returns the parts of other plans that yield files of one plan. It omits expired plans. Only agents of
 	// release 3 call it.
 	ComparePlans = NewRoute[ComparisonRequest, []SharedParts]("plan/compare", ScopePull)
-	// ReadPage returns a page that a site has lost from one of its manifests.
+	// ReadPage returns a page, or a small file, that a site has lost from one of its manifests.
 	ReadPage = NewRoute[PageRequest, []byte]("page", ScopePull)
 	// ReadManifestDiff returns a manifest that no reachable robot holds, such as that of a cancelled update with delta bases.
 	ReadManifestDiff = NewRoute[ManifestDiffRequest, ManifestDiff]("manifest-diff", ScopePull)

@@ -7,5 +7,5 @@
 | Bytes that cross twice | Cause | Why they remain | Test |
 |---|---|---|---|
 | A file that only an unreachable robot has, in another repository | The lease records manifests and one series for each, not files | The registry could compare a plan with the recorded manifests. Every update would then wait up to the holder timeout for any absent robot with a common library | `TestKnownIssueFileOfAnotherRepositoryOnAbsentRobotCrossesAgain` |
-| The other deltas of a bundle whose base is corrupt on every robot | The deltas of a section share the state of an arithmetic coder, and a recipe has no digest for each file | Nothing after the corrupt base can be decoded or verified. The site would have to download the old base first, with a plan for an image that may be deleted | `TestKnownIssueCorruptBaseRepeatsTheOtherDeltasOfItsBundle` |
+| The other deltas of a bundle whose base of over 480 KiB is corrupt on every robot | The deltas of a section share the state of an arithmetic coder, and a recipe has no digest for each file | Nothing after the corrupt base can be decoded or verified. A [smaller base](../damaged-bases.md#small-lost-bases) is read by its digest. A larger one needs the window, and so a plan for an image that may be deleted | `TestKnownIssueLostLargeBaseRepeatsTheOtherDeltasOfItsBundle` |
 | Up to 64 KiB of two concurrent updates | A small plan arrives whole with its tag or its request | A comparison before that adds round trips to every small update | `TestKnownIssueConcurrentUpdatesRepeatASmallSharedFile` |

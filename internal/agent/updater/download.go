@@ -38,7 +38,7 @@ type download struct {
 	bases *workspace
 	// restoredPageCount is the number of manifest pages that were requested singly.
 	restoredPageCount int
-	// isDecoded has the dropped plans whose files are in bases.
+	// isDecoded has the dropped and blocked plans whose files are in bases.
 	isDecoded map[object.Digest]bool
 }
 

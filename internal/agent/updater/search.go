@@ -39,6 +39,9 @@ func (d *download) completeRequest(ctx context.Context, operation site.SearchSit
 	if err := d.decodeDroppedPlans(ctx, operation.DroppedPlans); err != nil {
 		return request, nil, err
 	}
+	if err := s.decodeBlockedPlans(ctx); err != nil {
+		return request, nil, err
+	}
 
 	loadManifest := d.bases.obtainManifest
 	if operation.IsDamaged {
@@ -81,7 +84,6 @@ func (d *download) decodeDroppedPlans(ctx context.Context, planIDs []object.Dige
 	}
 	defer decoder.bases.Close()
 
-	selectWholeFile := func(_ int, size int64) int64 { return size }
 	for _, planID := range planIDs {
 		if err := decoder.decodePlan(ctx, planID, protocol.NewFullSegmentSet(), selectWholeFile, d.bases); err != nil {
 			return err
@@ -90,6 +92,8 @@ func (d *download) decodeDroppedPlans(ctx context.Context, planIDs []object.Dige
 	}
 	return nil
 }
+
+func selectWholeFile(_ int, size int64) int64 { return size }
 
 // findSiteContent returns the indexes of the target's objects that some robot holds.
 func (s *search) findSiteContent(ctx context.Context, objects []object.Digest) (protocol.IndexSet, error) {
@@ -167,15 +171,20 @@ func (s *search) restorePages(ctx context.Context, root object.Digest, pages []o
 	}
 	s.restoredPageCount += len(isLost)
 	for page := range isLost {
-		content, err := client.Call(ctx, s.config.Registry, protocol.ReadPage, protocol.PageRequest{Epoch: s.epoch, Page: page, Manifest: root})
-		if err == nil {
-			_, err = s.bases.PutObject(ctx, bytes.NewReader(content)) // Wrong content gets another digest.
-		}
-		if err != nil {
-			return markNotAtSite(err)
+		if err := s.downloadObject(ctx, root, page, s.bases); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// downloadObject puts a page or a small file of the manifest root into output.
+func (s *search) downloadObject(ctx context.Context, root, digest object.Digest, output *workspace) error {
+	content, err := client.Call(ctx, s.config.Registry, protocol.ReadPage, protocol.PageRequest{Epoch: s.epoch, Page: digest, Manifest: root})
+	if err == nil {
+		_, err = output.PutObject(ctx, bytes.NewReader(content)) // Wrong content gets another digest.
+	}
+	return markNotAtSite(err)
 }
 
 // markNotAtSite wraps errNotAtSite around err if the registry lacks the content too.

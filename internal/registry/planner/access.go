@@ -41,7 +41,7 @@ func (s *Service) authorizePart(ctx context.Context, request protocol.PartReques
 	return protocol.Errorf(protocol.CodeNotFound, "plan has expired: %s is not part %d of plan %s", request.Part, request.Index, request.Plan)
 }
 
-// authorizePage lets a caller that is limited to some repositories read only the pages of their manifests.
+// authorizePage lets a caller that is limited to some repositories read only the pages and files of their manifests.
 func (s *Service) authorizePage(ctx context.Context, request protocol.PageRequest) error {
 	if !access.GetPrincipal(ctx).IsLimited() {
 		return nil
@@ -49,12 +49,16 @@ func (s *Service) authorizePage(ctx context.Context, request protocol.PageReques
 
 	hidden, err := s.config.Visibility.FindHiddenManifests(ctx, request.Manifest)
 	if err == nil && len(hidden) == 0 {
-		_, err = manifest.Loader{Source: s.config.Packs, VisitPages: func(_ context.Context, pages []object.Digest) error {
+		var loaded *manifest.Manifest
+		loaded, err = manifest.Loader{Source: s.config.Packs, VisitPages: func(_ context.Context, pages []object.Digest) error {
 			if slices.Contains(pages, request.Page) {
 				return errPageFound
 			}
 			return nil
 		}}.Load(ctx, request.Manifest)
+		if err == nil && slices.Contains(object.ListDigests(loaded.Objects()), request.Page) {
+			return nil
+		}
 	}
 
 	switch {

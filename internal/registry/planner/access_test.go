@@ -61,6 +61,10 @@ func TestRobotReadsOnlyTheRepositoriesOfItsSite(t *testing.T) {
 	require.NoError(t, robot.ReadCredit(t.Context(), client.Credit{Epoch: epoch, Descriptor: descriptor, SegmentCount: 1}, func(int, []byte) error { return nil }))
 	require.NoError(t, callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: allowed.Manifest, Manifest: allowed.Manifest}))
 
+	own, err := manifest.Load(t.Context(), f.cluster.Nodes[0].Packs, allowed.Manifest)
+	require.NoError(t, err)
+	require.NoError(t, callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: own.Objects()[0].Digest, Manifest: allowed.Manifest}))
+
 	secret, err := manifest.Load(t.Context(), f.cluster.Nodes[0].Packs, forbidden.Manifest)
 	require.NoError(t, err)
 	secretFile, renamed := secret.Objects()[0].Digest, forbidden
@@ -75,6 +79,7 @@ func TestRobotReadsOnlyTheRepositoriesOfItsSite(t *testing.T) {
 		"file as a part":             servertest.ReadFirstSegment(t, robot, protocol.PartRequest{Epoch: epoch, Part: secretFile}),
 		"file as a part of a plan":   servertest.ReadFirstSegment(t, robot, protocol.PartRequest{Epoch: epoch, Part: secretFile, Plan: descriptor.Plan, Index: 1}),
 		"file as a page":             callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: secretFile, Manifest: allowed.Manifest}),
+		"file of another manifest":   callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: secretFile, Manifest: forbidden.Manifest}),
 		"diff of another manifest":   callForError(f, robot, protocol.ReadManifestDiff, protocol.ManifestDiffRequest{Epoch: epoch, Manifest: forbidden.Manifest}),
 		"page of another manifest":   callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: forbidden.Manifest, Manifest: forbidden.Manifest}),
 	} {
