@@ -284,6 +284,21 @@ Two campaigns of `overlapping-releases` and `overlapping-damage` from seed 89400
 In the first, the leader waited 4.8 s for the plan of a manifest and 7.6 s for that of the files and its first bundle. The other two traces were not read.
 With only those two seeds running, the slowest of 37 updates took 9.7 s. That points to the known delay on saturated processors, which remains open; it is no fix.
 
+Seeds 443001 and 443005 later missed the limit of about 20 s by 3 s, with 14 runs at once. Their logs were gone, so both ran again with different shares of a processor:
+
+| Processor | Slowest update of seed 443001; of 443005 |
+|---|--:|
+| 4 cores at raised priority | 11.5; 12.5 s |
+| 32 cores, with a load average of 50 to 90 | 13.7; 17.6 s, and 10.6 s in a profiled run |
+| One core of that machine | **52; 71 s**, and all six updates with a fault were late |
+
+The profiled run used 174 CPU s for 60 s of faults, so 14 such runs need about the whole machine. The agents and nodes had 81% of that. Of the total, 22% encoded bundles, and 19% decoded them, in part to verify an encoding.
+In the update of 17.6 s, the damage caused no takeover and no timeout. The two builds took 10.7 s to download, twice the time of the link, and the leader waited 2.7 and 3.8 s for their plans. Of those, the registry's answers with
+the first bundle took 1.7 and 3.0 s, and the searches and manifests the rest.
+
+So the misses come from the processors, and not from the handling of damage. The product leaves the uplink idle between two builds while it plans the second, which load prolongs. Planning that build
+earlier, against the claim of the first, happens only for its estimate, and a review had discarded that plan. The engine and the limit are unchanged.
+
 ## A pause that a site had already reached
 
 `paused-rollouts` with seed 3 failed `linearizable-tags`. The first suspects were the shared read barrier, the fleet's running totals and pushed notifications. None was involved:

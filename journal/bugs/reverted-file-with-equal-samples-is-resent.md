@@ -14,3 +14,6 @@ files and their bases before a plan could be looked up. So they are used for the
 also counts as a replacement, so sites with different histories share fewer plans.
 
 **Test.** `TestReplacedRangeIsDetectedAtEveryOffset`, `TestSmallRevertedRangeIsNotSentAgain`, `TestSamplesDetectAReplacedSixteenth`. `TestKnownIssueSamplesMissASmallReplacedRange` shows what remains.
+
+**Tried.** Without the limit of 64 MiB, a replaced range of 250,000 bytes in a file of 512 MiB is detected. That took 1.7 to 2.0 CPU s instead of 7 ms, from memory, and precedes the lookup of a plan for every site
+that holds an earlier version. It was not kept: every large update would pay 3.5 to 4 CPU s for each GB, to save at most a sixteenth of a rare file. Chunk lists stored at the push would avoid the reads, and are a new stored format.
