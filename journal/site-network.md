@@ -160,3 +160,27 @@ While the site forms on saturated cores, 66 robots requested the lease before th
 
 Three sites of 48 robots then had a split LAN, a paused and a killed leader, and a silently killed one during an outage and during a split. The payload exceeded that of a site of 4 by 45 to 312 KB, and by 1.3 MB
 for the two faults of the last case. A large site on a shaped LAN, and one with agents of release 3, were not run.
+
+## Followers' states after an update
+
+Two misses remained at 250 robots, both because followers exchange states only with their heartbeats.
+
+**Traffic.** Each follower sends its new state to 249 others, although most of it is unchanged. A state that goes with a heartbeat is now a DEFLATE stream whose dictionary is the previous one on that subscription.
+The encoder is stateless, so a subscription needs no memory for it. A subscriber asks for that, so release 3 gets plain states. The most frequent sizes at 34 real agents, with one image:
+
+| State | Bytes | Compressed |
+|---|--:|--:|
+| The first with a new tag record | 588 | 231 |
+| The next, with the image ready | 525 | 34 |
+| Its stored segments: the first; the last | 95; 61 | 94; 19 |
+
+That is 30 to 48% of the bytes. Applied to the 227 KB by which the median robot exceeded its idle traffic, it predicts 150 to 195 KB instead of 311, against 137 at 30 robots. **That is a projection.**
+Two attempts at 280 agents did not form their site: in 3.5 minutes with about 2.5 cores of a busy machine, and in 11 minutes on 4 cores. Neither was compared with the earlier code, which had formed it on 10 cores.
+
+Omitting the tag records that the leader publishes too was not built. A robot that joins during an election would then get none.
+
+**Late starts.** The leader sees both a request and its only holder at once, and therefore downloads nothing, but the requester knew no source. The leader now names the requester in an update to one holder,
+which sends its state at once. That is two messages. It skips requests that the leader's own image or complete plan serves, so an ordinary update sends few, and robots do not all copy from the first that finishes.
+A probe of all members by each requester would have cost every update the square of the site's size.
+
+At 34 real agents, a follower pulled an image just after another one had, four times: it was ready after 0.16 to 0.28 s.

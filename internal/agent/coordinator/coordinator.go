@@ -93,6 +93,8 @@ type Coordinator struct {
 	self      site.Member
 	peers     []site.Member
 	snapshot  Snapshot
+	// announcedHolders has the holder that announceHolders has asked for each current request.
+	announcedHolders map[followerRequest]string
 	// transportName is that of the latest open connection of this robot as leader.
 	transportName      string
 	hasUnmeteredUplink bool
@@ -318,6 +320,10 @@ func (c *Coordinator) publishDecision(previous site.Decision) {
 		mesh.SetState(stateTopic, protocol.Marshal(c.buildPublishedState(c.snapshot)))
 		// This follows SetState, so that all members get the last state of a successor at once.
 		mesh.SetSuccessor(!mesh.IsLargeSite() || view.IsAmongSuccessors(peer.SuccessorCount))
+		if c.snapshot.Decision.IsDownloading && !previous.IsDownloading {
+			mesh.RequestReplies()
+		}
+		c.announceHolders()
 	}
 }
 

@@ -79,7 +79,7 @@ func (c *Coordinator) readPeers(members []peer.Member, states map[string]*peerSt
 		}
 
 		current := state.decoded.Member
-		current.IsDistrusted, current.IsSuspect = member.IsDistrusted(), member.IsSuspect
+		current.IsDistrusted, current.IsSuspect, current.IsReplyPending = member.IsDistrusted(), member.IsSuspect, member.IsReplyPending
 		if current.Lease.Role == site.RoleLeader && !c.verifyLease(state, current) {
 			current.Lease = site.LeaseState{}
 		}

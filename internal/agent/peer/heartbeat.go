@@ -116,3 +116,16 @@ func (m *Mesh) probeMembersLocked(roundTrip time.Duration, isSelected func(*live
 		}
 	}
 }
+
+// RequestReplies asks all members for a heartbeat, and sets Member.IsReplyPending until each arrives. It shortens no timeout.
+func (m *Mesh) RequestReplies() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for target := range m.subscribers {
+		if member := m.members[target.name]; member != nil {
+			member.IsReplyPending, target.needsReply = true, true
+			sendWakeup(target.wake)
+		}
+	}
+	m.notifyTopicsLocked(0)
+}

@@ -199,3 +199,39 @@ func TestChangedReportsTheStartAndTheEndOfASuspicion(t *testing.T) {
 		}
 	})
 }
+
+func TestReplyIsPendingUntilTheMemberSendsAnUpdate(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		m := newOfflineMesh(t)
+		m.RequestReplies()
+		require.Len(t, m.takeWakeups(), largeSiteMemberCount)
+		next, _ := m.buildUpdate(m.targets[formatMemberName(100)], 0)
+		require.True(t, next.NeedsReply)
+
+		changed := m.Changed("topic")
+		m.applyUpdate(m.findMember(formatMemberName(100)), update{Timeout: maxTimeout})
+		<-changed
+		time.Sleep(3 * probeTimeout)
+		members := m.Members()
+		require.Len(t, members, largeSiteMemberCount, "no timeout is shortened")
+		for index, member := range members {
+			require.Equal(t, index != 100, member.IsReplyPending, member.Name)
+		}
+	})
+}
+
+func TestFollowerSendsItsStateToTheMemberThatTheLeaderNames(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		leader, follower := newOfflineMesh(t), newOfflineMesh(t)
+		sender, receiver := formatMemberName(100), formatMemberName(200)
+		leader.RequestStateDelivery(sender, receiver)
+		require.Equal(t, []string{sender}, leader.takeWakeups())
+
+		next, _ := leader.buildUpdate(leader.targets[sender], 0)
+		next.Timeout, next.IsLeader = maxTimeout, true
+		follower.applyUpdate(follower.findMember(formatMemberName(0)), next)
+		require.Equal(t, []string{receiver}, follower.takeWakeups())
+	})
+}

@@ -33,13 +33,15 @@ type Member struct {
 	States map[string][]byte
 	// IsSuspect reports that a heartbeat is overdue.
 	IsSuspect bool
+	// IsReplyPending reports that the member has sent no update since the latest RequestReplies.
+	IsReplyPending bool
 	// RoundTrip is the measured round-trip time to the member, including its variation and losses.
 	RoundTrip time.Duration
 	Health
 }
 
 // liveMember is an agent to which this agent has a subscription. Mesh.mutex guards States, which is
-// replaced and never modified, IsSuspect, RoundTrip, Health and the fields after evict.
+// replaced and never modified, IsSuspect, IsReplyPending, RoundTrip, Health and the fields after evict.
 type liveMember struct {
 	Member
 	nonce                 string          // differs for each process
@@ -119,7 +121,7 @@ func (m *Mesh) runSubscription(ctx context.Context, address string) (wasConnecte
 
 	transport := m.newRobotTransport()
 	defer transport.CloseIdleConnections()
-	response, err := subscribeRoute.Open(ctx, transport, formatURL(address), subscribeRequest{m.nonce, m.listenAddress.String(), true})
+	response, err := subscribeRoute.Open(ctx, transport, formatURL(address), subscribeRequest{m.nonce, m.listenAddress.String(), true, true})
 	if err != nil {
 		return false, err
 	}
@@ -153,6 +155,9 @@ func (m *Mesh) runSubscription(ctx context.Context, address string) (wasConnecte
 	}
 	timeout.Stop()
 	for ; err == nil; next, err = readUpdate(input) {
+		if err = next.decompressStates(member.States); err != nil { // Only this goroutine replaces member.States.
+			break
+		}
 		m.applyUpdate(member, next)
 		m.addAddresses(maxKnownDialFailures, next.Addresses)
 	}
@@ -244,6 +249,13 @@ func (m *Mesh) applyUpdate(member *liveMember, next update) {
 		m.probeMembersLocked(next.RoundTrip, func(other *liveMember) bool { return slices.Contains(next.DepartedNames, other.Name) })
 	}
 	member.detector.recordHeartbeat(min(next.Timeout, maxTimeout))
+	if member.IsReplyPending {
+		member.IsReplyPending = false
+		m.notifyTopicsLocked(stateSignalSpacing)
+	}
+	if len(next.WaitingNames) > 0 {
+		m.wakeSelectedSubscribersLocked(func(name string) bool { return slices.Contains(next.WaitingNames, name) })
+	}
 
 	// A new leader needs current states, and the faster heartbeats that it is due.
 	isNewLeader := next.IsLeader && !member.isLeader

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"net/netip"
 	"time"
 
@@ -19,6 +20,8 @@ type subscribeRequest struct {
 	ListenAddress string `cbor:"2,keyasint"`
 	// CanProbeLeader means that the caller understands update.IsUnwatched, and timeouts above 2 minutes. Release 3 does not.
 	CanProbeLeader bool `cbor:"3,keyasint,omitempty"`
+	// CanDecompress means that the caller understands update.CompressedStates. Release 3 does not.
+	CanDecompress bool `cbor:"4,keyasint,omitempty"`
 }
 
 // update is one message of a subscription. Fields that have not changed are omitted, except Timeout, RoundTrip,
@@ -40,6 +43,10 @@ type update struct {
 	DepartedNames []string `cbor:"10,keyasint,omitempty"`
 	// IsLazy means that only the heartbeat interval has caused this update, so that its States are not urgent.
 	IsLazy bool `cbor:"11,keyasint,omitempty"`
+	// WaitingNames are members to which the subscriber sends its current states at once.
+	WaitingNames []string `cbor:"12,keyasint,omitempty"`
+	// CompressedStates are further States, as DEFLATE streams whose dictionary is the topic's previous value.
+	CompressedStates map[string][]byte `cbor:"13,keyasint,omitempty"`
 	// IsDuplicate is the result of Config.IsDuplicate. It comes with Nonce.
 	IsDuplicate bool `cbor:"20,keyasint,omitempty"`
 }
@@ -52,6 +59,7 @@ type subscriber struct {
 	// sentJoinCount is the Mesh.joinCount up to which the subscriber has the addresses of members.
 	sentJoinCount  int
 	departedNames  []string
+	waitingNames   []string
 	needsReply     bool
 	canProbeLeader bool
 }
@@ -82,6 +90,18 @@ func (m *Mesh) SetStateLazily(topic string, value []byte, isUrgent func(member s
 	m.states[topic] = value
 	m.recordActivityLocked()
 	m.wakeSelectedSubscribersLocked(isUrgent)
+}
+
+// RequestStateDelivery asks the member named sender to send its current states to receiver at once.
+func (m *Mesh) RequestStateDelivery(sender, receiver string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for target := range m.subscribers {
+		if target.name == sender {
+			target.waitingNames = append(target.waitingNames, receiver)
+			sendWakeup(target.wake)
+		}
+	}
 }
 
 // SetLeader selects the heartbeat rate of the site leader, whose failure members detect within 1.5 s on an
@@ -138,8 +158,13 @@ func (m *Mesh) serveSubscription(ctx context.Context, request subscribeRequest, 
 
 	readRoundTrip := m.newRoundTripReader(ctx)
 	for nonce, isLazy := m.nonce, false; ; nonce = "" {
+		var previousStates map[string][]byte
+		if isLazy && request.CanDecompress {
+			previousStates = maps.Clone(target.sentStates)
+		}
 		next, interval := m.buildUpdate(target, readRoundTrip())
 		next.IsLazy = isLazy && len(next.States) > 0
+		next.compressStates(previousStates)
 		next.Nonce, next.IsDuplicate = nonce, nonce != "" && m.config.IsDuplicate != nil && m.config.IsDuplicate()
 		if err := output.SendFrame(next); err != nil {
 			return err
@@ -169,9 +194,9 @@ func (m *Mesh) buildUpdate(target *subscriber, roundTrip time.Duration) (update,
 	next := update{
 		Timeout: extendTimeout(rate.timeout, roundTrip), RoundTrip: roundTrip,
 		IsLeader: m.isLeader, IsUnwatched: isUnwatched, NeedsReply: target.needsReply, States: map[string][]byte{},
-		IsNoSuccessor: !m.isSuccessor, DepartedNames: target.departedNames,
+		IsNoSuccessor: !m.isSuccessor, DepartedNames: target.departedNames, WaitingNames: target.waitingNames,
 	}
-	target.needsReply, target.departedNames = false, nil
+	target.needsReply, target.departedNames, target.waitingNames = false, nil, nil
 
 	for topic, value := range m.states {
 		if !bytes.Equal(target.sentStates[topic], value) {

@@ -16,6 +16,11 @@ const (
 	confirmationTimeout = 10 * time.Second
 	// maxChallengeTimeout limits how long a leader that has lost most of its group waits for their challenge.
 	maxChallengeTimeout = 30 * time.Second
+	// maxSmallSitePeerCount is the number of peers up to which every follower detects the loss of the leader in 1.5 s.
+	maxSmallSitePeerCount = 32
+	// largeSiteElectionDelay is how much later than the leader a group without its watchers and successors may detect a split,
+	// and remove the robots of the other side.
+	largeSiteElectionDelay = 20 * time.Second
 )
 
 // leader is the state of a Machine that lasts for one epoch of the lease.
@@ -115,7 +120,10 @@ func (m *Machine) BuildProbeReply(probeID uint64) protocol.ProbeReply {
 	reply := protocol.ProbeReply{ID: probeID, IsStalled: m.view[0].IsStalled()}
 	if l := m.leader; l != nil {
 		isNew := m.now < l.grantTime+confirmationTimeout
-		reply.Followers = m.view[1:].selectNames(func(peer Member) bool { return !peer.IsSuspect && (isNew || slices.Contains(l.groupNames, peer.Name)) })
+		reply.Followers = m.view[1:].selectNames(func(peer Member) bool {
+			isConfirmed := isNew || slices.Contains(l.groupNames, peer.Name)
+			return isConfirmed && !peer.IsSuspect && !peer.IsReplyPending
+		})
 		reply.UnconfirmedPeers = m.view[1:].selectNames(func(peer Member) bool { return !peer.IsSuspect && !slices.Contains(reply.Followers, peer.Name) })
 		reply.AwaitedHolders = l.listAwaitedHolders()
 	} else if m.lease.Role == RoleChallenger { // The grant is still on its way.
@@ -171,11 +179,26 @@ func (l *leader) updateGroup() {
 // expectsChallenge reports whether the robots that have just left, or those whose leader has just failed, may be a
 // larger group, which is about to take the lease. Dead peers look the same, so the wait is bounded. Stopping only for a
 // challenge would be too late: that takes seconds, in which this robot would download bytes that the larger group
-// cannot get.
+// cannot get. Peers whose reply is pending count as departed, because an idle site needs 15 s or more to remove them.
 func (l *leader) expectsChallenge() bool {
-	maps.DeleteFunc(l.departureTimes, func(_ string, departureTime time.Duration) bool { return l.isDue(departureTime + l.challengeTimeout) })
+	timeout := l.challengeTimeout
+	if len(l.group)-1+len(l.departureTimes) > maxSmallSitePeerCount {
+		timeout += largeSiteElectionDelay
+	}
+	maps.DeleteFunc(l.departureTimes, func(_ string, departureTime time.Duration) bool { return l.isDue(departureTime + timeout) })
+	pendingCount := l.group.countPendingReplies()
 	hasShrunk := len(l.view) <= l.election.requestPeerCount && l.hasAbsentHolders()
-	return len(l.departureTimes) > len(l.group) || ((l.wasRefused || hasShrunk) && !l.isDue(l.grantTime+l.challengeTimeout))
+	mayBeSmallerGroup := len(l.departureTimes)+pendingCount > len(l.group)-pendingCount
+	return mayBeSmallerGroup || ((l.wasRefused || hasShrunk) && !l.isDue(l.grantTime+l.challengeTimeout))
+}
+
+func (v View) countPendingReplies() (count int) {
+	for index := range v {
+		if v[index].IsReplyPending {
+			count++
+		}
+	}
+	return count
 }
 
 func (l *leader) hasAbsentHolders() bool {

@@ -51,6 +51,8 @@ type Member struct {
 	AbandonedManifests []object.Digest `cbor:"25,keyasint,omitempty"`
 	// IsSuspect marks a peer whose heartbeat is overdue.
 	IsSuspect bool `cbor:"-"`
+	// IsReplyPending marks a peer that has sent nothing since this robot, as leader, last began to download.
+	IsReplyPending bool `cbor:"-"`
 	// TagFailure is the reason why the robot cannot persist tag records. It does not lead until that ends.
 	TagFailure string `cbor:"12,keyasint,omitempty"`
 	// DiskFailure is the reason why the robot cannot store a download. It leads only if no peer can.
