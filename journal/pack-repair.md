@@ -41,6 +41,7 @@ With the directory listed beside the catalog, and the summary in four parts, the
 
 A node at first checked the sizes of only 10,000 files in each call, so the status could succeed with a truncated replica. It now keeps the sizes that it has checked, and inotify
 deletes those of changed files. The kernel queues an event before the changing call returns, so the answer is exact. An overflow, or a moved directory, empties the cache.
+A review found that no event reports a mount over the directory or a move of its parent, so each call also compares the directory's inode.
 
 | Option | Result |
 |---|---|

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"os"
 	"runtime"
 	"sync"
 
@@ -21,16 +22,21 @@ type sizeCache struct {
 	sizes      map[uuid.UUID]int64
 	descriptor int
 	cleanup    runtime.Cleanup
+	// watched is the directory from before the watch began. No event reports a mount over it, or a move of its parent.
+	watched os.FileInfo
 }
 
 // applyEvents deletes the sizes of the files that have changed. It starts a watch of directory if there is none.
 func (c *sizeCache) applyEvents(directory string) {
-	if c.sizes != nil && !c.readEvents() {
+	current, err := os.Stat(directory)
+	isCurrent := c.sizes != nil && os.SameFile(c.watched, current) && c.readEvents()
+	if c.sizes != nil && !isCurrent {
 		c.cleanup.Stop()
 		closeDescriptor(c.descriptor)
 		c.sizes = nil
 	}
-	if c.sizes == nil {
+	if c.sizes == nil && err == nil {
+		c.watched = current
 		c.startWatch(directory)
 	}
 }

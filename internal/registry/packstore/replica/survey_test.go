@@ -50,7 +50,7 @@ func TestSurveyFindsAWrongSizeOutsideItsSample(t *testing.T) {
 		return directory
 	}
 	directory := openDirectory()
-	files := createFiles(t, directory, 8)
+	files := createFiles(t, directory, 9)
 	var expected []uuid.UUID
 	damageFile := func(index int, damage func(path string) error) {
 		require.NoError(t, damage(directory.getPath(files[index])))
@@ -74,8 +74,12 @@ func TestSurveyFindsAWrongSizeOutsideItsSample(t *testing.T) {
 	require.NoError(t, os.Rename(directory.replicaDirectory, path+"/moved"))
 	require.NoError(t, os.CopyFS(directory.replicaDirectory, os.DirFS(path+"/moved")))
 	damageFile(6, truncateFile)
-	directory = openDirectory()
+	movedParent := t.TempDir() + "/moved" // As after a mount over the directory, the watch gets no event.
+	require.NoError(t, os.Rename(path, movedParent))
+	require.NoError(t, os.CopyFS(path, os.DirFS(movedParent)))
 	damageFile(7, truncateFile)
+	directory = openDirectory()
+	damageFile(8, truncateFile)
 
 	for _, file := range files {
 		require.NoError(t, os.Truncate(directory.getPath(file), testFileSize))
