@@ -51,6 +51,19 @@ session and site record; it was not built.
 A version that only a wrong key had signed cancelled a running update, so the robot got neither. A later version now cancels one only once the robot has its signature, which it fetches meanwhile.
 Reading only the record's signatures would have been shorter, but a pin's record has none, and the site would finish each download that a pin replaces. A rollback still cancels at once.
 
+## Changing keys
+
+A robot stored one signature for each version. With both keys listed, that was the old key's, so the manual's check for `unsigned:` could not fail. On real processes, a robot that followed
+the manual and restarted without an uplink after the old key's removal started nothing, although the registry had had the new signature all along.
+
+| Option, compared by argument | Result |
+|---|---|
+| Require an uplink at the removal | Keys come with the robot's system, and so take effect at a boot |
+| Poll until every key has signed | A spare key never signs, so the site would read the registry every 5 minutes for each version |
+| **Store a signature for each key, and read each stored version once after the agent's start (chosen)** | `wisp status` names the versions that still lack one |
+
+The same test showed that release 3 drops the signatures from the tag records that it stores. The first key after an upgrade therefore needs the site's leader; the manual now says so.
+
 ## Signing again
 
 ECDSA is randomized, so a pipeline that signed an unchanged build filled the version's 16 entries, failed from its 17th run, and left no room for the next key. Each

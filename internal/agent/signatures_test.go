@@ -204,6 +204,27 @@ func TestImageFromBeforeTheKeysStartsOnlyOnceSigned(t *testing.T) {
 	s.runAdmin(export...)
 }
 
+func TestRobotWithoutUplinkStartsItsImageAfterTheRemovalOfAKey(t *testing.T) {
+	s := startSite(t)
+	former, next, version := s.newPublisher(), s.newPublisher(), s.pushImage("app:first", fileSizes{"first": 100})
+	former.signVersion("app", version)
+	s.moveTag(version)
+	bothKeys := []string{"--follow", followedTag, former.formatKeyFlag(), next.formatKeyFlag()}
+	robot := s.newRobot().startAgent(bothKeys...)
+	s.waitForVersion(version, robot)
+	require.Contains(t, s.runAdmin("status", "--data-dir", robot.directory), "partly signed: app@"+version.String())
+	robot.stopAgent(syscall.SIGTERM)
+
+	next.signVersion("app", version)
+	robot.startAgent(bothKeys...)
+	s.waitUntil("the robot has both signatures", func() bool { return len(robot.getStatus().PartlySignedVersions) == 0 })
+	robot.stopAgent(syscall.SIGTERM)
+
+	robot.isUplinkDown.Store(true)
+	robot.startAgent("--follow", followedTag, next.formatKeyFlag())
+	s.runAdmin("export", followedTag, filepath.Join(t.TempDir(), "rootfs"), "--data-dir", robot.directory)
+}
+
 func TestOnlyASignedVersionCancelsARunningUpdate(t *testing.T) {
 	t.Parallel()
 	for _, isSignedLater := range []bool{false, true} {

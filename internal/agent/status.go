@@ -37,6 +37,8 @@ type Status struct {
 	WithdrawnReferences []string `cbor:"-" json:"withdrawn_references,omitempty"`
 	// UnsignedReferences lists the references whose active image does not start, because it lacks a required signature.
 	UnsignedReferences []string `cbor:"-" json:"unsigned_references,omitempty"`
+	// PartlySignedVersions lists, as REPOSITORY@DIGEST, the ready, active and fallback images that only some of their keys have signed.
+	PartlySignedVersions []string `cbor:"-" json:"partly_signed_versions,omitempty"`
 	// DamagedReferences lists the references whose ready or active image lacks an object.
 	DamagedReferences []string           `cbor:"-" json:"damaged_references,omitempty"`
 	Updates           []updater.Progress `cbor:"6,keyasint" json:"updates,omitempty"`
@@ -71,7 +73,11 @@ func GetStatus(ctx context.Context, dataDirectory string) (Status, error) {
 	for _, name := range slices.Sorted(maps.Keys(references)) {
 		err = errors.Join(err, status.addReference(imageStore, name, references[name]))
 	}
-	return status, err
+	statements, statementsErr := imageStore.ListPartlySignedStatements()
+	for _, statement := range statements {
+		status.PartlySignedVersions = append(status.PartlySignedVersions, statement.String())
+	}
+	return status, cmp.Or(err, statementsErr)
 }
 
 func (s *Status) addReference(imageStore *store.Store, name string, reference store.ReferenceStatus) error {

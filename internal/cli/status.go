@@ -39,6 +39,9 @@ func newStatusCommand() *cobra.Command {
 			for _, reference := range status.UnsignedReferences {
 				rows = append(rows, []any{"unsigned: " + reference + ` does not start until the agent has a signature of its active version; add one with "wisp signature add"`})
 			}
+			for _, version := range status.PartlySignedVersions {
+				rows = append(rows, []any{"partly signed: " + version + " lacks the signature of a publisher key, so it may not start if another key is removed"})
+			}
 			for _, conflict := range status.NameConflicts {
 				rows = append(rows, []any{"conflict: " + conflict})
 			}

@@ -69,6 +69,15 @@ func (p *publisherPolicy) listSignatures(statement publisher.Statement) (signatu
 	return signatures
 }
 
+// listMissingKeys returns the keys for statement of which there is no signature.
+func (p *publisherPolicy) listMissingKeys(statement publisher.Statement) []publisher.Key {
+	signatures := p.listSignatures(statement)
+	return slices.DeleteFunc(slices.Clone(p.getKeys(statement.Repository)), func(key publisher.Key) bool {
+		_, found := statement.FindSignature([]publisher.Key{key}, signatures)
+		return found
+	})
+}
+
 // checkStatement returns an error that wraps ErrUnsigned.
 func (p *publisherPolicy) checkStatement(statement publisher.Statement) error {
 	if len(p.getKeys(statement.Repository)) == 0 || len(p.listSignatures(statement)) > 0 {
@@ -124,19 +133,22 @@ func (s *state) setPublisherKeys(keys []publisher.Key, repositoryKeys map[string
 	}
 	for reference, tag := range s.Tags {
 		var resolution protocol.Resolution
-		if image := (Image{Reference: reference, Version: tag.Version}); s.isUnsigned(image) && protocol.Unmarshal(tag.Signed, &resolution) == nil {
-			s.addValidSignature(image.getStatement(), resolution.Signatures)
+		if protocol.Unmarshal(tag.Signed, &resolution) == nil {
+			s.addValidSignatures(Image{Reference: reference, Version: tag.Version}.getStatement(), resolution.Signatures)
 		}
 	}
 	return true
 }
 
-func (s *state) addValidSignature(statement publisher.Statement, candidates []publisher.Signature) (found bool) {
-	signature, found := statement.FindSignature(s.Publishers.getKeys(statement.Repository), candidates)
-	if found {
-		s.addSignature(signatureRecord{statement, signature})
+// addValidSignatures keeps one signature of each key, so that the removal of a key needs no network.
+func (s *state) addValidSignatures(statement publisher.Statement, candidates []publisher.Signature) (isModified bool) {
+	for _, key := range s.Publishers.listMissingKeys(statement) {
+		if signature, found := statement.FindSignature([]publisher.Key{key}, candidates); found {
+			s.addSignature(signatureRecord{statement, signature})
+			isModified = true
+		}
 	}
-	return found
+	return isModified
 }
 
 // addSignature appends record, and deletes the older signatures of versions that are neither held nor tagged.
@@ -177,10 +189,10 @@ func (s *Store) HasRepositoryKeys() (bool, error) {
 // restorePublisherKeys keeps a rebuilt state, or a write by a command of release 3, from removing the keys of a running agent.
 func (s *Store) restorePublisherKeys(current *state) {
 	if keys := s.publisherKeys.Load(); keys != nil && len(*keys) > 0 {
-		current.Publishers.setKeys(*keys, current.Publishers.RepositoryKeys)
+		current.setPublisherKeys(*keys, current.Publishers.RepositoryKeys)
 	}
 	if keys := s.repositoryKeys.Load(); keys != nil && len(*keys) > 0 {
-		current.Publishers.setKeys(current.Publishers.Keys, *keys)
+		current.setPublisherKeys(current.Publishers.Keys, *keys)
 	}
 }
 
@@ -193,17 +205,13 @@ func (s *Store) ListPublisherKeys() ([]publisher.Key, error) {
 	return current.Publishers.Keys, nil
 }
 
-// RecordSignature durably stores one of candidates that is valid, unless statement is allowed already. If none is, the
-// error wraps ErrUnsigned.
+// RecordSignature durably stores one valid signature of candidates for each key that lacks one. If statement then has none,
+// the error wraps ErrUnsigned.
 func (s *Store) RecordSignature(statement publisher.Statement, candidates []publisher.Signature) error {
 	var refusal error
 	err := s.updateState(func(current *state) (isModified bool) {
-		if refusal = current.Publishers.checkStatement(statement); refusal == nil {
-			return false
-		}
-		if isModified = current.addValidSignature(statement, candidates); isModified {
-			refusal = nil
-		}
+		isModified = current.addValidSignatures(statement, candidates)
+		refusal = current.Publishers.checkStatement(statement)
 		return isModified
 	})
 	if err != nil {
@@ -222,13 +230,27 @@ func (s *Store) ListSignatures(statement publisher.Statement) ([]publisher.Signa
 }
 
 // ListUnsignedStatements returns those of the ready, active and fallback images that lack a signature, as after a change of keys.
-func (s *Store) ListUnsignedStatements() (statements []publisher.Statement, err error) {
+func (s *Store) ListUnsignedStatements() ([]publisher.Statement, error) {
+	return s.selectRequiredStatements(func(policy *publisherPolicy, statement publisher.Statement) bool {
+		return policy.checkStatement(statement) != nil
+	})
+}
+
+// ListPartlySignedStatements is ListUnsignedStatements for the images that have signatures of some of their keys, but not of all.
+func (s *Store) ListPartlySignedStatements() ([]publisher.Statement, error) {
+	return s.selectRequiredStatements(func(policy *publisherPolicy, statement publisher.Statement) bool {
+		hasSeveralKeys := len(policy.getKeys(statement.Repository)) > 1
+		return hasSeveralKeys && policy.checkStatement(statement) == nil && len(policy.listMissingKeys(statement)) > 0
+	})
+}
+
+func (s *Store) selectRequiredStatements(isSelected func(*publisherPolicy, publisher.Statement) bool) (statements []publisher.Statement, err error) {
 	current, err := s.readState()
 	if err != nil {
 		return nil, err
 	}
 	for _, image := range current.listRequiredImages() {
-		if statement := image.getStatement(); current.Publishers.checkStatement(statement) != nil && !slices.Contains(statements, statement) {
+		if statement := image.getStatement(); !slices.Contains(statements, statement) && isSelected(&current.Publishers, statement) {
 			statements = append(statements, statement)
 		}
 	}

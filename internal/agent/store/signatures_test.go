@@ -97,3 +97,20 @@ func TestActiveImageStartsOnlyWithASignatureOfThePresentKeys(t *testing.T) {
 	require.NoError(t, imageStore.SetPublisherKeys([]publisher.Key{publishertest.NewSigner(t).Key}))
 	requireResult(store.ErrUnsigned)
 }
+
+func TestRemovalOfAKeyKeepsTheSignaturesOfTheOthers(t *testing.T) {
+	t.Parallel()
+	first, second := publishertest.NewSigner(t), publishertest.NewSigner(t)
+	for _, remaining := range []publisher.Key{first.Key, second.Key} {
+		imageStore, err := store.Open(t.TempDir())
+		require.NoError(t, err)
+		active := storetest.NewImage("first").MakeReady(t, imageStore, "app:stable", 1)
+		statement := publisher.Statement{Repository: "app", Version: active.Version}
+		require.NoError(t, imageStore.SetPublisherKeys([]publisher.Key{first.Key, second.Key}))
+		require.NoError(t, imageStore.RecordSignature(statement, []publisher.Signature{first.SignStatement(statement), second.SignStatement(statement)}))
+
+		require.NoError(t, imageStore.SetPublisherKeys([]publisher.Key{remaining}))
+		_, err = imageStore.ResolveImage(active.Reference)
+		require.NoError(t, err)
+	}
+}

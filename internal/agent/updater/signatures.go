@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,8 +20,12 @@ import (
 // This file passes signatures to the store, which verifies and requires them. That precedes the request for an image, so
 // no delta of an unsigned version is decoded, and no container runtime imports it.
 
-// maxSignaturePollInterval applies to the LAN. The leader limits the reads of the registry.
-const maxSignaturePollInterval = 10 * time.Second
+const (
+	// maxSignaturePollInterval applies to the LAN. The leader limits the reads of the registry.
+	maxSignaturePollInterval = 10 * time.Second
+	// furtherSignatureTimeout ends the requests for a version that the registry may have deleted.
+	furtherSignatureTimeout = 10 * time.Minute
+)
 
 func getStatement(release coordinator.Release) publisher.Statement {
 	return publisher.Statement{Repository: release.Reference.Repository, Version: release.Digest}
@@ -127,5 +132,19 @@ func (u *Updater) fetchStoredImageSignatures(ctx context.Context) {
 				u.config.Logger.Warn("a stored image does not start, and is no fallback", "cause", err)
 			}
 		}
+	}
+}
+
+// fetchFurtherSignatures gets the stored images' signatures of an added key before an earlier key is removed. It reads each
+// version once, because a spare key may never sign.
+func (u *Updater) fetchFurtherSignatures(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, furtherSignatureTimeout)
+	defer cancel()
+	statements, _ := u.store.ListPartlySignedStatements() // watchInventory reports an unreadable state.
+	for delays := newBackoff(maxSignaturePollInterval); len(statements) > 0 && notify.Sleep(ctx, delays.NextBackOff()) == nil; {
+		statements = slices.DeleteFunc(statements, func(statement publisher.Statement) bool {
+			signatures := u.coordinator.FetchRegistrySignatures(ctx, statement)
+			return len(signatures) > 0 && u.store.RecordSignature(statement, signatures) == nil
+		})
 	}
 }

@@ -122,6 +122,7 @@ func (u *Updater) Run(ctx context.Context) {
 	group.Go(func() { u.watchDisk(ctx) })
 	if u.config.RequiresSignatures {
 		group.Go(func() { u.fetchStoredImageSignatures(ctx) })
+		group.Go(func() { u.fetchFurtherSignatures(ctx) })
 	}
 	for _, reference := range u.config.Followed {
 		group.Go(func() { u.followReference(ctx, reference) })
