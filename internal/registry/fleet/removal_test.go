@@ -2,10 +2,14 @@ package fleet
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -58,6 +62,37 @@ func TestReturnedRobotThatMissesQueriesIsListed(t *testing.T) {
 	require.False(t, session.queryReturns(t.Context(), nil))
 	f.removeRobot(false)
 	require.False(t, session.queryReturns(t.Context(), nil), "the report precedes the second removal")
+}
+
+func TestReturnCheckQueriesAfterAReportAndRepeatsItsQuery(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	leader, retired := f.addRobot("leader"), f.addRobot("retired")
+	session := f.openSession(leader, 1)
+	f.removeRobot(false)
+	var queryCount, checkCount atomic.Int32
+	check := session.NewReturnCheck(func(context.Context) ([]string, error) {
+		if queryCount.Add(1) == 1 {
+			return []string{"leader"}, nil
+		}
+		return []string{"leader", "retired"}, nil
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() {
+		_ = notify.RunWatcher(ctx, func(ctx context.Context, watcher *notify.Watcher) error {
+			defer checkCount.Add(1)
+			return check(ctx, watcher)
+		})
+	})
+	testenv.WaitUntil(t, func() bool { return checkCount.Load() > 0 })
+	require.Zero(t, queryCount.Load())
+
+	session.HandleMessage(buildReport(buildState(1), leader, retired))
+	testenv.WaitUntil(t, func() bool { return len(f.getRobots()) == 2 })
+	require.GreaterOrEqual(t, queryCount.Load(), int32(2))
 }
 
 func TestRobotThatReturnsWithoutAReportIsListedUnlessItsRemovalWasForced(t *testing.T) {
