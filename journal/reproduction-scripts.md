@@ -40,9 +40,22 @@ All three copies pass, and fail on release 1 or 2. The other passing scripts wer
 | `unreachable-leader-keeps-lease` | **A changed expectation** in its variant with a modem: a robot outside the LAN [waits and says why](bugs/split-site-repeats-update.md). A new variant has the former check, with `--isolated` |
 
 17 copies fail on release 1 or 2 with the reported result, `rotation-voids-held-revocations` in only 1 of 2 runs. Nine others show their trigger in the run itself, or by their original.
-`upgrade-erases-robot-states` and `unreachable-leader-keeps-lease` were not run against a faulty build.
+The review below ran the last two.
 
 The newer runtimes were containerd 2.1.9, Docker 28.5.2, runc 1.4.1 and kubelet 1.34.3. The reports had used containerd 2.4.4 and Docker 29, which were not available.
+
+## Review of the copies
+
+A model that had written none of them compared all 28 with their originals. It ran three, and relied on the runs above for the others' triggers.
+
+| Copies | Verdict | Evidence |
+|---|---|---|
+| `rebuilt-index-drops-newest-snapshot` | **Weaker; repaired** | It ignored a failure of `token confirm --all`, after which a suspended token would have passed as revoked. Both confirmations must now succeed, and both variants pass. Only the variant with objects logs a rebuilt index |
+| `upgrade-erases-robot-states` | As strict | It fails from release 1 to 2 with the reported result. With release 3 it checks the same promise, but not that field |
+| `unreachable-leader-keeps-lease` | As strict; the variant with a modem is a changed expectation | On release 1, one of five robots becomes ready. The variant's check of the reason is never empty, because exactly one robot is not ready |
+| `docker-boots-before-snapshotter` | Accepted | It runs the drop-in's script, not the drop-in under systemd, and with Docker 28. The variant without it shows the fault |
+| The three with damaged backups, the three that had tested nothing, and `unfinished-restore-accepts-tokens` | Stricter | Each of the first six requires that its fault was met. The last counts status 403 as acceptance |
+| The other 17 | As strict | Their limits and final conditions are the same, or an equivalent exit code. `rotation-voids-held-revocations` remains a weak detector, at 1 of 2 runs |
 
 ## The reported bugs without a script
 

@@ -179,3 +179,21 @@ The three versions ran against changes of the product, with `go test -overlay`:
 | The first collection leaves dead records to the second | Fails | **Passes** | Fails |
 
 So the commit's diagnosis was right, and its test still failed without either guard. For these runs, its timeout was 4 s.
+
+## Changes from e540f9c to 6a174844
+
+A model that had written none of them read every hunk that changes or removes a line of a test, checker or schedule. One had lost a check, and is repaired.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| 6b54838f: two tests of a robot's removal were replaced, and `TestRemovedRobotIsListedAgainWhenItReturns` calls one query | **Weaker; repaired** | They had required that a report starts the confirmation. The package's tests then passed without the wakeup by a report, and without the timer of the next query. `TestReturnCheckQueriesAfterAReportAndRepeatsItsQuery` fails for each. The limit of three queries is gone, which is the fix. The test of a delayed report still fails if the leader's answer is ignored |
+| f5837530: `restart-limit` | Stricter | It exempted agents of release 3, and now refuses any hook of theirs. Its own case has no overlap, so only that rule can refuse it |
+| f5837530: `mixed-restarts` does not wait for the agents of release 3 | A changed expectation, which is the fix | The site's other robots must still run each version. Faults, limits and timing are the same |
+| f5837530: the mixed site of `mixed-rollouts` has no policy | Accepted | With one, its agents of release 3 would get no build, and no selection of a whole mixed site would be checked. Two sites keep their limits. Stages at a joined site now have no schedule |
+| 258629c1: an unsigned active image must not resolve by its digest | A changed expectation, which is the fix | A new test requires the start once it is signed, by all three forms of reference |
+| 38c76325: the month's counter | Stricter | The former case is that of one wrong month. It has up to twelve, and compares every count |
+| 38c76325: two tests of usage evict a month by uptime, or directly | As strict | A third month no longer evicts one. The test of the month's change fails if that change starts no archive |
+| 0990611d: a revocation ends a standby stream | Stricter | It has two sites, and a new test has an expiry |
+| a413a226: the pacing model can stop after a byte count | As strict | The former tests have no such count, so their draws and limits are the same |
+| beda1753: the test of expired pins | As strict as before e540f9c | See the previous section |
+| The others | Renames, moved pages, shared helpers, or added assertions | Only read. The renames of the lineage model and the fleet schedule were compared word by word |
