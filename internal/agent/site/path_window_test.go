@@ -32,6 +32,18 @@ func TestWindowFollowsThePath(t *testing.T) {
 	}
 }
 
+func TestRobotThatEntersTheLANDuringADownloadOpensTheWholeWindow(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, newRequester("a", testTarget), site.Member{Name: "b"})
+	m.PathBytes = 1
+	require.Equal(t, site.MinWindowSize, countCreditedBytes(m.supplyPlan(t, m.stepAt(0), testPlan)))
+	members := m.View
+	m.View = members[:1]
+	require.Zero(t, countCreditedBytes(m.stepAt(time.Second)))
+	m.View = members
+	require.Equal(t, site.WindowSize-site.MinWindowSize, countCreditedBytes(m.stepAt(2*time.Second)))
+}
+
 // A leader that is cut off from its peers, and then fails, has received its whole window.
 func TestFailureAtTwoMegabitsRepeatsAtMost512KiB(t *testing.T) {
 	t.Parallel()

@@ -46,6 +46,7 @@ func (l *leader) listDemands() (demands []demand) {
 
 // issueCredits keeps the window full.
 func (l *leader) issueCredits() {
+	l.detectRoaming()
 	l.measureRate()
 	l.withdrawCreditsIfHeld()
 	for _, d := range l.downloads {
