@@ -53,8 +53,16 @@ The fault schedules had a site at which such agents restarted beside the limit, 
 
 ## Cost
 
-[Benchmarks](../docs/benchmarks/updates.md#activation-policies) has the bytes. A limit costs a robot about 1.5 kB for each update: two requests, and status reports that the leader can no longer combine.
-That is under 1% of an update of 2 MB, but it more than triples the cost of a 1 kB one. Batching a release with the next robot's request would save at most half of the requests, and was not tried.
+[Benchmarks](../docs/benchmarks/updates.md#activation-policies) has the bytes. A limit of 2 first added 10.9 kB to an update of 8 robots. A packet log showed why, and status reports were under 1 kB of it:
+
+| Cause | Change |
+|---|---|
+| Each of 16 requests was a call, with its own packet of headers and two acknowledgments, and most had a follow-up ping of 400 bytes | The leader sends them in its session |
+| A robot asked only after its predecessor's release had been answered | A robot announces its release first, and the leader holds that for the next request. 16 exchanges became 6 |
+| All robots asked at once, because none had yet announced that it waits, and 6 were refused | A first attempt assumes that all robots with earlier names wait. They lose at most a second. Its gain was within the runs' variation |
+
+The limit now adds 4.5 to 5.8 kB, or 0.65 kB for each robot. That is over 2% of any update below 260 kB. Half of it is the requests and their signed answers, 140 bytes each, and 1.3 kB are the packets of six exchanges.
+Unsigned answers to releases would save 0.6 kB. Less needs slots that the leader hands on without the registry, which was rejected above.
 
 ## A run with real processes
 

@@ -83,7 +83,7 @@ An earlier build, run at the same time as release 3, took 0.98, 1.37, 1.79 and 1
 ## What failed, and what remains
 
 - Wrong guess: the TCP pacer's overshoot after a push came from counting the pushed bytes as a delivery. Skipping them changed nothing (637 and 643 ms). Pushes over TCP therefore
-  stay at 64 KiB, although 224 KiB saved 0.8 s there. The overshoot had [another cause](pacing.md#a-download-after-an-idle-period). The stale rate remains on TCP.
+  stay at 64 KiB, although 224 KiB saved 0.8 s there. The overshoot had [another cause](pacing.md#a-download-after-an-idle-period). The stale rate of TCP was [fixed later](pacing.md#a-rate-that-has-fallen).
 - The test for a black hole first counted pings within one round trip, and took a full queue for one.
 - On a starved machine, 1/800 with a 20 ms queue had the bytes of TCP in two of five runs. Late timers probably lowered its rate until the trial of TCP won.
 - The window did not [follow the path](path-window.md) yet. A killed or paused leader at 2/600 cost 300 to 420 KB of IP bytes in six runs, because the node stops 0.55 s after the last report. The bound is still 1 MiB.

@@ -90,7 +90,47 @@ If the previous download has filled the link, the rate is now limited for 4 s. R
 | 5/800/3% | 217-588 ms; 5.4-8.2 s | 4-14 ms; 5.4-7.8 s | 67-72 ms; 4.8-6.6 s |
 | 2/600, 0 and 1% | 205-274 ms; 5.5-5.7 s | 91-162 ms; 5.4-5.7 s | 155-196 ms; 5.3-5.7 s |
 
-With 1.03, a later 10 MB took as long as without a limit. A small update still costs up to twice its bytes if the rate has fallen meanwhile behind a short queue.
+With 1.03, a later 10 MB took as long as without a limit.
+
+## A rate that has fallen
+
+The socket kept the pacer's last rate and its congestion window, also for pushed plans, which take no turn. So 50 to 200 KB cost 1.6 to 2.0 bytes for each byte after a fall from 5 to 1 Mbit/s behind a 50 ms queue, as in release 3.
+An idle socket is now limited to 0.9 Mbit/s, and a download may exceed the verified rate by 6% of its size in each round trip. `scenarios/falling-rate.toml` shows it.
+
+Two sites at 5/800/0/50 ms with UDP blocked, at load averages of 40 to 110. Cells are bytes for each byte; seconds.
+
+| Update | Before | The excess is spread over the round trip | The excess is one probe at the earlier rate (chosen) |
+|---|---|---|---|
+| 50 KB after the fall | 1.88; 5.0 | 1.11; 1.0 | 1.11; 1.0 |
+| 200 KB after the fall | 1.90; 4.1 | 1.10; 3.8 | 1.13; 3.1 |
+| 1 MB after the fall | 1.43; 9.7 | 1.15; 9.7 | 1.15; 10.1 |
+| 50 KB without a fall | 1.12; 0.65 | 1.12; 1.0 | 1.12; 1.1 |
+| 200 KB without a fall | 1.08; 1.7 | 1.08; 4.1 | 1.08; 2.8 |
+| 1 MB without a fall | 1.07; 3.4 | 1.06; 5.2 | 1.07; 4.6 |
+
+At 1% loss, at 300 ms and with a 2 s queue, no update after a fall exceeded 1.18. That queue's added delay fell from 1.3-2.0 s to 0.1-0.55 s. **Without a fall, an update of up to 2 MB takes up to 1.2 s longer
+than before,** which was accepted because bytes outrank time. `TCP_INFO` has no arrival times, so a probe needs 100 ms where a datagram channel needs 12 packets. 10 MB is not limited.
+
+## A window behind a TCP proxy
+
+Behind a proxy with UDP blocked, only the leader's credits can limit the queue. A prototype in the client kept one ping in flight on the primary connection, credited single segments on the stripes,
+and lowered their total when two pings in a row showed over 150 ms. It is not in the repository. The latency of segments was rejected as the signal, because cubic needs two round trips for one at 1% loss even on an empty link.
+
+10 MB through a CONNECT proxy beside the registry. Cells are the added p95 delay in ms, the worst of the sites; mean seconds.
+
+| Link, and the proxy's algorithm | No window (5 sites) | Growth by 0.3 s of the rate (1 site) | Growth by 40% (4 sites) |
+|---|---|---|---|
+| 2/600/0/2 s, BBR | 1,987; 46.0 | 306; 45.6 | 1,243; 45.5 |
+| 2/600/1%/2 s, BBR | 1,854; 46.6 | 498; 48.9 | 995; 47.9 |
+| 2/600/0/2 s, cubic | 1,974; 45.5 | 346; 44.7 | 1,971; 44.6 |
+| 2/600/1%/2 s, cubic | 1,595; 45.5 | 405; 46.8 | 1,564; 46.5 |
+| 5/800/1%/2 s, BBR | 382; 24.6 | 200; 27.7 | 487; 25.3 |
+| 5/800/1%/2 s, cubic | 192; 27.9 | 9; 40.1 | 215; 24.7 |
+| 2/600/1%/50 ms, BBR | 53; 49.9 | 52; 54.1 | 53; 53.4 |
+
+Slow growth costs fast links up to 44% of their time, and fast growth leaves up to 2 s of delay at some sites. Neither meets 150 ms, nor repairs the 1.3 to 1.45 bytes behind a short queue, because the leader
+cannot see the proxy's losses. A ping gives one sample in a round trip, a lost one looks like a queue, and a credit is 130 ms of the link. A finer signal needs the node's send time in each segment, and credits below 32 KiB.
+The known issue stays open. Shared Wi-Fi with a short queue was not measured again.
 
 ## What remains
 
