@@ -183,4 +183,5 @@ Omitting the tag records that the leader publishes too was not built. A robot th
 which sends its state at once. That is two messages. It skips requests that the leader's own image or complete plan serves, so an ordinary update sends few, and robots do not all copy from the first that finishes.
 A probe of all members by each requester would have cost every update the square of the site's size.
 
-At 34 real agents, a follower pulled an image just after another one had, four times: it was ready after 0.16 to 0.28 s.
+At 34 real agents, one follower loaded an archive, and another then pulled that image, three times. It was ready after 0.8, 7.2 and 8.3 s without this change, and after 0.2 to 0.3 s with it.
+My first attempt to reproduce the delay let the first follower pull the image instead. That took under 0.5 s either way, probably because the leader still stored the plan.
