@@ -12,9 +12,15 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
+// maxSingleLookupCount is the number of objects up to which 32 KB of digests cost less than a second request.
+const maxSingleLookupCount = 1000
+
 // findMissingByPage returns the missing pages, and the missing files that those list. The registry nearly always has the
-// files of its pages, and the commit reports any that it lacks.
+// files of its pages, and the commit reports any that it lacks. For a small image it returns all missing objects.
 func (s *session) findMissingByPage(ctx context.Context) ([]object.Digest, error) {
+	if len(s.pages.infos)+len(s.imported.Files) <= maxSingleLookupCount {
+		return s.findMissing(ctx, slices.Concat(s.pages.infos, s.imported.Files))
+	}
 	missingPages, err := s.findMissing(ctx, s.pages.infos)
 	if err != nil {
 		return nil, err

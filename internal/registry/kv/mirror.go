@@ -9,11 +9,17 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wisp-registry/wisp/internal/base/batch"
 	"github.com/wisp-registry/wisp/internal/base/notify"
 )
 
-const mirrorReloadInterval = 250 * time.Millisecond
+const (
+	mirrorReloadInterval = 250 * time.Millisecond
+	// directSyncsPerSecond and directSyncBurst limit the calls of one mirror's Sync that have their own read.
+	directSyncsPerSecond, directSyncBurst = 20, 8
+)
 
 // Mirror is an in-memory copy of a table, updated by a watch. It is always a consistent snapshot, moves backward
 // only if the cluster loses writes, and may be stale: call Sync or WaitForRevision first where that matters.
@@ -24,6 +30,7 @@ type Mirror[V any] struct {
 	recordChanged notify.KeyedSignal
 	waiters       *revisionWaiters
 	syncs         *batch.Reader[struct{}, struct{}]
+	directSyncs   *rate.Limiter
 
 	mutex     sync.RWMutex
 	records   map[string]Record[V]
@@ -34,6 +41,7 @@ type Mirror[V any] struct {
 // NewMirror loads table and keeps the copy current until the store closes. ctx bounds only the load.
 func NewMirror[V any](ctx context.Context, table *Table[V]) (*Mirror[V], error) {
 	m := &Mirror[V]{table: table, records: map[string]Record[V]{}, waiters: newRevisionWaiters()}
+	m.directSyncs = rate.NewLimiter(directSyncsPerSecond, directSyncBurst)
 	m.syncs = batch.NewReader(func(ctx context.Context, key struct{}) (struct{}, error) {
 		return key, m.waitForCurrentRevision(ctx)
 	})
@@ -118,9 +126,14 @@ func (m *Mirror[V]) Observe(observe func(Record[V])) {
 	}
 }
 
-// Sync returns once the mirror includes every write completed before the call. Concurrent calls share reads.
+// Sync returns once the mirror includes every write completed before the call. Frequent calls share reads.
 func (m *Mirror[V]) Sync(ctx context.Context) error {
 	if m.table.store.HasPassedBarrier(ctx) {
+		return m.waitForCurrentRevision(ctx)
+	}
+	// A shared read first waits for the running one, which is up to five round trips between zones.
+	if slots := m.table.store.sharedReads.directSlots; m.directSyncs.Allow() && slots.TryAcquire(1) {
+		defer slots.Release(1)
 		return m.waitForCurrentRevision(ctx)
 	}
 	_, err := m.syncs.Read(ctx, struct{}{})

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -97,4 +98,46 @@ func BenchmarkRevisionWaiters(b *testing.B) {
 		}
 		waiters.Wait()
 	}
+}
+
+// blockingBackend blocks the next linearizable read after shouldBlock is set, until testContext ends.
+type blockingBackend struct {
+	concurrencyBackend
+	shouldBlock atomic.Bool
+	hasBlocked  chan struct{}
+	testContext context.Context
+}
+
+func (b *blockingBackend) Client() *clientv3.Client {
+	return &clientv3.Client{KV: b, Watcher: b.Backend.Client().Watcher}
+}
+
+func (b *blockingBackend) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
+	if operation.IsGet() && b.shouldBlock.CompareAndSwap(true, false) {
+		close(b.hasBlocked)
+		<-b.testContext.Done()
+	}
+	return b.concurrencyBackend.Do(ctx, operation)
+}
+
+func TestSyncWaitsForNoEarlierReadAndABurstIsBounded(t *testing.T) {
+	t.Parallel()
+	backend := &blockingBackend{hasBlocked: make(chan struct{}), testContext: t.Context()}
+	backend.Backend = metadatatest.StartBackend(t)
+	mirror, err := kv.NewMirror(t.Context(), kv.NewTable[int64](openBareStore(t, backend, "reader"), "numbers"))
+	require.NoError(t, err)
+
+	backend.shouldBlock.Store(true)
+	go func() { _ = mirror.Sync(t.Context()) }()
+	<-backend.hasBlocked
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, mirror.Sync(ctx))
+
+	var syncs sync.WaitGroup
+	for range 1000 {
+		syncs.Go(func() { assert.NoError(t, mirror.Sync(ctx)) })
+	}
+	syncs.Wait()
+	require.LessOrEqual(t, backend.maxRunningCount, 33)
 }
