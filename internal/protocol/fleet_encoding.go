@@ -13,7 +13,7 @@ import (
 // robotsPerChunk keeps a chunk below MaxMessageSize even if all its robots have the largest state.
 const robotsPerChunk = 512
 
-var statusCompressor = wire.NewCompressor(zstd.SpeedFastest, nil)
+var statusCompressor = wire.NewSmallCompressor(zstd.SpeedFastest)
 
 // RobotList is encoded in compressed chunks, which are processed concurrently. As one array, 100,000 robots with four
 // tags would exceed MaxMessageSize.

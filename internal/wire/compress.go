@@ -27,6 +27,12 @@ func NewCompressor(level zstd.EncoderLevel, dictionary []byte) *Compressor {
 	return &Compressor{sync.Pool{New: func() any { return newEncoder(level, dictionary, windowSize) }}}
 }
 
+// NewSmallCompressor returns a Compressor for contents of a few hundred KB. Each concurrent call holds about 1 MB of history instead of 16.
+func NewSmallCompressor(level zstd.EncoderLevel) *Compressor {
+	const smallWindowSize = 256 << 10
+	return &Compressor{sync.Pool{New: func() any { return newEncoder(level, nil, smallWindowSize) }}}
+}
+
 func newEncoder(level zstd.EncoderLevel, dictionary []byte, windowSize int) *zstd.Encoder {
 	options := []zstd.EOption{
 		zstd.WithEncoderLevel(level), zstd.WithWindowSize(windowSize), zstd.WithEncoderConcurrency(1),

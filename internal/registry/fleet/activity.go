@@ -1,8 +1,8 @@
 package fleet
 
 import (
-	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,14 +21,19 @@ type siteActivity struct {
 	TotalBytes int64 `cbor:"1,keyasint"`
 	// monthlyCounter has metered parts of TotalBytes.
 	monthlyCounter
-	ContactTime int64 `cbor:"4,keyasint"`
-	// Sessions has the latest session of each Grant.Key. The map is replaced, never modified.
-	Sessions map[string]sessionActivity `cbor:"7,keyasint,omitempty"`
+	ContactTime int64       `cbor:"4,keyasint"`
+	Sessions    sessionList `cbor:"7,keyasint,omitzero"`
 
 	// version is the nodeActivity.version of the latest change.
 	version uint64
 	// processBytes is the part of TotalBytes that this process has counted.
 	processBytes int64
+}
+
+// siteCounts has the byte counts of a siteActivity, under the same keys.
+type siteCounts struct {
+	TotalBytes int64 `cbor:"1,keyasint"`
+	monthlyCounter
 }
 
 // sessionActivity describes a leader's session.
@@ -67,7 +72,7 @@ func (a *siteActivity) addBytes(byteCount int64, month string) {
 }
 
 // recoverBytes adds what the node's previous process counted after its last checkpoint. It is idempotent.
-func (a *siteActivity) recoverBytes(previous siteActivity) {
+func (a *siteActivity) recoverBytes(previous siteCounts) {
 	lostBytes := max(previous.TotalBytes+a.processBytes-a.TotalBytes, 0)
 	if lostBytes == 0 {
 		return
@@ -80,19 +85,16 @@ func (a *siteActivity) recoverBytes(previous siteActivity) {
 
 // setSession replaces the session of key, unless that is a later one.
 func (a *siteActivity) setSession(key string, session sessionActivity) {
-	if a.Sessions[key].Order.compare(session.Order) <= 0 {
-		sessions := map[string]sessionActivity{}
-		maps.Copy(sessions, a.Sessions)
-		sessions[key], a.Sessions = session, sessions
+	if a.Sessions.getSession(key).Order.compare(session.Order) <= 0 {
+		a.Sessions = a.Sessions.replaceSession(key, session)
 	}
 }
 
 // closeSessions returns a without the sessions' claims to be open.
 func (a siteActivity) closeSessions() siteActivity {
-	a.Sessions = maps.Clone(a.Sessions)
-	for key, session := range a.Sessions {
-		session.IsOpen, session.Download = false, nil
-		a.Sessions[key] = session
+	a.Sessions = slices.Clone(a.Sessions)
+	for index := range a.Sessions {
+		a.Sessions[index].IsOpen, a.Sessions[index].Download = false, nil
 	}
 	return a
 }
@@ -107,9 +109,9 @@ func (a *siteActivity) addActivity(other siteActivity, now time.Time) {
 		a.Sessions = other.Sessions
 		return
 	}
-	for key, session := range other.Sessions {
-		if session.IsOpen || a.Sessions[key].Order != session.Order {
-			a.setSession(key, session)
+	for _, session := range other.Sessions {
+		if session.IsOpen || a.Sessions.getSession(session.key).Order != session.Order {
+			a.setSession(session.key, session.sessionActivity)
 		}
 	}
 }
@@ -126,7 +128,7 @@ type nodeActivity struct {
 	nodeTime, pollTime time.Time
 	// polledCounts has the byte counts that polls have returned; sites may also have a later process's checkpoint.
 	// previousCounts is the next activityCursor.PreviousCounts.
-	polledCounts, previousCounts map[string]siteActivity
+	polledCounts, previousCounts map[string]siteCounts
 }
 
 // activityTable holds the activity of all nodes. It is safe for concurrent use.
@@ -150,7 +152,7 @@ func newActivityTable(nodeName string) *activityTable {
 
 func (t *activityTable) getNodeLocked(name string) *nodeActivity {
 	if t.nodes[name] == nil {
-		t.nodes[name] = &nodeActivity{sites: map[string]siteActivity{}, polledCounts: map[string]siteActivity{}}
+		t.nodes[name] = &nodeActivity{sites: map[string]siteActivity{}, polledCounts: map[string]siteCounts{}}
 	}
 	return t.nodes[name]
 }
@@ -169,16 +171,30 @@ func (t *activityTable) updateSite(site string, modify func(*siteActivity)) {
 
 // sumActivity merges what all nodes have observed of site.
 func (t *activityTable) sumActivity(site string, now time.Time) siteActivity {
+	return t.appendSums(make([]siteActivity, 0, 1), []*siteSummary{{name: site}}, now)[0]
+}
+
+// appendSums appends the sumActivity of each of sites to sums. It blocks all updates meanwhile.
+func (t *activityTable) appendSums(sums []siteActivity, sites []*siteSummary, now time.Time) []siteActivity {
+	firstIndex, empty := len(sums), siteActivity{monthlyCounter: monthlyCounter{Month: formatMonth(now)}}
+	for range sites {
+		sums = append(sums, empty)
+	}
+
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-
-	sum := siteActivity{monthlyCounter: monthlyCounter{Month: formatMonth(now)}}
 	for _, node := range t.nodes {
-		activity, found := node.sites[site]
-		if found && node != t.self && time.Since(node.pollTime) > nodeTimeout {
-			activity = activity.closeSessions()
+		hasTimedOut := node != t.self && time.Since(node.pollTime) > nodeTimeout
+		for index, site := range sites {
+			activity, found := node.sites[site.name]
+			if !found {
+				continue
+			}
+			if hasTimedOut {
+				activity = activity.closeSessions()
+			}
+			sums[firstIndex+index].addActivity(activity, now)
 		}
-		sum.addActivity(activity, now)
 	}
-	return sum
+	return sums
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -36,7 +38,7 @@ type activityCursor struct {
 	Incarnation uint64 `cbor:"1,keyasint"`
 	Version     uint64 `cbor:"2,keyasint"`
 	// PreviousCounts, in the second poll of a restarted node, returns the byte counts of its previous process, by site.
-	PreviousCounts map[string]siteActivity `cbor:"3,keyasint,omitempty"`
+	PreviousCounts map[string]siteCounts `cbor:"3,keyasint,omitempty"`
 }
 
 type activityChanges struct {
@@ -104,14 +106,14 @@ func (t *activityTable) finishPoll(node *nodeActivity, changes activityChanges, 
 	}
 
 	if node.incarnation != changes.Cursor.Incarnation {
-		node.previousCounts, node.polledCounts = node.polledCounts, map[string]siteActivity{}
+		node.previousCounts, node.polledCounts = node.polledCounts, map[string]siteCounts{}
 		for site, activity := range node.sites {
 			node.sites[site] = activity.closeSessions()
 		}
 	}
 	for site, activity := range changes.Sites {
 		node.sites[site] = activity
-		node.polledCounts[site] = siteActivity{TotalBytes: activity.TotalBytes, monthlyCounter: activity.monthlyCounter}
+		node.polledCounts[site] = siteCounts{activity.TotalBytes, activity.monthlyCounter}
 	}
 	node.incarnation, node.version = changes.Cursor.Incarnation, changes.Cursor.Version
 	node.nodeTime, node.pollTime = time.UnixMilli(changes.UnixMilli), time.Now()
@@ -133,22 +135,35 @@ func (s *Service) Now() time.Time {
 	return times[(len(times)-1)/2]
 }
 
+// observeCheckpoint decodes a record of s.checkpoints. The mirror keeps only the encoded form, which has a fifth of the size.
+func (s *Service) observeCheckpoint(record kv.Record[cbor.RawMessage]) {
+	if !record.Exists() {
+		return
+	}
+	var sites map[string]siteActivity
+	if err := protocol.Unmarshal(record.Value, &sites); err != nil {
+		s.config.Logger.Warn("saved uplink usage is ignored", "key", record.Key, "error", err)
+		return
+	}
+	s.activity.applyCheckpoint(record.Key, sites)
+}
+
 // applyCheckpoint takes from a saved record what is newer than this node's knowledge, as at a start or after a restore.
 // The key is the node's name, followed by a shard since release 2, or by an increment.
-func (t *activityTable) applyCheckpoint(record kv.Record[map[string]siteActivity]) {
+func (t *activityTable) applyCheckpoint(key string, sites map[string]siteActivity) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 
-	name, _, _ := strings.Cut(record.Key, "/")
+	name, _, _ := strings.Cut(key, "/")
 	node := t.getNodeLocked(name)
-	for site, saved := range record.Value {
+	for site, saved := range sites {
 		current := node.sites[site]
 		if saved.TotalBytes <= current.TotalBytes {
 			continue
 		}
 		saved = saved.closeSessions()
-		for key, session := range current.Sessions {
-			saved.setSession(key, session)
+		for _, session := range current.Sessions {
+			saved.setSession(session.key, session.sessionActivity)
 		}
 		if node == t.self {
 			node.version++
@@ -219,7 +234,7 @@ func (s *Service) saveCheckpoint(ctx context.Context) {
 }
 
 func (s *Service) saveSites(ctx context.Context, keySuffix string, sites map[string]siteActivity) (isSaved bool) {
-	write := s.checkpoints.table.Put(s.config.NodeName+"/"+keySuffix, sites)
+	write := s.checkpoints.table.Put(s.config.NodeName+"/"+keySuffix, protocol.Marshal(sites))
 	if _, err := s.store.KV.Commit(ctx, kv.Transaction{Then: []kv.Operation{write}}); err != nil {
 		s.config.Logger.Warn("uplink usage was not saved", "error", err)
 		return false

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -42,13 +44,13 @@ type Service struct {
 	store       *metadata.Store
 	sites       mirroredTable[siteRecord]
 	settings    mirroredTable[protocol.UplinkSettings]
-	checkpoints mirroredTable[map[string]siteActivity]
+	checkpoints mirroredTable[cbor.RawMessage]
 	soaks       mirroredTable[soakRecord]
 	askSites    AskFunc
 	activity    *activityTable
 	meter       Meter
 	reports     reportQueue
-	releases    releaseMeter
+	releases    *releaseMeter
 	summaries   summaryTable
 	// edgeReporters maps a callerID to the *Reporter of its open session through an edge.
 	edgeReporters sync.Map
@@ -89,7 +91,7 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 	s.sites.mirror.Observe(s.releases.observeSite)
 	s.sites.mirror.Observe(s.summaries.observeRecord)
 	store.Robots.ObserveListings(s.summaries.observeListing)
-	s.checkpoints.mirror.Observe(s.activity.applyCheckpoint)
+	s.checkpoints.mirror.Observe(s.observeCheckpoint)
 	return s, store.Nodes.FollowNodes(ctx, s.activity.setNodes)
 }
 

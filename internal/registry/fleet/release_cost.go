@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -15,23 +16,29 @@ const maxMeteredTagCount = 32
 // releaseBaseline has each site's uplink bytes at the time of a release. It is immutable.
 type releaseBaseline struct {
 	releaseSequence uint64
-	totalBytes      map[string]int64
+	// totalBytes is indexed by releaseMeter.siteIndexes. It lacks the sites that were added there later.
+	totalBytes []int64
 }
 
 // releaseMeter holds the baselines of the releases that this process has seen. It is safe for concurrent use.
 type releaseMeter struct {
 	followedTags *lru.Cache[protocol.Reference, struct{}]
 	baselines    *lru.Cache[protocol.Reference, releaseBaseline]
+
+	mutex sync.RWMutex
+	// siteIndexes only grows. With it, a baseline takes 8 bytes for each site.
+	siteIndexes map[string]int
 }
 
-func newReleaseMeter() (m releaseMeter) {
+func newReleaseMeter() *releaseMeter {
+	m := &releaseMeter{siteIndexes: map[string]int{}}
 	// Only a size below 1 is an error.
 	m.followedTags, _ = lru.New[protocol.Reference, struct{}](maxReportedRobotCount)
 	m.baselines, _ = lru.New[protocol.Reference, releaseBaseline](maxMeteredTagCount)
 	return m
 }
 
-func (m releaseMeter) observeSite(record kv.Record[siteRecord]) {
+func (m *releaseMeter) observeSite(record kv.Record[siteRecord]) {
 	for _, robot := range record.Value.Robots {
 		for _, tag := range robot.State.ListFollowedTags() {
 			if !protocol.IsSiteData(tag.Repository) { // Its baselines would displace those of releases.
@@ -48,25 +55,38 @@ func (s *Service) recordBaselines(ctx context.Context, waitForUpdate func(contex
 			continue
 		}
 
-		s.releases.baselines.Add(event.Reference(), releaseBaseline{event.ReleaseSequence, s.activity.sumTotalBytes()})
+		s.releases.baselines.Add(event.Reference(), releaseBaseline{event.ReleaseSequence, s.releases.sumTotalBytes(s.activity)})
 	}
 }
 
-// sumTotalBytes returns the TotalBytes of sumActivity for every site.
-func (t *activityTable) sumTotalBytes() map[string]int64 {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	totalBytes := make(map[string]int64, len(t.self.sites))
-	for _, node := range t.nodes {
+// sumTotalBytes returns the TotalBytes of sumActivity for every site of table, as in releaseBaseline.
+func (m *releaseMeter) sumTotalBytes(table *activityTable) []int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+
+	totalBytes := make([]int64, len(m.siteIndexes))
+	for _, node := range table.nodes {
 		for site, activity := range node.sites {
-			totalBytes[site] += activity.TotalBytes
+			index, found := m.siteIndexes[site]
+			if !found {
+				index = len(totalBytes)
+				m.siteIndexes[site], totalBytes = index, append(totalBytes, 0)
+			}
+			totalBytes[index] += activity.TotalBytes
 		}
 	}
 	return totalBytes
 }
 
-// addReleaseCosts sets protocol.TagStatus.UplinkBytes for the tags that have a baseline.
-func (m releaseMeter) addReleaseCosts(tags []protocol.TagStatus, sites []protocol.SiteStatus) {
+// addReleaseCosts sets protocol.TagStatus.UplinkBytes for the tags that have a baseline. uplinkBytes has the total of each of sites.
+// The time is proportional to the sites' followed tags and the rollouts' selections, not to the product of tags and sites.
+func (m *releaseMeter) addReleaseCosts(tags []protocol.TagStatus, sites []*siteSummary, uplinkBytes []int64) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+
+	adders := map[protocol.Reference]func(siteIndex int){}
 	for tagIndex := range tags {
 		tag := &tags[tagIndex]
 		baseline, found := m.baselines.Peek(tag.Tag)
@@ -75,13 +95,34 @@ func (m releaseMeter) addReleaseCosts(tags []protocol.TagStatus, sites []protoco
 		}
 
 		tag.UplinkBytes = new(int64)
-		hasSelectedSites := len(tag.Event.Rollout.Sites) > 0
-		isWithheld := func(site string) bool { return hasSelectedSites && tag.Event.Rollout.IsWithheld(site) }
-		for index := range sites {
-			site := &sites[index]
-			if progress := site.GetProgress(tag.Tag); progress.RobotCount > 0 || progress.WithheldCount > 0 || isWithheld(site.Name) {
-				*tag.UplinkBytes += max(0, site.UplinkBytes-baseline.totalBytes[site.Name])
+		addSite := func(siteIndex int) {
+			*tag.UplinkBytes += max(0, uplinkBytes[siteIndex]-m.getBaselineBytesLocked(baseline, sites[siteIndex].name))
+		}
+		adders[tag.Tag] = addSite
+		for _, name := range tag.Event.Rollout.Sites {
+			if index, found := findSite(sites, name); found && tag.Event.Rollout.IsWithheld(name) && !hasReleaseRobots(sites[index].GetProgress(tag.Tag)) {
+				addSite(index)
 			}
 		}
 	}
+
+	for index, site := range sites {
+		for _, progress := range site.Progress {
+			if addSite := adders[progress.Tag]; addSite != nil && hasReleaseRobots(progress) {
+				addSite(index)
+			}
+		}
+	}
+}
+
+// hasReleaseRobots reports whether a robot of a site gets the tag's newest version, or would without a pause.
+func hasReleaseRobots(progress protocol.SiteProgress) bool {
+	return progress.RobotCount > 0 || progress.WithheldCount > 0
+}
+
+func (m *releaseMeter) getBaselineBytesLocked(baseline releaseBaseline, site string) int64 {
+	if index, found := m.siteIndexes[site]; found && index < len(baseline.totalBytes) {
+		return baseline.totalBytes[index]
+	}
+	return 0
 }

@@ -136,7 +136,7 @@ func (r *Reporter) HandleMessage(message protocol.LeaderMessage) {
 		report := leaseReport{order: r.session.Order, isComplete: !r.hasStatus, robots: r.service.expandGroups(r.site, message.Status, r.agents, r.chainLength)}
 		if report.isComplete {
 			activity := r.service.activity.sumActivity(r.site, now)
-			report.previousContactTime = validateTime(activity.Sessions[r.leaseKey].ContactTime, now)
+			report.previousContactTime = validateTime(activity.Sessions.getSession(r.leaseKey).ContactTime, now)
 		}
 		r.deferReturnsLocked(report.robots)
 		r.service.reports.addReport(r.site, r.leaseKey, report)

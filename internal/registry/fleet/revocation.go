@@ -114,9 +114,9 @@ func (s *Service) observeRobots(ctx context.Context, robots []metadata.Robot) ([
 			record = robotRecord{}
 		}
 		activity, leaseKey := s.activity.sumActivity(robot.Site, now), cmp.Or(record.LeaseKey, robot.Site)
-		session := activity.Sessions[leaseKey]
+		session := activity.Sessions.getSession(leaseKey)
 		session.CloseTime = 0 // Status waits for a reconnection, during which the machine may already run another disk.
-		activity = siteActivity{Sessions: map[string]sessionActivity{leaseKey: session}}
+		activity = siteActivity{Sessions: sessionList{{leaseKey, session}}}
 		status := describeRobot(robot.Site, member{robot, record}, activity, now)
 		observed[index] = observedRobot{
 			Robot: robot, isOnline: robot.IsActive() && !status.IsOffline, lastUseTime: max(status.ContactTime, robot.CreationTime),

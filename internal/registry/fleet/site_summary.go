@@ -61,7 +61,7 @@ func (r robotRecord) getContact() robotContact {
 
 // evaluateContact returns the robot's state at now, and the session of its lease.
 func (c robotContact) evaluateContact(site string, activity siteActivity, now time.Time) (isOffline bool, contactTime int64, session sessionActivity) {
-	session = activity.Sessions[cmp.Or(c.leaseKey, site)]
+	session = activity.Sessions.getSession(cmp.Or(c.leaseKey, site))
 	switch c.source {
 	case contactBySession:
 		return !session.isOnline(now), validateTime(cmp.Or(session.ContactTime, activity.ContactTime), now), session // Release 1 recorded no sessions.

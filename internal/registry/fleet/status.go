@@ -39,12 +39,18 @@ func (s *Service) GetStatus(ctx context.Context, query protocol.FleetQuery) (sta
 		fleet = fleet.replaceSites(start, listed) // Reports may have arrived since, and the totals must agree with the robots.
 	}
 
-	sites := s.buildSiteStatuses(fleet)
-	for index := range sites {
-		status.Totals.AddSite(&sites[index])
-	}
-	status.Sites, status.Tags, status.UnixTime = sites[start:end], fleet.listTags(), fleet.assessor.now.Unix()
-	s.releases.addReleaseCosts(status.Tags, sites)
+	status.Tags, status.UnixTime = fleet.listTags(), fleet.assessor.now.Unix()
+	status.Sites = make([]protocol.SiteStatus, 0, end-start)
+	uplinkBytes := make([]int64, len(fleet.sites))
+	s.visitSiteStatuses(fleet, func(index int, site protocol.SiteStatus) {
+		status.Totals.AddSite(&site)
+		uplinkBytes[index] = site.UplinkBytes
+		if index >= start && index < end {
+			site.Labels = s.store.Labels.GetSiteLabels(site.Name)
+			status.Sites = append(status.Sites, site)
+		}
+	})
+	s.releases.addReleaseCosts(status.Tags, fleet.sites, uplinkBytes)
 	if err := fleet.assessor.getError(); err != nil {
 		return protocol.FleetStatus{}, err
 	}
@@ -102,11 +108,14 @@ func (s *Service) describeSites(sites []*siteSummary, assessor *tagAssessor, lis
 	return summaries, slices.Concat(robots...)
 }
 
-func (s *Service) buildSiteStatuses(fleet fleetSummary) []protocol.SiteStatus {
-	statuses, now := make([]protocol.SiteStatus, len(fleet.sites)), fleet.assessor.now
-	for index, site := range fleet.sites {
-		statuses[index] = site.buildStatus(s.activity.sumActivity(site.name, now), now)
-		statuses[index].Labels = s.store.Labels.GetSiteLabels(site.name)
+// visitSiteStatuses calls visit with each site of fleet, in order and without labels.
+func (s *Service) visitSiteStatuses(fleet fleetSummary, visit func(index int, site protocol.SiteStatus)) {
+	var sums []siteActivity
+	for start := 0; start < len(fleet.sites); start += sitesPerChunk {
+		chunk := fleet.sites[start:min(start+sitesPerChunk, len(fleet.sites))]
+		sums = s.activity.appendSums(sums[:0], chunk, fleet.assessor.now)
+		for offset, site := range chunk {
+			visit(start+offset, site.buildStatus(sums[offset], fleet.assessor.now))
+		}
 	}
-	return statuses
 }

@@ -1,15 +1,19 @@
 package fleet
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
@@ -76,6 +80,82 @@ func measureHeapMegabytes() float64 {
 	return float64(statistics.HeapAlloc) / 1e6
 }
 
+// recordTargetActivity gives each site a session on one of five nodes, and traffic on two. They save checkpoints, and f polls them.
+func recordTargetActivity(f *testFleet) {
+	const nodeCount = 5
+	for nodeIndex := range nodeCount {
+		node := f.Service
+		if nodeIndex > 0 {
+			name := fmt.Sprint("node-", nodeIndex)
+			node = &Service{config: Config{NodeName: name}, store: f.store, checkpoints: f.checkpoints, activity: newActivityTable(name)}
+		}
+		for siteIndex := range targetSiteCount {
+			if site := formatTargetSite(siteIndex); (siteIndex+nodeIndex)%nodeCount < 2 {
+				node.activity.updateSite(site, func(activity *siteActivity) {
+					activity.addBytes(1000, formatMonth(time.Now()))
+					activity.setSession(site, sessionActivity{Order: grantOrder{Epoch: uint64(nodeIndex)}, IsOpen: true})
+				})
+			}
+		}
+		node.saveCheckpoint(f.Context())
+		require.NoError(f, f.checkpoints.mirror.Sync(f.Context()))
+		if nodeIndex > 0 {
+			var changes activityChanges
+			sent, _ := node.activity.listChanges(f.Context(), activityCursor{})
+			require.NoError(f, protocol.Unmarshal(protocol.Marshal(sent), &changes))
+			f.activity.finishPoll(f.activity.nodes[node.config.NodeName], changes, nil)
+			f.activity.nodes[node.config.NodeName].pollTime = time.Now().Add(time.Hour) // No further poll runs.
+		}
+	}
+}
+
+// releaseTargetTags sets every tag, and records its baseline.
+func releaseTargetTags(f *testFleet) {
+	var objects object.MemoryStore
+	digest, err := manifest.StoreVersion(f.Context(), &objects, &manifest.Version{Platforms: []manifest.PlatformManifest{{Platform: "linux/arm64", Manifest: object.Digest{1}}}})
+	require.NoError(f, err)
+	content, err := object.ReadAll(f.Context(), &objects, digest, manifest.MaxVersionSize)
+	require.NoError(f, err)
+	releaseCount := 0
+	f.recordBaselines(f.Context(), func(ctx context.Context) (protocol.TagEvent, error) {
+		if releaseCount++; releaseCount > targetTagCount {
+			return protocol.TagEvent{}, io.EOF
+		}
+		tag := formatTargetTag(releaseCount)
+		_, err := f.store.Versions.CommitVersion(ctx, metadata.VersionCommit{RequestID: protocol.GenerateRequestID(), Repository: tag.Repository, Tag: tag.Tag, Content: content})
+		require.NoError(f, err)
+		return f.store.Tags.GetTag(ctx, tag)
+	})
+}
+
+// listAllPages reads and encodes what "wisp fleet status" requests, and returns the number of robots.
+func listAllPages(f *testFleet) (robotCount int) {
+	for query := (protocol.FleetQuery{PageSize: 20_000}); ; {
+		status, err := f.GetStatus(f.Context(), query)
+		require.NoError(f, err)
+		protocol.Marshal(status)
+		if robotCount, query.AfterSite = robotCount+len(status.Robots), status.LastSite; status.LastSite == "" {
+			return robotCount
+		}
+	}
+}
+
+// runWithCPUTime is b.Run for a loop over operation. It also reports the CPU time of the process.
+func runWithCPUTime(b *testing.B, name string, operation func()) {
+	readCPUSeconds := func() float64 {
+		var usage syscall.Rusage
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	}
+	b.Run(name, func(b *testing.B) {
+		startSeconds := readCPUSeconds()
+		for b.Loop() {
+			operation()
+		}
+		b.ReportMetric(1000*(readCPUSeconds()-startSeconds)/float64(b.N), "CPU-ms/op")
+	})
+}
+
 // BenchmarkTargetFleet measures what 100,000 robots in 50,000 sites cost a node without connections.
 func BenchmarkTargetFleet(b *testing.B) {
 	backend := metadatatest.StartBackend(b)
@@ -87,6 +167,10 @@ func BenchmarkTargetFleet(b *testing.B) {
 	startTime = time.Now()
 	f := openTestFleet(b, store, "node")
 	statusDuration, statusHeap := time.Since(startTime), measureHeapMegabytes()
+	recordTargetActivity(f)
+	activityHeap := measureHeapMegabytes()
+	releaseTargetTags(f)
+	baselineHeap := measureHeapMegabytes()
 
 	for _, view := range []struct {
 		name  string
@@ -99,17 +183,16 @@ func BenchmarkTargetFleet(b *testing.B) {
 		{"totals/unchanged", protocol.FleetQuery{Detail: protocol.DetailTotals}, 0},
 		{"page-of-1000", protocol.FleetQuery{PageSize: 1000}, 0},
 	} {
-		b.Run(view.name, func(b *testing.B) {
-			for b.Loop() {
-				for siteIndex := range view.changedSiteCount {
-					f.summaries.recordChange(formatTargetSite(siteIndex), false)
-				}
-				status, err := f.GetStatus(b.Context(), view.query)
-				require.NoError(b, err)
-				require.Equal(b, 100_000, status.Totals.RobotCount)
+		runWithCPUTime(b, view.name, func() {
+			for siteIndex := range view.changedSiteCount {
+				f.summaries.recordChange(formatTargetSite(siteIndex), false)
 			}
+			status, err := f.GetStatus(b.Context(), view.query)
+			require.NoError(b, err)
+			require.Equal(b, 100_000, status.Totals.RobotCount)
 		})
 	}
+	runWithCPUTime(b, "all-pages", func() { require.Equal(b, 100_000, listAllPages(f)) })
 	b.Run("tag-counts", func(b *testing.B) {
 		for b.Loop() {
 			fleet, err := f.summarizeFleet(b.Context())
@@ -118,7 +201,9 @@ func BenchmarkTargetFleet(b *testing.B) {
 		}
 		b.ReportMetric(identityHeap-emptyHeap, "identity-MB")
 		b.ReportMetric(statusHeap-identityHeap, "records-MB")
-		b.ReportMetric(measureHeapMegabytes()-statusHeap, "summaries-MB")
+		b.ReportMetric(activityHeap-statusHeap, "activity-MB")
+		b.ReportMetric(baselineHeap-activityHeap, "baselines-MB")
+		b.ReportMetric(measureHeapMegabytes()-baselineHeap, "summaries-MB")
 		b.ReportMetric((identityDuration + statusDuration).Seconds(), "load-s")
 	})
 	runtime.KeepAlive(f)

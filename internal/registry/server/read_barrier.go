@@ -12,7 +12,7 @@ import (
 // barrierPaths are the routes whose reads share one round trip to the Raft leader. Each is one operation of its
 // client, takes no knowledge of metadata from another node, and makes its writes conditional on what it has read.
 var barrierPaths = []string{
-	protocol.SetTag.Path, protocol.DeleteTag.Path, protocol.ChangeRollout.Path,
+	protocol.SetTag.Path, protocol.DeleteTag.Path, protocol.ChangeRollout.Path, protocol.GetFleetStatus.Path,
 	protocol.FindMissing.Path, protocol.UploadObjects.Path, protocol.CommitVersion.Path, edge.CheckPath,
 }
 
