@@ -36,3 +36,22 @@ A shorter timeout for every ping was rejected. A node that is busy with a releas
 - **Opening the next session at the first suspicion** would overlap its round trip with the detection. The leader would have to run two sessions.
 
 One site in one run, on a working node and with 0.1% loss, needed 12 s after it had its plan. The cause is unknown; the load average was about 130.
+
+## The slowest sites in round trips
+
+Three later runs, at load averages of 240 to 270, had a p99 of 6.8, 6.7 and 7.5 s at the power loss, and 7.2, 4.7 and 8.5 s without a fault. Two overlapping runs of e540f9cc had 10.5 and 6.1 s, and 12.9 and 5.0 s.
+So the load exceeds the effect of the fault, and **the target is still neither met nor measured on an idle machine**. These are the six slowest sites of the run with the lowest median, 3.2 s:
+
+| Mbit/s | Round trip, ms | Loss, % | Ready, s | In round trips | Without a session, s |
+|--:|--:|--:|--:|--:|--:|
+| 4.1 | 720 | 2.0 | 7.0 | 9.7 | 2.7 |
+| 4.0 | 744 | 1.8 | 6.8 | 9.1 | 2.0 |
+| 2.2 | 725 | 2.8 | 6.7 | 9.2 | 1.6 |
+| 4.6 | 702 | 2.9 | 6.7 | 9.5 | 1.6 |
+| 4.9 | 631 | 2.9 | 6.5 | 10.3 | 1.6 |
+| 3.6 | 749 | 2.2 | 6.5 | 8.7 | 2.6 |
+
+All had lost their session, and have a long round trip and much loss. Bandwidth does not matter: 200 KB takes 0.3 to 0.7 s on these links. The first table allows 4.5 s, or six round trips, without a loss, so 5 s leaves
+room for none that costs a round trip. But at 2.5%, only 3% of the transfers of 140 packets lose none. These sites needed about three more round trips. Their packets were not traced, so the share of the load is unknown.
+
+One more untried option: a site that has moved tells its new channel the rate of its link, but not its loss. That channel therefore starts with the smallest budget of repair packets.

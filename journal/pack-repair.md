@@ -50,7 +50,7 @@ A review found that no event reports a mount over the directory or a move of its
 | Replace the listing with inotify too | Faster, but a deletion that bypasses this kernel would no longer be seen |
 | **A cache of sizes, read beside the listing** | Chosen. The sample of 10,000 stays, for changes without an event, as through a hardlink elsewhere |
 
-One node's call for 500,000 files, as in `BenchmarkSurvey`, with four threads on a machine at a load of about 100. These are medians of 11 alternating calls. The whole command was not measured again.
+One node's call for 500,000 files, as in `BenchmarkSurvey`, with four threads on a machine at a load of about 100. These are medians of 11 alternating calls.
 
 | Call | Time | Range | CPU s |
 |---|--:|--:|--:|
@@ -59,3 +59,11 @@ One node's call for 500,000 files, as in `BenchmarkSurvey`, with four threads on
 | The first of a process | 1.38 s | 1.12-1.95 s | 2.50 |
 
 The repair scan after a start normally makes the first call. Without a free inotify instance, every call is like the first. No deletion rests on a report.
+
+The whole `wisp cluster status` ran 12 times alternately on two clusters of three nodes, each with 500,000 synthetic packs in memory, after one scan by each node. The load average was 270 to 360 on 32 cores,
+so this shows that the cache costs nothing, and **not that 2 s still holds**. That needs an idle machine.
+
+| Build | Median | Range | CPU s of all nodes, median |
+|---|--:|--:|--:|
+| e540f9cc, with only the sample | 4.0 s | 2.6-6.2 s | 7.5 |
+| With the cache | 3.9 s | 2.8-7.7 s | 7.4 |

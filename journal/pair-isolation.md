@@ -87,3 +87,14 @@ None of these was built. The times are sums of the measured phases at 300 MiB, a
 None reaches 5 s on that machine. The restarted node must verify a database and start etcd on it, which alone took 4.3 s.
 
 A restart with all three nodes up has no dominant phase. At 261 MiB its 9.8 s were 3.4 s to copy and verify, 2.6 s to start etcd, and 3.7 s to load robots, tokens and sites. It meets its target of 15 s, and was not changed.
+
+A CPU profile of `BenchmarkPairStall` at 100 MiB has no dominant phase either. Its restart stalled writes for 7.8 s, at a load average of about 250. The sums include the third node's later join:
+
+| Work | CPU s | Can it be omitted |
+|---|--:|---|
+| etcd rebuilds its index, three times | 1.6 | Once, if the running node keeps etcd: the last option above |
+| Scans of stopped and staged databases | 1.0 | No. They find damage before a disk is trusted, or the previous copy is deleted |
+| Rewrites | 0.8 | The running node's. That also leaves damaged pages behind |
+| Reads of write-ahead logs | 0.5 | No. They give the positions that the recovery rule compares |
+
+So letting the running node keep its database file, by itself, saves one rewrite and one scan: about an eighth of that work. It was not built, because that meets no target, and changes how a generation is installed.

@@ -39,3 +39,29 @@ I had expected the reports to be most of a node's memory. They are 110 MB, the s
 So each core node still holds every robot's last report. Dividing those would pay at about a million robots.
 
 Reports are now written in several transactions for each interval, up to the same 256 KiB. That is about 600 small sites instead of 120, by calculation, at the same limit on bytes.
+
+## With traffic, tags and five nodes
+
+That benchmark had no tag records and no traffic counters, so it missed the largest costs. In a run with 50,000 sites on saturated nodes, the full list took 9 s at the median and up to 57 s.
+In its profiles, 62% of `GetStatus` was the cost of each release, which visited every site for every tag. The benchmark now has both.
+
+| Cause | Change | Gain |
+|---|---|---|
+| Each page made its linearizable reads in sequence | It has a [read barrier](read-barrier.md) | `--summary` with 80 ms between zones, median of nine: 1.91 to 0.35 s. That includes the mirrors' own reads |
+| Tags times sites, and a status with labels for every site on every page | One pass over each site's own tags. Counters are read for 256 sites under one lock | The next table |
+| A Go map with one session takes about 900 bytes, and the mirror of checkpoints kept a decoded copy | A slice with the map's encoding. The mirror keeps the encoded bytes | Traffic counters: 256 to 61 MB |
+| A map of all sites for each of 32 baselines | Slices, and one map of indexes | 56 to 15 MB |
+| Each zstd encoder of a list held 16 MB of history, 128 MB in a node's profile | A window of 256 KB | Not measured |
+
+CPU milliseconds in three runs each, at load averages of 160 to 350. The last two runs of each ran side by side.
+
+| Read | Before | After | Allocated MB |
+|---|--:|--:|--:|
+| Totals, nothing changed | 311, 540, 566 | 142, 113, 118 | 47 to 6 |
+| Totals, 5,000 sites changed | 415, 631, 585 | 269, 183, 227 | 74 to 29 |
+| Totals, every site changed | 1,436, 2,075, 1,954 | 1,886, 1,493, 1,488 | 320 to 246 |
+| A page of 1,000 robots | 319, 537, 513 | 142, 111, 124 | 51 to 9 |
+| All five pages, encoded | 3,698, 4,852, 4,659 | 2,855, 2,193, 2,261 | 660 to 403 |
+
+**The full list still misses 1 s on a node without four free cores**, and the run with 50,000 sites was not repeated. Its limit is the encoding of 100,000 robots, about 0.55 CPU s here. Describing them takes about 1.2 s,
+mostly in cache misses of map lookups, and the totals of five pages 0.6 s. Totals on only the last page would save a fifth, but need another field in the query. The sites' records remain 113 MB.

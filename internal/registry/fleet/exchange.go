@@ -135,7 +135,7 @@ func (s *Service) Now() time.Time {
 	return times[(len(times)-1)/2]
 }
 
-// observeCheckpoint decodes a record of s.checkpoints. The mirror keeps only the encoded form, which has a fifth of the size.
+// observeCheckpoint decodes a record of s.checkpoints. The mirror keeps only the encoded form, which is smaller.
 func (s *Service) observeCheckpoint(record kv.Record[cbor.RawMessage]) {
 	if !record.Exists() {
 		return
