@@ -42,9 +42,41 @@ In the first four minutes, the core nodes were 58 to 89% busy, the edges 24%, an
 
 | Cause | Evidence | Change |
 |---|---|---|
-| Each combination of bases was planned from the start | About 2,500 plans of 5 CPU seconds, at 60 a minute on each node. Half of that read and divided the same files again | Planning by content |
-| A busy node counted as failed, and its 10,000 sessions moved to the others, which then failed too | 147,000 session starts for 50,000 sites, mostly within 70 s. One commit of 0.5 s also moved all sessions of an idle node | Sessions stay on a busy node |
+| Each combination of bases was planned from the start | About 2,500 plans of 5 CPU seconds, at 60 a minute on each node. Half of that read and divided the same files again | [Planning](planning-many-bases.md) |
+| A busy node counted as failed, and its 10,000 sessions moved to the others, which then failed too | 147,000 session starts for 50,000 sites, mostly within 70 s. One commit of 0.5 s also moved all sessions of an idle node | [Overload](overload.md) |
 | Sites took those ends of sessions for a NAT's timeout | 125 uplinks carried a heartbeat every 6 s from then on | [Idle connections](idle-connections.md#a-wrong-estimate-of-the-idle-timeout) |
 
 **Wrong guess:** that sessions and bytes would limit this size, as with [12,500 sites](fleet-scale.md#what-12500-sites-cost-the-registry). That run had three versions in use. Enrolling all robots took 150 s,
 and all sites then connected within 40 s.
+
+## The main job at full size, before any change
+
+`scenarios/fleet/2400-robots-large.toml` at 9ff61b0e: 2,400 real agents in 300 sites, and three nodes of 4 cores. The image has the 12 GB and 180,000 paths of the large corpus.
+Its unchanged base layers hold compressible filler (`scripts/make_filler_layout.py`), so that it could be distributed; the push therefore read far fewer replica bytes than with real content.
+The build is real, and changes 379 MB in 5,400 files. Two thirds of the sites have the previous build, the others the one before, and a tenth of the robots draw their own.
+
+**The machines were not full size.** Robots with 2 cores need 4,800. They had 880: about 24 robots shared each machine, except at 10 sites of 4 robots, which had one each. The nodes' hosts took 15 to 50% of their time.
+One run, interrupted after 480 s with 20 robots not ready. The figures are those of the 2,159 robots whose machines had finished, so **they omit most of the tail**. fleet status had 94% ready after 260 s.
+
+**The limit is about 17 s for a robot with its own 2 cores, and 45 s on these machines.** The push needs 3.4 s, and encoding 75 CPU seconds, or 6.3 s on 12 cores. Decoding and installing need 14 CPU seconds, or 7 s on 2 cores and 42 s on a third of one.
+The uplink's 1 to 5 s can overlap both. These counts take today's codec as given. The push took 7.6 s, and the times below follow it.
+
+| Seconds from the move | Half | 90% | 99% | Last | Tail, from 90% |
+|---|--:|--:|--:|--:|--:|
+| First message | 1.3 | 6.5 | 16 | 16 | 9 |
+| A tenth of the bytes | 24 | 46 | 256 | 256 | 210 |
+| 98% of the bytes | 32 | 48 | 258 | 258 | 209 |
+| Ready | 72 | 107 | 354 | Over 480 | Over 370 |
+| Ready, the 40 robots with their own cores | 37 | 42 | 95 | 95 | 53 |
+| One `wisp fleet status` | 0.4 | | 2.2 | 2.2 | |
+
+| Share of the time | Computing | Waiting for a CPU | Disk | Uplink | Waiting for the announcement | Waiting for the download | Waiting for peers after it |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| All robots, until 90% were ready | 11% | 60% | 2% | 0% | 2% | 22% | 2% |
+| The 40 with their own cores | 22% | 8% | 2% | 1% | 7% | 57% | 2% |
+
+A site paid 290 kB from the previous build, and 640 to 660 kB from the one before. The median robot waited for the lab's CPUs. A robot with its own cores waited for the nodes, which were saturated for 30 s:
+they encoded two plans, and still modelled the first pull of the earlier build.
+
+**The last robots had more work, and waited for one peer.** At their sites, one or two robots held the later build, so the plan used its files as bases. That halves the uplink's bytes, but every other robot copied 160 to 260 MB.
+The holders sent half of that, up to 1.8 GB over 50 to 100 Mbit/s, and the download began only afterward. A few others were on a machine that needed three times the CPU time.

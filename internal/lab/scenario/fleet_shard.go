@@ -20,6 +20,9 @@ import (
 // failureReportTimeout limits a shard's attempt to report to the controller why it failed.
 const failureReportTimeout = 5 * time.Second
 
+// maxFleetIdleWait keeps one site with continuous traffic from delaying all machines.
+const maxFleetIdleWait = 30 * time.Second
+
 // agentNiceness lets the link emulator forward packets on time while agents saturate the CPU.
 const agentNiceness = 10
 
@@ -58,7 +61,7 @@ func RunShard(ctx context.Context, fleet *Fleet, options FleetOptions, index int
 		return err
 	}
 	s := &shard{
-		runner: runner{Options: options.Options, scenario: &Scenario{StepTimeoutSeconds: fleet.StepTimeoutSeconds}},
+		runner: runner{Options: options.Options, scenario: &Scenario{StepTimeoutSeconds: fleet.StepTimeoutSeconds}, maxIdleWait: maxFleetIdleWait},
 		fleet:  fleet, options: options, message: shardMessage{Shard: index, ShardCount: options.ShardCount},
 	}
 	config := testbed.Config{Executable: s.Executable, Directory: s.Directory, Seed: fleet.Seed + uint64(index)}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os/exec"
 	"runtime"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/base/treediff"
 	"github.com/wisp-registry/wisp/internal/lab/link"
@@ -36,6 +37,8 @@ type Options struct {
 
 // runner holds the state of one run. Steps run one at a time.
 type runner struct {
+	// maxIdleWait, unless zero, ends the wait for an idle uplink with a warning.
+	maxIdleWait time.Duration
 	Options
 	scenario *Scenario
 	testbed  *testbed.Testbed

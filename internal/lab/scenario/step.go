@@ -135,7 +135,15 @@ func waitForMembership(ctx context.Context, s *site) error {
 
 func (r *runner) waitForIdleUplinks(ctx context.Context) error {
 	return testbed.RunForEach(ctx, -1, r.sites, func(ctx context.Context, s *site) error {
-		return s.WaitForIdleUplink(ctx, idleDuration+2*s.down.Delay)
+		if r.maxIdleWait == 0 {
+			return s.WaitForIdleUplink(ctx, idleDuration+2*s.down.Delay)
+		}
+		waitContext, cancel := context.WithTimeout(ctx, r.maxIdleWait)
+		defer cancel()
+		if err := s.WaitForIdleUplink(waitContext, idleDuration+2*s.down.Delay); err != nil {
+			r.Logger.Warn("an uplink is still in use", "site", s.Name, "error", err)
+		}
+		return context.Cause(ctx)
 	})
 }
 

@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
@@ -190,6 +191,21 @@ func TestConnectionOutlastsEveryCoreNode(t *testing.T) {
 		require.True(t, continued.IsContinued)
 	}, waitTimeout, pollInterval)
 	require.Equal(t, 1, handshakeCount)
+}
+
+func TestEndOfASessionFollowsAMessageSoThatItIsNoIdleTimeout(t *testing.T) {
+	f := startFixture(t, 1)
+	pool := tokenTransport{f.newTransport(), f.EnrollRobot(siteName, "robot").Token}
+	_, messages, err := f.openRawSession(t.Context(), pool, 0)
+	require.NoError(t, err)
+
+	f.StopNode(0)
+
+	var emptyFrame bytes.Buffer
+	require.NoError(t, protocol.WriteFrame(&emptyFrame, protocol.RegistryMessage{}))
+	remaining, err := io.ReadAll(messages)
+	require.NoError(t, err)
+	require.True(t, bytes.HasSuffix(remaining, emptyFrame.Bytes()), "the stream ends with %x", remaining)
 }
 
 func TestRemovalEndsTheAccessOfAnEdge(t *testing.T) {

@@ -100,6 +100,8 @@ func (s *session) relayMessages(ctx context.Context, input *bufio.Reader, stream
 		defer cancel(nil)
 		for {
 			if s.relayRegistryMessage(ctx, stream.input) != nil {
+				// Without this message, the leader could take the end of an idle session for a load balancer's timeout.
+				_ = s.output.SendFrame(protocol.RegistryMessage{}) // It fails only if the leader has left.
 				return nil
 			}
 		}
