@@ -45,7 +45,8 @@ The builds gain little, because their parts now travel as in release 3. With los
 
 ## The price
 
-50 kB at 1% loss has no repair packet, so a third of such updates take another round trip, as over TCP. 200 kB at 5/800/3% took 2.5 to 4.4 s in three of six runs, and 1.7 to 1.8 s in the others.
+50 kB at 1% loss has no repair packet, so a third of such updates take another round trip, as over TCP. Side by side at 5/800/1%, 200 kB took 1.6 to 1.7 s in all 16 runs before and in 15 after; one took 2.4 s.
+200 kB at 5/800/3% took 2.5 to 4.4 s in three of six runs, and 1.7 to 1.8 s in the others.
 A release that follows a small update within a second finds no offer, and needs one more round trip.
 
 ## The end of a large download
