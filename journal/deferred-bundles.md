@@ -32,7 +32,37 @@ The background first went through the bundles in order. On an overloaded machine
 that the site had already passed: that pull cost 130 MB. It now skips the bundles near a site, and works from both ends. The same pull, started at the push on
 three nodes, then cost 88.0 MB, though the machine was also less loaded.
 
-A robot that is provisioned with a site token on a fast network, after the background has finished, is limited by decoding. Seeding avoids that.
+## Fast uplinks
+
+A robot that was provisioned with a site token on a fast network, after the background had finished, was limited by decoding. The modelled encoding saves 31% of this
+image's bytes for 50 times the CPU time, so four cores break even at about 27 Mbit/s. One run each of the 1.2 GB image on loopback, with 4 threads, at load averages of 85 to 130:
+
+| First pull | Seconds | Robot's CPU s | MB |
+|---|--:|--:|--:|
+| With a pull token, which is the limit | 5.3 | 9.5 | 397 |
+| With a site token, before | 185 | 475 | 274 |
+| A new plan that takes the received bundles as [inputs](plan-inputs.md), once its bundles are cached | 59 | 130 | 339 |
+| **A variant of the same plan** | 12.4 | 29 | 394 |
+| The same for three robots of one site | 9.9 | | |
+
+| Option | Why not |
+|---|---|
+| The round trip, or a probe | A shaped link can be near, and a probe costs every slow site bytes |
+| A choice for each site and bundle | A metadata record for each |
+| Sizes of both encodings in the signed plan, so that the leader decides alone | Nodes of release 3 would sign other bytes for the same ID, and a robot renews a retired signature only for equal bytes |
+| A new plan with inputs | **Wrong guess.** The inputs became bases, so many executables turned into modelled deltas, which have no quick encoding |
+| Downloading the begun bundles again as zstd | Faster still, but it breaks Single transfer |
+| **The download is the probe** | Chosen. After 16 MiB within 2.5 s the leader requests a review, and gets a variant that keeps its begun bundles |
+
+A slow site sends and receives nothing more, except one review when a new leader resumes a large plan. The threshold of 54 Mbit/s is twice the break-even, because
+bytes are the main number. Most of the remaining gap is the decoding of the first 18 MB, which a smaller sample would shorten, and a policer's burst could then fill.
+A site with a monthly budget, a limit for metered updates or `prefer_bytes` never switches.
+
+The switch is reversed once a full window yields under 10 Mbit/s for 20 s. That uses a plan with inputs, which has the fewest bytes. With a link that fell from 100 to 8 Mbit/s,
+the replacement began within 40 s, and the pull finished; its bytes were not counted. A download that began with a search of the site keeps its modelled plan, because a review computes another parent.
+
+**xz cannot use this.** The [kernel modules](xz-streams.md) cost 0.7 MB and 92 CPU s, or 24.1 MB whole. That download ends before it can measure a link, and a whole one is
+ready sooner only above 8 Mbit/s with four server cores, or 2 Mbit/s with one. On those links it would cost 35 times the bytes, so the default stays. These figures are computed, not measured again.
 
 ## Cost to updates
 

@@ -52,6 +52,18 @@ const (
 	PlanContentOnly
 )
 
+// UplinkSpeed is how a site's uplink compares with the rate at which its robots decode modelled bundles.
+type UplinkSpeed uint8
+
+const (
+	// UplinkUnmeasured gets modelled bundles, and keeps a current plan of either encoding.
+	UplinkUnmeasured UplinkSpeed = iota
+	// UplinkFast gets the quick encoding, also instead of a current plan with many modelled bundles left.
+	UplinkFast
+	// UplinkSlow gets modelled bundles, also instead of a current plan with many quick bundles left.
+	UplinkSlow
+)
+
 // PlanRequest asks for the update to one manifest of a committed version.
 type PlanRequest struct {
 	Epoch      uint64        `cbor:"1,keyasint,omitempty"`
@@ -83,6 +95,8 @@ type PlanRequest struct {
 	IsReview bool `cbor:"43,keyasint,omitempty"`
 	// LostInputs selects, by plan and among its PlanInputs.Objects, those that the site could not obtain.
 	LostInputs map[object.Digest]IndexSet `cbor:"42,keyasint,omitempty"`
+	// UplinkSpeed selects the encoding of deferred bundles. Nodes of release 3 ignore it.
+	UplinkSpeed UplinkSpeed `cbor:"85,keyasint,omitempty"`
 }
 
 // ComparisonRequest names a new plan of a site, and the plans that the site already downloads or stores.

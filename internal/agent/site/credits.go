@@ -57,6 +57,7 @@ type credits struct {
 	roundTrip time.Duration
 	pathBytes int64
 	lag       lagEstimate
+	meter     speedMeter
 	// isSlow stops further credits, so that the change of leader repeats no byte.
 	isSlow bool
 }
@@ -227,6 +228,7 @@ func (l *leader) finishCredit(d *download, p *planProgress, credit Credit, resul
 		d.failureCount = 0
 	} else {
 		l.measurementTime = l.now
+		l.meter.restartSamples(l.now)
 	}
 }
 
@@ -270,6 +272,7 @@ func (l *leader) measureRate() {
 	l.lag.addArrival(arrivedBytes, l.countUsedBytes()-inFlightBytes)
 	usedBytes, maxDuration := inFlightBytes, max(slowWindowDuration, slowWindowRoundTripCount*l.roundTrip)
 	busyBytes := l.computeWindowSize() / 2
+	l.meter.addArrival(l.now, arrivedBytes, inFlightBytes+arrivedBytes >= busyBytes && l.now <= l.arrivalTime+maxArrivalGap)
 	if inFlightBytes < busyBytes && len(l.group) > 2 { // If several peers are all slow, the cause may be this robot's radio.
 		usedBytes, maxDuration = l.countUsedBytes(), max(maxDuration, time.Duration(len(l.view))*sharedWindowDuration)
 	}

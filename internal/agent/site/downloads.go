@@ -41,6 +41,8 @@ type download struct {
 	succession
 	inputHistory
 	refusals
+	// uplinkSpeed is what the plan requests state. It only increases, so a leader changes the encoding at most twice.
+	uplinkSpeed protocol.UplinkSpeed
 	// droppedPlans are the unfinished plans of the download that others have replaced.
 	droppedPlans []object.Digest
 	// progress is nil unless this robot stores the current plan.

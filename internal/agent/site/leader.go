@@ -139,6 +139,7 @@ func (l *leader) step(input Input) {
 	l.updateDownloads()
 
 	l.releaseSmallGaps()
+	l.stepEncodings()
 	l.stepAdmissions()
 	l.stepSuccessors()
 	l.activateSources()

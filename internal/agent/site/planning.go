@@ -216,7 +216,7 @@ func (l *leader) buildPlanRequest(d *download) protocol.PlanRequest {
 	bases, _ := view.ListBases(target.Repository)
 	request := protocol.PlanRequest{
 		Epoch: l.lease.Epoch, Repository: target.Repository, Version: target.Version, Manifest: target.Manifest,
-		Bases: bases, Codecs: view.ListCommonCodecs(),
+		Bases: bases, Codecs: view.ListCommonCodecs(), UplinkSpeed: d.uplinkSpeed,
 	}
 	if slices.ContainsFunc(view.ListRequests(target.Manifest), func(request Request) bool { return request.HasDecoderFailure }) {
 		// A defect in a codec costs bytes, not availability.

@@ -210,7 +210,7 @@ type Progress struct {
 	Digest     object.Digest `cbor:"2,keyasint" json:"digest"`
 	// ReceivedBytes is the size of the plan segments that this robot holds.
 	ReceivedBytes int64 `cbor:"3,keyasint" json:"received_bytes"`
-	// OutputBytes is the size of the files that those plans yield.
+	// OutputBytes is the size of the files that the largest of those plans yields.
 	OutputBytes int64 `cbor:"4,keyasint" json:"output_bytes"`
 }
 
@@ -222,7 +222,7 @@ func (u *Updater) ListProgress() []Progress {
 		for _, stored := range u.config.Transfers.List() {
 			if plan := stored.Plan(); plan.Manifest == request.Target.Manifest {
 				update.ReceivedBytes += stored.Progress().LocalBytes
-				update.OutputBytes += plan.OutputSize
+				update.OutputBytes = max(update.OutputBytes, plan.OutputSize) // A plan that replaces another yields the same files.
 			}
 		}
 		updates = append(updates, update)

@@ -43,15 +43,18 @@ type planVariant struct {
 // computeKey returns the key of the record of v.
 func (v planVariant) computeKey() object.Digest { return object.ComputeDigest(protocol.Marshal(v)) }
 
-// selectVariant returns the artifact of the plan that the caller downloads, given that of stored. Only sites are behind
+// selectVariant returns the artifact of the plan that the caller downloads. Only sites are behind
 // slow links: any other caller would decode the models more slowly than it receives the quick encoding.
-func (s *Service) selectVariant(ctx context.Context, result artifact, stored *storedPlan) (_ artifact, err error) {
+func (s *Service) selectVariant(ctx context.Context, computed computedPlan) (_ artifact, err error) {
+	result, stored := computed.result, computed.stored
 	if !slices.ContainsFunc(stored.Bundles, bundle.Spec.IsDeferred) {
 		return result, nil
 	}
 
 	variant := stored.newVariant(choiceQuick)
-	if access.GetPrincipal(ctx).Scope == protocol.ScopeSite {
+	if computed.variant != nil {
+		variant = *computed.variant
+	} else if access.GetPrincipal(ctx).Scope == protocol.ScopeSite {
 		// The sites that ask within one second share the metadata reads.
 		cacheKey := object.ComputeDigest(fmt.Append(nil, stored.Plan.ID, time.Now().Unix()))
 		variant, err = s.variants.getValue(ctx, cacheKey, func(ctx context.Context) (planVariant, error) { return s.findSiteVariant(ctx, stored) })

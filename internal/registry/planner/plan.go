@@ -107,7 +107,7 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, 
 
 // publishPlan returns the variant of computed for the caller of ctx, who may read it from now on, and its recipe's descriptor.
 func (s *Service) publishPlan(ctx context.Context, computed computedPlan) (stored *storedPlan, recipe protocol.Signed[protocol.Descriptor], err error) {
-	result, err := s.selectVariant(ctx, computed.result, computed.stored)
+	result, err := s.selectVariant(ctx, computed)
 	if err == nil {
 		stored, err = s.loadPlan(ctx, result.Plan)
 	}
@@ -173,6 +173,7 @@ func (s *Service) resolveVersion(ctx context.Context, reference protocol.Referen
 // newPlanJob removes from request what does not affect its plan, so that sites with different histories share one.
 func (s *Service) newPlanJob(ctx context.Context, request protocol.PlanRequest) (_ job, err error) {
 	request.InlineBytes, request.Claims, request.Current, request.IsReview, request.LostInputs = 0, nil, object.Digest{}, false, nil
+	request.UplinkSpeed = protocol.UplinkUnmeasured
 	request.Epoch, request.Repository, request.Version, request.Codecs = 0, "", object.Digest{}, protocol.ListCodecIDs(selectCodecs(request.Codecs))
 	if len(request.Bases) > 1 && request.Base == nil {
 		request.Bases, err = s.selectRequestBases(ctx, request)

@@ -19,6 +19,8 @@ type computedPlan struct {
 	job    job
 	result artifact
 	stored *storedPlan
+	// variant, unless nil, is the one that the site gets.
+	variant *planVariant
 }
 
 // applyClaims returns the plan for the site that request describes, given the plain one. It returns isKept instead if that plan
@@ -34,6 +36,20 @@ func (s *Service) applyClaims(ctx context.Context, request protocol.PlanRequest,
 	current, err := s.loadCurrentPlan(ctx, request)
 	if err != nil || (current == nil && request.IsReview) { // The site learns from its next credit that the plan has expired.
 		return plain, err == nil, err
+	}
+
+	switch request.UplinkSpeed {
+	case protocol.UplinkFast:
+		if plain.variant, err = s.findQuickVariant(ctx, plain.stored, site, request); err != nil {
+			return plain, false, err
+		} else if plain.variant != nil {
+			return plain, current != nil && !hasMuchLeft(current, site, choiceBest), nil
+		}
+	case protocol.UplinkSlow:
+		if request.IsReview && hasMuchLeft(current, site, choiceQuick) {
+			return plain, false, nil
+		}
+	case protocol.UplinkUnmeasured:
 	}
 
 	claims := slices.DeleteFunc(slices.Clone(request.Claims), func(claim protocol.Claim) bool { return claim.Plan == request.Current })
