@@ -28,7 +28,10 @@ figures here are single runs on a machine with a load average of 100 to 300, so 
 - **Wrong guess:** renames in digest order would visit the inode table at random, and so rewrite it many times in a large batch. Sorting small files in memory before their creation would
   prevent that. The run with 800,000 files did not show it, so that was not built. It may explain the ratio of 1.38 at 1.8 million files.
 
-Of what remains, 70% is in the kernel. Scans of directory blocks are 11%, and lookups of dentries 10%.
+Of what remains, two thirds are in the kernel. Scans of directory blocks are 10%. **Rejected:** names of 31 bytes for staged files put a third as many in a block, and cut the scans to 6%. In three pairs of
+concurrent runs, that saved 1 to 3% of the CPU time, but wrote 1,593 to 1,692 MB instead of 1,356 to 1,410, far more than the larger directories explain.
+The shares in one profile: creation and write 33%, the rename with its open and flag 25%, and the lookups before the commit and before the image is ready 10%. So staging itself is the gap to the
+target. An empty store could get whole shard directories with 256 renames, which by those shares would give a ratio of about 2.2. It was not built: it allows only one commit, so a crash would lose all of a first pull's decoding.
 
 ## Pacing
 
@@ -83,4 +86,15 @@ A reader now offers its hash to the next verifier or sink, so each side hashes a
 
 The second row filled the link with raw frames while the sender's cores were a third idle: bytes in the network's queue count as sent. A raw frame is valid zstd, so release 3 reads it.
 
-With 4 cores for the sender, on a busier machine, two later runs took 10.1 and 10.6 s and sent 812 and 835 MB, so the link was idle for a third of the time. The cause was not found.
+With 4 cores for the sender, on a busier machine, two later runs took 10.1 and 10.6 s and sent 812 and 835 MB, so the link was idle for a third of the time.
+
+The cause is the cost of each file, not of its bytes. An image of 1.2 GB in few files took 4.4, 4.5 and 4.8 s, for 493 MB that occupy the link for 3.9 s. With 170,000 more files of 1.3 KB, at a load average of 95:
+
+| Phase | Seconds | Cause |
+|---|--:|---|
+| Before the first file | 4.2, now 1.3 | One goroutine tried to open each missing file twice, to find those that a workspace had staged. It now consults their maps |
+| Transfer | 8.5 | 616 MB need 4.9 s. The receiver takes 22 CPU s in all and the sender 16, so on 4 cores each the CPU's limit equals the link's |
+| After the last byte | 3.5 | The last commit renames up to half of the files, one at a time, at 20 µs each. The image is then checked |
+
+The run after the change had a load average of 186, so only its first phase is comparable. The target of 1.25 stays out of reach for such an image: the serial phases alone are as long as the transfer's limit.
+They do not grow with the bytes, so by calculation they add about a tenth to the 12 GB image, which has as many files. That was not measured.

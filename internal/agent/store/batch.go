@@ -116,6 +116,14 @@ func (b *Batch) addStagedFile(file stagedFile, info object.Info) (isNew, isFull 
 	return true, hasEnoughFiles || hasEnoughBytes
 }
 
+// IsStaged reports, without a system call, whether b has an uncommitted object.
+func (b *Batch) IsStaged(digest object.Digest) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	_, isStaged := b.stagedFiles[digest]
+	return isStaged
+}
+
 // OpenObject implements object.Source over the staged objects and the store.
 func (b *Batch) OpenObject(ctx context.Context, digest object.Digest) (object.Reader, error) {
 	b.mutex.Lock()

@@ -47,6 +47,20 @@ func (o *Objects) HasObject(digest object.Digest) bool {
 	return hasObject(context.Background(), o, digest)
 }
 
+// findStaged returns the set of those objects that a running update has staged.
+func (o *Objects) findStaged(objects []object.Info) map[object.Digest]bool {
+	o.mutex.Lock()
+	batches := o.batches
+	o.mutex.Unlock()
+	isStaged := map[object.Digest]bool{}
+	for _, info := range objects {
+		if slices.ContainsFunc(batches, func(batch *store.Batch) bool { return batch.IsStaged(info.Digest) }) {
+			isStaged[info.Digest] = true
+		}
+	}
+	return isStaged
+}
+
 // ReportCorrupt makes the Updater publish and repair the images that lost an object.
 func (o *Objects) ReportCorrupt(object.Digest) {
 	select {

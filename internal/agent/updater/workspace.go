@@ -63,22 +63,30 @@ func (w *workspace) Commit(ctx context.Context) error {
 
 // reserveObjects protects objects from collection and returns those that are neither stored nor staged.
 func (w *workspace) reserveObjects(ctx context.Context, objects []object.Info) ([]object.Info, error) {
+	missing, _, err := w.classifyObjects(ctx, objects)
+	return missing, err
+}
+
+// classifyObjects is reserveObjects, and also returns the set of the objects that any workspace has staged. Only those are opened:
+// a failed open for each file of a large image takes seconds.
+func (w *workspace) classifyObjects(ctx context.Context, objects []object.Info) (missing []object.Info, isStaged map[object.Digest]bool, err error) {
+	isStaged = w.objects.findStaged(objects) // It precedes the store's lookup, so that a concurrent commit hides no object.
 	unstored, err := w.Reserve(ctx, object.ListDigests(objects))
 	isUnstored := newDigestSet(unstored)
-	var missing []object.Info
 	for _, info := range objects {
-		if isUnstored[info.Digest] && !hasObject(ctx, w, info.Digest) {
+		isReadable := !isUnstored[info.Digest] || (isStaged[info.Digest] && hasObject(ctx, w, info.Digest))
+		if !isReadable {
 			missing = append(missing, info)
 		}
 	}
-	return missing, err
+	return missing, isStaged, err
 }
 
 // obtainObjects makes objects readable through w. It copies what peers have even if it returns errNotAtSite.
 func (w *workspace) obtainObjects(ctx context.Context, objects []object.Info) error {
-	missing, err := w.reserveObjects(ctx, objects)
+	missing, isStaged, err := w.classifyObjects(ctx, objects)
 	if err == nil {
-		missing, err = w.copyStagedObjects(ctx, missing)
+		missing, err = w.copyStagedObjects(ctx, missing, isStaged)
 	}
 	if err == nil && len(missing) > 0 && w.mesh != nil {
 		missing, err = w.fetchObjects(ctx, missing)
@@ -92,8 +100,8 @@ func (w *workspace) obtainObjects(ctx context.Context, objects []object.Info) er
 // obtainHeldObjects is obtainObjects for objects that no robot may hold yet. It reserves space only for those that one does, because
 // the leader may need the rest to decode the bases of their plan.
 func (w *workspace) obtainHeldObjects(ctx context.Context, objects []object.Info) error {
-	missing, err := w.reserveObjects(ctx, objects)
-	absent := slices.DeleteFunc(object.ListDigests(missing), w.objects.HasObject)
+	missing, isStaged, err := w.classifyObjects(ctx, objects)
+	absent := slices.DeleteFunc(object.ListDigests(missing), func(digest object.Digest) bool { return isStaged[digest] && w.objects.HasObject(digest) })
 	if err == nil && len(absent) > 0 && w.mesh != nil {
 		absent, _, err = w.mesh.FindMissing(ctx, absent)
 	}
@@ -123,10 +131,10 @@ func (w *workspace) fetchObjects(ctx context.Context, objects []object.Info) (mi
 
 // copyStagedObjects copies those of objects that another workspace of this robot has, such as a base that a new leader
 // obtained as a follower from a robot that has since failed.
-func (w *workspace) copyStagedObjects(ctx context.Context, objects []object.Info) (missing []object.Info, err error) {
+func (w *workspace) copyStagedObjects(ctx context.Context, objects []object.Info, isStaged map[object.Digest]bool) (missing []object.Info, err error) {
 	var staged []object.Info
 	for _, info := range objects {
-		if w.objects.HasObject(info.Digest) {
+		if isStaged[info.Digest] && w.objects.HasObject(info.Digest) {
 			staged = append(staged, info)
 		} else {
 			missing = append(missing, info)
