@@ -30,5 +30,20 @@ The target of half of release 3's time was met in one run of the 12 GB image, at
 0.58 to 0.71 s against 0.77 to 1.21 s, and through containerd, which asks for several checks, 1.27 to 1.65 s against 1.78 to 2.84 s.
 Creating the container during the check would hide it, but the runtime's hooks would then run on an unverified image.
 
+**The limit of a later start.** With 177,000 small files on 4 threads, a profile of one start of 350 ms shows 40 ms until the check, 200 ms in which it saturates the cores, and 110 ms for the supervisor,
+runc and their removal. `fstatat` alone takes 0.3 CPU s, mostly in cache misses of the dentry lookup. So the limit is about 190 ms, where half of release 3 is about 290 ms. Medians of 15 alternating runs, at load averages of 90 to 130:
+
+| Change | Seconds | CPU s |
+|---|--:|--:|
+| Release 3 | 0.72, 0.74 | 1.14, 1.16 |
+| Before | 0.46, 0.48 | 0.83, 0.86 |
+| Lookups while the manifest is read, in its order | 0.45 | 0.84 |
+| No garbage collection during the check | 0.45 | 0.82 |
+| Both | 0.39, 0.43 | 0.80, 0.87 |
+
+The overlap was removed: in the manifest's order, the dentry lookup grew from 16% to 24% of the CPU time, which cancelled most of the gain. `wisp run` now postpones its first collection, and the list of a manifest's
+files no longer allocates five times its size. Trusting the agent's inotify watch would remove the lookups, but that misses a write through a new hardlink in another directory.
+The result, at a load average of 160: 0.38 s against 0.41 s before and 0.78 s for release 3. That is half in this run, but not in every one.
+
 **A wrong guess.** With [`--verify-on-access`](verification-on-access.md), an application took 2.2 to 3.3 s longer than under runc, in 10,600 requests. Small readahead was not the cause. The agent looked up every file at its own start,
 which was half of the requests. It now does that 10 s later with the flag: 1.6 to 2.2 s, in 5,300 requests.

@@ -80,6 +80,7 @@ func (f *runFlags) addHostAccessFlags(flags *pflag.FlagSet) {
 }
 
 func (f *runFlags) runContainer(command *cobra.Command, arguments []string) error {
+	postponeFirstCollection(startHeapSize)
 	f.options.Service = rootfs.TakeServiceUnit()
 	err := errors.Join(f.applyIsolationFlags(), f.applyGPUFlag(), f.expandEnvironment())
 	if err != nil {

@@ -96,6 +96,9 @@ func readEntries(input *wire.Reader, entries []Entry, budget *sizeBudget) error 
 
 // appendEntryObjects is readEntries for a caller that needs only the contents. It allocates no path.
 func appendEntryObjects(objects []object.Info, input *wire.Reader, entryCount int) []object.Info {
+	if cap(objects)-len(objects) < entryCount { // append grows by only a quarter, so it would allocate five times the result.
+		objects = slices.Grow(objects, max(entryCount, len(objects)))
+	}
 	var previous Entry
 	pathLength := 0
 	for range entryCount {

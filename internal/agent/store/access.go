@@ -44,10 +44,11 @@ func (s *Store) AnnounceRepairs() io.Closer {
 // AccessVerifier verifies single objects before an application reads them. It is safe for concurrent use, and lasts as long as
 // its process.
 type AccessVerifier struct {
-	store        *Store
-	fingerprints *fingerprintSet
-	claims       claimHolder
-	hashes       singleflight.Group
+	store *Store
+	// getFingerprints waits for the first read of the fingerprint file, which overlaps the start of the container.
+	getFingerprints func() *fingerprintSet
+	claims          claimHolder
+	hashes          singleflight.Group
 	// repairDeadlines has a time.Time for each damaged object.Digest.
 	repairDeadlines sync.Map
 	// accepted has a key for each object.Digest for which WaitForObject has succeeded.
@@ -57,7 +58,9 @@ type AccessVerifier struct {
 // NewAccessVerifier writes nothing.
 func NewAccessVerifier(location Location) *AccessVerifier {
 	s := newStoreAt(location.Directory, func() object.Digest { return location.MountID })
-	return &AccessVerifier{store: s, fingerprints: s.readFingerprints(), claims: s.openClaimHolder()}
+	v := &AccessVerifier{store: s, getFingerprints: sync.OnceValue(s.readFingerprints), claims: s.openClaimHolder()}
+	go v.getFingerprints()
+	return v
 }
 
 // VerifyObject succeeds if the object is intact, by the test of VerifyPinnedImage. It reads through the page cache, from which the
@@ -78,10 +81,10 @@ func (v *AccessVerifier) isUnchanged(digest object.Digest) bool {
 		return false
 	}
 	current := v.store.computeFingerprint(digest, &stat)
-	if !v.fingerprints.contains(current) {
-		v.fingerprints.refresh()
+	if !v.getFingerprints().contains(current) {
+		v.getFingerprints().refresh()
 	}
-	return v.fingerprints.contains(current)
+	return v.getFingerprints().contains(current)
 }
 
 func (v *AccessVerifier) rehashObject(ctx context.Context, digest object.Digest) error {
@@ -127,8 +130,8 @@ func (v *AccessVerifier) AreAcceptedObjectsIntact(ctx context.Context) bool {
 	for digest := range v.accepted.Range {
 		digests = append(digests, digest.(object.Digest))
 	}
-	v.fingerprints.refresh()
-	missing, err := v.store.checkFingerprints(ctx, digests, v.fingerprints, sweepForStart)
+	v.getFingerprints().refresh()
+	missing, err := v.store.checkFingerprints(ctx, digests, v.getFingerprints(), sweepForStart)
 	return err == nil && len(missing) == 0
 }
 
