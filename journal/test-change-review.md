@@ -180,7 +180,7 @@ The three versions ran against changes of the product, with `go test -overlay`:
 
 So the commit's diagnosis was right, and its test still failed without either guard. For these runs, its timeout was 4 s.
 
-## Changes from e540f9c to 6a174844
+## Changes from e540f9c to 0cc89f77
 
 A model that had written none of them read every hunk that changes or removes a line of a test, checker or schedule. One had lost a check, and is repaired.
 
@@ -196,4 +196,5 @@ A model that had written none of them read every hunk that changes or removes a 
 | 0990611d: a revocation ends a standby stream | Stricter | It has two sites, and a new test has an expiry |
 | a413a226: the pacing model can stop after a byte count | As strict | The former tests have no such count, so their draws and limits are the same |
 | beda1753: the test of expired pins | As strict as before e540f9c | See the previous section |
+| 04def80a: the known issue of a lost base became plain for 100 KB | As strict, by reading | The limit of bytes is the same. Another robot first pulls the build, so that the encoding cannot hide the fault. A base of 600 KB remains a known issue |
 | The others | Renames, moved pages, shared helpers, or added assertions | Only read. The renames of the lineage model and the fleet schedule were compared word by word |
