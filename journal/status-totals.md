@@ -63,5 +63,8 @@ CPU milliseconds in three runs each, at load averages of 160 to 350. The last tw
 | A page of 1,000 robots | 319, 537, 513 | 142, 111, 124 | 51 to 9 |
 | All five pages, encoded | 3,698, 4,852, 4,659 | 2,855, 2,193, 2,261 | 660 to 403 |
 
-**The full list still misses 1 s on a node without four free cores**, and the run with 50,000 sites was not repeated. Its limit is the encoding of 100,000 robots, about 0.55 CPU s here. Describing them takes about 1.2 s,
+A summary never depended on the counters, but read them. Without that, and with a list's counters read in chunks, "every site changed" fell from 1,265 and 1,030 ms to 1,078 and 844 ms, and all pages from
+2,146 and 2,310 ms to 1,859 and 2,015 ms. Those runs were side by side at a load average of about 110, where all pages took 0.9 to 1.0 s on four threads, without the client's work.
+
+**The full list still misses 1 s**, and the run with 50,000 sites was not repeated. Its limit is the encoding of 100,000 robots, about 0.55 CPU s here. Describing them takes about 1 s,
 mostly in cache misses of map lookups, and the totals of five pages 0.6 s. Totals on only the last page would save a fifth, but need another field in the query. The sites' records remain 113 MB.

@@ -59,7 +59,7 @@ func (s *Service) selectRobots(fleet fleetSummary, text string) (fleetSummary, e
 		var robots []protocol.RobotStatus
 		for _, site := range sites {
 			var summary *siteSummary
-			summary, robots = s.describeSite(site.name, &selector, fleet.assessor, robots[:0])
+			summary, robots = s.describeSite(site.name, &selector, siteActivity{}, fleet.assessor, robots[:0])
 			isMatchWithoutRobots := site.robotCount == 0 && selector.MatchesLabels(s.store.Labels.GetSiteLabels(site.name))
 			if summary.robotCount > 0 || isMatchWithoutRobots {
 				selected = append(selected, summary)

@@ -73,8 +73,9 @@ func (c robotContact) evaluateContact(site string, activity siteActivity, now ti
 }
 
 // describeSite returns the summary of a site, and appends its robots to robots. selector is as in siteSummary.
-func (s *Service) describeSite(name string, selector *rollout.Selector, assessor *tagAssessor, robots []protocol.RobotStatus) (*siteSummary, []protocol.RobotStatus) {
-	record, activity := s.sites.mirror.Get(name).Value.adjustToFloor(assessor.counterFloor), s.activity.sumActivity(name, assessor.now)
+// Only the robots depend on activity, so a caller that discards them passes zero.
+func (s *Service) describeSite(name string, selector *rollout.Selector, activity siteActivity, assessor *tagAssessor, robots []protocol.RobotStatus) (*siteSummary, []protocol.RobotStatus) {
+	record := s.sites.mirror.Get(name).Value.adjustToFloor(assessor.counterFloor)
 	members, hasUnmatchedRecord := s.matchMembers(name, record.Robots)
 	summary := &siteSummary{name: name, selector: selector, layerPullBytes: record.sumLayerPullBytes(), isVolatile: hasUnmatchedRecord}
 

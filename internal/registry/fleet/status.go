@@ -85,7 +85,9 @@ func (s *Service) describeSites(sites []*siteSummary, assessor *tagAssessor, lis
 		robots    []protocol.RobotStatus
 	}
 	chunks, _ := batch.MapChunks(sites, sitesPerChunk, func(chunk []*siteSummary) (described description, _ error) {
+		activities := make([]siteActivity, len(chunk))
 		if listsRobots {
+			activities = s.activity.appendSums(activities[:0], chunk, assessor.now)
 			robotCount := 0
 			for _, site := range chunk {
 				robotCount += site.robotCount
@@ -94,7 +96,7 @@ func (s *Service) describeSites(sites []*siteSummary, assessor *tagAssessor, lis
 		}
 		described.summaries = make([]*siteSummary, len(chunk))
 		for index, site := range chunk {
-			if described.summaries[index], described.robots = s.describeSite(site.name, site.selector, assessor, described.robots); !listsRobots {
+			if described.summaries[index], described.robots = s.describeSite(site.name, site.selector, activities[index], assessor, described.robots); !listsRobots {
 				described.robots = described.robots[:0]
 			}
 		}

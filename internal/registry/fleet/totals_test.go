@@ -54,6 +54,8 @@ func TestRunningTotalsEqualANewComputation(t *testing.T) {
 		expected := f.updateSummary(fleetSummary{}, siteChanges{}, f.newAssessor(t.Context(), actual.assessor.counterFloor))
 		require.Equal(t, expected.sites, actual.sites, "step %d", step)
 		require.Equal(t, expected.totals, actual.totals, "step %d", step)
+		withActivity, _ := f.describeSites(actual.sites, actual.assessor, true)
+		require.Equal(t, withActivity, actual.sites, "step %d", step)
 		distinctTotals[fmt.Sprint(actual.totals)] = true
 	}
 	require.Greater(t, len(distinctTotals), 30)
