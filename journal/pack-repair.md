@@ -60,10 +60,12 @@ One node's call for 500,000 files, as in `BenchmarkSurvey`, with four threads on
 
 The repair scan after a start normally makes the first call. Without a free inotify instance, every call is like the first. No deletion rests on a report.
 
-The whole `wisp cluster status` ran 12 times alternately on two clusters of three nodes, each with 500,000 synthetic packs in memory, after one scan by each node. The load average was 270 to 360 on 32 cores,
-so this shows that the cache costs nothing, and **not that 2 s still holds**. That needs an idle machine.
+The whole `wisp cluster status` ran alternately on two clusters of three nodes, each with 500,000 synthetic packs in memory, after one scan by each node. The cache costs no measurable time, and 2 s holds
+unless the machine is overloaded. CPU seconds are medians, summed over the nodes.
 
-| Build | Median | Range | CPU s of all nodes, median |
-|---|--:|--:|--:|
-| e540f9cc, with only the sample | 4.0 s | 2.6-6.2 s | 7.5 |
-| With the cache | 3.9 s | 2.8-7.7 s | 7.4 |
+| Build | Load average on 32 cores | Runs | Median | Range | CPU s |
+|---|--:|--:|--:|--:|--:|
+| e540f9cc, with only the sample | 65 | 9 | 0.97 s | 0.91-1.16 s | 4.9 |
+| With the cache | 65 | 9 | 0.98 s | 0.93-1.07 s | 5.1 |
+| e540f9cc | 270 to 360 | 12 | 4.0 s | 2.6-6.2 s | 7.5 |
+| With the cache | 270 to 360 | 12 | 3.9 s | 2.8-7.7 s | 7.4 |
