@@ -358,6 +358,8 @@ On a loaded machine, `ctr run` of an image with 180,000 files took 1.8 s instead
 | Start | 0.4, 0.5, 0.5 | 0.5, 0.5, 0.5 |
 | Total | 15.2, 15.8, 16.8 | 14.4, 17.5, 18.1 |
 
+Three alternating runs of `measure-push.sh push` before two replicas were read instead of three: one changed file took 6.7, 5.2 and 5.5 s, against 7.3, 6.7 and 7.3 s with release 3.
+
 ### A lone robot with one core
 
 5 Mbps and 300 ms, pushed with nothing precomputed, on the 8-core machine. One verified run each.

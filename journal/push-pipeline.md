@@ -80,7 +80,7 @@ target, because its first inflation is serial. Speculative parallel inflation wa
 
 Each batch is durable by itself, so resumption and failover need no session: the next attempt asks what is missing.
 Small batches lose less at an interruption, but each costs at least one pack record in etcd. A push aims at 32 batches
-of 2 to 32 MiB, with 6 in flight. These constants are reasoned, not tuned.
+of 2 to 32 MiB, of which 6 are sent at once, while [up to 24 are compressed or synced](push-to-start.md#changes-that-followed).
 
 ## Open
 

@@ -2,7 +2,7 @@
 
 ## Where the time went
 
-The third of three consecutive builds of the 12 GB image at 1a4990fc, from `scripts/trace_update.py` and `measure-push.sh next`. The client, three nodes and four robots
+The third of three consecutive builds of the 12 GB image at b955f4ec, from `scripts/trace_update.py` and `measure-push.sh next`. The client, three nodes and four robots
 (2 Mbps, 600 ms) shared an idle 32-core VM and its one disk. The three builds took 17.1, 17.8 and **18.5 s**, and with release 3, in turn, 20.4, 24.6 and 23.9 s.
 
 **The limit is 5.7 s.** A tag moves only after two replicas of the 3.9 GB have been read, which takes 3.4 s at the 2.3 GB/s of `dd`. The 100 CPU seconds of scanning, uploading and
@@ -30,12 +30,82 @@ encoding fit beside that. Then come 0.3 s for the tag to reach the site, 1.6 s f
 
 A process counts as computing when it uses half a core, so reads beside computation do not show as disk time. On average 11 of the 32 cores were busy: the job is a chain of
 mostly serial steps. The nodes' rows include a second plan, from the previous version alone, which no site waited for. The last robot was last by 0.5 s (2.0 s in the first
-build), because it decoded the plan's last bundles after their segments had arrived. The last bundle was the 32 MB Go program.
+build), because it decoded the plan's last bundles after their segments had arrived. The last bundle to be encoded was the 32 MB Go program.
+The bundles' last two figures are from the arrival of their descriptors. This run's sampler took about 18% of a robot's CPU time; it has since become cheaper.
 
-## Problem
+## Changes that followed
+
+They were measured in two groups. Each gain is that of the phase that the change affects, in the third build, except that the last figure of the second group is from a fourth build.
+The totals of the three builds were 14.7, 15.1 and 15.4 s after the first group, and [18.1 (on a busy host), 13.9 and 13.5 s](../docs/benchmarks/updates.md#from-a-push-to-the-start) after the second.
+None was meant to change a plan. The uplink carried 401, 441 and 280 kB before, and 401, 441 and 281 kB after the first group.
+
+| Group | Change | Phase | Before, s | After, s |
+|---|---|---|--:|--:|
+| 1 | A batch releases its slot among the six senders when its body is sent, and 16 may wait for their sync | Upload | 3.0 | 2.1 |
+| 2 | 24 may wait, which covers the build | Upload | 2.1 | 1.7 |
+| 2 | Cached layers are merged while the new ones are scanned | Scan to stored pages | 1.10 | 0.96 |
+| 1 | Index lookups in 16 ranges instead of 4 | Until the first replica is read | 0.7 | 0.5 to 0.6 |
+| 1 | Nodes decode chunks concurrently, and compare the manifests during the upload | Last batch to the plan's start | 0.9 | 0.5 |
+| 2 | `HasReplacedFile` reads the largest files first, and stops if they decide. This includes [the cache of sketches](planning-many-bases.md) | The same | 0.5 | 0.3 |
+| 1 | Changed entries come from a merge of two sorted lists, not from sets of all contents. The largest files are read first, their versions at once | Search for bases | 1.5 | 1.1 |
+| 1 | No subset is built if over half of the entries are in changed chunks, and only the needed bases are indexed | Encoding the recipe | 0.9 | 0.2 |
+| 1 | A robot decodes pages and base manifests concurrently | Decoding the recipe | 1.2 | 0.8 |
+| 1 | The changed chunks of a layer are decoded and indexed concurrently | Layers, for each robot | 1.2 | 0.6 |
+| 1 | The writeback's rate grows quickly again once it is 1.4 times that of the last stall | Not separable. On a simulated 1 GB/s disk with one early stall, it averages over 500 MB/s for 5 s instead of 140 | | |
+| 2 | A stall below 70 ms lowers that rate only if another follows within 250 ms | Commits waiting for the writeback, for each robot | 0.5 | 0.13 |
+
+**Wrong guess:** that the upload was bound by its 12 CPU seconds. A batch mostly waits for two etcd commits and its own syncs, behind the replica reads that saturate the disk.
+
+**Wrong guess:** that decoding bound the robots. One delayed burst, probably from another process's journal commit or a busy CPU, set the writeback to 31 MB/s, and it then needed 4 s to reach 200 MB/s.
+With both changes, the application's longest `fdatasync` on the eMMC throttle was 56, 68, 43 and 75 ms, against 25, 75, 43 and 109 ms before, alternately on a loaded machine.
+That was the 1.2 GB image with 135 MB of writes; the 12 GB image was not repeated on that throttle.
+
+## Where the time goes now
+
+A fourth build at 817a11e2, traced in the same way: **14.3 s**. It cost 501 kB, so its limit is 6.1 s. That is 2.3 times the limit, and the aim was 2.
+
+| Phase | Starts at, s | Half done | 90% | Last | Limit of its duration |
+|---|--:|--:|--:|--:|---|
+| Client: scan, flatten, find missing | 0 | | | 1.1 | 0.5 |
+| Client: 23 batches, of 0.9 s each | 1.2 | 2.3 | 2.8 | 2.8 | 0.4 |
+| Nodes: replica reads; commit | 0.6 | | | 3.8; 4.1 | 3.4 |
+| Nodes: compare bases; plan | 2.9 | | | 3.1; 5.2 | 0.2 |
+| Nodes: 34 bundles | 5.3 | 7.2 | 8.2 | 8.9 | 1.9 |
+| Robots: recipe arrives; is decoded | 6.7 | 7.8 | 7.9 | 7.9 | 0.1 |
+| Robots: segments arrive | 6.7 | 10.3 | 11.1 | 11.3 | 2.0 |
+| Robots: files are decoded or copied | 7.7 | 12.7 | 12.8 | 12.8 | 1.4: 46 seconds in decoders |
+| Robots: pages, sync, layers, state | 12.5 | 13.7 | 13.8 | 13.8 | 0.3 |
+| Start on one robot | 13.8 | | | 14.3 | 0.1 |
+
+| Seconds until its part ended | Computing | On disk | Sending | Waiting | Mostly for | CPU seconds |
+|---|--:|--:|--:|--:|---|--:|
+| Client | 2.0 | 0 | 0.4 | 1.6 | The replica reads | 12 |
+| The busiest node | 9.2 | 0.3 | 0.8 | 0.5 | | 64 |
+| The other nodes | 6.7, 7.0 | 0.6, 0.8 | 0.6, 0.9 | 2.0, 2.4 | The plans | 30, 32 |
+| Each robot | 5.1-5.5 | 0-0.2 | 0.4-0.7 | 7.6-8.0 | The tag (4.4 s), then the recipe (2.3 s) | 14-16 |
+
+The robots were ready within 0.4 s of each other. All wait for the same chain: the largest Go programs are encoded last, sent last and decoded last.
+
+## What stands in the way
+
+The push is near its limit, and no longer on the critical path. The plan and its bundles are ready 4.8 s after the tag has moved.
+
+| Obstacle | Measurement | What it would take |
+|---|---|---|
+| No bundle is encoded before the plan, nor the plan before the last file | 2.1 s of planning, 1.3 s of it reading files and their versions; then 3.6 s of encoding | Bundle keys that do not depend on the grouping of all files, which is a new plan format |
+| The three nodes share 32 cores | A 6 MB library takes 1.1 to 2.2 s beside 30 other bundles, and the 32 MB Go program 2.9 s | A machine for each node, or a faster codec. Neither was measured |
+| Segments are credited in the order of parts, one round trip after their descriptor | In the second build, bundles that were encoded at 6.9 s arrived at 10.0 s, behind a part that was encoded at 8.2 s. The uplink was nearly idle until then | Credits out of order, for an estimated 0.9 s. That changes what a new leader must withhold, and was not tried |
+| A robot has four bundles in progress, in order, and applies a peer's patch twice | The files are complete 1.5 s after the last segment | More temporary space, or less CPU time than a robot of 4 cores has to spare |
+| Pages, renames, layers and the final check follow the last file | 1.2 s | A recipe that names digests, which costs uplink bytes |
+| The lab's robots share inodes, so their stores cannot be sealed | A start takes 0.4 s | 12 GB of disk for each robot |
+
+The 1.2 GB image is bound by one file. In one traced build on 8 cores of a loaded machine, the robots were ready 2.75 s after the push: 0.2 s of planning, 1.3 s to encode
+the 20 MB Go program, 0.45 s on the uplink, 0.6 s to decode and copy it, and 0.2 s to sync. None of the changes above shortens that chain; only [a faster codec](encoding-latency.md) would.
+
+## Earlier: the first timeline
 
 The stages of a 379 MB build of the 12 GB image had only been timed separately. Temporary timers in all processes gave a timeline of the second of three builds in
-[the benchmark](../docs/benchmarks/updates.md#from-a-push-to-the-start), on 32 idle cores. The bounds are estimates from CPU times and the disk's rate.
+[an earlier benchmark](earlier-measurements.md#from-a-push-to-the-start-before-and-after-its-changes), on 32 idle cores. The bounds are estimates from CPU times and the disk's rate.
 
 | Stage | Before, s | After, s | Bound, s | What limits it |
 |---|--:|--:|--:|---|
@@ -50,7 +120,7 @@ The stages of a 379 MB build of the 12 GB image had only been timed separately. 
 | Robot: download and decode | 4.0 | 3.8 | 2.2 | 438 KB on the uplink, and the late bundles of that plan |
 | Robot: sync, layers, state | 1.6 | 1.5 | 0.8 | |
 
-## Changes
+### Its changes
 
 The changes were measured together, in one run. Each gain is that of the stage that only this change affects.
 
@@ -63,7 +133,7 @@ The changes were measured together, in one run. Each gain is that of the stage t
 | 32 descriptors ahead instead of 8, while the known bundles are small | Not separable; at most 0.2 s here |
 | Plans and deltas ignore which nodes seem slow, in a cluster of up to three | Not measured. In two of three runs on a loaded machine, nodes disagreed about that after the upload, and encoded up to a third of the bundles twice |
 
-## What the measurement showed
+### What the measurement showed
 
 **Wrong guess:** that the precomputed plan is the one that a site gets. That held only for the first build. Robots then keep earlier images, and their offer names those as bases, but their reports,
 from which precomputation works, name only the current ones. The registry computed a second plan after the tag moved. Its search for bases competed with the encoders, and 4 of its bundles were new.
@@ -73,7 +143,7 @@ Precomputation [now uses the standing offers](precomputation.md#offers-instead-o
 
 The first build was also slower with the changes than without, 15.2 against 14.4 s. It has no timeline, and the host delayed that run's CPUs ten times as much, so the cause is unknown.
 
-## Not built
+### Not built
 
 | Option | Why not |
 |---|---|

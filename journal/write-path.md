@@ -48,6 +48,7 @@ writes a burst and waits for it. A rate slightly above the disk's exhausts its b
 
 - The first version raised the rate after every full burst. Single large files then took it to 341 MB/s on a disk of 100 MB/s, and `fdatasync` reached 78 ms. The rate now rises only under a lasting backlog.
 - With another program's queue of 500 ms, every burst counted as a stall, and by calculation the update fell to 0.3 MB/s. A stall of the smallest burst now earns a larger one.
+- One delayed burst lowered the rate for seconds, so [a short stall now needs a second one](push-to-start.md#changes-that-followed).
 - The one request for each file would make 180,000 small files take a minute at 3,000 IOPS. An empty store has no application of its own, so its batch is not paced. A program that
   runs beside that first pull is not protected.
 - Renames and the kernel's later checkpoint of the directories are not paced. For 5,400 files they caused no stall in the 40 s after an update.

@@ -65,39 +65,40 @@ var output, _ = os.OpenFile(os.Getenv("TRACE_FILE"), os.O_WRONLY|os.O_CREATE|os.
 var process = filepath.Base(os.Getenv("WISP_DATA_DIR"))
 
 func writeRecord(name string, start time.Time, details ...any) {
-	fmt.Fprintln(output, append([]any{process, name, start.UnixMicro(), time.Now().UnixMicro()}, details...)...)
+    fmt.Fprintln(output, append([]any{process, name, start.UnixMicro(), time.Now().UnixMicro()}, details...)...)
 }
 
 func Start(name string, details ...any) func() {
-	start := time.Now()
-	return func() { writeRecord(name, start, details...) }
+    start := time.Now()
+    return func() { writeRecord(name, start, details...) }
 }
 
 func readFields(path string) []string { content, _ := os.ReadFile(path); return strings.Fields(string(content)) }
 
 func init() {
-	if output == nil || len(os.Args) < 2 || !strings.Contains("push registry agent", os.Args[1]) { return }
-	if process == "." { process = "client" }
-	go func() {
-		for start := range time.Tick(40 * time.Millisecond) {
-			var usage syscall.Rusage
-			syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-			threads, _ := os.ReadDir("/proc/self/task")
-			blockedCount, networkBytes := 0, 0
-			for _, thread := range threads {
-				if fields := readFields("/proc/self/task/" + thread.Name() + "/stat"); len(fields) > 2 && fields[2] == "D" { blockedCount++ }
-			}
-			fields := readFields("/proc/self/net/dev")
-			for index, field := range fields {
-				if strings.HasSuffix(field, ":") && field != "lo:" {
-					var received, sent int
-					fmt.Sscan(fields[index+1]+" "+fields[index+9], &received, &sent)
-					networkBytes += received + sent
-				}
-			}
-			writeRecord("sample", start, (usage.Utime.Nano()+usage.Stime.Nano())/1000, blockedCount, networkBytes, usage.Inblock*512, usage.Oublock*512, usage.Maxrss>>10)
-		}
-	}()
+    if output == nil || len(os.Args) < 2 || !strings.Contains("push registry agent", os.Args[1]) { return }
+    if process == "." { process = "client" }
+    go func() {
+        for start := range time.Tick(40 * time.Millisecond) {
+            var usage syscall.Rusage
+            syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+            threads, _ := os.ReadDir("/proc/self/task")
+            blockedCount, networkBytes := 0, 0
+            for _, thread := range threads {
+                if fields := readFields("/proc/self/task/" + thread.Name() + "/stat"); len(fields) > 2 && fields[2] == "D" { blockedCount++ }
+            }
+            fields := readFields("/proc/self/net/dev")
+            for index, field := range fields {
+                if strings.HasSuffix(field, ":") && field != "lo:" {
+                    var received, sent int
+                    fmt.Sscan(fields[index+1]+" "+fields[index+9], &received, &sent)
+                    networkBytes += received + sent
+                }
+            }
+            cpuMicroseconds := (usage.Utime.Nano() + usage.Stime.Nano()) / 1000
+            writeRecord("sample", start, cpuMicroseconds, blockedCount, networkBytes, usage.Inblock*512, usage.Oublock*512, usage.Maxrss>>10)
+        }
+    }()
 }
 """
 
@@ -141,7 +142,8 @@ def read_calls(trace_path: str) -> list[Call]:
     """Returns the calls from the start of the last push until the last robot is ready, in seconds from that start."""
     records = [line.split() for line in Path(trace_path).read_text().splitlines()]
     origin = max(int(record[2]) for record in records if record[1] == "push")
-    calls = [Call(process, name, (int(start) - origin) / 1e6, (int(end) - origin) / 1e6, list(map(int, details))) for process, name, start, end, *details in records]
+    calls = [Call(process, name, (int(start) - origin) / 1e6, (int(end) - origin) / 1e6, list(map(int, details)))
+             for process, name, start, end, *details in records]
     end_time = max(call.end for call in calls if call.name in ("push", "install"))
     return sorted((call for call in calls if 0 <= call.start <= end_time), key=lambda call: call.start)
 
@@ -166,9 +168,9 @@ def print_usage(calls: list[Call]) -> None:
             duration, (cpu_time, _, network_bytes, *_) = sample.start - previous.start, (new - old for new, old in zip(sample.details, previous.details))
             states = {"cpu": cpu_time > 0.5e6 * duration, "disk": sample.details[1] > 0, "net": network_bytes > 100e3 * duration, "wait": True}
             seconds[next(state for state, is_active in states.items() if is_active)] += duration
-        cpu_time, _, network_bytes, read_bytes, written_bytes, _ = ((new - old) / 1e6 for new, old in zip(samples[-1].details, samples[0].details))
-        print(process.split("-")[-1], *(f"{state} {seconds[state]:.1f}" for state in states), f"| {cpu_time:.1f}s",
-              f"MB net/read/written/RSS {network_bytes:.0f}/{read_bytes:.0f}/{written_bytes:.0f}/{samples[-1].details[5]}")
+        cpu_seconds, _, network_mb, read_mb, written_mb, _ = ((new - old) / 1e6 for new, old in zip(samples[-1].details, samples[0].details))
+        print(process.split("-")[-1], *(f"{state} {seconds[state]:.1f}" for state in states), f"| {cpu_seconds:.1f}s",
+              f"MB net/read/written/RSS {network_mb:.0f}/{read_mb:.0f}/{written_mb:.0f}/{samples[-1].details[5]}")
 
 
 def print_calls(calls: list[Call]) -> None:
