@@ -40,18 +40,19 @@ One site in one run, on a working node and with 0.1% loss, needed 12 s after it 
 ## The slowest sites in round trips
 
 Three later runs, at load averages of 240 to 270, had a p99 of 6.8, 6.7 and 7.5 s at the power loss, and 7.2, 4.7 and 8.5 s without a fault. Two overlapping runs of e540f9cc had 10.5 and 6.1 s, and 12.9 and 5.0 s.
-So the load exceeds the effect of the fault, and **the target is still neither met nor measured on an idle machine**. These are the six slowest sites of the run with the lowest median, 3.2 s:
+So that load exceeds the effect of the fault. At load averages of 50 to 95, three more runs had **4.8, 4.8 and 4.6 s**, and 2.8 to 3.0 s without a fault. No change was made for them, and the target has little margin.
+These are the three slowest sites of the first two of those runs:
 
 | Mbit/s | Round trip, ms | Loss, % | Ready, s | In round trips | Without a session, s |
 |--:|--:|--:|--:|--:|--:|
-| 4.1 | 720 | 2.0 | 7.0 | 9.7 | 2.7 |
-| 4.0 | 744 | 1.8 | 6.8 | 9.1 | 2.0 |
-| 2.2 | 725 | 2.8 | 6.7 | 9.2 | 1.6 |
-| 4.6 | 702 | 2.9 | 6.7 | 9.5 | 1.6 |
-| 4.9 | 631 | 2.9 | 6.5 | 10.3 | 1.6 |
-| 3.6 | 749 | 2.2 | 6.5 | 8.7 | 2.6 |
+| 1.3 | 772 | 3.0 | 5.6 | 7.3 | 1.6 |
+| 1.7 | 719 | 2.1 | 5.0 | 7.0 | 1.6 |
+| 3.7 | 646 | 2.7 | 4.9 | 7.6 | 0.7 |
+| 1.3 | 772 | 3.0 | 5.6 | 7.3 | 1.6 |
+| 4.5 | 713 | 2.3 | 4.9 | 6.9 | 1.8 |
+| 4.9 | 638 | 2.6 | 4.8 | 7.5 | 1.4 |
 
-All had lost their session, and have a long round trip and much loss. Bandwidth does not matter: 200 KB takes 0.3 to 0.7 s on these links. The first table allows 4.5 s, or six round trips, without a loss, so 5 s leaves
-room for none that costs a round trip. But at 2.5%, only 3% of the transfers of 140 packets lose none. These sites needed about three more round trips. Their packets were not traced, so the share of the load is unknown.
+All had lost their session, and have a long round trip and much loss. The first table allows 4.5 s, or six round trips, without a loss. At 2.5%, only 3% of the transfers of 140 packets lose none,
+and these sites needed one more round trip. Most were without a session for two round trips instead of one. Their packets were not traced. At the higher load, the slowest sites needed nine to ten round trips.
 
 One more untried option: a site that has moved tells its new channel the rate of its link, but not its loss. That channel therefore starts with the smallest budget of repair packets.

@@ -59,10 +59,11 @@ And an image of up to 1,000 objects asks for its pages and files in one request.
 | Before, nine pushes | 1.42 | 2.34 | 2.93 |
 | Own reads, three pushes of the earlier client | 1.39 | 2.12 | 2.41 |
 | Both changes, nine pushes | 1.10 | 1.68 | **2.15** |
+| The same at a load average of 50 to 100 | 0.97 | 1.60 | 1.94 |
 
-The first and last rows ran side by side at a load average of about 200, the second at 270. At that load the command needs about 0.1 s to start.
+The first and third rows ran side by side at a load average of about 200, the second at 270. At that load the command needs about 0.1 s to start.
 
-**A node that is alone in its zone still misses 2 s.** Its reads wait for etcd's running round, which the planner's reads for the previous push keep busy, and for a checksum from another zone. None of these was built:
+**A node that is alone in its zone still missed 2 s in four of the last nine pushes.** Its reads wait for etcd's running round, which the planner's reads for the previous push keep busy, and for a checksum from another zone. None of these was built:
 
 | Option | Round trips | Objection |
 |---|--:|---|
