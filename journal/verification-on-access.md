@@ -24,8 +24,8 @@ In the prototype that took an application with 640 MB from 9.6-10.0 s to 8.2-8.4
 
 **The rest.** The verifier and the agent sweep the remaining files after 10 s. Each of their reads waits up to 250 ms while any verifier has hashed within the last second.
 
-**The fixed cost.** For `/bin/true` in an image of 18,000 files, a first start takes 0.18 CPU s, 54 reads and 8 flushes, where runc takes 0.03 s, 14 reads and none. The ratio of the wall times was 5.2, and 6.5 at a load average of 260, so
-the target of 5 is missed. With 177,000 files, a quarter of the CPU time is the initialization of Go packages, in the command, the verifier and the supervisor. Go orders that by import path, so
+**The fixed cost.** For `/bin/true` in an image of 18,000 files, a first start takes 0.18 CPU s, 54 reads and 8 flushes, where runc takes 0.03 s, 14 reads and none. The ratio of the wall times was 5.2, and is 5.0, 5.0, 5.0 and 5.5 in four runs
+with a resolution of 10 ms, against a target of 5. With 177,000 files, a quarter of the CPU time is the initialization of Go packages, in the command, the verifier and the supervisor. Go orders that by import path, so
 only a second, small binary would avoid it. The verifier now reads the fingerprints, 14 ms for two boots of that image, while the container is created.
 
 **Failures on the way.**

@@ -30,6 +30,7 @@ figures here are single runs on a machine with a load average of 100 to 300, so 
 
 Of what remains, two thirds are in the kernel. Scans of directory blocks are 10%. **Rejected:** names of 31 bytes for staged files put a third as many in a block, and cut the scans to 6%. In three pairs of
 concurrent runs, that saved 1 to 3% of the CPU time, but wrote 1,593 to 1,692 MB instead of 1,356 to 1,410, far more than the larger directories explain.
+With the short names, three runs of 180,000 files had CPU ratios of 2.34, 2.63 and 2.70, and byte ratios of 1.20 to 1.26. 1.8 million files were not run again.
 The shares in one profile: creation and write 33%, the rename with its open and flag 25%, and the lookups before the commit and before the image is ready 10%. So staging itself is the gap to the
 target. An empty store could get whole shard directories with 256 renames, which by those shares would give a ratio of about 2.2. It was not built: it allows only one commit, so a crash would lose all of a first pull's decoding.
 
@@ -67,6 +68,8 @@ journal, one `fsync` of an inode that has just changed commits everything before
 | `fsync` of the shard directories | `directory-fsync` | 27, 26 |
 | The one `fsync` after paced writeback | None: the lab's disks have no volatile cache, and ext4 commits the renames after the extents | |
 
+With seed 75000100, the first run detected the removal of each of those four guards again, and of `state-fsync`.
+
 ## The typical build
 
 A trace on 4 cores and the throttle, for 379 MB: 0.04 s for the recipe, 3.9 s of decoding, 0.9 s for the rest of the writeback, and 0.05 s until ready. The disk alone needs 3.9 s.
@@ -97,5 +100,5 @@ The cause is the cost of each file, not of its bytes. An image of 1.2 GB in few 
 | Transfer | 8.5 | 616 MB need 4.9 s. The receiver takes 22 CPU s in all and the sender 16, so on 4 cores each the CPU's limit equals the link's |
 | After the last byte | 3.5 | The last commit renames up to half of the files, one at a time, at 20 µs each. The image is then checked |
 
-The run after the change had a load average of 186, so only its first phase is comparable. The target of 1.25 stays out of reach for such an image: the serial phases alone are as long as the transfer's limit.
+Three alternating runs at a load average near 90 took 18.0, 14.8 and 15.6 s before that change, and 13.3, 12.2 and 13.0 s after it, or 2.5 to 2.7 times the link's time. The target of 1.25 stays out of reach for such an image: the serial phases alone are as long as the transfer's limit.
 They do not grow with the bytes, so by calculation they add about a tenth to the 12 GB image, which has as many files. That was not measured.
