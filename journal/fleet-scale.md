@@ -43,6 +43,7 @@ interrupted files restarted. The logs had 2,021 failed peer fetches, 27 unusable
 The next run had 42.4 / 53.7 / 56.9 s and none of those log messages. It also changed the emulated LAN's MTU from 65,000,
 at which a queue holds only 5 to 10 packets, to 1,500, and it had the encoder changes below. The effects were not separated,
 so part of the first result may have been the emulator's.
+A 12 GB image [needed more](base-distribution.md).
 
 ## Serial passes after a push
 

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -30,10 +31,12 @@ const (
 func (m *Mesh) FetchObjects(ctx context.Context, objects []object.Info, sink object.Sink) (missing []object.Info, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	f := &objectFetch{mesh: m, sink: sink, cancel: cancel, queue: slices.Clone(objects), isExcluded: map[string]bool{}, isMissing: map[object.Digest]bool{}}
-	// In a random order, robots that fetch the same objects at the same time can supply each other.
-	rand.Shuffle(len(f.queue), func(left, right int) { f.queue[left], f.queue[right] = f.queue[right], f.queue[left] })
-	Fetch(ctx, m, Demand[*pendingObject]{Mutex: &f.mutex, ListMissing: f.listMissingLocked, ListSources: f.listSourcesLocked, Receive: f.receiveObjects})
+	f := &objectFetch{mesh: m, sink: sink, cancel: cancel, queue: orderObjects(objects), isExcluded: map[string]bool{}, isMissing: map[object.Digest]bool{}}
+	defer f.exchangeReceipts(ctx)()
+	Fetch(ctx, m, Demand[*pendingObject]{
+		Mutex: &f.mutex, ListMissing: f.listMissingLocked, ListSources: f.listSourcesLocked, Receive: f.receiveObjects,
+		IsContended: func() bool { return f.isContended }, Changed: &f.changed,
+	})
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -46,12 +49,13 @@ func (m *Mesh) FetchObjects(ctx context.Context, objects []object.Info, sink obj
 	return missing, nil
 }
 
-// objectFetch is the state of one FetchObjects call. Members do not announce their objects, so each is a source until
-// it has answered.
+// objectFetch is the state of one FetchObjects call. Members announce only the objects that they have just received, so each
+// is a source until it has answered.
 type objectFetch struct {
-	mesh   *Mesh
-	sink   object.Sink
-	cancel context.CancelCauseFunc
+	mesh    *Mesh
+	sink    object.Sink
+	cancel  context.CancelCauseFunc
+	changed notify.Signal
 
 	mutex      sync.Mutex
 	members    []Member
@@ -59,6 +63,13 @@ type objectFetch struct {
 	queue      []object.Info   // the objects after pending
 	isExcluded map[string]bool // members that sent invalid data or stalled
 	isMissing  map[object.Digest]bool
+
+	// watched, by name, is nil if the call exchanges no receipts.
+	watched map[string]*watchedMember
+	// receiverMasks has, for each object, the watched members that have received it.
+	receiverMasks map[receipt]uint32
+	// isContended is the result of hasConcurrentFetch, and hasUncopiedObject reports a pending object without a receipt.
+	isContended, hasUncopiedObject bool
 }
 
 type pendingObject struct {
@@ -66,12 +77,15 @@ type pendingObject struct {
 	isRunning, isStored bool
 	// attemptCounts has the requests that did not yield the object, by member.
 	attemptCounts map[string]int
-	// After a busy member has refused the object, all members are asked again at retryTime, until busyDeadline.
-	retryTime, busyDeadline time.Time
+	// After a busy member has refused the object, all members are asked again at retryTime, up to maxBusyCount times.
+	retryTime time.Time
+	busyCount int
 }
 
 func (f *objectFetch) listMissingLocked() iter.Seq2[*pendingObject, int64] {
 	f.members = slices.DeleteFunc(f.mesh.Members(), func(member Member) bool { return f.isExcluded[member.Name] })
+	f.isContended = f.hasConcurrentFetch()
+	f.hasUncopiedObject = slices.ContainsFunc(f.pending, func(pending *pendingObject) bool { return f.getReceiverMask(pending) == 0 })
 	f.pending = slices.DeleteFunc(f.pending, f.updateObjectLocked)
 	for ; len(f.queue) > 0 && len(f.pending) < maxScannedSize/minItemSize; f.queue = f.queue[1:] {
 		if next := (&pendingObject{Info: f.queue[0]}); !f.updateObjectLocked(next) {
@@ -82,9 +96,19 @@ func (f *objectFetch) listMissingLocked() iter.Seq2[*pendingObject, int64] {
 		return nil
 	}
 
+	refusingMask := f.delayRefusingMembersLocked()
 	return func(yield func(*pendingObject, int64) bool) {
+		// Objects with a receipt come first, so that a robot with one request does not queue at the holder.
 		for _, pending := range f.pending {
-			if !yield(pending, pending.Size) {
+			mask := f.getReceiverMask(pending)
+			mayUseHolder := mask != 0 && !f.hasUncopiedObject
+			isDue := mask&^refusingMask != 0 || mayUseHolder
+			if isDue && !yield(pending, pending.Size) {
+				return
+			}
+		}
+		for _, pending := range f.pending {
+			if f.getReceiverMask(pending) == 0 && !yield(pending, pending.Size) {
 				return
 			}
 		}
@@ -93,10 +117,11 @@ func (f *objectFetch) listMissingLocked() iter.Seq2[*pendingObject, int64] {
 
 // updateObjectLocked retries an object that has no source left, or records it as missing.
 func (f *objectFetch) updateObjectLocked(pending *pendingObject) (isFinished bool) {
+	hasUntriedMember := pending.retryTime.IsZero() && len(pending.attemptCounts) < len(f.members)
 	switch {
 	case pending.isStored:
 		return true
-	case pending.isRunning || len(pending.attemptCounts) < len(f.members) || len(f.listSourcesLocked(pending)) > 0:
+	case pending.isRunning || hasUntriedMember || len(f.listSourcesLocked(pending)) > 0:
 	case pending.retryTime.IsZero():
 		f.isMissing[pending.Digest] = true
 		return true
@@ -106,25 +131,17 @@ func (f *objectFetch) updateObjectLocked(pending *pendingObject) (isFinished boo
 	return false
 }
 
-func (f *objectFetch) listSourcesLocked(pending *pendingObject) []Source {
-	sources := make([]Source, 0, len(f.members))
-	for index := range f.members {
-		if member := &f.members[index]; pending.attemptCounts[member.Name] < maxAttempts {
-			sources = append(sources, Source{Member: member})
-		}
-	}
-	return sources
-}
-
 func (f *objectFetch) receiveObjects(ctx context.Context, request *Request[*pendingObject]) error {
 	expectedSizes := map[object.Digest]int64{}
 	f.mutex.Lock()
 	for _, pending := range request.Keys {
 		pending.isRunning, expectedSizes[pending.Digest] = true, pending.Size
 	}
+	limits := f.selectLimitsLocked(request)
 	f.mutex.Unlock()
 
-	interrupted, err := f.readObjects(ctx, request, expectedSizes)
+	interrupted, err := f.readObjects(ctx, request, limits, expectedSizes)
+	isRefused := limits.MaxCount > 0 && protocol.HasCode(err, protocol.CodeUnavailable)
 	isBusy := protocol.HasCode(err, protocol.CodeOverloaded)
 	if isBusy {
 		err = nil
@@ -132,11 +149,23 @@ func (f *objectFetch) receiveObjects(ctx context.Context, request *Request[*pend
 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if isRefused {
+		f.watched[request.Source].recordRefusal(f.mesh.estimateRoundTrip())
+		for _, pending := range request.Keys {
+			pending.isRunning = false
+		}
+		return nil
+	}
 	if errors.Is(err, object.ErrCorrupt) || errors.Is(err, ErrStalled) {
 		f.isExcluded[request.Source] = true
 	}
 	retryTime := time.Now().Add(busyRetryDelay + rand.N(busyRetryDelay))
+	hasLargeObject := slices.ContainsFunc(request.Keys, (*pendingObject).isLarge)
 	for _, pending := range request.Keys {
+		if isBusy && hasLargeObject && !pending.isLarge() { // The refusal concerns another object.
+			pending.isRunning = false
+			continue
+		}
 		_, isAbsent := expectedSizes[pending.Digest]
 		switch pending.isRunning, pending.isStored = false, !isAbsent; {
 		case pending.isStored || errors.Is(err, errSlowMember):
@@ -146,13 +175,17 @@ func (f *objectFetch) receiveObjects(ctx context.Context, request *Request[*pend
 			pending.addAttempts(request.Source, 1)
 		}
 		if isBusy {
-			if pending.busyDeadline = cmp.Or(pending.busyDeadline, retryTime.Add(maxBusyDuration)); retryTime.Before(pending.busyDeadline) {
+			pending.retryTime = time.Time{}
+			if pending.busyCount++; pending.busyCount < maxBusyCount {
 				pending.retryTime = retryTime
 			}
 		}
 	}
+	f.recordResponseLocked(request, err == nil && !isBusy)
 	return err
 }
+
+func (p *pendingObject) isLarge() bool { return p.Size >= minExclusiveSize }
 
 func (p *pendingObject) addAttempts(member string, count int) {
 	if p.attemptCounts == nil {
@@ -161,10 +194,17 @@ func (p *pendingObject) addAttempts(member string, count int) {
 	p.attemptCounts[member] += count
 }
 
+func openObjects(ctx context.Context, request *Request[*pendingObject], message readRequest) (io.ReadCloser, error) {
+	if message.Limits.MaxCount == 0 {
+		return request.Open(ctx, readObjectsRoute.Path, message.Digests)
+	}
+	return request.Open(ctx, readObjectsIfIdleRoute.Path, message)
+}
+
 // readObjects stores the objects that the source sends and deletes them from expectedSizes. interrupted is the
 // object within which the response failed, if any.
-func (f *objectFetch) readObjects(ctx context.Context, request *Request[*pendingObject], expectedSizes map[object.Digest]int64) (interrupted object.Digest, err error) {
-	response, err := request.Open(ctx, readObjectsRoute.Path, slices.Collect(maps.Keys(expectedSizes)))
+func (f *objectFetch) readObjects(ctx context.Context, request *Request[*pendingObject], limits uploadLimits, expectedSizes map[object.Digest]int64) (interrupted object.Digest, err error) {
+	response, err := openObjects(ctx, request, readRequest{Digests: slices.Collect(maps.Keys(expectedSizes)), Limits: limits})
 	if err != nil {
 		return interrupted, err
 	}

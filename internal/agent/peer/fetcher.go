@@ -21,6 +21,10 @@ const (
 
 	// A Fetch runs up to maxRequestCount requests, or one while the LAN is congested.
 	maxRequestCount = 8
+	// Robots that supply each other run contendedRequestCount requests, so that each ends soon. Their busy ports on a switch have
+	// round trips in this range, at which a single request would leave much of the capacity unused.
+	contendedRequestCount                        = 3
+	minContendedRoundTrip, maxContendedRoundTrip = 10 * time.Millisecond, 150 * time.Millisecond
 	// A request is full at fullRequestSize bytes, of which each item counts for at least minItemSize.
 	fullRequestSize, minItemSize = 1 << 20, 4 << 10
 	// maxScannedSize bounds the work of one step: the size of the obtainable items that it considers.
@@ -42,6 +46,8 @@ type Source struct {
 	Delay time.Duration
 	// IsFallback marks a source that is used only if the others are fallbacks too, or demoted.
 	IsFallback bool
+	// IsContended marks a source that other robots need too. It gets one request at a time.
+	IsContended bool
 }
 
 // Demand describes the items, such as files or segments, that one Fetch obtains.
@@ -54,6 +60,8 @@ type Demand[Key comparable] struct {
 	ListSources func(Key) []Source
 	// Receive performs a request. It returns only errors for which the source is responsible.
 	Receive func(context.Context, *Request[Key]) error
+	// IsContended, unless nil, reports that other robots are fetching the same items. Mutex is held.
+	IsContended func() bool
 	// Changed, unless nil, reports new items or sources.
 	Changed *notify.Signal
 }
@@ -135,13 +143,21 @@ func (f *fetcher[Key]) runStep(ctx context.Context) (isDone bool) {
 	return false
 }
 
+func (f *fetcher[Key]) selectRequestLimit() int {
+	isContended := f.roundTrip > minContendedRoundTrip && f.IsContended != nil && f.IsContended()
+	switch {
+	case isContended && f.roundTrip <= maxContendedRoundTrip:
+		return contendedRequestCount
+	case f.roundTrip <= idleRoundTrip:
+		return maxRequestCount
+	default:
+		return 1
+	}
+}
+
 // assignItems registers and returns the requests to start.
 func (f *fetcher[Key]) assignItems(now time.Time, missing iter.Seq2[Key, int64]) (started []*Request[Key]) {
-	limit, scannedSize := maxRequestCount, int64(0)
-	if f.roundTrip > idleRoundTrip {
-		limit = 1
-	}
-
+	limit, scannedSize := f.selectRequestLimit(), int64(0)
 	for key, size := range missing {
 		isAtRequestLimit := len(f.requests) >= limit && !slices.ContainsFunc(started, (*Request[Key]).hasCapacity)
 		if scannedSize >= maxScannedSize || isAtRequestLimit {
@@ -211,8 +227,10 @@ func (f *fetcher[Key]) selectSource(sources []Source) (name string) {
 		}
 	}
 	for _, index := range rand.Perm(len(sources)) {
-		if requestCounts[sources[index].Name] < requestCounts[name] {
-			name = sources[index].Name
+		source := sources[index]
+		isAtLimit := source.IsContended && requestCounts[source.Name] > 0
+		if !isAtLimit && requestCounts[source.Name] < requestCounts[name] {
+			name = source.Name
 		}
 	}
 	return name

@@ -58,6 +58,7 @@ type Config struct {
 // Mesh is this agent's view of its site. Its methods are safe for concurrent use.
 type Mesh struct {
 	uploads       uploadTable
+	receipts      receiptLog
 	config        Config
 	name, site    string
 	nonce         string // distinguishes this process from earlier ones of the same robot
@@ -110,7 +111,9 @@ func Listen(config Config) (*Mesh, error) {
 	HandleStream(m, subscribeRoute, m.serveSubscription)
 	Handle(m, findObjectsRoute, m.serveFindObjects)
 	Handle(m, measureHolesRoute, m.serveMeasureHoles)
+	Handle(m, listReceiptsRoute, m.receipts.serveListReceipts)
 	HandleStream(m, readObjectsRoute, m.serveReadObjects)
+	HandleStream(m, readObjectsIfIdleRoute, m.serveReadObjectsIfIdle)
 	for _, address := range config.StaticPeers {
 		m.addCandidate(address, math.MaxInt)
 	}

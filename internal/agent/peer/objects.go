@@ -26,7 +26,14 @@ const (
 var (
 	findObjectsRoute = protocol.NewRoute[[]object.Digest, protocol.IndexSet]("peer/find-objects", "").WithRequestLimit(40 * findBatchCount)
 	readObjectsRoute = protocol.NewRoute[[]object.Digest, protocol.Stream]("peer/read-objects", "")
+	// Every agent with listReceiptsRoute has readObjectsIfIdleRoute.
+	readObjectsIfIdleRoute = protocol.NewRoute[readRequest, protocol.Stream]("peer/read-objects-if-idle", "")
 )
+
+type readRequest struct {
+	Digests []object.Digest `cbor:"1,keyasint"`
+	Limits  uploadLimits    `cbor:"2,keyasint"`
+}
 
 // FindMissing returns the digests that no responsive, trusted member holds, in their original order, and the
 // members whose answers are complete or are not needed. The error is that of ctx.
@@ -116,19 +123,23 @@ func (m *Mesh) serveFindObjects(_ context.Context, digests []object.Digest) (pro
 	}), nil
 }
 
-// serveReadObjects writes a compressed object stream of those digests that this agent holds. A corrupt object
-// truncates the stream before the object's last byte.
 func (m *Mesh) serveReadObjects(ctx context.Context, digests []object.Digest, output *protocol.ResponseStream) error {
+	return m.serveReadObjectsIfIdle(ctx, readRequest{Digests: digests}, output)
+}
+
+// serveReadObjectsIfIdle writes a compressed object stream of those objects that this agent holds. A corrupt object
+// truncates the stream before the object's last byte.
+func (m *Mesh) serveReadObjectsIfIdle(ctx context.Context, request readRequest, output *protocol.ResponseStream) error {
 	if m.config.Objects == nil {
 		return nil
 	}
-	finishUpload, err := m.uploads.beginUpload(selectLargeObjects(ctx, m.config.Objects, digests))
+	progress, finishUpload, err := m.uploads.beginUpload(selectLargeObjects(ctx, m.config.Objects, request.Digests), request.Limits)
 	if err != nil {
 		return err
 	}
 	defer finishUpload()
-	buffered := bufio.NewWriterSize(&frameWriter{output: output, isLinkIdle: func() bool { return isFastAndIdle(ctx) }}, frameContentSize)
-	for _, digest := range digests {
+	buffered := bufio.NewWriterSize(&frameWriter{output: io.MultiWriter(output, progress), isLinkIdle: func() bool { return isFastAndIdle(ctx) }}, frameContentSize)
+	for _, digest := range request.Digests {
 		err := object.WriteStream(ctx, buffered, verifyingSource{m.config.Objects}, digest)
 		if errors.Is(err, object.ErrCorrupt) && m.config.ReportCorrupt != nil {
 			m.config.ReportCorrupt(digest)

@@ -24,6 +24,9 @@ type Host struct {
 // Address returns the host's address, which is unique in its Network.
 func (h *Host) Address() netip.Addr { return h.address }
 
+// CountSentBytes returns the IP bytes that the host has sent. On a shared LAN it returns those of all hosts.
+func (h *Host) CountSentBytes() int64 { return h.egress.readCounters().IPBytes }
+
 // SetConnected connects or disconnects the host. Killing a process on a
 // disconnected host sends no FIN or RST, so its peers observe a power loss.
 func (h *Host) SetConnected(isConnected bool) { h.isDisconnected.Store(!isConnected) }

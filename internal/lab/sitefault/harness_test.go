@@ -72,6 +72,11 @@ func newSite(t *testing.T, buildWisp func(testing.TB) string) *testSite {
 
 func newSiteWithUplink(t testing.TB, buildWisp func(testing.TB) string, conditions link.Conditions, timeout time.Duration) *testSite {
 	t.Helper()
+	return newSiteWithLinks(t, buildWisp, conditions, link.LANConfig{}, timeout)
+}
+
+func newSiteWithLinks(t testing.TB, buildWisp func(testing.TB) string, conditions link.Conditions, lan link.LANConfig, timeout time.Duration) *testSite {
+	t.Helper()
 	testenv.RequireRoot(t)
 	testenv.RequireProgram(t, "mkfs.ext4")
 	config := testbed.Config{Executable: buildWisp(t), Directory: t.TempDir(), NodeCount: 1, Seed: *linkSeed}
@@ -81,7 +86,7 @@ func newSiteWithUplink(t testing.TB, buildWisp func(testing.TB) string, conditio
 	require.NoError(t, err)
 	s := &testSite{TB: t, testbed: started, lifetime: started.Context()}
 	t.Cleanup(s.stopProcesses)
-	s.site, err = started.AddSite(ctx, "depot", link.UplinkConfig{Down: conditions, Up: conditions}, link.LANConfig{})
+	s.site, err = started.AddSite(ctx, "depot", link.UplinkConfig{Down: conditions, Up: conditions}, lan)
 	require.NoError(t, err)
 	return s
 }

@@ -1,0 +1,52 @@
+# Copying bases from one robot to a whole site
+
+## Problem
+
+With 2,400 agents and a 12 GB image, half of the robots were ready after about 70 s, and the last 5% after 250 to over 400 s, with idle CPUs. At their sites of 20 to 30,
+one or two robots held the version that the plan used as its base, so each of the others copied about 160 MB, after compression. At a site of 20 that took 340 s against a limit of 26 s.
+The two holders sent 1,150 MB each, and the others 50 to 100 MB. Three quarters of the bytes are in 40 executables and libraries of up to 32 MB.
+
+A robot did not know who had received a file, so it asked peers at random, and the holder always had it. The holder's link was divided among all robots, and an upload of a large file
+was exclusive for only 4 s. All copies of such a file therefore came from the holder, and finished together.
+
+## Measurements
+
+`go test ./internal/lab/sitefault -run '^$' -bench BaseCopy -benchtime 1x`: 16 agents on a switch with 40 Mbit/s ports, and 67 MB of incompressible bases in 24 large and 600 small files on one of them.
+One copy takes 13.4 s. The time runs from the tag's move until the last robot is ready, and includes about 2 s of planning and decoding. Each row is one run and includes the changes above it.
+The machine's load average was 30 to 160 on 32 cores, so the bytes are more exact than the times.
+
+| Change | Seconds | Copies that the holder sent | All copies (15 are needed) |
+|---|--:|--:|--:|
+| Before | 75 | 4.20 | 16.4 |
+| Receipts, one request at a time to a holder, the largest files first, and uploads that stay exclusive while they progress | 41 | 1.53 | 16.3 |
+| At most three uploads | 35.5 | 1.80 | 16.4 |
+| Three requests up to a round trip of 150 ms, and receipts without the congestion delay of timeouts | 31.7 | 1.87 | 16.2 |
+| Instead two uploads and two requests (not kept: it would leave cores idle on a fast LAN) | 31.2 | 1.94 | 16.2 |
+| The holder refuses a first copy for 1 s after it has sent the file | 29.1 | 1.76 | 16.3 |
+| Requests wait for a member's first receipts, so that the first ones are limited too | 30.0 | 1.79 | 16.3 |
+
+Once every file has a receipt, the holder is an ordinary source, which is why it sends more than one copy. With small files only, `TestOnlyHolderSendsFewCopiesToManyRobots` counts
+1.4 to 1.7 copies for 8 robots, and 3.3 to 4.0 without receipts.
+
+| Other cases | Before | After |
+|---|---|---|
+| A shared channel of 100 Mbit/s, with a 200 ms queue and 0.5% loss | 86.8 s, 15.51 copies | 88.5 s, 15.60 copies |
+| A shared channel of 300 Mbit/s, before the last change | 30.0 s, 15.51 copies | 31.9 s, 15.84 copies |
+| Five empty robots of release 3, and after 10 s one robot paused, one killed and one disconnected | Not run | 46 s, 2.7 copies from the holder, correct files |
+
+Receipts and refusals thus cost a shared channel 0.6 to 2% more bytes. The uplink carried 12 kB in every run.
+
+## Wrong guesses
+
+- A switch was expected to count as idle. Busy ports have round trips of 50 to 120 ms, so robots ran the single request that is meant for congested Wi-Fi.
+- Polls for receipts were first delayed like timeouts, by 12 times the excess round trip. Receipts were then a second old, and robots asked the holder for files that peers had.
+- The limit on refusals of a file was 5 minutes from the first one. Files are now deferred for longer in a large copy, so it counts refusals instead.
+
+## Options that were not built
+
+- **Referrals by the holder** to the previous requester form a chain for each file. That balances perfectly, but each robot waits for one that may not have the file yet.
+- **Bitmaps of all files** need each robot to send its list of digests to every peer, also when it is the only one that copies.
+- **Forwarding a large file while it arrives** would remove the four rounds of doubling. It needs partial, unverified files to be served. This, and ports that are about 60% busy, keep the time at twice the limit.
+- **Decoding during the copy.** A robot still obtains all bases first.
+- **Preferring the base that most robots hold** when it costs at most 2% more uplink bytes would avoid the copy. The planner would have to compute both plans to know that, and the holders' counts would
+  have to enter the plan's key, which [sites share](planning-many-bases.md). Its uplink cost was not measured.
