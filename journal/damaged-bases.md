@@ -61,3 +61,6 @@ An update that adds 300,000 bytes behind the delta of a lost base, in bytes beyo
 
 A limited token could read only pages that way. It can now also read the files of its own manifests, which any plan gives it too. A node of release 3 refuses it, and the site then requests a new plan as before.
 Larger bases stay a known issue: a failure of the leader would repeat them whole, beyond the 1 MiB that it may cost.
+
+The first version limited only the bytes. 1,000 lost bases of 250 bytes then took 1,000 round trips, which are 10 minutes at 600 ms, and 257 kB for the requests. Above 64 bases, the site now requests
+a new plan. In that example it repeats 356 kB, so it pays 99 kB for the time.

@@ -14,8 +14,12 @@ import (
 // The deltas of a bundle share the state of their coder, so one lost base makes the later ones useless too. A new plan would send
 // all of them again. See journal/damaged-bases.md.
 
-// maxRestoredBaseSize limits the lost bases that are read from the registry for one plan. They bypass the window and replication.
-const maxRestoredBaseSize = site.WindowSize / 2
+const (
+	// maxRestoredBaseSize limits the lost bases that are read from the registry for one plan. They bypass the window and replication.
+	maxRestoredBaseSize = site.WindowSize / 2
+	// maxRestoredBaseCount limits their number, because each costs a round trip and about 250 bytes.
+	maxRestoredBaseCount = maxRestoredPageCount
+)
 
 // decodeBlockedPlans puts among the bases of the download the files of its complete plans that lack only small bases.
 func (s *search) decodeBlockedPlans(ctx context.Context) error {
@@ -69,23 +73,30 @@ func (s *search) decodeWithRestoredBases(ctx context.Context, planID object.Dige
 	return decoder.decodePlan(ctx, planID, protocol.NewFullSegmentSet(), selectWholeFile, s.bases)
 }
 
-// isRestoreCheaper reports whether the lost bases are small, and smaller than the other deltas that they block can be.
+// isRestoreCheaper reports whether the lost bases are few and small, and smaller than the other deltas that they block can be.
 func isRestoreCheaper(update *recipe.Update, source *transfer.Transfer, isLost map[object.Digest]bool) bool {
-	var lostSize, blockedSize int64
-	for _, base := range update.BaseObjects() {
-		if isLost[base.Digest] {
-			lostSize += base.Size
-		}
-	}
-	if lostSize == 0 || lostSize > maxRestoredBaseSize {
+	lostSize, isRestorable := measureLostBases(update.BaseObjects(), isLost)
+	if !isRestorable {
 		return false
 	}
+	var blockedSize int64
 	for index := range update.BundleCount() {
 		if descriptor, found := source.Descriptor(index + 1); found {
 			blockedSize += min(descriptor.Part.Size, measureBlockedDeltas(update.GetSpec(index), isLost))
 		}
 	}
 	return lostSize < blockedSize
+}
+
+// measureLostBases returns the size of those of bases that isLost selects, and whether there are any, within both limits.
+func measureLostBases(bases []object.Info, isLost map[object.Digest]bool) (size int64, isRestorable bool) {
+	lostCount := 0
+	for _, base := range bases {
+		if isLost[base.Digest] {
+			size, lostCount = size+base.Size, lostCount+1
+		}
+	}
+	return size, lostCount > 0 && lostCount <= maxRestoredBaseCount && size <= maxRestoredBaseSize
 }
 
 // measureBlockedDeltas returns the content size of the deltas that have their bases, and follow one in spec that has not.
