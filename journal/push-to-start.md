@@ -150,3 +150,15 @@ The first build was also slower with the changes than without, 15.2 against 14.4
 | Encode bundles during the upload | A bundle's key depends on the grouping of all files. Only files above 16 MiB are alone in theirs, and their bases can still change. The gain is at most the upload's 2 s, more on a slow link |
 | Prepare the tree during the download | A stub names the digest of its file, which a recipe omits to save bytes. The layers are written beside the sync instead |
 | Smaller bundles | [They cost bytes](encoding-latency.md) |
+
+## Concurrent pushes
+
+A node admits 32 uploads, so two pushes with 24 active batches each exceed its limit, and every refusal wastes up to an HTTP/2 window. After its first repeated request, a push therefore returns to 6 active requests.
+Four pushes went through one node at 30 ms, while the two others were paused for 80% of the time. The table has the bytes that they sent beyond their files, in single runs on a loaded machine.
+
+| Size of each push | Release 3's client | Before | After |
+|---|--:|--:|--:|
+| 150 MB | 0.2% | 6.2 and 7.5% | 2.5 and 4.8% |
+| 450 MB | Not measured | 26% | 7.8% |
+
+The refusals do not end at once, because the batches that are already active continue.

@@ -47,6 +47,9 @@ type uploader struct {
 	uploadedBytes       *atomic.Int64
 	// sendsPieces is set once a batch has reached maxBatchInterruptionCount.
 	sendsPieces atomic.Bool
+	// hasRepeatedRequest keeps each later batch among the senders until its response. A node refuses the uploads beyond its limit,
+	// which two pushes with maxActiveBatchCount batches exceed, and the bytes that were sent before a refusal are wasted.
+	hasRepeatedRequest atomic.Bool
 
 	mutex sync.Mutex
 	// pending is the object stream of the next batch, and pendingSize is the size of its objects.
@@ -166,9 +169,20 @@ func (u *uploader) postBatch(ctx context.Context, body io.ReaderAt, bodySize int
 	}
 	releaseSender := sync.OnceFunc(func() { u.senders.Release(1) })
 	defer releaseSender()
+	reportEnd := func() {
+		if !u.hasRepeatedRequest.Load() {
+			releaseSender()
+		}
+	}
+	attemptCount := 0
+	openBody := func() io.Reader {
+		if attemptCount++; attemptCount > 1 {
+			u.hasRepeatedRequest.Store(true)
+		}
+		return io.NewSectionReader(observedBody{body, bodySize, reportEnd}, 0, bodySize)
+	}
 
-	err := u.registry.Do(ctx, protocol.UploadObjects.Path,
-		func() io.Reader { return io.NewSectionReader(observedBody{body, bodySize, releaseSender}, 0, bodySize) },
+	err := u.registry.Do(ctx, protocol.UploadObjects.Path, openBody,
 		func(response io.Reader) error { return protocol.ReadMessage(response, &protocol.Empty{}) })
 	if err != nil {
 		return fmt.Errorf("upload batch of %d bytes: %w", bodySize, err)
