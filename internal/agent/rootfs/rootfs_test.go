@@ -3,12 +3,14 @@ package rootfs_test
 import (
 	"archive/tar"
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -56,7 +58,10 @@ func (f *fixture) mountImage(t testing.TB, options rootfs.MountOptions) string {
 	mountPoint := filepath.Join(t.TempDir(), "mount point")
 	_, err := f.Mount(t.Context(), reference, mountPoint, options)
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = f.Unmount(mountPoint) }) // It fails if the test has unmounted.
+	t.Cleanup(func() {
+		// EBUSY is transient: see testenv.UnmountWhenIdle. Unmount returns another error if the test has unmounted.
+		testenv.WaitUntil(t, func() bool { return !errors.Is(f.Unmount(mountPoint), syscall.EBUSY) })
+	})
 	return mountPoint
 }
 
