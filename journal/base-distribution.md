@@ -25,7 +25,7 @@ The machine's load average was 30 to 160 on 32 cores, so the bytes are more exac
 | The holder refuses a first copy for 1 s after it has sent the file | 29.1 | 1.76 | 16.3 |
 | Requests wait for a member's first receipts, so that the first ones are limited too | 30.0 | 1.79 | 16.3 |
 
-Once every file has a receipt, the holder is an ordinary source, which is why it sends more than one copy. With small files only, `TestOnlyHolderSendsFewCopiesToManyRobots` counts
+Repeated runs took 102 s before and 27.8 s after, and with two holders 48.6 and 27.5 s. Once every file has a receipt, the holder is an ordinary source, which is why it sends more than one copy. With small files only, `TestOnlyHolderSendsFewCopiesToManyRobots` counts
 1.4 to 1.7 copies for 8 robots, and 3.3 to 4.0 without receipts.
 
 | Other cases | Before | After |
@@ -35,6 +35,21 @@ Once every file has a receipt, the holder is an ordinary source, which is why it
 | Five empty robots of release 3, and after 10 s one robot paused, one killed and one disconnected | Not run | 46 s, 2.7 copies from the holder, correct files |
 
 Receipts and refusals thus cost a shared channel 0.6 to 2% more bytes. The uplink carried 12 kB in every run.
+
+## The leader copied the bases twice
+
+The runs above had the holder as their leader, and an update that arrived with its plan. A leader without the bases obtains them before it requests any bundle, so that no uplink bytes depend on
+a robot that may leave. Its installation copied the same files at the same time into another workspace. The leader therefore finished last, and the whole site waited for it.
+Now a copy waits for a running one that consists mostly of the same files, and takes them from the local disk. The benchmark has such a leader, and 300 kB of new content:
+
+| State | Seconds | Copies that the holder sent | All copies |
+|---|--:|--:|--:|
+| Before | 120 | 9.15 | 27.0 |
+| With the changes above, two runs | 34.4, 35.2 | 1.65, 1.80 | 17.2, 17.3 |
+| And one copy on the leader, two runs | 29.2, 30.4 | 1.48, 1.79 | 16.1, 16.2 |
+| The same with two holders | 27.1 | 1.76 | 15.1 |
+
+The download still follows the leader's copy. Overlapping them would save the time of the download, 0.6 to 3 s for 400 kB, and would waste its bytes whenever the holder leaves during the copy.
 
 ## Wrong guesses
 
@@ -49,4 +64,4 @@ Receipts and refusals thus cost a shared channel 0.6 to 2% more bytes. The uplin
 - **Forwarding a large file while it arrives** would remove the four rounds of doubling. It needs partial, unverified files to be served. This, and ports that are about 60% busy, keep the time at twice the limit.
 - **Decoding during the copy.** A robot still obtains all bases first.
 - **Preferring the base that most robots hold** when it costs at most 2% more uplink bytes would avoid the copy. The planner would have to compute both plans to know that, and the holders' counts would
-  have to enter the plan's key, which [sites share](planning-many-bases.md). Its uplink cost was not measured.
+  have to enter the plan's key, which [sites share](planning-many-bases.md). In the fleet's run it would not have applied: sites with only the older version downloaded 640 kB, and those with the newer one 290 kB.

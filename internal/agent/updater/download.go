@@ -103,6 +103,7 @@ func (e *executor) endDownload(manifest object.Digest) {
 		d.jobMutex.Lock()
 		defer d.jobMutex.Unlock()
 		if d.bases != nil {
+			e.config.Objects.copies.waitForSuccessors()
 			_ = d.bases.Close() // The next collection deletes what is left.
 			d.updatePartialImages()
 		}

@@ -18,6 +18,7 @@ type Objects struct {
 	corruptionReports chan struct{}
 	// committedBytes is the size of the files that the workspaces of this process have passed to Commit.
 	committedBytes atomic.Int64
+	copies         copyTable
 
 	mutex sync.Mutex
 	// batches is replaced, never modified.

@@ -85,6 +85,18 @@ func (w *workspace) classifyObjects(ctx context.Context, objects []object.Info) 
 // obtainObjects makes objects readable through w. It copies what peers have even if it returns errNotAtSite.
 func (w *workspace) obtainObjects(ctx context.Context, objects []object.Info) error {
 	missing, isStaged, err := w.classifyObjects(ctx, objects)
+	if err != nil {
+		return err
+	}
+	finishCopy, hasWaited, err := w.objects.copies.beginCopy(ctx, missing)
+	if err != nil {
+		return err
+	}
+	defer finishCopy()
+	if hasWaited {
+		missing, isStaged, err = w.classifyObjects(ctx, missing)
+	}
+
 	if err == nil {
 		missing, err = w.copyStagedObjects(ctx, missing, isStaged)
 	}

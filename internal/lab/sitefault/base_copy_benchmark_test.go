@@ -38,10 +38,12 @@ func measureBaseCopy(b *testing.B, lan link.LANConfig, holderCount int) {
 	bases, baseSize := listTypicalFiles(0)
 	other := s.pushImage(otherTag, bases)
 	s.releaseImage(fileSizes{"small": 1})
+	s.startRobot("") // The leader lacks the bases.
+	s.findLeader(0)
 	for range holderCount {
 		require.NoError(b, s.startRobot("", "--follow", otherTag).WaitForImage(s.lifetime, other))
 	}
-	for range robotCount - holderCount {
+	for range robotCount - holderCount - 1 {
 		s.startRobot("")
 	}
 	s.findLeader(robotCount - 1)
@@ -52,6 +54,7 @@ func measureBaseCopy(b *testing.B, lan link.LANConfig, holderCount int) {
 		sentCopies[index] = -float64(r.Host.CountSentBytes()) / baseSize
 	}
 	files, _ := listTypicalFiles(10)
+	files["added"] = 300_000 // The update does not arrive with its plan.
 	s.releaseImage(files)
 	startTime := time.Now()
 	for _, r := range s.robots {
@@ -68,8 +71,8 @@ func measureBaseCopy(b *testing.B, lan link.LANConfig, holderCount int) {
 	if lan.IsShared {
 		totalCopies = sentCopies[0]
 	} else {
-		b.ReportMetric(slices.Max(sentCopies[:holderCount]), "holder-copies")
-		b.ReportMetric(slices.Max(sentCopies[holderCount:]), "max-other-copies")
+		b.ReportMetric(slices.Max(sentCopies[1:holderCount+1]), "holder-copies")
+		b.ReportMetric(slices.Max(sentCopies[holderCount+1:]), "max-other-copies")
 	}
 	b.ReportMetric(totalCopies, "total-copies")
 	s.requireImage(s.robots...)

@@ -1,6 +1,7 @@
 package sitefault_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/base/defect"
 	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/lab/link"
 )
 
 func TestUpdateSurvivesLossOfOnlyRobotWithBase(t *testing.T) {
@@ -127,4 +129,29 @@ func TestWipedRobotDoesNotWaitForItsFormerIdentity(t *testing.T) {
 	require.NoError(t, r.disk.WipeFilesystem())
 	s.restorePower(r)
 	s.requireImage(r)
+}
+
+func TestLeaderCopiesBasesOnce(t *testing.T) {
+	t.Parallel()
+	const baseSize, otherTag = 6 * mebibyte, "app:other"
+	s := newSiteWithLinks(t, selectWisp, link.Conditions{}, link.LANConfig{Conditions: link.Conditions{BitsPerSecond: 100e6}}, testTimeout)
+	bases := fileSizes{}
+	for index := range 24 {
+		bases[fmt.Sprint("file-", index)] = baseSize / 24
+	}
+	other := s.pushImage(otherTag, bases)
+	s.releaseImage(fileSizes{"small": 1})
+	leader := s.startRobot("")
+	s.findLeader(0)
+	holder := s.startRobot("", "--follow", otherTag)
+	require.NoError(t, holder.WaitForImage(s.lifetime, other))
+	s.requireImage(leader, holder)
+
+	files, initialBytes := fileSizes{"added": 300_000}, holder.Host.CountSentBytes()
+	for path, size := range bases {
+		files[path] = size + 10
+	}
+	s.releaseImage(files)
+	s.requireImage(leader, holder)
+	require.InEpsilon(t, baseSize, holder.Host.CountSentBytes()-initialBytes, 0.3)
 }
