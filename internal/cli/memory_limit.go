@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 )
@@ -21,13 +22,20 @@ func limitMemory(size int64) {
 	}
 }
 
+// isCollectionPostponed keeps an overlapping call of postponeFirstCollection from saving the temporary settings as the original ones.
+var isCollectionPostponed atomic.Bool
+
 // postponeFirstCollection lets the process grow to size before its first garbage collection, and then restores the settings.
 // The collections of a small heap would interrupt the check of a large image several times. See journal/boot-verification.md.
 func postponeFirstCollection(size int64) {
+	if isCollectionPostponed.Swap(true) {
+		return
+	}
 	percent, limit := debug.SetGCPercent(-1), debug.SetMemoryLimit(-1)
 	debug.SetMemoryLimit(min(size, limit))
 	runtime.AddCleanup(new(*byte), func(struct{}) {
 		debug.SetGCPercent(percent)
 		debug.SetMemoryLimit(limit)
+		isCollectionPostponed.Store(false)
 	}, struct{}{})
 }

@@ -17,12 +17,24 @@ func readCollectorSettings() (percent uint64, limit int64) {
 	return samples[0].Value.Uint64(), debug.SetMemoryLimit(-1)
 }
 
+func collectUntilSettingsAreRestored(t *testing.T) {
+	testenv.WaitUntil(t, func() bool {
+		runtime.GC()
+		return !isCollectionPostponed.Load()
+	})
+}
+
 // It is not parallel, because the settings belong to the process.
 func TestFirstCollectionRestoresTheCollectorSettings(t *testing.T) {
+	collectUntilSettingsAreRestored(t) // An earlier test may have executed "wisp run" in this process.
 	expectedPercent, expectedLimit := readCollectorSettings()
-	postponeFirstCollection(1 << 40)
-	runtime.GC()
-	testenv.WaitUntil(t, func() bool { _, limit := readCollectorSettings(); return limit == expectedLimit })
-	percent, _ := readCollectorSettings()
-	require.Equal(t, expectedPercent, percent)
+	for callCount := 1; callCount <= 2; callCount++ {
+		for range callCount {
+			postponeFirstCollection(expectedLimit - 1)
+		}
+		collectUntilSettingsAreRestored(t)
+		percent, limit := readCollectorSettings()
+		require.Equal(t, expectedPercent, percent)
+		require.Equal(t, expectedLimit, limit)
+	}
 }
