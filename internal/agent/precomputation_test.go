@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/localcluster"
 )
 
@@ -64,4 +65,37 @@ func TestNoPlanIsComputedAfterTheTagMoves(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssuePlanOfALimitedSiteWithEarlierImagesIsNotPrecomputed(t *testing.T) {
+	s := startSite(t)
+	s.runAdmin("uplink", "set", "depot", "--mbps", "100")
+	robot := s.startAgents(1)[0]
+	for _, name := range []string{"first", "second"} {
+		s.waitForVersion(s.pushImage(followedTag, fileSizes{name: 20_000}), robot)
+	}
+	version := s.pushImage("app:staged", fileSizes{"first": 20_000, "second": 20_000, "third": 100})
+	s.runAdmin("diff", followedTag, "app:staged") // This waits for the plan from the previous version alone, which is precomputed second.
+
+	s.moveTag(version)
+	s.waitForVersion(version, robot)
+	require.Positive(t, s.countComputedPlans("base_count=2"))
+	testenv.ExpectFailure(t, s.countComputedPlans("base_count=2 is_precomputed=true") > 0, "the plan with both images was computed at the site's request")
+}
+
+func TestKnownIssueImageThatASiteMayNoLongerReadDefeatsPrecomputation(t *testing.T) {
+	s := startSite(t)
+	robot := s.startAgents(1)[0]
+	s.pushImage("vision:stable", fileSizes{"library": 20_000})
+	robot.pullImage("vision:stable")
+	s.runAdmin("site", "access", "depot", "--repository", "app")
+	s.waitForVersion(s.pushImage(followedTag, fileSizes{"first": 20_000}), robot)
+	version := s.pushImage("app:staged", fileSizes{"first": 20_000, "library": 20_000, "second": 100})
+	s.runAdmin("diff", followedTag, "app:staged")
+
+	earlierCount := s.countComputedPlans("is_precomputed=false")
+	s.moveTag(version)
+	s.waitForVersion(version, robot)
+	planCount := s.countComputedPlans("is_precomputed=false") - earlierCount
+	testenv.ExpectFailure(t, planCount == 0, "plans computed at the site's request:", planCount)
 }

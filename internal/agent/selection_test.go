@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -8,9 +9,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -183,4 +186,38 @@ func TestRolloutCompletesWithoutADownloadWhileTheCanaryIsOff(t *testing.T) {
 			require.Less(t, s.uplinkBytes.Load(), int64(maxCompletionBytes))
 		})
 	}
+}
+
+func TestKnownIssuePinOfOneRobotKeepsAnArchiveFromMovingTheTagOfAnother(t *testing.T) {
+	s := startSite(t)
+	s.pushImage(followedTag, fileSizes{"first": 100})
+	robot := s.newRobot().startAgent("--follow", followedTag)
+	s.newRobot().startAgent("--name", "pinned").stopAgent(syscall.SIGTERM)
+	s.runAdmin("rollout", "pin", followedTag, "--site", "depot", "--robot", "pinned")
+	robot.pullImage(followedTag)
+	robot.restartWithoutUplink()
+
+	second := s.pushImage(followedTag, fileSizes{"second": 100})
+	directory, _ := s.saveArchive()
+	s.runAdmin("archive", "load", directory, "--data-dir", robot.directory)
+	testenv.ExpectFailure(t, robot.getActiveDigest() == second, "the robot without a pin keeps the earlier version")
+}
+
+func TestKnownIssueSiteWhoseRobotsAreAllPinnedReceivesASmallUpdate(t *testing.T) {
+	const fileSize = 40_000
+	s := startSite(t)
+	first := s.pushImage(followedTag, fileSizes{"first": 100})
+	robot := s.startAgents(1)[0]
+	s.requireVersionAt(s.changeRollout("pin", followedTag, "--site", "depot", "--robot", robot.getStatus().Name), first, robot)
+
+	var byteCount int64
+	for deadline := time.Now().Add(30 * time.Second); byteCount < fileSize && time.Now().Before(deadline); {
+		time.Sleep(1200 * time.Millisecond) // The registry needs the leader's next offer, which follows an update within a second.
+		sequence := robot.getStatus().Images[0].Sequence
+		s.uplinkBytes.Store(0)
+		s.pushImage(followedTag, fileSizes{"first": 100, fmt.Sprint("unused", sequence): fileSize})
+		s.waitUntil("the robot has the next record", func() bool { return robot.getStatus().Images[0].Sequence > sequence })
+		byteCount = s.uplinkBytes.Load()
+	}
+	testenv.ExpectFailure(t, byteCount < fileSize, "uplink bytes:", byteCount)
 }

@@ -422,3 +422,22 @@ func TestTrialKeepsTCPOnlyIfUDPIsThrottled(t *testing.T) {
 		require.Equal(t, test.expected, actual, name)
 	}
 }
+
+func TestKnownIssueDownloadWithUnderAMinuteLeftStaysOnThrottledUDP(t *testing.T) {
+	t.Parallel()
+	const udpBytesPerSecond = 32_000
+	triesTCP := func(byteCount int64) bool {
+		var trial transportTrial
+		sample := trialSample{time: time.Now(), byteCount: protocol.SegmentSize, remainingBytes: byteCount, isUDP: true}
+		for sample.remainingBytes >= protocol.SegmentSize {
+			sample.time = sample.time.Add(protocol.SegmentSize * time.Second / udpBytesPerSecond)
+			sample.remainingBytes -= protocol.SegmentSize
+			if trial.addSegment(sample) == switchToTCP {
+				return true
+			}
+		}
+		return false
+	}
+	require.True(t, triesTCP(600*udpBytesPerSecond))
+	testenv.ExpectFailure(t, triesTCP(55*udpBytesPerSecond), "a download of 55 s at 256 kbit/s has not tried TCP")
+}

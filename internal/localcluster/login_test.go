@@ -13,7 +13,9 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/network"
@@ -141,6 +143,43 @@ func TestPushAndRolloutWaitRenewTheirTokens(t *testing.T) {
 	robot.startAgent()
 	require.NoError(t, <-results)
 	require.NoError(t, <-results)
+}
+
+// readsRenewalSecret reports whether a command of the job opens its renewal secret, which it replaces by a FIFO.
+func (c *clusterProcess) readsRenewalSecret(arguments ...string) bool {
+	paths, err := filepath.Glob(strings.TrimPrefix(c.environment[0], "XDG_CONFIG_HOME=") + "/wisp/logins/*")
+	require.NoError(c.t, err)
+	require.Len(c.t, paths, 1)
+	require.NoError(c.t, os.Remove(paths[0]))
+	require.NoError(c.t, syscall.Mkfifo(paths[0], 0o600))
+
+	result := make(chan error, 1)
+	go func() {
+		_, err := c.runWisp(arguments...)
+		result <- err
+	}()
+	for hasRead := false; ; {
+		// This open succeeds only while a reader waits, and a command does not exit before its renewal has ended.
+		if writer, err := os.OpenFile(paths[0], os.O_WRONLY|syscall.O_NONBLOCK, 0); err == nil {
+			hasRead = true
+			require.NoError(c.t, writer.Close())
+		}
+		select {
+		case err := <-result:
+			require.NoError(c.t, err)
+			return hasRead
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+}
+
+func TestKnownIssueBackupDoesNotRenewItsToken(t *testing.T) {
+	t.Parallel()
+	cluster, issuer := startCluster(t, t.TempDir(), "--nodes", "1"), logintest.Start(t)
+	cluster.requireSuccess(listJobRuleArguments(issuer, "--scope", "admin")...)
+	job := cluster.logInJob(issuer.SignIDToken(nil))
+	require.True(t, job.readsRenewalSecret("push", "rootfs:"+filepath.Dir(writeTemporaryFile(t, "one")), "app:stable"))
+	testenv.ExpectFailure(t, job.readsRenewalSecret("backup", "create", t.TempDir()), "the backup has not read its renewal secret")
 }
 
 // waitForExpiry also shows that short commands do not renew a token.

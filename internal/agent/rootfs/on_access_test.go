@@ -298,3 +298,14 @@ func TestKnownIssueWriteSeparatesAHardlinkOnAccessWithoutAUUID(t *testing.T) {
 	actual := readText(t, mountPoint, "read-only/hardlink")
 	testenv.ExpectFailure(t, actual == "new", "content of the other link:", actual)
 }
+
+func TestKnownIssueKilledVerifierFailsLookupsOfIntactFiles(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, storetest.NewImage("earlier", "later"))
+	mountPoint := f.mountOnAccess(t)
+	require.Equal(t, "earlier", readText(t, mountPoint, "earlier"))
+
+	f.signalVerifier(t, unix.SIGKILL)
+	result := <-startRead(t, filepath.Join(mountPoint, "later"))
+	testenv.ExpectFailure(t, result == readResult{content: "later"}, "read error:", result.err)
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	leasesapi "github.com/containerd/containerd/api/services/leases/v1"
@@ -121,4 +122,20 @@ func TestMountOfAWithdrawnLayerIsNotReused(t *testing.T) {
 	require.NoError(t, unix.Stat(mountPoint, &after))
 	require.NotEqual(t, before.Dev, after.Dev)
 	require.FileExists(t, filepath.Join(mountPoint, "directory/intact-name"))
+}
+
+// Without an ID-mapped mount, containerd changes the owner of every file, which copies the image.
+func TestKnownIssueContainerWithAUserNamespaceGetsNoIDMappedMount(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	const mapping = "0:100000:65536"
+	s := newTestSnapshotter(t)
+	_, err := s.Prepare(t.Context(), "default/1/extract", "")
+	require.NoError(t, err)
+	require.NoError(t, s.Commit(t.Context(), "default/2/layer", "default/1/extract"))
+
+	labels := snapshots.WithLabels(map[string]string{snapshots.LabelSnapshotUIDMapping: mapping, snapshots.LabelSnapshotGIDMapping: mapping})
+	mounts, err := s.Prepare(t.Context(), "default/3/container", "default/2/layer", labels)
+	require.NoError(t, err)
+	testenv.ExpectFailure(t, slices.Contains(mounts[0].Options, "uidmap="+mapping), "mount options:", mounts[0].Options)
 }

@@ -240,3 +240,16 @@ func TestCachedPackIsCopiedOnlyOnceAVersionNeedsIt(t *testing.T) {
 	require.True(t, result.IsEmpty())
 	require.InEpsilon(t, len(generateFile(2)), result.CopiedBytes, 0.1)
 }
+
+func TestKnownIssueBackupCopiesTheContentOfMergedPacksAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	collector := f.Nodes[0].Collector
+	collector.Limits.UnmergedPackCount = 0
+	report, err := collector.CollectGarbage(t.Context(), protocol.CollectionRequest{})
+	require.NoError(t, err)
+	require.Positive(t, report.MergedPackCount)
+
+	copiedBytes := f.createSnapshot().CopiedBytes
+	testenv.ExpectFailure(t, copiedBytes < int64(len(generateFile(0))), "bytes copied without a push:", copiedBytes)
+}

@@ -1,14 +1,19 @@
 package standby
 
 import (
+	"context"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
@@ -81,4 +86,51 @@ func TestSessionsReturnSlowlyAndStop(t *testing.T) {
 	counts["a"], counts["d"] = 1200, 0
 	require.Zero(t, runInterval(startTime.Add(maxServingTime)))
 	require.Empty(t, planMoves(1, map[string]int64{"a": 1, "b": 0, "c": 0}, []string{"b", "c"}))
+}
+
+func TestKnownIssueSiteWithZonesCanLoseAllConnectionsWithAMinorityOfNodes(t *testing.T) {
+	t.Parallel()
+	const minorityCount = 2
+	service, nodes := &Service{config: Config{NodeName: "0"}}, createNodes(5)
+	for index, zone := range []string{"a", "a", "b", "b", "c"} {
+		nodes[index].Zone = zone
+	}
+	service.nodes.Store(&nodes)
+	connectionCount := 1 + service.getPlacement().standbyCount
+	testenv.ExpectFailure(t, connectionCount > minorityCount, "connections of a site:", connectionCount)
+}
+
+// sessionCounts answers getSessionCount for each host.
+type sessionCounts map[string]int64
+
+func (c sessionCounts) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	getSessionCount.NewHandler(func(context.Context, protocol.Empty) (int64, error) { return c[request.URL.Host], nil }).ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
+
+// offersMove reports whether a node with many sessions offers one to an idle node of the same role.
+func offersMove(t *testing.T, role protocol.NodeRole) (hasOffered bool) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := createNodes(2)
+		for index := range nodes {
+			nodes[index].Zone, nodes[index].Role, nodes[index].Endpoint = "a", role, "https://node"+nodes[index].Name+".invalid"
+		}
+		service := &Service{config: Config{NodeName: "0", Transport: sessionCounts{"node0.invalid": 100}}, failures: newFailureLog(), balancer: newBalancer()}
+		service.nodes.Store(&nodes)
+		service.balancer.sessionCount.Store(100)
+		go service.runBalanceLoop(t.Context())
+		select {
+		case <-service.balancer.moves:
+			hasOffered = true
+		case <-time.After(maxServingTime):
+		}
+	})
+	return hasOffered
+}
+
+func TestKnownIssueIdleSitesDoNotMoveToAReturnedEdge(t *testing.T) {
+	t.Parallel()
+	require.True(t, offersMove(t, protocol.RoleCore))
+	testenv.ExpectFailure(t, offersMove(t, protocol.RoleEdge), "an edge with 100 sessions has offered none to an idle edge")
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/lab/link"
 )
 
@@ -31,6 +32,7 @@ func TestTransferStaysNearTheLimitsOfItsLink(t *testing.T) {
 		"policer-32":    {1.16, 3, 0},
 		"reordering":    {1.07, 2.5, 150 * time.Millisecond},
 		"stalls":        {1.05, 1, time.Minute},
+		"long-stalls":   {1.05, 1, time.Minute},
 	} {
 		conditions := simulatedLinks[name]
 		actual := requireTransfer(t, newSimulation(conditions, 1), size, conditions)
@@ -174,4 +176,12 @@ func TestOutageBeforeALongerRouteIsNotTakenForASlowerLink(t *testing.T) {
 	for seed := range uint64(20) {
 		require.Less(t, requireTransfer(t, newSimulation(conditions, seed), size, conditions).duration, conditions.TransmissionTime(size), "seed %d", seed)
 	}
+}
+
+func TestKnownIssueFirstDownloadRepeatsBytesBehindAPolicerWithALargeBucket(t *testing.T) {
+	t.Parallel()
+	const size, maxByteRatio = 5e6, 1.09
+	conditions := simulatedLinks["policer-2000"]
+	byteRatio := requireTransfer(t, newSimulation(conditions, 1), size, conditions).byteRatio
+	testenv.ExpectFailure(t, byteRatio <= maxByteRatio, "bytes for each byte:", byteRatio)
 }
