@@ -210,14 +210,16 @@ func TestKnownIssueSiteWhoseRobotsAreAllPinnedReceivesASmallUpdate(t *testing.T)
 	robot := s.startAgents(1)[0]
 	s.requireVersionAt(s.changeRollout("pin", followedTag, "--site", "depot", "--robot", robot.getStatus().Name), first, robot)
 
-	var byteCount int64
-	for deadline := time.Now().Add(30 * time.Second); byteCount < fileSize && time.Now().Before(deadline); {
-		time.Sleep(1200 * time.Millisecond) // The registry needs the leader's next offer, which follows an update within a second.
-		sequence := robot.getStatus().Images[0].Sequence
-		s.uplinkBytes.Store(0)
-		s.pushImage(followedTag, fileSizes{"first": 100, fmt.Sprint("unused", sequence): fileSize})
-		s.waitUntil("the robot has the next record", func() bool { return robot.getStatus().Images[0].Sequence > sequence })
-		byteCount = s.uplinkBytes.Load()
+	// The registry needs the leader's offer, which follows an update within a second, and sends the bytes after the record.
+	const maxPushCount, pushInterval = 10, 1500 * time.Millisecond
+	s.uplinkBytes.Store(0)
+	hasReceivedFile := func() bool { return s.uplinkBytes.Load() >= fileSize }
+	for index := 0; index < maxPushCount && !hasReceivedFile(); index++ {
+		s.pushImage(followedTag, fileSizes{"first": 100, fmt.Sprint("unused", index): fileSize})
+		for deadline := time.Now().Add(pushInterval); !hasReceivedFile() && time.Now().Before(deadline); {
+			time.Sleep(20 * time.Millisecond)
+		}
 	}
-	testenv.ExpectFailure(t, byteCount < fileSize, "uplink bytes:", byteCount)
+	require.Equal(t, first, robot.getActiveDigest())
+	testenv.ExpectFailure(t, !hasReceivedFile(), "uplink bytes:", s.uplinkBytes.Load())
 }

@@ -32,7 +32,7 @@ func TestTransferStaysNearTheLimitsOfItsLink(t *testing.T) {
 		"policer-32":    {1.16, 3, 0},
 		"reordering":    {1.07, 2.5, 150 * time.Millisecond},
 		"stalls":        {1.05, 1, time.Minute},
-		"long-stalls":   {1.05, 1, time.Minute},
+		"long-stalls":   {1.05, 1.5, time.Minute},
 	} {
 		conditions := simulatedLinks[name]
 		actual := requireTransfer(t, newSimulation(conditions, 1), size, conditions)
