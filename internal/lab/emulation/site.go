@@ -25,6 +25,10 @@ import (
 
 const platform = "linux/" + runtime.GOARCH
 
+// maxInitialManifestCount leaves room for releases. With more than protocol.MaxPlanBases, a leader searches its robots' files,
+// which an emulated site does not have.
+const maxInitialManifestCount = protocol.MaxPlanBases / 2
+
 // Config configures a Site.
 type Config struct {
 	// Registry needs no token.
@@ -62,7 +66,7 @@ func NewSite(ctx context.Context, config Config) (*Site, error) {
 		self.Agent, self.KeyID = protocol.AgentInfo{Version: "emulated", Platform: platform}, config.Robots[0].computeKeyID()
 		self.Images, self.HasUnreferencedContent = config.InitialImages[:1], false
 		for _, image := range config.InitialImages { // A real leader copies the bases that it lacks from its peers.
-			if !self.HasManifest(image.Manifest) {
+			if !self.HasManifest(image.Manifest) && len(self.Manifests) < maxInitialManifestCount {
 				self.Manifests = append(self.Manifests, image.Manifest)
 			}
 		}
