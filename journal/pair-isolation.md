@@ -98,3 +98,11 @@ A CPU profile of `BenchmarkPairStall` at 100 MiB has no dominant phase either. I
 | Reads of write-ahead logs | 0.5 | No. They give the positions that the recovery rule compares |
 
 So letting the running node keep its database file, by itself, saves one rewrite and one scan: about an eighth of that work. It was not built, because that meets no target, and changes how a generation is installed.
+
+## A stall during the formation
+
+A history check on a machine with saturated disks found no pair 32 s after a node was cut off. The second node's disk had stalled for 10 s, so `record-pair` timed out after
+the silent member's removal. The stall also reset the 12 s timer, which required exactly one silent node, and a crash 4 s after the stall left the registry waiting for the third node.
+
+The timer now continues for a node that is isolated and has not answered since. Two options were rejected without measurement. A timer for each node would exclude the last node to return
+from a partition of all three. Resuming every isolation that has no valid record could isolate a node that is rejoining. A stall before the isolation still restarts the timer.

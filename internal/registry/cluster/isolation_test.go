@@ -3,6 +3,7 @@ package cluster
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -98,6 +99,46 @@ func TestUnfinishedIsolationEndsWithTheNodesRejoin(t *testing.T) {
 	c.waitUntilEqual()
 	c.stopMembers(1)
 	c.execute(0, clientv3.OpPut("key", "value"))
+}
+
+func TestPairFormationResumesAtOnceAfterAStall(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.waitUntilEqual()
+	c.stopBackgroundTasks()
+	target, instance := c.buildIsolationRequest().Target, c.members[0].instance.Load()
+	c.stopMembers(2)
+
+	type statusMap = map[string]protocol.MetadataStatus
+	healthy, stalled, unreachable := statusMap{"a": {}, "b": {}}, statusMap{"a": {}, "b": {StallDuration: slowProbeDuration}}, statusMap{"a": {}}
+	trackComparisons := func(comparisons ...statusMap) (silentNames []string) {
+		for _, member := range c.members[:2] {
+			silence := &silenceTimer{name: "c", startTime: time.Now().Add(-time.Hour)}
+			for _, statuses := range comparisons {
+				member.trackSilence(t.Context(), statuses, silence)
+			}
+			silentNames = append(silentNames, member.getSilentName())
+		}
+		return silentNames
+	}
+	require.Equal(t, []string{"", ""}, trackComparisons(stalled, healthy), "c is not isolated yet")
+
+	// These are the steps of formPair before it writes the records.
+	require.Eventually(t, func() bool {
+		_, err := c.members[0].isolateOnBothNodes(t.Context(), instance, target)
+		return err == nil
+	}, testTimeout, stepInterval)
+	require.Eventually(t, func() bool {
+		_ = changeMembership(t.Context(), instance, instance.RemoveMember, uint64(target.MemberID))
+		return instance.findMemberID("c") == 0
+	}, testTimeout, stepInterval)
+
+	require.Equal(t, []string{"", ""}, trackComparisons(statusMap{"a": {}, "b": {}, "c": {}}, healthy), "c has answered")
+	require.Equal(t, []string{"c", "c"}, trackComparisons(stalled, unreachable, healthy))
+	require.Eventually(t, func() bool {
+		c.members[0].isolateSilentNode(t.Context())
+		return instance.getPairState().IsValid
+	}, testTimeout, stepInterval)
 }
 
 func TestPairRecordCountsOnlyForItsMembership(t *testing.T) {

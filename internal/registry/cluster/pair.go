@@ -230,7 +230,11 @@ func (m *Member) trackSilence(ctx context.Context, statuses map[string]protocol.
 		status, hasAnswered := statuses[name]
 		return hasAnswered && status.StallDuration < slowProbeDuration
 	})
-	if len(nodeNames) != pairedNodeCount || len(silentNames) != 1 || silentNames[0] != silence.name {
+	isOnlySilentNode := slices.Equal(silentNames, []string{silence.name})
+	// A stall of either other node may have interrupted formPair, whose repetition must not wait for the delay again.
+	isSilentAndIsolated := slices.Contains(silentNames, silence.name) && m.hasIsolated(silence.name)
+	shouldKeepTimer := isOnlySilentNode || isSilentAndIsolated
+	if len(nodeNames) != pairedNodeCount || !shouldKeepTimer {
 		*silence = silenceTimer{startTime: time.Now()}
 		if len(silentNames) == 1 {
 			silence.name = silentNames[0]
@@ -246,6 +250,11 @@ func (m *Member) trackSilence(ctx context.Context, statuses map[string]protocol.
 	}
 	m.silentName.Store(&silentName)
 	m.excludedName.Store(&excludedName)
+}
+
+func (m *Member) hasIsolated(name string) bool {
+	instance := m.instance.Load()
+	return instance != nil && instance.getIsolation().Name == name
 }
 
 // isolateSilentNode forms a pair if the other answering node agrees. An isolation cannot be undone, so it also finishes one.
