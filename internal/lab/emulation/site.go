@@ -58,6 +58,7 @@ type Site struct {
 
 // NewSite returns a site that does not contact the registry until Run.
 func NewSite(ctx context.Context, config Config) (*Site, error) {
+	config.InitialImages = limitDistinctImages(config.InitialImages)
 	leader, err := newLeader(ctx, config)
 	if err != nil {
 		return nil, err
@@ -66,12 +67,25 @@ func NewSite(ctx context.Context, config Config) (*Site, error) {
 		self.Agent, self.KeyID = protocol.AgentInfo{Version: "emulated", Platform: platform}, config.Robots[0].computeKeyID()
 		self.Images, self.HasUnreferencedContent = config.InitialImages[:1], false
 		for _, image := range config.InitialImages { // A real leader copies the bases that it lacks from its peers.
-			if !self.HasManifest(image.Manifest) && len(self.Manifests) < maxInitialManifestCount {
+			if !self.HasManifest(image.Manifest) {
 				self.Manifests = append(self.Manifests, image.Manifest)
 			}
 		}
 	})
 	return &Site{leader: leader, config: config}, nil
+}
+
+// limitDistinctImages replaces the images beyond maxInitialManifestCount distinct ones with the first.
+func limitDistinctImages(images []site.Image) []site.Image {
+	limited, isKept := slices.Clone(images), map[object.Digest]bool{}
+	for index, image := range images {
+		if len(isKept) < maxInitialManifestCount {
+			isKept[image.Manifest] = true
+		} else if !isKept[image.Manifest] {
+			limited[index] = images[0]
+		}
+	}
+	return limited
 }
 
 func (r Robot) computeKeyID() protocol.KeyID {
