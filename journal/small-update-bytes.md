@@ -57,3 +57,8 @@ At 3% it took 1.18 to 1.30.
 
 Of 18.4 s, headers and retransmissions take 16.85, the wait for the first credit 0.8, the last packet's path 0.4, and storing the image the rest. Only a standing credit above 64 KiB would remove that wait.
 The one slow site had lost the TCP packet with its plan.
+
+## A recipe that displaced the first segments
+
+`TestFirstSegmentsNeedNoCreditAndCrossOnce` failed on a loaded machine. If a bundle took over 100 ms to encode, the node pushed the recipe alone, and then sent no first segments, which costs the update a round trip.
+It now holds a lone recipe back when the plan's new files alone exceed the credit.

@@ -107,7 +107,9 @@ func (s *Service) collectSmallParts(ctx context.Context, stored *storedPlan, max
 			}
 			bundles, unsent = append(bundles, part), append(unsent, part.content)
 		case <-time.After(earlyPartDelay):
-			if sendParts != nil && len(unsent) > 0 {
+			// A recipe alone would use up the credit for the first segments of a plan that proves too large.
+			isLikelyToFit := len(bundles) > 0 || stored.countBytesWithoutBase() <= maxBytes
+			if sendParts != nil && len(unsent) > 0 && isLikelyToFit {
 				sendParts(unsent)
 				unsent = nil
 			}
