@@ -38,7 +38,8 @@ func TestHungMemberLeavesClientsAndChecksToOthers(t *testing.T) {
 
 	t.Run("clients", func(t *testing.T) {
 		require.Eventually(t, func() bool { return c.members[2].WatchSpeed().Err() != nil }, testTimeout, stepInterval)
-		require.False(t, c.members[2].IsProgressing())
+		// The other tests' clusters can saturate this process at any time, which extends the retention of the last progress.
+		require.Eventually(t, func() bool { return !c.members[2].IsProgressing() }, saturatedProgressRetention, stepInterval)
 	})
 	t.Run("scrub", func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
