@@ -704,3 +704,45 @@ When a second of three nodes is killed within 150 ms of the first one's restart,
 
 `wisp backup` with the `medium` corpus (1.2 GB) and one node, single runs: the first backup took 11.8 s and 470 MB, the backup
 after the next build 2.3 s (49 MB copied, the rest rehashed), and the restore 4.3 s.
+
+## Whole fleets with release 2
+
+`wisp-lab fleet` ([commands and verification](../docs/internals/fleet-testing.md)) on separate virtual machines of 8 cores, whose speeds differ by up to a factor of 2.
+The **image has 50 MB, and the robots' disks are in memory**. Sites have 4 to 30 robots, start from mixed versions and follow 8 Zipf tags, which are promoted together.
+Uplinks are 1-5 Mbit/s, 300-800 ms and 0-3% loss. A failing node is disconnected just before the tags move, loses power, and returns before the next step.
+Every robot's result was verified after every step.
+
+### 100,000 robots
+
+`scenarios/fleet/100000-robots.toml`: 12,500 sites and 5 nodes, limited to 10,000 connections each. 573 robots in 70 sites are real agents. **The other sites are
+[emulated](../docs/internals/fleet-testing.md#emulated-sites)**: their leaders run the agent's code, but their LANs and installations take no time. Updates are random bytes.
+The lab's gateway and tunnels took about 1.3 cores of each node's machine. Cells show two runs of release 2.
+
+| Update | Ready, p50 | Ready, p99 (target for 200 KB: 10 s) | Real agents, p99 | Longest reconnection (15 s) | Slowest `wisp fleet status` (2 s) | Transactions | Database (300 MB) |
+|---|---|---|---|---|---|---|---|
+| 200 KB, a node fails | 6.5, 7.5 s | **13.0, 20.7 s** | 13.2, 21.3 s | 7.4, 15.0 s | **3.8, 3.4 s** | 840, 951 | 174, 165 MB |
+| 200 KB | 6.1, 5.7 s | **10.7, 10.5 s** | 11.7, 11.0 s | 3.9, 2.0 s | **4.9, 2.5 s** | 724, 710 | 213, 202 MB |
+| 200 KB, another node fails, 90 to 100 s after the first | 7.3, 8.0 s | **13.1, 54.1 s** | 12.2, 42.9 s | 7.2, 9.2 s | **4.6, 4.3 s** | 868, 1,854 | 253, 227 MB |
+| 10 MB, a third node fails; first run only | 213 s | 246 s | 216 s | **16.5 s** | **4.8 s** | 6,292 | **359 MB** |
+
+The 10 MB update was limited by the nodes, at 4.0 Gbit/s. Their processes used **2.9 cores for each Gbit/s** (target 1.5), and up to 3.0 GiB of RSS at the ends of steps.
+No host of sites was saturated for more than 1 s of a 200 KB update. The registry held 7 versions, **not the target's 40,000**.
+
+The second run compacted the metadata every minute, which is reverted. In its third step, 4% of the sites had no standby connection, and a further node failed after 53 s.
+The [fix](fleet-scale.md#what-12500-sites-cost-the-registry) was **not measured** on a fleet.
+
+### 2,400 real agents
+
+`scenarios/fleet/2400-robots.toml`: 300 sites and 3 nodes of 4 cores, one run of release 2. Builds are real, and promoted at least 10 s after their push.
+Each of 80 hosts ran 30 robots. "Excess" is the time to ready minus 1.25 times the site's floor. "Saturated" is a host's time at 90% CPU or more.
+
+| Build | Payload, p50 | Ready, p50 / p99 | Excess, p50 / p99 (target 5 s) | Saturated, median / worst host |
+|---|--:|--:|--:|--:|
+| All code, from 4 versions; a node fails | 116 KB | 9.2 / 15.6 s | 8.7 / **15.2 s** | 7 / 14 s |
+| A package and C++ | 1.35 MB | 9.5 / 17.3 s | 3.6 / **11.9 s** | 4 / 19 s |
+| All code and a model; another node fails | 164 KB | 3.4 / 9.8 s | 2.8 / **9.4 s** | 0 / 5 s |
+
+**The hosts limited the first two steps**, which took about 2 CPU seconds for each robot. They did not limit the third: its p99 excess was 9.5 s on hosts that were never saturated.
+
+![Robots ready over time](../docs/images/robots-ready.svg)
+

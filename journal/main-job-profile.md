@@ -80,3 +80,41 @@ they encoded two plans, and still modelled the first pull of the earlier build.
 
 **The last robots had more work, and waited for one peer.** At their sites, one or two robots held the later build, so the plan used its files as bases. That halves the uplink's bytes, but every other robot copied 160 to 260 MB.
 The holders sent half of that, up to 1.8 GB over 50 to 100 Mbit/s, and the download began only afterward. A few others were on a machine that needed three times the CPU time.
+
+## 50,000 sites, after the changes
+
+The same machines and scenario, with the product of d011c853. Every robot was verified in each row. The limit for 200 KB is 2.1 s, from the slowest link; the edges need 1 s for all 85 Gbit at one core for each Gbit/s.
+
+| Seconds from the move: half; 90%; 99%; last | First message | A tenth of the bytes | 98% of the bytes | Ready | Tail |
+|---|---|---|---|---|--:|
+| The real build, from 100 versions | 3.0; 4.9; 6.3; 11 | 4.0; 7.0; 9.6; 13 | 4.5; 8.2; 11; 18 | 5.2; 8.7; 11.2; 18 | 10 |
+| The same in an earlier run | 2.6; 4.4; 5.6; 11 | 3.5; 6.6; 10; 12 | 4.1; 8.4; 11; 21 | 4.7; 8.9; 11.5; 21 | 13 |
+| 200 KB | 3.0; 4.8; 6.9; 8.7 | 7.7; 17; 19; 21 | 12; 22; 27; 35 | 12; 22; 27; 36 | 14 |
+| 200 KB as a zone is cut off, during a collection and pushes | 0.3; 0.6; 0.9; 66 | 20; 34; 44; 68 | 35; 46; 51; 69 | 35; 47; 51; 69 | 23 |
+| 200 KB as all edges are killed and restarted | 2.7; 4.0; 6.7; 32 | 17; 26; 33; 44 | 22; 33; 39; 46 | 23; 34; 39; 46 | 12 |
+
+| Until 90% were ready | Uplink | Waiting for the announcement | For the download | After it | Median edge, with its host's share | Median machine of sites | One core node |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The real build | 2% | 58% | 31% | 8% | 63% busy | 71% | 75% |
+| 200 KB | 5% | 24% | 69% | 2% | 61% | 57% | 45% |
+| A zone is cut off | 2% | 1% | 95% | 1% | 83 to 93%, of those that remained | 59% | Cut off |
+| Edges restart | 3% | 12% | 83% | 2% | 82% | 59% | 71% |
+
+In the zone's row, the first message is the alert. Computing and disks are under 1%, because most robots are emulated. The sites of the last 1% also waited for their downloads, for 81 to 96% of the time in the 200 KB steps.
+
+The last site of the real build went from 527 to 18 s. The changes were not separated at this size. A build with only the first two took 33 s by the sites' logs, with 50,654 session starts instead of 147,000.
+
+### What stands in the way
+
+| Gap | Measurement | Not yet known or tried |
+|---|---|---|
+| Announcements take 3 to 7 s | Moving 50 tags takes 1.3 to 1.8 s. Each core node then answers 10,000 sessions. Listing the offers again for each moved tag took 7% of their CPU time | Sharing that list. Announcing through edges, once for each tag |
+| After a failure, the edges compute | They were 83 to 93% busy while they sent 2.1 Gbit/s: handshakes, sessions and channels of moving sites, and the lab's gateway and tunnel | No profile of those steps was kept |
+| Without a failure, nothing is saturated on average | 200 KB ran at 3.6 Gbit/s. Some hosts took two thirds of an edge's time, and the busiest machine of sites was saturated for 18 s | Whether credit checks, lease writes or those machines cause the waiting |
+| Large downloads | 10 MB ran at 8.9 Gbit/s, from 20 to 46 s after the move, with edges 35 to 64% busy and most machines of sites under 25%. It was stopped there | The cause. By that CPU use, these edges would saturate at about 17 Gbit/s with the lab's overhead, far from 60 |
+
+### Runs that failed
+
+Two runs ended at the verification of one site of 250 robots with over 32 versions. Its leader searched its robots' files, as it must above that limit, and the emulation took the plan of the manifest alone for a download.
+An emulated site now has at most 16 initial versions. My first fix limited only the leader's list, and I did not test it before the next run.
+The core nodes did not answer `/metrics` within the lab's 3 s after most steps, so the report lacks their CPU time.

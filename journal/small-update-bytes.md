@@ -61,4 +61,4 @@ The one slow site had lost the TCP packet with its plan.
 ## A recipe that displaced the first segments
 
 `TestFirstSegmentsNeedNoCreditAndCrossOnce` failed on a loaded machine. If a bundle took over 100 ms to encode, the node pushed the recipe alone, and then sent no first segments, which costs the update a round trip.
-It now holds a lone recipe back when the plan's new files alone exceed the credit.
+It now holds a lone recipe back when the plan's new files alone exceed the credit. With that delay set to 1 µs, the test failed before the change and passed after it.

@@ -198,3 +198,8 @@ A model that had written none of them read every hunk that changes or removes a 
 | beda1753: the test of expired pins | As strict as before e540f9c | See the previous section |
 | 04def80a: the known issue of a lost base became plain for 100 KB | As strict, by reading | The limit of bytes is the same. Another robot first pulls the build, so that the encoding cannot hide the fault. A base of 600 KB remains a known issue |
 | The others | Renames, moved pages, shared helpers, or added assertions | Only read. The renames of the lineage model and the fleet schedule were compared word by word |
+
+## A hung member's progress
+
+`TestHungMemberLeavesClientsAndChecksToOthers` required at once that a hung member no longer counts as progressing. That failed when the other tests saturated the shared process, which extends the retention to 5 s by design.
+It now waits that long. The review found this looser, so `TestOverdueProbeCountsAsProgressOnlyWithRecentlyAppliedEntries` checks the rule with injected times. The log also suggests that a saturated, hung node can readmit clients once.

@@ -89,3 +89,19 @@ func TestMemberWithoutALeaderEndsItsRunningRequestsOnce(t *testing.T) {
 	require.ErrorIs(t, context.Cause(period), errNoQuorum)
 	require.NoError(t, member.WatchSpeed().Err())
 }
+
+func TestOverdueProbeCountsAsProgressOnlyWithRecentlyAppliedEntries(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	member := c.members[0]
+	member.stop() // The probes and samples must not replace the injected states.
+	member.background.Wait()
+	isProgressingAfter := func(progressAge time.Duration) bool {
+		member.readProbe.startTime.Store(new(time.Now().Add(-slowProbeDuration)))
+		member.load.state.Store(&loadState{progressTime: time.Now().Add(-progressAge)})
+		return member.IsProgressing()
+	}
+
+	require.True(t, isProgressingAfter(-time.Minute))
+	require.False(t, isProgressingAfter(progressRetention))
+}
