@@ -118,3 +118,27 @@ The last site of the real build went from 527 to 18 s. The changes were not sepa
 Two runs ended at the verification of one site of 250 robots with over 32 versions. Its leader searched its robots' files, as it must above that limit, and the emulation took the plan of the manifest alone for a download.
 An emulated site now has at most 16 initial versions. My first fix limited only the leader's list, and I did not test it before the next run.
 The core nodes did not answer `/metrics` within the lab's 3 s after most steps, so the report lacks their CPU time.
+
+## The main job at full size, after the changes
+
+The same scenario and number of machines, with the product of d011c853. The push took 6.1 s. **fleet status had all 2,400 robots ready after 142 s, instead of over 480.** The run was interrupted during the verification,
+so the figures are those of the 2,304 robots whose machines had finished it. The controller had not yet compared their trees' digests with containerd's. One run, on other hosts than the first.
+
+| Seconds from the move | Half | 90% | 99% | Last | Tail, from 90% |
+|---|--:|--:|--:|--:|--:|
+| First message | 1.6 | 4.6 | 5.1 | 5.2 | 0.6 |
+| A tenth of the bytes | 12 | 38 | 53 | 55 | 17 |
+| 98% of the bytes | 15 | 40 | 55 | 57 | 17 |
+| Ready | 53 | 76 | 113 | 119; about 140 for all | About 65 |
+| Ready, the 40 robots with their own cores | 22 | 27 | 44 | 44 | 17 |
+
+| Share of the time | Computing | Waiting for a CPU | Disk | Uplink | Waiting for the announcement | Waiting for the download | Waiting for peers after it |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| All robots, until 90% were ready | 12% | 70% | 0% | 0% | 4% | 13% | 1% |
+| The sites of the last 1% | 8% | 83% | 0% | 0% | 1% | 8% | 0% |
+| The 40 with their own cores | 34% | 15% | 6% | 2% | 7% | 36% | 0% |
+
+With the push, the median robot with its own cores needs 28 s, or 1.6 times the limit. A site paid 286 kB or 640 to 670 kB, as before. The last robots are now 30 on one machine, and wait for its CPUs.
+[Robots copy bases from each other](base-distribution.md): in the slowest sites, the busiest robot's LAN traffic fell from up to 1,775 MB to 357.
+
+What stands in the way is the codec's 14 CPU seconds on each robot, and 15 s until three nodes of 4 cores have encoded and sent the build. A site whose leader lacks the bases also copies them before it downloads, for up to 40 s.
