@@ -14,7 +14,14 @@ import (
 
 // Exclusion removes paths from an image. It is not safe for concurrent use.
 type Exclusion struct {
-	matcher *patternmatcher.PatternMatcher
+	rules []exclusionRule
+}
+
+// exclusionRule is one pattern. Each has its own matcher, because a matcher of several patterns does not record
+// a directory's match of a pattern that leaves the directory's own result unchanged.
+type exclusionRule struct {
+	matcher     *patternmatcher.PatternMatcher
+	isException bool
 }
 
 // ParseExclusion takes the lines of a .dockerignore file, which are relative to the image's root.
@@ -23,29 +30,48 @@ func ParseExclusion(patterns []string) (*Exclusion, error) {
 	if err != nil {
 		return nil, err
 	}
+	var exclusion Exclusion
 	for _, pattern := range cleaned {
-		// A matcher compiles a pattern only when a path reaches it.
-		if _, err := patternmatcher.MatchesOrParentMatches("path", []string{strings.TrimPrefix(pattern, "!")}); err != nil {
+		paths, isException := strings.CutPrefix(pattern, "!")
+		if paths == "" {
+			return nil, fmt.Errorf("exclusion pattern %q names no path", pattern)
+		}
+		matcher, err := patternmatcher.New([]string{paths})
+		if err == nil {
+			// A matcher compiles its pattern at the first match.
+			_, err = matcher.MatchesOrParentMatches("path")
+		}
+		if err != nil {
 			return nil, fmt.Errorf("exclusion pattern %q: %w", pattern, err)
 		}
+		exclusion.rules = append(exclusion.rules, exclusionRule{matcher, isException})
 	}
-	matcher, err := patternmatcher.New(cleaned)
-	return &Exclusion{matcher}, err
+	return &exclusion, nil
 }
 
-// removeEntries returns image without the excluded entries. It keeps the parents of an entry that an exception restores.
+// removeEntries returns image without the excluded entries. The last rule that matches an entry or one of its parents decides.
+// It keeps the parents of an entry that an exception restores.
 func (x *Exclusion) removeEntries(image *manifest.Manifest) (*manifest.Manifest, error) {
-	directoryMatches, isKept := map[string]patternmatcher.MatchInfo{}, map[string]bool{manifest.RootPath: true}
-	for index := 1; index < len(image.Entries); index++ {
-		entry := &image.Entries[index]
-		isExcluded, matches, err := x.matcher.MatchesUsingParentResults(entry.Path, directoryMatches[path.Dir(entry.Path)])
-		if err != nil {
-			return nil, fmt.Errorf("match %q: %w", entry.Path, err)
+	excludedEntries := make([]bool, len(image.Entries))
+	for _, rule := range x.rules {
+		directoryMatches := map[string]patternmatcher.MatchInfo{}
+		for index := 1; index < len(image.Entries); index++ {
+			entry := &image.Entries[index]
+			isMatch, matches, err := rule.matcher.MatchesUsingParentResults(entry.Path, directoryMatches[path.Dir(entry.Path)])
+			if err != nil {
+				return nil, fmt.Errorf("match %q: %w", entry.Path, err)
+			}
+			if entry.Type == manifest.TypeDirectory {
+				directoryMatches[entry.Path] = matches
+			}
+			if isMatch {
+				excludedEntries[index] = !rule.isException
+			}
 		}
-		if entry.Type == manifest.TypeDirectory {
-			directoryMatches[entry.Path] = matches
-		}
-		for kept := entry.Path; !isExcluded && !isKept[kept]; kept = path.Dir(kept) {
+	}
+	isKept := map[string]bool{manifest.RootPath: true}
+	for index, isExcluded := range excludedEntries {
+		for kept := image.Entries[index].Path; !isExcluded && !isKept[kept]; kept = path.Dir(kept) {
 			isKept[kept] = true
 		}
 	}

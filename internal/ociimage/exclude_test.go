@@ -19,6 +19,9 @@ func TestExclusionFollowsDockerignore(t *testing.T) {
 		{[]string{"*.pyc", "/doc/"}, []string{".", "app", "app/a.py", "app/a.pyc", "app/link"}},
 		{[]string{"**/*.pyc", "doc", "!doc/*/copyright"}, []string{".", "app", "app/a.py", "app/link", "doc", "doc/x", "doc/x/copyright"}},
 		{[]string{"**"}, []string{"."}},
+		// These directory patterns do not change the result for the directory itself.
+		{[]string{"doc", "**/*.pyc", "!app"}, []string{".", "app", "app/a.py", "app/a.pyc", "app/link"}},
+		{[]string{"*", "!doc/*/manual", "doc/y"}, []string{".", "doc", "doc/x", "doc/x/manual"}},
 	} {
 		exclusion, err := ParseExclusion(test.patterns)
 		require.NoError(t, err)
