@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
 # Usage: packaging/build.sh OUTPUT_DIRECTORY
-# Builds static binaries and Debian packages for amd64 and arm64, a container image for both, and the Helm chart. VERSION overrides the version.
+# Builds static binaries and Debian packages for amd64 and arm64, a container image for both, and the Helm chart. VERSION overrides packaging/VERSION.
 # The wisp-robot binaries omit the registry.
 set -euo pipefail
 umask 022
 output_directory=$(realpath -m "${1:?usage: $0 OUTPUT_DIRECTORY}")
-version=${VERSION:-0.2.1}
 cd "$(dirname "$0")/.."
+version=${VERSION:-$(<packaging/VERSION)}
 root=$(mktemp -d)
 trap 'rm -rf "$root"' EXIT
 

@@ -5,10 +5,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/mod/semver"
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
@@ -70,4 +73,21 @@ func TestRobotBuildOmitsTheRegistry(t *testing.T) {
 	require.NotContains(t, packages, "internal/registry")
 	require.NotContains(t, packages, "go.etcd.io/etcd")
 	require.NotRegexp(t, `go-oidc|go-jose|x/oauth2`, packages)
+}
+
+// apt does not replace a package by another of the same version. CHANGELOG.md has a heading for each published release.
+func TestVersionIsNewAndDocumented(t *testing.T) {
+	version := strings.TrimSpace(runProgram(t, "", "cat", "VERSION"))
+	changelog := runProgram(t, "..", "cat", "CHANGELOG.md")
+	var releaseNumbers []string
+	for _, heading := range regexp.MustCompile(`(?m)^## Release (\d+)$`).FindAllStringSubmatch(changelog, -1) {
+		releaseNumbers = append(releaseNumbers, heading[1])
+	}
+	require.NotEmpty(t, releaseNumbers)
+	require.Positive(t, semver.Compare(semver.MajorMinor("v"+version), "v0."+releaseNumbers[0]), "release N has version 0.N.0")
+
+	fileNames := runProgram(t, "..", "grep", "--recursive", "--only-matching", "--extended-regexp", `wisp(_|:|-image-|-chart-)[0-9]+\.[0-9]+\.[0-9]+`, "README.md", "docs")
+	for fileName := range strings.Lines(fileNames) {
+		require.Contains(t, fileName, version)
+	}
 }
