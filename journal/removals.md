@@ -34,7 +34,7 @@ sends and the earlier ones never do.
 
 ## The upgrade test
 
-`TestUpgradeFromRelease3DuringAStagedRolloutLosesNothing` replaces three nodes, the command and three agents in turn, under pushes and reads. No command lists withdrawals, so a robot
+`TestUpgradeDuringAStagedRolloutLosesNothing` replaces three nodes, the command and three agents in turn, under pushes and reads. No command lists withdrawals, so a robot
 that was off since before a rollback fails the next version at the end, and must not return to the withdrawn one. In a run without the rollback it did return to that version.
 
 ## What stays

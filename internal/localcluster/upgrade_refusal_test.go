@@ -158,7 +158,7 @@ func TestNodeOfRelease2RefusesUpgradedDataBeforeAnyWrite(t *testing.T) {
 	expected := readFiles()
 
 	earlier := &clusterProcess{t: t, executable: testenv.BuildRelease2(t)}
-	earlier.requireFailure(`actual identity "format 4,`, node.Command[1:]...)
+	earlier.requireFailure(`actual identity "format 5,`, node.Command[1:]...)
 	require.Equal(t, expected, readFiles())
 	cluster.startNode(node)
 	cluster.waitUntilHealthy()

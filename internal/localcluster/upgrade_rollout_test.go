@@ -35,8 +35,8 @@ type stagedFleet struct {
 	pullToken, revokedToken, siteToken string
 }
 
-func startStagedFleet(t *testing.T) *stagedFleet {
-	f := &stagedFleet{clusterProcess: startReleaseCluster(t, testenv.BuildRelease3(t), 3), failureDirectory: t.TempDir()}
+func startStagedFleet(t *testing.T, previous string) *stagedFleet {
+	f := &stagedFleet{clusterProcess: startReleaseCluster(t, previous, 3), failureDirectory: t.TempDir()}
 	f.pinned = f.pushFile("pinned", "app:stable").Digest
 	f.siteToken = f.requireSuccess("token", "create", "--site", "depot")
 	f.depot = append(f.depot, f.startEarlierRobot("first", f.siteToken, nil))
@@ -187,9 +187,12 @@ func (f *stagedFleet) requirePushes(pushes []tagResult) {
 	f.requireSuccess("fsck")
 }
 
-func TestUpgradeFromRelease3DuringAStagedRolloutLosesNothing(t *testing.T) {
-	t.Parallel()
-	f := startStagedFleet(t)
+func TestUpgradeDuringAStagedRolloutLosesNothing(t *testing.T) {
+	runForSupportedReleases(t, testUpgradeDuringAStagedRollout)
+}
+
+func testUpgradeDuringAStagedRollout(t *testing.T, previous string) {
+	f := startStagedFleet(t, previous)
 	stopLoad := f.startRecordedLoad()
 	upgradeAgent := func(robot *robotProcess, peers ...*robotProcess) {
 		stopProcess(t, robot.command)

@@ -172,13 +172,14 @@ func (f *upgradeFleet) startShell(robot *robotProcess) (runCommand func(string) 
 	}
 }
 
+func TestSiteUpgrade(t *testing.T) { runForSupportedReleases(t, testSiteUpgrade) }
+
 // The steps are those of docs/upgrading.md.
-func TestSiteUpgradeFromRelease3(t *testing.T) {
-	t.Parallel()
+func testSiteUpgrade(t *testing.T, previous string) {
 	for name, firstIndex := range map[string]int{"leader first": 0, "follower first": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startReleaseFleet(t, testenv.BuildRelease3(t), 3, "a", "b", "c")
+			f := startReleaseFleet(t, previous, 3, "a", "b", "c")
 			first, others := f.robots[firstIndex], slices.Delete(slices.Clone(f.robots), firstIndex, firstIndex+1)
 			content := testenv.GenerateContent("first", 2_000_000)
 			pushEdit := func(offset int) tagResult {

@@ -11,11 +11,22 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// The command of release 3 pushes, pulls, and moves and reads tags through all nodes throughout.
-func TestRollingUpgradeFromRelease3KeepsServing(t *testing.T) {
+// runForSupportedReleases runs test with the binary of each release that may run beside this build.
+func runForSupportedReleases(t *testing.T, test func(t *testing.T, previous string)) {
 	t.Parallel()
-	cluster := startReleaseCluster(t, testenv.BuildRelease3(t), 3)
-	previous := cluster.executable
+	for name, buildRelease := range map[string]func(testing.TB) string{"release 3": testenv.BuildRelease3, "release 4": testenv.BuildRelease4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, buildRelease(t))
+		})
+	}
+}
+
+func TestRollingUpgradeKeepsServing(t *testing.T) { runForSupportedReleases(t, testRollingUpgrade) }
+
+// The earlier command pushes, pulls, and moves and reads tags through all nodes throughout.
+func testRollingUpgrade(t *testing.T, previous string) {
+	cluster := startReleaseCluster(t, previous, 3)
 
 	cluster.pushFile("one", "app:stable")
 	expected := cluster.pushFile("two", "app:stable")

@@ -18,8 +18,11 @@ func BuildRelease1(t testing.TB) string { return buildRelease(t, "1", "581ed7f")
 // BuildRelease2 is BuildRelease1 for release 2 and WISP_RELEASE_2.
 func BuildRelease2(t testing.TB) string { return buildRelease(t, "2", "2eab043") }
 
-// BuildRelease3 is BuildRelease1 for release 3 and WISP_RELEASE_3. It is the only one that may run beside this build.
+// BuildRelease3 is BuildRelease1 for release 3 and WISP_RELEASE_3. It may run beside this build.
 func BuildRelease3(t testing.TB) string { return buildRelease(t, "3", "920a26f") }
+
+// BuildRelease4 is BuildRelease3 for release 4 and WISP_RELEASE_4.
+func BuildRelease4(t testing.TB) string { return buildRelease(t, "4", "0ce7f3de") }
 
 func buildRelease(t testing.TB, number, commit string) string {
 	t.Helper()

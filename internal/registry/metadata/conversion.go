@@ -12,7 +12,7 @@ import (
 
 const conversionRetryInterval = 10 * time.Second
 
-// A conversion brings the records of one subject from any earlier format to FormatVersion. It starts once no node of
+// A conversion brings the records of one subject from any earlier format to formatVersion. It starts once no node of
 // an earlier release can serve, and again after each restore.
 //
 // Nodes serve requests meanwhile, several may run it at once, and any may stop at any point. So convert must be
@@ -20,35 +20,40 @@ const conversionRetryInterval = 10 * time.Second
 // correct on records that are not yet converted.
 type conversion struct {
 	// name is stored, and never changes.
-	name    string
-	convert func(context.Context) error
+	name          string
+	formatVersion int
+	convert       func(context.Context) error
 }
 
 // listConversions returns the conversions in the order in which they run. Each may rely on those before it. A new one
 // goes last.
 func listConversions(s *Store) []conversion {
 	return []conversion{
-		{name: "site-access", convert: s.Sites.convertAccess},
-		{name: "robots", convert: s.Robots.convertRobots},
-		{name: "tags", convert: s.Tags.convertTags},
-		{name: "version-layers", convert: s.Versions.convertLayers},
+		{name: "site-access", formatVersion: Release4FormatVersion, convert: s.Sites.convertAccess},
+		{name: "robots", formatVersion: Release4FormatVersion, convert: s.Robots.convertRobots},
+		{name: "tags", formatVersion: Release4FormatVersion, convert: s.Tags.convertTags},
+		{name: "version-layers", formatVersion: Release4FormatVersion, convert: s.Versions.convertLayers},
 	}
 }
 
-// convertRecords runs the unfinished conversions if FormatVersion is recorded. It fails with ErrRestoring if a restore
+// convertRecords runs the unfinished conversions whose format version is recorded. It fails with ErrRestoring if a restore
 // overlaps it, because the restore may add records that a conversion has not seen.
 func (s *FormatStore) convertRecords(ctx context.Context) error {
-	if version, err := s.GetMinFormatVersion(ctx); err != nil || version < FormatVersion {
+	version, err := s.GetMinFormatVersion(ctx)
+	if err != nil || version < Release4FormatVersion {
 		return err
 	}
-	ctx, err := s.store.Backups.ExcludeRestore(ctx)
+	ctx, err = s.store.Backups.ExcludeRestore(ctx)
 	if err != nil {
 		return err
 	}
 
 	for _, conversion := range s.conversions {
+		if conversion.formatVersion > version {
+			break
+		}
 		if err := s.runConversion(ctx, conversion); err != nil {
-			return fmt.Errorf("convert %s to format version %d: %w", conversion.name, FormatVersion, err)
+			return fmt.Errorf("convert %s to format version %d: %w", conversion.name, conversion.formatVersion, err)
 		}
 	}
 	return nil

@@ -45,7 +45,7 @@ func TestAnotherNodeResumesAtTheFailedConversion(t *testing.T) {
 	failing, other := metadatatest.OpenStore(t, backend, "node1"), metadatatest.OpenStore(t, backend, "node2")
 	recordConversions(failing, "first")
 	failing.Format.AppendConversion("second", func(context.Context) error { return errors.New("interrupted") })
-	require.ErrorContains(t, failing.Format.CompleteUpgrade(t.Context()), "convert second to format version 4: interrupted")
+	require.ErrorContains(t, failing.Format.CompleteUpgrade(t.Context()), "convert second to format version 5: interrupted")
 
 	calls := recordConversions(other, "first", "second", "third")
 	require.NoError(t, other.Format.CompleteUpgrade(t.Context()))

@@ -17,8 +17,9 @@ import (
 const (
 	Release3FormatVersion = 3
 	Release4FormatVersion = 4
+	Release5FormatVersion = 5
 	// FormatVersion is that of this release.
-	FormatVersion = Release4FormatVersion
+	FormatVersion = Release5FormatVersion
 )
 
 const formatVersionKey = "version"
@@ -30,8 +31,8 @@ type FormatStore struct {
 	conversions []conversion
 	// finishedConversions is keyed by the names of conversions.
 	finishedConversions *kv.Table[bool]
-	// hasRelease4Format caches a true result of HasRelease4Format.
-	hasRelease4Format atomic.Bool
+	// knownVersion caches the highest result of GetMinFormatVersion that hasFormat has seen.
+	knownVersion atomic.Int64
 }
 
 // getFormatTable holds the version that every node has reached. Release 1 wrote none.
@@ -45,15 +46,25 @@ func (s *FormatStore) GetMinFormatVersion(ctx context.Context) (int, error) {
 
 // HasRelease4Format reports whether no node of release 3 can run any more. From then on, it reads nothing.
 func (s *FormatStore) HasRelease4Format(ctx context.Context) (bool, error) {
-	if s.hasRelease4Format.Load() {
+	return s.hasFormat(ctx, Release4FormatVersion)
+}
+
+// HasRelease5Format reports whether no node of release 4 can run any more. From then on, it reads nothing.
+func (s *FormatStore) HasRelease5Format(ctx context.Context) (bool, error) {
+	return s.hasFormat(ctx, Release5FormatVersion)
+}
+
+func (s *FormatStore) hasFormat(ctx context.Context, expectedVersion int) (bool, error) {
+	knownVersion := s.knownVersion.Load()
+	if knownVersion >= int64(expectedVersion) {
 		return true, nil
 	}
 	version, err := s.GetMinFormatVersion(ctx)
-	if err != nil || version < Release4FormatVersion {
+	if err != nil {
 		return false, err
 	}
-	s.hasRelease4Format.Store(true)
-	return true, nil
+	s.knownVersion.CompareAndSwap(knownVersion, int64(version))
+	return version >= expectedVersion, nil
 }
 
 // FollowMinFormatVersion calls apply with the result of GetMinFormatVersion before it returns, and after each change until
@@ -110,7 +121,7 @@ func (s *FormatStore) GetCommonFormatVersion(ctx context.Context) (int, error) {
 }
 
 // CompleteUpgrade records the format version that all nodes have reached. Earlier releases then refuse to start.
-// If that is FormatVersion, it also converts the records.
+// It also converts the records to that version.
 func (s *FormatStore) CompleteUpgrade(ctx context.Context) error {
 	version, err := s.GetCommonFormatVersion(ctx)
 	if err != nil || version < Release3FormatVersion {

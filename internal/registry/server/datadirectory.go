@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -13,11 +14,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-// The formats in a node's identity file. Releases 1 to 3 accept only the initial one.
-const (
-	initialDirectoryFormat  = 1
-	upgradedDirectoryFormat = 4
-)
+// directoryFormats are those of a node's identity file. Releases 1 to 3 accept only the first, and release 4 the first two.
+var directoryFormats = []int{1, metadata.Release4FormatVersion, metadata.Release5FormatVersion}
 
 var identityPattern = regexp.MustCompile(`^format \d+, cluster \S+, node \S+$`)
 
@@ -50,11 +48,11 @@ func (n *Node) checkIdentity() error {
 	})
 
 	if err == nil {
-		expected := n.formatIdentity(initialDirectoryFormat)
-		n.isDirectoryUpgraded.Store(actual == n.formatIdentity(upgradedDirectoryFormat))
-		if actual != expected && !n.isDirectoryUpgraded.Load() {
-			return fmt.Errorf("data directory %s: expected identity %q, actual identity %q", n.dataDirectory, expected, actual)
+		index := slices.IndexFunc(directoryFormats, func(format int) bool { return actual == n.formatIdentity(format) })
+		if index < 0 {
+			return fmt.Errorf("data directory %s: expected identity %q, actual identity %q", n.dataDirectory, n.formatIdentity(directoryFormats[0]), actual)
 		}
+		n.directoryFormatIndex.Store(int64(index))
 		return nil
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
@@ -70,19 +68,18 @@ func (n *Node) formatIdentity(format int) string {
 }
 
 func (n *Node) writeIdentity() error {
-	format := initialDirectoryFormat
-	if n.isDirectoryUpgraded.Load() {
-		format = upgradedDirectoryFormat
-	}
+	format := directoryFormats[n.directoryFormatIndex.Load()]
 	return durable.WriteChecksummed(n.getIdentityPath(), []byte(n.formatIdentity(format)), 0o644)
 }
 
-// upgradeIdentity writes upgradedDirectoryFormat once the metadata has metadata.Release4FormatVersion. Earlier releases
+// upgradeIdentity raises the directory's format to minFormatVersion, which is that of the metadata. Earlier releases
 // would refuse that metadata only after they have rewritten the recovery state.
 func (n *Node) upgradeIdentity(minFormatVersion int) {
-	if minFormatVersion < metadata.Release4FormatVersion || n.isDirectoryUpgraded.Swap(true) {
+	index := int64(slices.Index(directoryFormats, minFormatVersion))
+	if index <= n.directoryFormatIndex.Load() {
 		return
 	}
+	n.directoryFormatIndex.Store(index)
 	if err := n.writeIdentity(); err != nil {
 		n.logger.Warn("cannot record the format of the data directory until the next start", "error", err)
 	}

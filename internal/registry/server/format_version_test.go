@@ -19,5 +19,5 @@ func TestNodeRefusesMetadataOfLaterVersion(t *testing.T) {
 	require.NoError(t, err)
 	cluster.StopNode(0)
 	_, err = server.Start(t.Context(), cluster.Configs[0], cluster.DataDirectories[0], slog.Default())
-	require.ErrorContains(t, err, "expected format version 4, actual format version 5")
+	require.ErrorContains(t, err, "expected format version 5, actual format version 6")
 }

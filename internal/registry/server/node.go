@@ -49,23 +49,23 @@ type Node struct {
 
 	config        Config
 	dataDirectory string
-	// isDirectoryUpgraded selects upgradedDirectoryFormat for the identity file.
-	isDirectoryUpgraded atomic.Bool
-	permit              permit
-	logger              *slog.Logger
-	credentials         *credentials.Node
-	transport           *transport.PeerPool
-	followerGuard       ingest.FollowerGuard
-	ingest              *ingest.Service
-	visibility          *visibility.Index
-	fleet               *fleet.Service
-	leases              *lease.Service
-	member              *cluster.Member
-	edges               edge.Gate
-	datagrams           *datagram.Listener
-	server              *http.Server
-	serveErrors         chan error
-	closers             []func() error
+	// directoryFormatIndex selects the element of directoryFormats for the identity file.
+	directoryFormatIndex atomic.Int64
+	permit               permit
+	logger               *slog.Logger
+	credentials          *credentials.Node
+	transport            *transport.PeerPool
+	followerGuard        ingest.FollowerGuard
+	ingest               *ingest.Service
+	visibility           *visibility.Index
+	fleet                *fleet.Service
+	leases               *lease.Service
+	member               *cluster.Member
+	edges                edge.Gate
+	datagrams            *datagram.Listener
+	server               *http.Server
+	serveErrors          chan error
+	closers              []func() error
 	// Handshakes have their own queue, because a client cannot ping a node until its handshake ends.
 	handshakes, downloads *stepQueue
 
