@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
@@ -38,7 +37,7 @@ const (
 	directoryLabel = "containerd.io/snapshot/overlay.upperdir"
 )
 
-// snapshotter is containerd's overlay snapshotter, plus image snapshots: empty snapshots on whose directory a
+// snapshotter is containerd's overlay snapshotter, plus image snapshots: empty snapshots in whose directory a
 // stored version is mounted read-only. The store retains that version for as long as the snapshot exists.
 type snapshotter struct {
 	snapshots.Snapshotter
@@ -48,7 +47,7 @@ type snapshotter struct {
 	verifiesOnAccess bool
 	// mutex serializes mounting and updates of retained versions.
 	mutex sync.Mutex
-	// mountStamps has, for each mount point, its manifest and the store's quarantine stamp from before this process mounted it.
+	// mountStamps has, for the directory of each image snapshot, its manifest and the store's quarantine stamp from before this process mounted it.
 	mountStamps map[string]string
 	// requestCount numbers the calls of mountImage.
 	requestCount atomic.Uint64
@@ -73,7 +72,8 @@ func (s *snapshotter) View(ctx context.Context, key, parent string, options ...s
 
 // addSnapshot calls create, and syncs the new directories. The overlay snapshotter syncs only its database.
 func (s *snapshotter) addSnapshot(ctx context.Context, key, parent string, create func() ([]mount.Mount, error)) (mounts []mount.Mount, err error) {
-	if err := s.mountBaseImage(ctx, parent); err != nil {
+	imageDirectory, err := s.mountBaseImage(ctx, parent)
+	if err != nil {
 		return nil, err
 	}
 	err = s.changeDatabase(func() (err error) {
@@ -88,7 +88,7 @@ func (s *snapshotter) addSnapshot(ctx context.Context, key, parent string, creat
 		return nil, err
 	}
 	directory := filepath.Dir(info.Labels[directoryLabel])
-	return mounts, errors.Join(durable.SyncDirectory(directory), durable.SyncDirectory(filepath.Dir(directory)))
+	return redirectMounts(mounts, imageDirectory), errors.Join(durable.SyncDirectory(directory), durable.SyncDirectory(filepath.Dir(directory)))
 }
 
 // Commit first syncs the files of an ordinary layer, which would otherwise be empty after a power loss.
@@ -102,7 +102,8 @@ func (s *snapshotter) Commit(ctx context.Context, name, key string, options ...s
 }
 
 func (s *snapshotter) Mounts(ctx context.Context, key string) ([]mount.Mount, error) {
-	if err := s.mountBaseImage(ctx, key); err != nil {
+	imageDirectory, err := s.mountBaseImage(ctx, key)
+	if err != nil {
 		return nil, err
 	}
 	// Under release 2, a power loss could lose the directories of a new container, before any of its writes was durable.
@@ -112,7 +113,8 @@ func (s *snapshotter) Mounts(ctx context.Context, key string) ([]mount.Mount, er
 			return nil, err
 		}
 	}
-	return s.Snapshotter.Mounts(ctx, key)
+	mounts, err := s.Snapshotter.Mounts(ctx, key)
+	return redirectMounts(mounts, imageDirectory), err
 }
 
 // Usage reports the size of an image snapshot's files, which are in the store.
@@ -144,21 +146,21 @@ func (s *snapshotter) Remove(ctx context.Context, key string) error {
 	return s.updateRetainedVersions(ctx)
 }
 
-// mountBaseImage verifies and mounts the image snapshot that key descends from, if there is one.
-func (s *snapshotter) mountBaseImage(ctx context.Context, key string) error {
+// mountBaseImage verifies and mounts the image snapshot that key descends from, if there is one, and returns its directory.
+func (s *snapshotter) mountBaseImage(ctx context.Context, key string) (directory string, _ error) {
 	for key != "" {
 		info, err := s.Stat(ctx, key)
 		if err != nil {
-			return err
+			return "", err
 		}
 		// The annotations of a pulled layer can set the label, but not the name, which containerd puts last in key.
 		if formatSnapshotName(info.Labels) == path.Base(key) {
 			reference := store.FormatHeldReference(info.Labels[versionLabel], getManifestLabel(info.Labels))
-			return s.mountImage(ctx, reference, info.Labels[memberLabel], info.Labels[directoryLabel])
+			return info.Labels[directoryLabel], s.mountImage(ctx, reference, info.Labels[memberLabel], info.Labels[directoryLabel])
 		}
 		key = info.Parent
 	}
-	return nil
+	return "", nil
 }
 
 // verification is a check of an image that began after the request lastRequestNumber had arrived.
@@ -190,8 +192,8 @@ func (s *snapshotter) resolveManifest(ctx context.Context, reference string, req
 	return image.Manifest, err
 }
 
-// mountImage verifies an image, and mounts it unless mountPoint has a working mount that is newer than every quarantine.
-func (s *snapshotter) mountImage(ctx context.Context, reference, member, mountPoint string) error {
+// mountImage verifies an image, and mounts it unless directory has a working mount that is newer than every quarantine.
+func (s *snapshotter) mountImage(ctx context.Context, reference, member, directory string) error {
 	requestNumber := s.requestCount.Add(1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -205,15 +207,11 @@ func (s *snapshotter) mountImage(ctx context.Context, reference, member, mountPo
 	}
 	stamp += root.String()
 
-	isMounted, err := mountinfo.Mounted(mountPoint)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if isMounted && s.mountStamps[mountPoint] == stamp {
+	if hasImageMount(directory) && s.mountStamps[directory] == stamp {
 		if !s.verifiesOnAccess {
 			return nil
 		}
-		switch rootfs.ProbeMount(mountPoint) {
+		switch rootfs.ProbeMount(getImagePath(directory)) {
 		case rootfs.MountVerifying:
 			return nil
 		case rootfs.MountWithoutVerifier: // The host has no FUSE.
@@ -222,15 +220,15 @@ func (s *snapshotter) mountImage(ctx context.Context, reference, member, mountPo
 		case rootfs.MountUnusable:
 		}
 	}
-	if err := mount.UnmountAll(mountPoint, unix.MNT_DETACH); err != nil {
-		return err
-	}
 	options := rootfs.MountOptions{IsReadOnly: true, IsLowerLayer: true, VerifiesOnAccess: s.verifiesOnAccess}
-	if _, err := s.manager.SelectMember(member).Mount(ctx, reference, mountPoint, options); err != nil {
+	err = replaceImageMount(directory, func(mountPoint string) error {
+		_, err := s.manager.SelectMember(member).Mount(ctx, reference, mountPoint, options)
 		return err
+	})
+	if err == nil {
+		s.mountStamps[directory] = stamp
 	}
-	s.mountStamps[mountPoint] = stamp
-	return nil
+	return err
 }
 
 func (s *snapshotter) updateRetainedVersions(ctx context.Context) error {

@@ -6,10 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	leasesapi "github.com/containerd/containerd/api/services/leases/v1"
 	snapshotsapi "github.com/containerd/containerd/api/services/snapshots/v1"
+	"github.com/containerd/containerd/v2/core/mount"
 	"github.com/containerd/containerd/v2/core/snapshots"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -105,8 +107,8 @@ func TestMountOfAWithdrawnLayerIsNotReused(t *testing.T) {
 	require.NoError(t, s.mountImage(t.Context(), image.Reference, "", mountPoint))
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
 	var before, after unix.Stat_t
-	require.NoError(t, unix.Stat(mountPoint, &before))
-	user, err := os.Open(mountPoint) // It keeps the next mount from having the same device number.
+	require.NoError(t, unix.Stat(getImagePath(mountPoint), &before))
+	user, err := os.Open(getImagePath(mountPoint)) // It keeps the next mount from having the same device number.
 	require.NoError(t, err)
 	defer user.Close()
 
@@ -119,9 +121,50 @@ func TestMountOfAWithdrawnLayerIsNotReused(t *testing.T) {
 	require.NoError(t, s.manager.VerifyLayers(t.Context()))
 
 	require.NoError(t, s.mountImage(t.Context(), image.Reference, "", mountPoint))
-	require.NoError(t, unix.Stat(mountPoint, &after))
+	require.NoError(t, unix.Stat(getImagePath(mountPoint), &after))
 	require.NotEqual(t, before.Dev, after.Dev)
-	require.FileExists(t, filepath.Join(mountPoint, "directory/intact-name"))
+	require.FileExists(t, filepath.Join(getImagePath(mountPoint), "directory/intact-name"))
+}
+
+// containerd uses the result of Prepare later, and without a lock.
+func TestLowerDirectoryShowsTheImageOrIsAbsent(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	s := newTestSnapshotter(t)
+	image := target{Image: storetest.NewImage("file").MakeReady(t, s.store, "app:stable", 1)}
+	labels, name := snapshots.WithLabels(image.getLabels()), "default/2/"+image.getSnapshotName()
+	_, err := s.Prepare(t.Context(), "default/1/extract", "", labels)
+	require.NoError(t, err)
+	require.NoError(t, s.Commit(t.Context(), name, "default/1/extract", labels))
+	info, err := s.Stat(t.Context(), name)
+	require.NoError(t, err)
+	directory := info.Labels[directoryLabel]
+	t.Cleanup(func() { require.NoError(t, mount.UnmountAll(directory, unix.MNT_DETACH)) })
+
+	mounts, err := s.Prepare(t.Context(), "default/3/container", name)
+	require.NoError(t, err)
+	index := slices.IndexFunc(mounts[0].Options, func(option string) bool { return strings.HasPrefix(option, "lowerdir=") })
+	lowerDirectory := strings.TrimPrefix(mounts[0].Options[index], "lowerdir=")
+	view, err := s.View(t.Context(), "default/4/view", name)
+	require.NoError(t, err)
+	require.Equal(t, lowerDirectory, view[0].Source)
+
+	require.ErrorIs(t, replaceImageMount(directory, func(string) error {
+		require.FileExists(t, lowerDirectory+"/file", "during a remount")
+		return assert.AnError
+	}), assert.AnError)
+	require.FileExists(t, lowerDirectory+"/file", "after a failed remount")
+
+	require.NoError(t, s.store.AdvanceQuarantineStamp())
+	_, err = s.Mounts(t.Context(), "default/3/container")
+	require.NoError(t, err)
+	require.FileExists(t, lowerDirectory+"/file", "after a remount")
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, entries, 2, "an earlier mount remains")
+
+	require.NoError(t, UnmountImages(filepath.Dir(s.directory)))
+	require.NoDirExists(t, lowerDirectory+"/")
 }
 
 // Without an ID-mapped mount, containerd changes the owner of every file, which copies the image.
