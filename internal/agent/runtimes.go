@@ -52,9 +52,16 @@ type runtimeServices struct {
 	names *store.MemberView
 }
 
+// formatFollowed includes c.References, because the runtimes start before applyReferences.
 func (c *Config) formatFollowed() (references []string) {
-	for _, reference := range c.Followed {
-		references = append(references, reference.String())
+	var site string // A robot has no site data before its enrollment.
+	if enrolled, err := readIdentity(getIdentityPath(c.DataDirectory)); err == nil {
+		site = enrolled.Enrollment.Site
+	}
+	for _, reference := range c.listFollowed(site) {
+		if reference != c.SelfUpdate { // No container starts it.
+			references = append(references, reference.String())
+		}
 	}
 	return references
 }

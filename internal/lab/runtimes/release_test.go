@@ -128,8 +128,13 @@ func TestFollowedReferenceOwnsANameThatTwoNeed(t *testing.T) {
 		e.runProgram("wisp", "pull", pulled)
 	}
 
-	for _, followed := range references {
-		agent := e.startAgent("--follow", followed, "--docker-address", e.socketPath)
+	e.writeFile("wisp.toml", "[[agent.reference]]\nfollow = \"stack/arm:stable\"\nsite_data = false\n")
+	for index, followed := range append(references, references[0]) {
+		flag := "--follow=" + followed
+		if index == len(references) {
+			flag = "--config-file=wisp.toml"
+		}
+		agent := e.startAgent(flag, "--docker-address", e.socketPath)
 		e.waitForOutput(followed, "docker run", "--pull=never", "localhost/stack/arm:stable", "/bin/busybox", "cat", "/version")
 		e.waitForOutput("localhost/stack/arm:stable starts the image of "+followed, "wisp", "status")
 		statuses, err := e.store.ListReferences()
