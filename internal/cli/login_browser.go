@@ -51,7 +51,7 @@ func (l browserLogin) requestCode(command *cobra.Command, registry *client.Clien
 	result, err := waitForCallback(command.Context(), listener, challenge)
 	if err == nil {
 		code.ClientRule = begun.ClientRule
-		code.Code, err = protocol.ParseAuthorizationResult(result)
+		err = code.ParseResult(result)
 	}
 	return code, err
 }

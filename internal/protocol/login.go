@@ -129,14 +129,16 @@ type AuthorizationCode struct {
 	Code        string       `cbor:"2,keyasint"`
 	Verifier    CodeVerifier `cbor:"3,keyasint"`
 	RedirectURL string       `cbor:"4,keyasint"`
+	// Issuer is the parameter iss of the redirect (RFC 9207), or empty.
+	Issuer string `cbor:"5,keyasint,omitempty"`
 }
 
-// ParseAuthorizationResult returns the code in the query with which an issuer has redirected a browser.
-func ParseAuthorizationResult(query url.Values) (code string, err error) {
-	if code = query.Get("code"); code == "" {
-		return "", Errorf(CodeForbidden, "the issuer has refused the login with %.100q: %.300q", query.Get("error"), query.Get("error_description"))
+// ParseResult sets Code and Issuer from the query with which an issuer has redirected a browser.
+func (c *AuthorizationCode) ParseResult(query url.Values) error {
+	if c.Code, c.Issuer = query.Get("code"), query.Get("iss"); c.Code == "" {
+		return Errorf(CodeForbidden, "the issuer has refused the login with %.100q: %.300q", query.Get("error"), query.Get("error_description"))
 	}
-	return code, nil
+	return nil
 }
 
 // ExchangeLoginRequest has either an IDToken or a Code.

@@ -21,11 +21,10 @@ const (
 	callbackPath                              = "/login/callback"
 )
 
-// GetSessionToken returns the token in the session cookie of request, or "". A browser also adds that cookie to some requests of
-// other origins, so it counts for those only if they read.
+// GetSessionToken returns the token in the session cookie of request, or "". The caller checks access.IsCrossOriginWrite.
 func GetSessionToken(request *http.Request) string {
 	cookie, err := request.Cookie(sessionCookieName)
-	if err != nil || new(http.CrossOriginProtection).Check(request) != nil {
+	if err != nil {
 		return ""
 	}
 	return cookie.Value
@@ -86,7 +85,7 @@ func (h loginHandler) requireLogin(writer http.ResponseWriter, request *http.Req
 func (h loginHandler) endSession(writer http.ResponseWriter, request *http.Request, fleetPage http.Handler) {
 	asWrite := *request
 	asWrite.Method = http.MethodPost
-	if token := GetSessionToken(&asWrite); token != "" {
+	if token := GetSessionToken(request); token != "" && !access.IsCrossOriginWrite(&asWrite) {
 		setCookie(writer, sessionCookieName, "", -time.Second)
 		if err := h.logins.EndLogin(request.Context(), token); err != nil {
 			protocol.WriteError(writer, err)
@@ -138,7 +137,7 @@ func (h loginHandler) exchangeCode(request *http.Request, pending url.Values) (t
 	if code.Verifier == "" || request.URL.Query().Get("state") != code.Verifier.ComputeChallenge() {
 		return "", protocol.Errorf(protocol.CodeInvalid, "this browser has not begun that login within the last %s", pendingLoginLifetime)
 	}
-	if code.Code, err = protocol.ParseAuthorizationResult(request.URL.Query()); err != nil {
+	if err := code.ParseResult(request.URL.Query()); err != nil {
 		return "", err
 	}
 	token = protocol.DeriveLoginToken(rand.Text()) // Nobody keeps the secret, so nobody can renew a session.

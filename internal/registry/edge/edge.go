@@ -104,7 +104,10 @@ func (s *Service) GetRouter() *access.Router { return s.router }
 
 // ServeHTTP implements http.Handler.
 func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	current := &credential{authorization: request.Header.Get("Authorization")}
+	current := &credential{}
+	if !access.IsCrossOriginWrite(request) { // No web page writes to the edge's own routes. A core node checks the others.
+		current.authorization = request.Header.Get("Authorization")
+	}
 	s.router.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), credentialKey{}, current)))
 }
 

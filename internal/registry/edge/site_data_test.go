@@ -152,3 +152,25 @@ func TestSiteDataIsRefusedWithoutItsPreparation(t *testing.T) {
 	}
 	require.ErrorContains(t, callForError(t, f.admin, protocol.SetTag, request), "wisp push --site")
 }
+
+func TestRolloutDoesNotPublishSiteData(t *testing.T) {
+	f := startFixture(t, 1)
+	f.acquireLease("depot")
+	f.acquireLease("harbor")
+	secret := protocol.Reference{Repository: "wisp-site/depot/maps", Digest: f.pushFiles("wisp-site/depot/maps", []byte("secret")).Version}
+
+	for repository, isAllowed := range map[string]bool{"maps": false, "wisp-site/harbor/maps": false, "wisp-site/depot/routes": true} {
+		f.pushFiles(repository, []byte(repository))
+		for _, action := range []protocol.RolloutAction{protocol.RolloutStart, protocol.RolloutPin} {
+			err := callForError(t, f.admin, protocol.ChangeRollout, protocol.RolloutChange{
+				RequestID: protocol.GenerateRequestID(), Action: action, Tag: protocol.Reference{Repository: repository, Tag: "current"}, Source: secret, Sites: []string{"depot"},
+			})
+			if isAllowed {
+				assert.NoError(t, err, action)
+				continue
+			}
+			assert.ErrorContains(t, err, "would publish it", "%s of %s", action, repository)
+			assert.ErrorContains(t, callForError(t, f.admin, protocol.Resolve, protocol.Reference{Repository: repository, Digest: secret.Digest}), "not found")
+		}
+	}
+}

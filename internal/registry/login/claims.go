@@ -77,10 +77,34 @@ func (c claims) getDisplayName() string {
 	return protocol.TruncateText(cmp.Or(email, c.getText("preferred_username")), maxDisplayNameLength)
 }
 
+// clientClaimNames state the client to which a token was issued: in OpenID Connect, in RFC 9068, at Okta and at Microsoft Entra.
+var clientClaimNames = []string{"azp", "client_id", "cid", "appid"}
+
+// findClientMismatch returns the name of a claim by which c is no ID token of the client clientID, or "". An issuer also lists
+// that client in the aud of tokens that it gives to other clients. See OpenID Connect Core 1.0, section 3.1.3.7.
+func (c claims) findClientMismatch(clientID string) string {
+	for _, name := range clientClaimNames {
+		if c[name] != nil && c.getText(name) != clientID {
+			return name
+		}
+	}
+	if audiences, _ := c["aud"].([]any); len(audiences) > 1 && c["azp"] == nil {
+		return "azp"
+	}
+	if c["events"] != nil { // A logout token or another security event.
+		return "events"
+	}
+	return ""
+}
+
 // findMismatch returns the name of a claim that rule does not accept, or "".
 func (c claims) findMismatch(rule metadata.LoginRule) string {
 	if !c.hasValue("aud", rule.Audience) {
 		return "aud"
+	}
+	// The audience of any other rule is no client ID. CI issuers put the requesting service account into azp.
+	if name := c.findClientMismatch(rule.Audience); name != "" && rule.AllowsBrowser {
+		return name
 	}
 	for _, claim := range rule.Claims {
 		name, expected, _ := strings.Cut(claim, "=")

@@ -200,6 +200,10 @@ func (s *Service) redeemCode(ctx context.Context, rules []metadata.LoginRule, co
 	if err = cmp.Or(err, validateRedirectURL(code.RedirectURL)); err != nil {
 		return nil, nil, err
 	}
+	// All issuers share the redirect URL, so one could send the browser to another, and would then receive that one's code and verifier.
+	if code.Issuer != "" && code.Issuer != client.Issuer {
+		return nil, nil, newRefusal("the authorization code is of the issuer %.200q, expected %s", code.Issuer, client.Issuer)
+	}
 	rules = selectClientRules(rules, client)
 	idToken, err := s.issuers.getIssuer(client.Issuer).redeemCode(ctx, rules, code)
 	if err != nil {

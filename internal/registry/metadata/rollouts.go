@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -18,7 +19,7 @@ type RolloutModifier func(event *protocol.TagEvent, state *rollout.State, source
 // ChangeRollout atomically replaces the version and rollout of change.Tag with those that modify sets, at a new
 // sequence. guards must allow the version that the change gives to further sites.
 func (s *TagStore) ChangeRollout(ctx context.Context, change protocol.RolloutChange, modify RolloutModifier, guards ...TagGuard) (protocol.TagRecord, error) {
-	if err := requireTag(change.Tag); err != nil {
+	if err := cmp.Or(requireTag(change.Tag), checkRolloutSource(change)); err != nil {
 		return protocol.TagRecord{}, err
 	}
 	return kv.ApplyOnce(ctx, s.db, change.RequestID, func(transaction *kv.Transaction) (record protocol.TagRecord, err error) {
@@ -40,6 +41,17 @@ func (s *TagStore) ChangeRollout(ctx context.Context, change protocol.RolloutCha
 		transaction.AuditPrefix = formatAuditPrefix(change)
 		return s.prepareTagChange(ctx, transaction, current, next)
 	})
+}
+
+// checkRolloutSource refuses site data for a tag that other sites can read. A rollout selects the sites that receive a version,
+// but records it in the tag's repository, whose readers all get access for good.
+func checkRolloutSource(change protocol.RolloutChange) error {
+	sourceSite, _, isSiteData := protocol.SplitSiteData(change.Source.Repository)
+	if tagSite, _, _ := protocol.SplitSiteData(change.Tag.Repository); isSiteData && tagSite != sourceSite {
+		return protocol.Errorf(protocol.CodeInvalid, "%s is data of site %q, and a rollout or pin would publish it to every reader of %s: to do that, copy it with 'wisp tag set' first",
+			change.Source, sourceSite, change.Tag.Repository)
+	}
+	return nil
 }
 
 // buildRolloutChange applies modify to current. It adds the record of the source, or of the earlier version that modify

@@ -42,7 +42,9 @@ func (n *Node) authenticateRequest(request *http.Request) (access.Principal, err
 
 func (n *Node) authenticateToken(request *http.Request) (access.Principal, error) {
 	token := getToken(request)
-	if token == "" {
+	if token == "" && access.IsCrossOriginWrite(request) {
+		return access.Principal{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: a %s request of another origin needs a bearer token", request.Method)
+	} else if token == "" {
 		return access.Principal{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: the request has no token")
 	}
 
@@ -93,9 +95,13 @@ func (n *Node) authenticateStartupRequest(request *http.Request) (principal acce
 }
 
 // getToken returns the bearer token, or else the session of a browser, or else the password of basic authentication.
+// It is the only source of a request's token.
 func getToken(request *http.Request) string {
 	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		return token
+	}
+	if access.IsCrossOriginWrite(request) {
+		return ""
 	}
 	_, password, _ := request.BasicAuth()
 	if request.URL.Path == "/fleet" || strings.HasPrefix(request.URL.Path, api.PathPrefix) {

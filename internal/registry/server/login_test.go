@@ -417,3 +417,37 @@ func TestAuthorizationCodeNeedsItsVerifierAndCountsOnce(t *testing.T) {
 	_, err = exchange(request)
 	require.NoError(t, err)
 }
+
+func TestBrowserRuleAcceptsOnlyTokensOfItsClient(t *testing.T) {
+	f := startLoginFixture(t, 1, protocol.ScopePush)
+	require.NoError(t, f.exchangeOnce(f.issuer.SignIDToken(logintest.Claims{"azp": "service-account"})), "the audience of a CI rule is no client")
+	f.rule.AllowsBrowser = true
+	require.NoError(t, f.setRule(f.rule))
+
+	audiences := []string{"account", "wisp"}
+	for _, changes := range []logintest.Claims{nil, {"aud": []string{"wisp"}}, {"azp": "wisp"}, {"aud": audiences, "azp": "wisp"}} {
+		assert.NoError(t, f.exchangeOnce(f.issuer.SignIDToken(changes)), changes)
+	}
+	for _, changes := range []logintest.Claims{
+		{"aud": audiences, "azp": "wiki"}, {"aud": audiences}, {"azp": "wiki"}, {"azp": []string{"wisp"}},
+		{"client_id": "wiki"}, {"cid": "wiki"}, {"appid": "wiki"}, {"events": map[string]any{}},
+	} {
+		assert.ErrorContains(t, f.exchangeOnce(f.issuer.SignIDToken(changes)), "needs another value of the claim", changes)
+	}
+}
+
+func TestCodeOfAnotherIssuerIsNotRedeemed(t *testing.T) {
+	f := startLoginFixture(t, 1, protocol.ScopePush)
+	f.rule.Audience, f.rule.AllowsBrowser, f.rule.Claims = f.issuer.ClientID, true, []string{"groups=design"}
+	servertest.CallRoute(t, f.admin, protocol.SetLoginRule, protocol.SetLoginRuleRequest{Rule: f.rule, ClientSecret: f.issuer.ClientSecret})
+	request := f.requestCode()
+	requestCount := f.issuer.RequestCount.Load()
+
+	require.NoError(t, request.Code.ParseResult(url.Values{"code": {request.Code.Code}, "iss": {"https://other.example"}}))
+	_, err := client.Call(t.Context(), f.anonymous, protocol.ExchangeLogin, request)
+	require.ErrorContains(t, err, "is of the issuer")
+	require.Equal(t, requestCount, f.issuer.RequestCount.Load())
+
+	request.Code.Issuer = f.issuer.Issuer()
+	servertest.CallRoute(t, f.anonymous, protocol.ExchangeLogin, request)
+}
