@@ -141,10 +141,10 @@ type ImageHealth struct {
 	Reference Reference     `cbor:"1,keyasint"`
 	Version   object.Digest `cbor:"2,keyasint"`
 	Interval  time.Duration `cbor:"3,keyasint"`
-	// HealthyDuration sums the intervals between consecutive passed checks, by the robot's monotonic clock. It restarts
-	// with the agent, with an activation, and with a reported failure.
+	// HealthyDuration is the time from the first to the latest of an uninterrupted series of passed checks, by the robot's monotonic
+	// clock. It restarts with the agent, with an activation, and with each failed or overdue check.
 	HealthyDuration time.Duration `cbor:"4,keyasint,omitempty"`
-	// IsFailing reports that the latest check has failed.
+	// IsFailing reports that the latest check has failed, or that the next one is overdue.
 	IsFailing bool `cbor:"5,keyasint,omitempty"`
 }
 

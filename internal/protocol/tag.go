@@ -40,6 +40,8 @@ type TagRecord struct {
 	Soaking VersionPrefixes `cbor:"90,keyasint,omitempty" json:"-"`
 	// SoakSeconds is the sum of that plan's soaks. A robot that has been healthy for so long first confirms Soaking.
 	SoakSeconds int64 `cbor:"91,keyasint,omitempty" json:"-"`
+	// StageSoakSeconds is one soak of that plan. A robot's failed checks add up until it has been healthy for so long.
+	StageSoakSeconds int64 `cbor:"92,keyasint,omitempty" json:"-"`
 	// UrgentSequence is that of the latest rollback that ignores activation windows. It applies to the robots whose active
 	// version is withdrawn, and has a lower sequence.
 	UrgentSequence uint64 `cbor:"40,keyasint,omitempty" json:"-"`

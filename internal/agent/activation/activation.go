@@ -102,9 +102,9 @@ type Supervisor struct {
 	// PublishImages, unless nil, shows the site at once that a health check has changed the store.
 	PublishImages func(context.Context) error
 
-	// monitors has the references whose health check is repeated, and publishedHealth their last published results.
-	monitors        map[string]*monitor
-	publishedHealth []protocol.ImageHealth
+	// monitors has the references whose health check is repeated.
+	monitors map[string]*monitor
+	health   healthPublisher
 	// passedActivations has, by reference, the number of the latest activation whose first check this process has seen pass.
 	passedActivations map[string]uint64
 	// storeResult, unless nil, writes a result that the disk has refused. No step begins until it succeeds.

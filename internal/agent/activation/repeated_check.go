@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/base/notify"
-	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // DefaultSoakInterval separates the health checks during a soak if Options.HealthInterval is zero.
@@ -31,43 +29,6 @@ func (o Options) ValidateRepetition() error {
 		return fmt.Errorf("invalid health-failures %d: expected 1 or more", o.HealthFailureCount)
 	}
 	return nil
-}
-
-// monitor is the state of the repeated health checks of one activation. It performs no I/O.
-type monitor struct {
-	protocol.ImageHealth
-	activationNumber uint64
-	// firstCheckTime and lastCheckTime are the starts of checks, or zero before the first.
-	firstCheckTime, lastCheckTime time.Time
-	// hasPassed is set by the first success. Until then the application may still be starting, as after a boot.
-	hasPassed bool
-	// failureCount counts the consecutive failures.
-	failureCount int
-	// storedDuration is the part of HealthyDuration that store.Activation.SoakedDuration includes.
-	storedDuration time.Duration
-	// isSoakConfirmed is set once the tag has been read since the latest passed check.
-	isSoakConfirmed bool
-}
-
-// recordCheck applies the result of the check that began at startTime, and reports whether the image has failed.
-func (m *monitor) recordCheck(startTime time.Time, isPassed bool, options Options) (hasFailed bool) {
-	m.firstCheckTime = cmp.Or(m.firstCheckTime, startTime)
-	if isPassed {
-		if m.hasPassed && !m.IsFailing {
-			// A longer gap, as in a stopped process or during a hook, was not observed.
-			m.HealthyDuration += min(startTime.Sub(m.lastCheckTime), 2*(m.Interval+pollInterval))
-		}
-		m.hasPassed, m.failureCount, m.isSoakConfirmed = true, 0, false
-	} else if m.hasPassed || startTime.Sub(m.firstCheckTime) >= options.Timeout {
-		m.failureCount++
-	}
-	m.lastCheckTime, m.IsFailing = startTime, !isPassed
-
-	hasFailed = !isPassed && m.failureCount >= max(options.HealthFailureCount, 1)
-	if hasFailed {
-		m.HealthyDuration, m.storedDuration = 0, 0
-	}
-	return hasFailed
 }
 
 // repeatHealthChecks runs the checks that are due. Run calls it only while no step can proceed, so no check overlaps a hook.
@@ -132,6 +93,7 @@ func (s *Supervisor) repeatHealthCheck(ctx context.Context, current *monitor, st
 
 	startTime := time.Now()
 	failure := s.runCheck(checkContext, status.Active, &lastLineWriter{})
+	result := checkResult{startTime: startTime, duration: time.Since(startTime), isPassed: failure == nil}
 	if failure != nil {
 		waitWhileShuttingDown(ctx)
 	}
@@ -142,8 +104,14 @@ func (s *Supervisor) repeatHealthCheck(ctx context.Context, current *monitor, st
 		s.Logger.Warn("a repeated health check has failed", "reference", current.Reference, "error", failure)
 	}
 
+	// An application that crashes repeatedly passes some checks, so during a soak only a whole soak ends a series of failures.
+	rules := checkRules{Options: s.Options, roundDuration: s.sumCheckDurations()}
+	if status.IsSoaking && !status.IsSoakDoubtful() {
+		rules.recoveryDuration = status.StageSoakDuration
+	}
+
 	// Only a change is stored and reported, even if the output differs at each failure.
-	hasFailed, isStoredAsFailed := current.recordCheck(startTime, failure == nil, s.Options), status.RepeatedFailure != ""
+	hasFailed, isStoredAsFailed := current.recordCheck(result, rules), status.RepeatedFailure != ""
 	s.storeSoakedDuration(current, status)
 	needsConfirmation := hasFailed && status.IsSoakDoubtful() && !current.isSoakConfirmed
 	if needsConfirmation {
@@ -153,7 +121,7 @@ func (s *Supervisor) repeatHealthCheck(ctx context.Context, current *monitor, st
 	switch {
 	case hasFailed && !isStoredAsFailed, needsConfirmation && current.isSoakConfirmed:
 		s.Logger.Error("image failed after it had passed its health check", "reference", current.Reference, "digest", current.Version, "error", failure)
-	case failure == nil && isStoredAsFailed:
+	case failure == nil && isStoredAsFailed && current.failureCount == 0:
 		s.Logger.Info("image passes its health check again", "reference", current.Reference, "digest", current.Version)
 	default:
 		return
@@ -186,16 +154,5 @@ func (s *Supervisor) cancelOnNewSelection(ctx context.Context, cancel func(), in
 		if statuses, err := s.Store.ListReferences(); err == nil && !maps.EqualFunc(initial, statuses, isUnchanged) {
 			cancel()
 		}
-	}
-}
-
-func (s *Supervisor) publishHealth() {
-	var health []protocol.ImageHealth
-	for _, name := range slices.Sorted(maps.Keys(s.monitors)) {
-		health = append(health, s.monitors[name].ImageHealth)
-	}
-	if s.PublishHealth != nil && !slices.Equal(health, s.publishedHealth) {
-		s.PublishHealth(health)
-		s.publishedHealth = health
 	}
 }

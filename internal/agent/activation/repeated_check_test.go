@@ -32,7 +32,7 @@ func newSoakingRobot(t *testing.T) (r *testRobot, previous, candidate store.Imag
 }
 
 func (r *testRobot) recordTag(image store.Image, soaking protocol.VersionPrefixes) {
-	record := protocol.TagRecord{Sequence: r.sequence, Version: image.Version, Soaking: soaking}
+	record := protocol.TagRecord{Sequence: r.sequence, Version: image.Version, Soaking: soaking, StageSoakSeconds: 3600}
 	signer := protocol.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
 	signed := protocol.Marshal(protocol.Resolution{Record: protocol.Sign(signer, record)})
 	_, err := r.store.RecordTag(followedTag, store.TagRecord{Sequence: record.Sequence, Version: image.Version, Signed: signed})
@@ -143,17 +143,17 @@ func TestSlowRepeatedCheckGivesWayToAnotherVersion(t *testing.T) {
 	require.Empty(t, r.getStatus().Rejections)
 }
 
-func TestHealthyDurationCountsOnlyIntervalsBetweenPassedChecks(t *testing.T) {
-	current, now := monitor{ImageHealth: protocol.ImageHealth{Interval: 10 * time.Second}}, time.Now()
-	for index, step := range []struct {
-		delaySeconds    int
-		isPassed        bool
-		expectedSeconds int
-	}{{0, true, 0}, {10, true, 10}, {10, false, 10}, {10, true, 10}, {10, true, 20}, {3600, true, 42}, {10, false, 42}, {10, false, 0}, {10, true, 0}} {
-		now = now.Add(time.Duration(step.delaySeconds) * time.Second)
-		current.recordCheck(now, step.isPassed, Options{HealthFailureCount: 2})
-		require.Equal(t, time.Duration(step.expectedSeconds)*time.Second, current.HealthyDuration, index)
-	}
+func TestCrashLoopDuringASoakRevertsTheRobot(t *testing.T) {
+	r, previous, candidate := newSoakingRobot(t)
+	clearFault := r.setFault("check", candidate, "failure")
+	r.repeatChecks(1)
+	clearFault()
+	r.repeatChecks(2)
+	r.requireRunning(candidate)
+
+	r.setFault("check", candidate, "failure")
+	r.repeatChecks(1)
+	require.Contains(t, r.requireRunning(previous).HealthFailure, "is hot")
 }
 
 func TestLastLineOfOutputIsBoundedText(t *testing.T) {

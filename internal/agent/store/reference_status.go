@@ -21,6 +21,8 @@ type ReferenceStatus struct {
 	IsSoaking bool
 	// SoakDuration is the SoakedDuration from which that rollout may have completed without the robot's knowledge.
 	SoakDuration time.Duration
+	// StageSoakDuration is the soak of each of its stages.
+	StageSoakDuration time.Duration
 	// IsDamaged is set while the ready or the active image lacks an object.
 	IsDamaged bool
 	// HealthFailure and IsHealthCheckPending describe Current, as in protocol.ImageStatus.
@@ -84,7 +86,8 @@ func (s *state) describeReference(reference string) ReferenceStatus {
 	status.ChangeConditions = s.listConditions(reference, s.selectExemption(p, status.Selected))
 	status.StepConditions = s.listConditions(reference, p.getStepExemption())
 	status.IsDamaged = !s.isComplete(p.Current) || !s.isComplete(p.Active)
-	status.IsSoaking, status.SoakDuration = s.isSoaking(p.Active), s.getSoakDuration(reference)
+	status.IsSoaking = s.isSoaking(p.Active)
+	status.SoakDuration, status.StageSoakDuration = s.getSoakDurations(reference)
 	status.UnsignedImages = slices.DeleteFunc([]Image{p.Current, p.Active, p.Fallback}, func(image Image) bool { return !s.isUnsigned(image) })
 	isCurrentActive := p.IsCurrentActive()
 

@@ -15,8 +15,9 @@ import (
 // minSoakDuration covers the activations of a rollout whose soaks are short.
 const minSoakDuration = 10 * time.Minute
 
-func (s *state) getSoakDuration(reference string) time.Duration {
-	return max(time.Duration(s.Tags[reference].decodeSigned().SoakSeconds)*time.Second, minSoakDuration)
+func (s *state) getSoakDurations(reference string) (total, stage time.Duration) {
+	record := s.Tags[reference].decodeSigned()
+	return max(time.Duration(record.SoakSeconds)*time.Second, minSoakDuration), time.Duration(record.StageSoakSeconds) * time.Second
 }
 
 // IsSoakDoubtful reports whether the rollout that IsSoaking describes may have completed.

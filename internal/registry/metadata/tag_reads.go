@@ -69,6 +69,7 @@ func (s *TagStore) buildResolution(ctx context.Context, state tagState, site str
 	}
 	if plan := state.Event.StagePlan; record.Site != "" && plan.IsRunning() {
 		record.Soaking, record.SoakSeconds = protocol.FormatVersionPrefix(plan.Candidate), plan.SoakSeconds*int64(len(plan.Stages))
+		record.StageSoakSeconds = plan.SoakSeconds
 	}
 	if record.PolicyRevision, err = s.store.Activation.getRequiredRevision(ctx, site); err != nil {
 		return protocol.Resolution{}, err

@@ -99,7 +99,7 @@ func (s Soak) AssessAnswers(answers map[string]SiteAnswer, maxFailureCount int) 
 		case !isAnswered:
 			reason = "the site did not answer"
 		case health.IsFailing:
-			reason, missing = "the latest health check has failed", time.Second
+			reason, missing = "the latest health check has failed or is overdue", time.Second
 		case !isActive:
 			reason = "the site leader does not reach the robot, or the version is no longer active there"
 		case robot.CheckInterval > 0 && health.HealthySeconds < s.SoakSeconds:
