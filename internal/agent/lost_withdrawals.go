@@ -9,15 +9,20 @@ import (
 )
 
 // returnWithdrawals sends the withdrawals that the registry may have lost with its writes up to counterFloor, for the robots
-// that missed them. It fails only if a repetition can help.
-func returnWithdrawals(ctx context.Context, config Config, counterFloor uint64) error {
+// that missed them. request is the renewal that the registry has just accepted. It fails only if a repetition can help.
+func returnWithdrawals(ctx context.Context, config Config, counterFloor uint64, signer protocol.Signer, request protocol.RenewalRequest) error {
 	imageStore, err := store.OpenExisting(config.DataDirectory)
 	if err != nil {
 		return nil // A store without a readable state has no records.
 	}
 	records, _ := imageStore.ListLostWithdrawals(counterFloor) // The same applies.
 	for _, record := range records {
-		if _, err := callRegistry(ctx, config, protocol.ReturnWithdrawals, record); isRegistryUnavailable(err) {
+		_, err := callRegistry(ctx, config, protocol.ReturnWithdrawals, record)
+		if protocol.HasCode(err, protocol.CodeInvalid) { // The node that signed the record may have been replaced since.
+			request.ReturnedRecord, request.ConfirmedFloor, request.IsFirstOfProcess = record, counterFloor, false
+			_, err = callRegistry(ctx, config, protocol.RenewIdentity, protocol.Sign(signer, request))
+		}
+		if isRegistryUnavailable(err) {
 			return fmt.Errorf("return the withdrawals: %w", err)
 		} else if err != nil { // The node is of release 3, or the record's key is retired.
 			config.Logger.Warn("return the withdrawals of a tag", "error", err)

@@ -207,7 +207,7 @@ func (k *trustStore) renewIdentity(ctx context.Context) error {
 		return errEnrolledElsewhere
 	}
 	if renewal.CounterFloor > request.ConfirmedFloor {
-		if err := returnWithdrawals(ctx, config, renewal.CounterFloor); err != nil {
+		if err := returnWithdrawals(ctx, config, renewal.CounterFloor, signer, request); err != nil {
 			return err
 		}
 	}

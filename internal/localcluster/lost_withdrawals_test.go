@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/credentials"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 )
 
@@ -62,4 +63,49 @@ func TestWithdrawalThatOnlyAnotherRobotKnowsAppliesAfterARestore(t *testing.T) {
 	absent.startAgent()
 	require.EventuallyWithT(t, func(t *assert.CollectT) { require.FileExists(t, failurePath) }, waitTimeout, pollInterval)
 	absent.waitForActiveVersion(good)
+}
+
+func TestOnlyARobotCanReturnTheWithdrawalOfARemovedNode(t *testing.T) {
+	t.Parallel()
+	root, backupDirectory := t.TempDir(), t.TempDir()
+	cluster := startCluster(t, root, "--nodes", "1")
+	good := cluster.pushFile("good", "app:stable")
+	informed := cluster.startRobot("informed", cluster.requireSuccess("token", "create", "--site", "depot"))
+	waitForImage(good, informed)
+	stopProcess(t, informed.command)
+	cluster.createBackup(backupDirectory)
+	cluster.replaceCluster(server.ClusterDirectory(filepath.Join(root, "config")))
+	cluster.requireSuccess("backup", "restore", backupDirectory)
+	cluster.requireSuccess("backup", "confirm")
+
+	// The robot gets a record with a lost sequence, from a node that is then removed.
+	directory := server.ClusterDirectory(filepath.Dir(filepath.Dir(getConfigPath(cluster.Nodes[0]))))
+	cluster.addNode(directory, "removed")
+	trust, err := client.Call(t.Context(), cluster.newClient(), protocol.GetTrust, protocol.Empty{})
+	require.NoError(t, err)
+	node, err := credentials.LoadNode(filepath.Dir(directory.ConfigPath("removed")), trust.ClusterID)
+	require.NoError(t, err)
+	goodVersion, err := object.ParseDigest(good.Digest)
+	require.NoError(t, err)
+	withdrawn := object.ComputeDigest([]byte("withdrawn"))
+	record := protocol.TagRecord{Repository: "app", Tag: "stable", Sequence: 3, Version: goodVersion, Withdrawn: protocol.FormatVersionPrefix(withdrawn)}
+	signed := protocol.Sign(node.Signer, record)
+	imageStore, err := store.OpenExisting(informed.dataDirectory)
+	require.NoError(t, err)
+	_, err = imageStore.RecordTag("app:stable", store.TagRecord{Sequence: record.Sequence, Version: record.Version, Signed: protocol.Marshal(protocol.Resolution{Record: signed})})
+	require.NoError(t, err)
+	cluster.requireSuccess("cluster", "drain", "removed")
+	cluster.requireSuccess("cluster", "remove", "removed")
+	cluster.Nodes = cluster.Nodes[:1]
+	cluster.waitUntilHealthy()
+
+	registry, query := cluster.newClient(), protocol.WithdrawalQuery{Tag: record.Reference(), Versions: []object.Digest{withdrawn}}
+	_, err = client.Call(t.Context(), registry, protocol.ReturnWithdrawals, signed)
+	require.ErrorContains(t, err, "signature does not match")
+	informed.startAgent()
+	require.EventuallyWithT(t, func(collected *assert.CollectT) {
+		result, err := client.Call(t.Context(), registry, protocol.FindWithdrawals, query)
+		require.NoError(collected, err)
+		require.Equal(collected, query.Versions, result.Withdrawn)
+	}, waitTimeout, pollInterval)
 }

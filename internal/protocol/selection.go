@@ -91,7 +91,7 @@ func NewRobotOverride(site, robot TagRecord) (override RobotOverride) {
 		override.RetrySequence = &robot.RetrySequence
 	}
 	if robot.Withdrawn != site.Withdrawn {
-		override.Withdrawn, override.Released = robot.Withdrawn.removeVersions(site.Withdrawn), site.Withdrawn.removeVersions(robot.Withdrawn)
+		override.Withdrawn, override.Released = robot.Withdrawn.RemoveVersions(site.Withdrawn), site.Withdrawn.RemoveVersions(robot.Withdrawn)
 	}
 	if truncation := robot.getTruncation(); truncation != site.getTruncation() {
 		override.Truncation = &truncation
@@ -130,7 +130,7 @@ func (r TagRecord) ApplyOverride(key RobotKey) (_ TagRecord, encodedVersion []by
 	if override.Truncation != nil {
 		r.UnlistedWithdrawalSequence, r.OmittedWithdrawalSequence = override.Truncation[0], override.Truncation[1]
 	}
-	r.Withdrawn = r.Withdrawn.removeVersions(override.Released).AppendMissing(override.Withdrawn)
+	r.Withdrawn = r.Withdrawn.RemoveVersions(override.Released).AppendMissing(override.Withdrawn)
 	return r, encodedVersion
 }
 
@@ -144,8 +144,8 @@ func (r TagRecord) ListAllWithdrawals() VersionPrefixes {
 	return r.Withdrawn
 }
 
-// removeVersions returns the versions of p that removed lacks, without their groups.
-func (p VersionPrefixes) removeVersions(removed VersionPrefixes) VersionPrefixes {
+// RemoveVersions returns the versions of p that removed lacks, without their groups.
+func (p VersionPrefixes) RemoveVersions(removed VersionPrefixes) VersionPrefixes {
 	prefixes := strings.Fields(strings.ReplaceAll(string(p), ",", " "))
 	isRemoved := func(prefix string) bool { return strings.Contains(string(removed), prefix) }
 	return VersionPrefixes(strings.Join(slices.DeleteFunc(prefixes, isRemoved), " "))

@@ -155,6 +155,8 @@ type RenewalRequest struct {
 	IsFirstOfProcess bool `cbor:"12,keyasint,omitempty"`
 	// Machine is as in EnrollRequest. Zero keeps the stored one.
 	Machine Machine `cbor:"13,keyasint,omitzero"`
+	// ReturnedRecord is one that ReturnWithdrawals has refused. The registry accepts that of a removed node only from an enrolled robot.
+	ReturnedRecord Signed[TagRecord] `cbor:"20,keyasint,omitzero"`
 }
 
 // SignatureDomain implements Signable.

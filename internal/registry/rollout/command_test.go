@@ -53,9 +53,9 @@ func TestRepeatedRollbackNeverReleasesAWithdrawnVersion(t *testing.T) {
 
 func TestRollbackDoesNotUndoAReturnAndNamesTheCommandThatDoes(t *testing.T) {
 	t.Parallel()
-	for reason, returnTo := range map[string]func(*testTag){
-		"was rolled back":               func(tag *testTag) { tag.pushVersion(2) },
-		"is later than its current one": func(tag *testTag) { tag.runCommand(protocol.RolloutStart, 2, 100) },
+	for _, returnTo := range []func(*testTag){
+		func(tag *testTag) { tag.pushVersion(2) },
+		func(tag *testTag) { tag.runCommand(protocol.RolloutStart, 2, 100) },
 	} {
 		tag := newTestTag(t)
 		for number := 1; number <= 5; number++ {
@@ -66,7 +66,7 @@ func TestRollbackDoesNotUndoAReturnAndNamesTheCommandThatDoes(t *testing.T) {
 		tag.rollBack()
 		require.Equal(t, makeVersion(2), tag.event.Version)
 		require.ErrorContains(t, tag.tryCommand(protocol.RolloutRollBack, 0, 0),
-			reason+": to release that again, run 'wisp tag set app@"+makeVersion(5).String()+" app:stable'")
+			"was rolled back: to release that again, run 'wisp tag set app@"+makeVersion(5).String()+" app:stable'")
 	}
 }
 

@@ -76,8 +76,7 @@ func (m *siteModel) applyMove(action protocol.RolloutAction, previous, next prot
 	m.releases = append(m.releases, modelRelease{next.Version, releaseByTag}, modelRelease{after, releaseToSite})
 
 	withdrawn, isRollback := slices.Clone(tagVersions), action == protocol.RolloutRollBack
-	isCompletion := next.Version != previous.Version && (action == protocol.RolloutStart || action == protocol.RolloutExpand)
-	isRollout := isCompletion || (m.hasCandidate(next) && action != protocol.RolloutUnpin)
+	isRollout := m.hasCandidate(next) && action != protocol.RolloutUnpin
 	if before != after && !isRollout && !before.IsZero() {
 		areNamed := m.findTagRank(before) >= 0 && m.findTagRank(after) >= 0
 		for index, release := range m.releases {

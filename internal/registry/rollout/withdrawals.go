@@ -11,7 +11,8 @@ import (
 //
 // A site's versions are ordered by when the tag first named them or the site first got them. A withdrawn candidate or pin
 // loses its rank at the site, and between two versions of the tag, the tag's order applies. A move to an earlier version
-// withdraws those that it passes, unless a rollout makes it. A rollback, and the return from a candidate to the tag's
+// withdraws those that it passes, unless it is to a candidate. Completing a rollout is the same move as "tag set".
+// A rollback, and the return from a candidate to the tag's
 // version, withdraw the site's previous version in any case. A rollback undoes one move, so it passes no other version of
 // the tag. An unpin to a candidate does not withdraw the tag's version, which is that candidate's fallback.
 //
@@ -156,9 +157,8 @@ func (t *transition) listWithdrawals() (withdrawals []Withdrawal) {
 // findWithdrawnVersions returns the versions that the move of one site withdraws.
 func (t *transition) findWithdrawnVersions(site siteTransition, ranks []siteRank) (withdrawn IndexSet[VersionIndex]) {
 	action := t.change.Action
-	completesRollout := t.movesTag() && (action == protocol.RolloutStart || action == protocol.RolloutExpand)
 	receivesCandidate := site.after.source == sourceCandidate
-	if !site.changesVersion() || completesRollout || (receivesCandidate && action != protocol.RolloutUnpin) {
+	if !site.changesVersion() || (receivesCandidate && action != protocol.RolloutUnpin) {
 		return withdrawn
 	}
 

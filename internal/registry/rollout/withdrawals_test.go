@@ -30,6 +30,27 @@ func TestPinOfANewerVersionDoesNotWithdrawAnOldPin(t *testing.T) {
 	require.Empty(t, tag.state.ListWithdrawals("lab"))
 }
 
+func TestCompletedRolloutOfAnEarlierVersionWithdrawsTheLaterOnes(t *testing.T) {
+	t.Parallel()
+	for _, isStaged := range []bool{false, true} {
+		tag := newTestTag(t)
+		for number := 1; number <= 4; number++ {
+			tag.pushVersion(number)
+		}
+		if isStaged {
+			tag.runCommand(protocol.RolloutStart, 2, 0, "lab")
+			require.Empty(t, tag.state.ListWithdrawals("lab"), "the tag's version is the fallback of the candidate")
+			tag.runCommand(protocol.RolloutExpand, 0, 100)
+		} else {
+			tag.runCommand(protocol.RolloutStart, 2, 100)
+		}
+		for number := 1; number <= 4; number++ {
+			require.Equal(t, number > 2, tag.isWithdrawn("lab", number), number)
+			require.Equal(t, number > 2, tag.isWithdrawn("depot", number), number)
+		}
+	}
+}
+
 func TestOldPinPrecedesLaterVersionsAfterItsEnd(t *testing.T) {
 	tag := newTagWithOldPin(t, 1)
 	tag.runCommand(protocol.RolloutUnpin, 0, 0, "lab")

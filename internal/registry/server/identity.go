@@ -132,6 +132,10 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 		return renewal, err
 	}
 
+	if err := n.recoverWithdrawalsOfRevokedNode(ctx, robot, request.ReturnedRecord); err != nil {
+		return renewal, err
+	}
+
 	renewal.Robot, renewal.HasStoredMachine = robot.Name, !robot.Machine.IsZero()
 	renewal.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, robot.Repositories, robot.PatternsVersion, leaf.PublicKey)
 	return renewal, err

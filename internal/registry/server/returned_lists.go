@@ -47,9 +47,34 @@ func (n *Node) receiveWithdrawals(ctx context.Context, signed protocol.Signed[pr
 	if err := n.Metadata.Nodes.SyncRevokedKeys(ctx); err != nil {
 		return err
 	}
-	record, err := signed.Verify(n.Metadata.Trust.GetTrust())
+	record, err := verifyReturnedRecord(signed, n.Metadata.Trust.GetTrust())
 	if err != nil {
-		return protocol.Errorf(protocol.CodeInvalid, "verify the returned tag record: %v", err)
+		return err
+	}
+	return n.Metadata.Tags.RecoverWithdrawals(ctx, record)
+}
+
+func verifyReturnedRecord(signed protocol.Signed[protocol.TagRecord], trust protocol.Trust) (protocol.TagRecord, error) {
+	record, err := signed.Verify(trust)
+	if err != nil {
+		return record, protocol.Errorf(protocol.CodeInvalid, "verify the returned tag record: %v", err)
+	}
+	return record, nil
+}
+
+// recoverWithdrawalsOfRevokedNode applies protocol.RenewalRequest.ReturnedRecord, which may be zero. A removed machine can
+// still sign records, so only a robot whose renewal has been accepted can return one, and only of a repository that it may read.
+func (n *Node) recoverWithdrawalsOfRevokedNode(ctx context.Context, robot metadata.Robot, signed protocol.Signed[protocol.TagRecord]) error {
+	if signed.IsZero() {
+		return nil
+	}
+	record, err := verifyReturnedRecord(signed, n.Metadata.Trust.GetTrust().WithNodeKeys(n.Metadata.Trust.ListRevokedKeys()))
+	if err != nil {
+		return err
+	}
+	patterns := n.Metadata.Sites.GetCachedRepositories(protocol.TokenInfo{Site: robot.Site, Robot: robot.Name, Repositories: robot.Repositories})
+	if robot.IsRevoked || !patterns.ApplySiteData(protocol.ScopeSite, robot.Site).Allows(record.Repository) {
+		return protocol.Errorf(protocol.CodeForbidden, "robot %s of site %s may not return a record of %s", robot.Name, robot.Site, record.Reference())
 	}
 	return n.Metadata.Tags.RecoverWithdrawals(ctx, record)
 }
