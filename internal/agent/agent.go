@@ -71,12 +71,9 @@ type Config struct {
 	PublisherKeys []publisher.Key
 	// SelfUpdate, unless zero, is the element of Followed that holds the agent's binary. It needs a selfupdate.Launcher.
 	SelfUpdate protocol.Reference
-	// References apply only to the daemon, which follows them too.
+	// References are followed by the daemon too. A command uses only their keys.
 	References []ReferenceConfig
 	Logger     *slog.Logger
-
-	// repositoryKeys is set by applyReferences.
-	repositoryKeys map[string][]publisher.Key
 }
 
 func getStateDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "agent") }
@@ -111,11 +108,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	if err != nil {
 		return nil, err
 	}
-	requiresSignatures, err := applyPublisherKeys(config, imageStore, isTransient)
-	if err != nil {
-		return nil, err
-	}
-	hasRepositoryKeys, err := applyRepositoryKeys(config, imageStore, isTransient)
+	keys, err := applyPublisherKeys(config, imageStore, isTransient)
 	if err != nil {
 		return nil, err
 	}
@@ -163,14 +156,14 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 		r.coordinator.RepeatStatus() // The robot may have been removed while it was off.
 	}
 	r.coordinator.Publish(func(self *site.Member) {
-		self.IsTransient, self.Agent.RequiresSignatures = isTransient, requiresSignatures
+		self.IsTransient, self.Agent.RequiresSignatures = isTransient, len(keys.Keys) > 0
 	})
 	r.updater, err = updater.New(ctx, updater.Config{
 		Coordinator: r.coordinator, Mesh: r.mesh, Registry: r.registry, Objects: objects, Transfers: r.transfers, Trust: trust,
 		Runtimes: runtimes.NewDispatcher(config.DataDirectory, imageStore, config.Runtimes.started), RefreshTrust: refreshTrust,
 		Platform: config.Platform, Followed: config.Followed, PendingDirectory: getPendingDirectory(config.DataDirectory), Logger: config.Logger,
 		DiskProbePath: filepath.Join(directory, diskProbeFile), Site: r.enrollment.Site, PrefersBytes: config.PrefersBytes,
-		RequiresSignatures: requiresSignatures || hasRepositoryKeys,
+		RequiresSignatures: !keys.IsEmpty(),
 	})
 	return r, err
 }

@@ -65,8 +65,9 @@ type Command struct {
 	DataDirectory string
 	// LoadConfig is called only if no agent runs.
 	LoadConfig func() (Config, error)
-	// PublisherKeys are those of LoadConfig. A running agent must accept no other signer.
+	// PublisherKeys are those of LoadConfig, and References adds keys for single repositories. A running agent must accept no other signer.
 	PublisherKeys []publisher.Key
+	References    []ReferenceConfig
 	// ReportProgress is called periodically, with a Status that has no Images.
 	ReportProgress func(Status)
 }
@@ -142,6 +143,7 @@ func (c Command) newTransientRobot(ctx context.Context) (*robot, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.References = c.References
 	enrolled, err := establishIdentity(ctx, config)
 	if err != nil && !protocol.HasCode(err, protocol.CodeForbidden) {
 		return nil, err

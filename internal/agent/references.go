@@ -35,14 +35,11 @@ func (r ReferenceConfig) selectReference(site string) (protocol.Reference, error
 
 // applyReferences adds c.References, as the robot of enrollment follows them, to the other fields of c. It returns their directories.
 func (c *Config) applyReferences(enrollment protocol.Enrollment, getStore func() *store.Store) (directories []*datadirectory.Directory, _ error) {
-	c.Followed, c.repositoryKeys, c.Activation.ReferenceActions = slices.Clone(c.Followed), map[string][]publisher.Key{}, map[string]activation.Actions{}
+	c.Followed, c.Activation.ReferenceActions = slices.Clone(c.Followed), map[string]activation.Actions{}
 	for _, config := range c.References {
 		reference, err := config.selectReference(enrollment.Site)
 		if err != nil {
 			return nil, err
-		}
-		if len(config.PublisherKeys) > 0 {
-			c.repositoryKeys[reference.Repository] = config.PublisherKeys
 		}
 
 		actions := config.Actions

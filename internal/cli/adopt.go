@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wisp-registry/wisp/internal/agent"
-	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/ociimage"
 )
@@ -34,20 +33,21 @@ It needs no registry and no enrollment. SOURCE is any source of "wisp push", suc
 	command.Flags().String("platform", "", "platform to select from a multi-platform image (default: the agent's in the config file, or this machine's)")
 	command.Flags().StringArray(publisherKeyFlag, nil, "the agent's keys in the config file")
 	command.Flag(publisherKeyFlag).Hidden = true
+	addReferenceTables(command.Flags())
 	return addJSONFlag(addPlainHTTPFlag(command))
 }
 
 func runAdopt(command *cobra.Command, arguments []string) error {
-	dataDirectory, err := getDataDirectory(command)
+	robot, err := loadRobotCommand(command)
 	if err != nil {
 		return err
 	}
-	imageStore, err := openAdoptionStore(command, dataDirectory)
+	imageStore, err := robot.OpenStore()
 	if err != nil {
 		return err
 	}
 	// A runtime's archive is as large as the image, and a robot's /tmp is often in memory.
-	if err := os.Setenv("TMPDIR", cmp.Or(os.Getenv("TMPDIR"), dataDirectory)); err != nil {
+	if err := os.Setenv("TMPDIR", cmp.Or(os.Getenv("TMPDIR"), robot.DataDirectory)); err != nil {
 		return err
 	}
 
@@ -63,26 +63,11 @@ func runAdopt(command *cobra.Command, arguments []string) error {
 	}
 
 	meter := newProgressMeter(command.ErrOrStderr(), "scan", ociimage.MeasureLayers([]ociimage.Image{image}))
-	result, err := agent.AdoptImage(command.Context(), dataDirectory, imageStore, image, meter)
+	result, err := agent.AdoptImage(command.Context(), robot.DataDirectory, imageStore, image, meter)
 	if err != nil {
 		return fmt.Errorf("adopt %s: %w", arguments[0], err)
 	}
 	return printResult(command, result, []any{"digest", result.Digest}, []any{"added", humanize.Bytes(uint64(result.AddedBytes))})
-}
-
-// openAdoptionStore gives a new store the publisher keys of the config file, without which the adopted image would start by
-// its digest. An existing store keeps its keys, because an agent may be running with them.
-func openAdoptionStore(command *cobra.Command, dataDirectory string) (*store.Store, error) {
-	keys, err := loadPublisherKeys(command)
-	if err != nil {
-		return nil, err
-	}
-	_, existingErr := store.OpenExisting(dataDirectory)
-	imageStore, err := store.Open(dataDirectory)
-	if err == nil && existingErr != nil && len(keys) > 0 {
-		err = imageStore.SetPublisherKeys(keys)
-	}
-	return imageStore, err
 }
 
 // openAdoptedSource keeps every platform of location unless --platform is set, because the robot may run a compatible one.

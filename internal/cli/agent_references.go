@@ -16,6 +16,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/publisher"
 )
 
+const referenceFlag = "reference"
+
 // referenceTable is one [[agent.reference]] of the config file.
 type referenceTable struct {
 	agent.ReferenceConfig
@@ -27,7 +29,7 @@ type referenceTables []referenceTable
 
 func addReferenceTables(flags *pflag.FlagSet) *referenceTables {
 	tables := &referenceTables{}
-	flags.VarPF(tables, "reference", "", "a followed reference with its own directory, hooks, health check and keys").Hidden = true
+	flags.VarPF(tables, referenceFlag, "", "a followed reference with its own directory, hooks, health check and keys").Hidden = true
 	return tables
 }
 

@@ -40,24 +40,34 @@ other token downloads directly from the registry.`,
 // configureRobotCommand completes a command that works through the agent or in its own process.
 func configureRobotCommand(command *cobra.Command, run func(robot agent.Command, arguments []string) error) *cobra.Command {
 	loadConfig := addRobotFlags(command, ":0", slog.LevelError)
+	addReferenceTables(command.Flags())
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		dataDirectory, err := getDataDirectory(command)
-		if err != nil {
-			return err
-		}
-		publisherKeys, err := loadPublisherKeys(command)
+		robot, err := loadRobotCommand(command)
 		if err != nil {
 			return err
 		}
 		var lastText string
-		return run(agent.Command{DataDirectory: dataDirectory, LoadConfig: loadConfig, PublisherKeys: publisherKeys, ReportProgress: func(status agent.Status) {
+		robot.LoadConfig, robot.ReportProgress = loadConfig, func(status agent.Status) {
 			if text := formatUpdates(status); text != lastText {
 				lastText = text
 				command.PrintErr(escapeControlCharacters(text))
 			}
-		}}, arguments)
+		}
+		return run(robot, arguments)
 	}
 	return addJSONFlag(command)
+}
+
+// loadRobotCommand reads the data directory and all publisher keys of a command that has addReferenceTables.
+func loadRobotCommand(command *cobra.Command) (robot agent.Command, err error) {
+	if robot.DataDirectory, err = getDataDirectory(command); err != nil {
+		return robot, err
+	}
+	if robot.PublisherKeys, err = loadPublisherKeys(command); err != nil {
+		return robot, err
+	}
+	robot.References, err = command.Flag(referenceFlag).Value.(*referenceTables).loadReferences(nil)
+	return robot, err
 }
 
 // formatUpdates returns a line for each running update and for the stall reason.

@@ -2,6 +2,7 @@ package localcluster_test
 
 import (
 	"encoding/json"
+	"encoding/pem"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/publisher/publishertest"
 )
 
 // mapRobot follows app:stable, and its site's maps:current in mapDirectory.
@@ -318,4 +320,22 @@ func TestSiteDataStaysInItsRegistry(t *testing.T) {
 	robot.requireNoCopy(secret)
 	second.pushMap("second", "depot")
 	robot.waitForMap("second")
+}
+
+func TestCommandsObeyTheKeysOfAReferenceBeforeTheAgentHasRun(t *testing.T) {
+	t.Parallel()
+	testenv.AllowImmutableFiles(t)
+	cluster, signer := startCluster(t, t.TempDir(), "--nodes", "1"), publishertest.NewSigner(t)
+	keyPath := writeFile(t, pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: signer.Key}))
+	tokenFlag, archive := cluster.createTokenFlag("--site", "depot"), filepath.Join(t.TempDir(), "archive")
+	cluster.pushMap("unsigned", "depot")
+	cluster.pushFile("unsigned", "app:stable")
+	cluster.requireSuccess("archive", "save", "app:stable", archive)
+	config := fmt.Sprintf("[[agent.reference]]\nfollow = 'app:stable'\npublisher_key = ['%s']\n"+
+		"[[agent.reference]]\nfollow = 'maps:current'\nsite_data = true\npublisher_key = ['%[1]s']\n", keyPath)
+
+	for _, arguments := range [][]string{{"archive", "load", archive}, {"pull", "app:stable"}, {"pull", "wisp-site/depot/maps:current"}} {
+		flags := []string{"--data-dir", t.TempDir(), "--config-file", writeFile(t, []byte(config)), "--hardware-id-file", os.DevNull, "--listen", "127.0.0.1:0", tokenFlag}
+		cluster.requireFailure("has no signature", append(arguments, flags...)...)
+	}
 }

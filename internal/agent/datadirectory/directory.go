@@ -146,7 +146,7 @@ func (d *Directory) ensureTree(ctx context.Context, imageStore *store.Store, ima
 	}
 	delete(d.verifiedTrees, prefix)
 
-	pinned, err := imageStore.OpenImage(ctx, fmt.Sprintf("%s@%s/%s", d.Reference.Repository, image.Version, image.Manifest))
+	pinned, err := imageStore.OpenImage(ctx, image.FormatContentReference())
 	if err != nil {
 		return "", err
 	}

@@ -98,7 +98,11 @@ func (v *AccessVerifier) rehashObject(ctx context.Context, digest object.Digest)
 	v.claims.extendAccessClaim(accessClaimDuration)
 	defer v.claims.extendAccessClaim(accessClaimDuration)
 
-	verified, err := v.store.rehashObject(ctx, digest, readFromCache)
+	source := readFromCache
+	if v.getFingerprints().isFileIgnored { // The page cache may hide damage that another process has found.
+		source = readFromDisk
+	}
+	verified, err := v.store.rehashObject(ctx, digest, source)
 	if err == nil {
 		v.store.recordFingerprints([]fingerprint{verified})
 	}

@@ -75,7 +75,7 @@ func (s *Store) checkFingerprints(ctx context.Context, digests []object.Digest, 
 	}
 	for batch := range slices.Chunk(unresolved, fingerprintBatchCount) {
 		recorded.refresh()
-		result, err := s.checkObjects(ctx, batch, isTrusted, readFromCache)
+		result, err := s.checkObjects(ctx, batch, isTrusted, readFromDisk) // The page cache may hide what the sweep has found.
 		if s.recordFingerprints(result.fingerprints); err != nil {
 			return nil, err
 		}

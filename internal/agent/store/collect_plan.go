@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -245,7 +246,9 @@ func (p *collectionPlan) applyToState(current *state) (isModified bool) {
 	}
 	current.UnreferencedBytes, current.HasUnreferencedContent = unreferencedBytes, hasUnreferenced
 	current.UnclaimedCount, current.ReplacedBytes, current.SurplusBytes = 0, current.LastReplacedBytes, surplusBytes
-	current.Manifests = slices.DeleteFunc(current.Manifests, func(record manifestRecord) bool { return slices.Contains(p.evicted, record) })
+	current.Manifests = slices.DeleteFunc(current.Manifests, func(record manifestRecord) bool {
+		return slices.ContainsFunc(p.evicted, func(evicted manifestRecord) bool { return reflect.DeepEqual(evicted, record) })
+	})
 	return true
 }
 

@@ -44,9 +44,7 @@ func TestCorruptionWithdrawsTheImageFromAReadOnlyStore(t *testing.T) {
 	storetest.NewImage("corrupt").MakeReady(t, s, reference, 1)
 	intact := storetest.NewImage("intact").MakeReady(t, s, "tools:stable", 1)
 	storetest.CorruptObject(t, s, computeDigest("corrupt"), true)
-	testenv.WaitUntil(t, func() bool {
-		return unix.Mount("", filesystem.MountPoint, "", unix.MS_REMOUNT|unix.MS_RDONLY, "") == nil
-	})
+	filesystem.MakeReadOnly()
 
 	s = openStore(t, filesystem.MountPoint)
 	_, err := object.ReadAll(t.Context(), s, computeDigest("corrupt"), 100)
@@ -118,4 +116,55 @@ func TestDamageToUnmountedDiskIsNeitherStartedNorReused(t *testing.T) {
 			require.ErrorIs(t, s.SetReady(t.Context(), image), store.ErrIncomplete)
 		})
 	}
+}
+
+func TestEveryProcessRefusesCorruptionThatAReadOnlyDiskCannotRecord(t *testing.T) {
+	t.Parallel()
+	const content = "the content that the disk corrupts"
+	filesystem := testenv.CreateLoopFilesystem(t, "16M")
+	agentStore := openStore(t, filesystem.MountPoint)
+	newImageWithContent(content).MakeReady(t, agentStore, reference, 1)
+	requireStartable(t, agentStore, reference)
+	filesystem.MakeReadOnly()
+	filesystem.CorruptOnDisk(content)
+
+	report, err := openStore(t, filesystem.MountPoint).Verify(t.Context())
+	require.NoError(t, err)
+	require.Len(t, report.Quarantined, 1)
+	for _, s := range []*store.Store{agentStore, openStore(t, filesystem.MountPoint)} {
+		require.Empty(t, listImages(t, s))
+		_, err = s.PinImage(t.Context(), reference)
+		require.ErrorIs(t, err, store.ErrIncomplete)
+	}
+
+	require.NoError(t, agentStore.RemoveMemoryMarkers()) // A process in a container may have another /dev/shm.
+	require.ErrorIs(t, store.NewAccessVerifier(agentStore.GetLocation()).VerifyObject(t.Context(), computeDigest(content)), object.ErrCorrupt)
+	require.NoError(t, agentStore.RemoveMemoryMarkers())
+	_, err = openStore(t, filesystem.MountPoint).PinImage(t.Context(), reference)
+	require.ErrorIs(t, err, store.ErrIncomplete)
+	require.NoError(t, agentStore.RemoveMemoryMarkers())
+}
+
+func TestVerifyReadsTheDiskOfAFilesystemThatIgnoresDirectIO(t *testing.T) {
+	t.Parallel()
+	const content = "a file in the page cache"
+	filesystem := testenv.CreateLoopFilesystem(t, "16M")
+	filesystem.MountAgainWithOption("journal_data")
+	newImageWithContent(content).MakeReady(t, openStore(t, filesystem.MountPoint), reference, 1)
+	filesystem.MountAgain() // The journal keeps recently written pages in the cache.
+	s := openStore(t, filesystem.MountPoint)
+	_, err := os.ReadFile(s.GetObjectPath(computeDigest(content)))
+	require.NoError(t, err)
+
+	filesystem.CorruptOnDisk(content)
+	report, err := s.Verify(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []object.Digest{computeDigest(content)}, report.Quarantined)
+}
+
+// newImageWithContent returns an image in which only one file has content, and no name.
+func newImageWithContent(content string) *storetest.Image {
+	image := storetest.NewImage()
+	image.AddFile(manifest.Entry{Path: "file", Mode: 0o644}, content)
+	return image
 }

@@ -2,11 +2,14 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math/bits"
 	"os"
 	"slices"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // fingerprintSet has the fingerprints that were recorded before its latest refresh. It is safe for concurrent use.
@@ -19,16 +22,27 @@ type fingerprintSet struct {
 	added map[fingerprint]bool
 	// readSize is the part of the fingerprint file that the set covers.
 	readSize int64
+	// isFileIgnored means that the store refuses writes, so that no process can revoke the fingerprint of a corrupt object.
+	isFileIgnored bool
 }
 
 func (s *Store) readFingerprints() *fingerprintSet {
-	set := &fingerprintSet{store: s, added: map[fingerprint]bool{}}
+	set := &fingerprintSet{store: s, added: map[fingerprint]bool{}, isFileIgnored: s.refusesWrites()}
 	records, err := set.readAppended()
 	if err != nil {
 		slog.Warn("cannot read fingerprints; objects will be rehashed", "error", err)
 	}
 	set.initial = newFingerprintTable(records)
 	return set
+}
+
+// refusesWrites opens a file for writing, because statfs does not show that an error has made ext4 read-only.
+func (s *Store) refusesWrites() bool {
+	descriptor, err := unix.Open(s.getPath(fingerprintFile), unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if err == nil {
+		_ = unix.Close(descriptor) // Nothing was written.
+	}
+	return errors.Is(err, unix.EROFS) || isDiskError(err)
 }
 
 // refresh adds what any process has recorded meanwhile.
@@ -43,6 +57,9 @@ func (f *fingerprintSet) refresh() {
 
 // readAppended returns the whole records that follow f.readSize, also with an error.
 func (f *fingerprintSet) readAppended() (records []byte, err error) {
+	if f.isFileIgnored {
+		return nil, nil
+	}
 	file, err := os.Open(f.store.getPath(fingerprintFile))
 	if err != nil {
 		return nil, err

@@ -103,7 +103,7 @@ func (s *Store) VerifyImage(ctx context.Context, image Image) error {
 	if _, isVerified := s.verifiedImages.Load(image.getHeldManifest()); isVerified {
 		return nil
 	}
-	pinned, err := s.PinImage(ctx, FormatHeldReference(image.Version.String(), image.Manifest.String()))
+	pinned, err := s.PinImage(ctx, image.FormatContentReference())
 	if err != nil {
 		_, recordErr := s.readCheckedState(ctx)
 		return errors.Join(err, recordErr)

@@ -3,11 +3,8 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
-	"path"
 	"slices"
-	"strings"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -82,6 +79,7 @@ func (s *state) setPointer(image Image) error {
 	if wasDamaged := s.insertManifest(image.getHeldManifest()); wasDamaged {
 		defer s.recordDamageChange(image.getHeldManifest())
 	}
+	s.Manifests[0].addRepository(image.getStatement().Repository)
 	if err := s.checkEligibility(image); err != nil || image.Reference == "" {
 		return err
 	}
@@ -114,13 +112,14 @@ func (s *state) setPointer(image Image) error {
 
 // insertManifest makes a complete record of held the first of s.Manifests.
 func (s *state) insertManifest(held HeldManifest) (wasDamaged bool) {
+	inserted := manifestRecord{HeldManifest: held}
 	if index := slices.IndexFunc(s.Manifests, func(r manifestRecord) bool { return r.HeldManifest == held }); index >= 0 {
-		wasDamaged = s.Manifests[index].IsDamaged
+		wasDamaged, inserted.Repositories = s.Manifests[index].IsDamaged, s.Manifests[index].Repositories
 		s.Manifests = slices.Delete(s.Manifests, index, index+1)
 	} else {
 		s.UnreferencedAge++
 	}
-	s.Manifests = slices.Insert(s.Manifests, 0, manifestRecord{HeldManifest: held})
+	s.Manifests = slices.Insert(s.Manifests, 0, inserted)
 	return wasDamaged
 }
 
@@ -151,36 +150,6 @@ func (s *state) listRequiredImages() []Image {
 // isComplete reports whether image is held and no damage to it is recorded.
 func (s *state) isComplete(image Image) bool {
 	return slices.ContainsFunc(s.Manifests, func(r manifestRecord) bool { return r.HeldManifest == image.getHeldManifest() && r.isComplete() })
-}
-
-// FormatHeldReference returns a reference by which OpenImage finds one platform of a held version, given both digests.
-// If manifestDigest is empty, it selects the platform as a digest reference does.
-func FormatHeldReference(versionDigest, manifestDigest string) string {
-	return "held@" + path.Join(versionDigest, manifestDigest)
-}
-
-// resolveImage also resolves a digest reference to any held version, such as a tag's previous image. Of several
-// platforms, it prefers an active one.
-func (s *state) resolveImage(reference string) (Image, error) {
-	if existing, found := s.Pointers[reference]; found {
-		return existing.Active, s.checkActiveStart(existing.Active)
-	}
-	_, digest, _ := strings.Cut(reference, "@")
-	versionDigest, manifestDigest, _ := strings.Cut(digest, "/")
-	var candidates []HeldManifest
-	for _, name := range slices.Sorted(maps.Keys(s.Pointers)) {
-		candidates = append(candidates, s.Pointers[name].Active.getHeldManifest())
-	}
-	for _, record := range s.Manifests {
-		candidates = append(candidates, record.HeldManifest)
-	}
-
-	for _, held := range candidates {
-		if held.Version.String() == versionDigest && (manifestDigest == "" || held.Manifest.String() == manifestDigest) {
-			return Image{Reference: reference, Version: held.Version, Manifest: held.Manifest}, s.checkHeldStart(held)
-		}
-	}
-	return Image{}, fmt.Errorf("%w: %s; fetch it with \"wisp pull\"", ErrImageNotFound, reference)
 }
 
 // ListImages returns the ready image of each reference, sorted by reference. It omits an image in

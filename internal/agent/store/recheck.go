@@ -30,7 +30,7 @@ func (s *Store) CheckImages(ctx context.Context) ([]Damage, error) {
 
 	// A request that arrives during the check remains for the next check.
 	epoch, wasRequested := s.beginCheck(), s.isRecheckRequested.Swap(false)
-	requests, _ := s.listNames(recheckDirectory) // See readCheckedState.
+	requests, _ := s.listMarkers(recheckDirectory) // See readCheckedState.
 	current, err := s.readState()
 	var damaged []Damage
 	if err == nil {
@@ -45,7 +45,7 @@ func (s *Store) CheckImages(ctx context.Context) ([]Damage, error) {
 		_ = durable.SyncFilesystem(s.directory) // A repair becomes durable before it is recorded, unless the disk refuses writes.
 	}
 	if err = s.updateState(func(latest *state) bool { return latest.markDamaged(damaged) }); err == nil {
-		err = s.removeEntries(recheckDirectory, requests)
+		err = s.removeMarkers(recheckDirectory, requests...)
 	}
 	if s.unrecordedCheck.Store(nil); err != nil {
 		slog.Warn("cannot record which images are damaged", "damaged_image_count", len(damaged), "error", err)
@@ -67,7 +67,7 @@ func (s *state) markDamaged(damaged []Damage) (isModified bool) {
 	return isModified
 }
 
-// requestRecheck makes the next readCheckedState call CheckImages: in any process, if the disk is writable. It takes no lock.
+// requestRecheck makes the next readCheckedState of any process call CheckImages. It takes no lock.
 func (s *Store) requestRecheck() {
 	s.isRecheckRequested.Store(true)
 	// A check by another Store may have consumed the previous marker, or be about to remove it.
@@ -76,13 +76,13 @@ func (s *Store) requestRecheck() {
 		return
 	}
 	if previous := s.recheckMarker.Swap(&name); previous != nil {
-		_ = s.removeEntries(recheckDirectory, []string{*previous}) // Otherwise the next check removes it.
+		_ = s.removeMarkers(recheckDirectory, *previous) // Otherwise the next check removes it.
 	}
 }
 
 // readCheckedState is readState that reflects all damage that has been detected.
 func (s *Store) readCheckedState(ctx context.Context) (*state, error) {
-	requests, _ := s.listNames(recheckDirectory) // An unreadable directory must not hide the images.
+	requests, _ := s.listMarkers(recheckDirectory) // An unreadable directory must not hide the images.
 	current, err := s.readState()
 	if err != nil {
 		return nil, err

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -73,7 +72,8 @@ func (s *Store) GetQuarantineStamp() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return strconv.FormatInt(info.ModTime().UnixNano(), 10), nil
+	inMemory, _ := s.statMemoryMarkers(s.getMemoryMarkerPath(quarantineDirectory)) // It is normally absent.
+	return fmt.Sprintf("%d.%d", info.ModTime().UnixNano(), inMemory.Mtim.Nano()), nil
 }
 
 // AdvanceQuarantineStamp changes the result of GetQuarantineStamp, so that no existing mount is used for a new container.

@@ -19,12 +19,36 @@ const recentSignatureCount = 16
 // ErrUnsigned reports a version that none of the robot's publisher keys is known to have signed.
 var ErrUnsigned = errors.New("has no signature of a --publisher-key")
 
-// publisherPolicy limits the versions that may start. Each of Signatures is valid for a result of getKeys. It allows all
-// versions of a repository without keys.
-type publisherPolicy struct {
+// PublisherKeys are the keys whose signatures a robot requires. A repository without keys needs no signature.
+type PublisherKeys struct {
 	Keys []publisher.Key `json:"keys,omitempty"`
-	// RepositoryKeys replaces Keys for some repositories.
+	// RepositoryKeys replaces Keys for some repositories, or results of FormatAnySiteRepository.
 	RepositoryKeys map[string][]publisher.Key `json:"repository_keys,omitempty"`
+}
+
+// IsEmpty reports whether no repository needs a signature.
+func (k PublisherKeys) IsEmpty() bool { return len(k.Keys) == 0 && len(k.RepositoryKeys) == 0 }
+
+// FormatAnySiteRepository returns the entry of PublisherKeys.RepositoryKeys for the site data with the short name repository, on a
+// robot that does not know its site yet.
+func FormatAnySiteRepository(repository string) string {
+	return protocol.SiteDataPrefix + "*/" + repository
+}
+
+// GetKeys returns the keys that apply to repository.
+func (k PublisherKeys) GetKeys(repository string) []publisher.Key {
+	if keys, found := k.RepositoryKeys[repository]; found {
+		return keys
+	}
+	if _, name, isSiteData := protocol.SplitSiteData(repository); isSiteData {
+		return k.GetKeys(FormatAnySiteRepository(name))
+	}
+	return k.Keys
+}
+
+// publisherPolicy limits the versions that may start. Each of Signatures is valid for a result of GetKeys.
+type publisherPolicy struct {
+	PublisherKeys
 	// Signatures is ordered from the oldest to the latest.
 	Signatures []signatureRecord `json:"signatures,omitempty"`
 }
@@ -34,25 +58,18 @@ type signatureRecord struct {
 	Signature publisher.Signature `json:"signature"`
 }
 
-func (p *publisherPolicy) getKeys(repository string) []publisher.Key {
-	if keys, found := p.RepositoryKeys[repository]; found {
-		return keys
-	}
-	return p.Keys
-}
-
 func areKeysEqual(left, right []publisher.Key) bool {
 	return slices.EqualFunc(left, right, func(first, second publisher.Key) bool { return bytes.Equal(first, second) })
 }
 
 // setKeys deletes the signatures of the keys that it removes.
-func (p *publisherPolicy) setKeys(keys []publisher.Key, repositoryKeys map[string][]publisher.Key) (isModified bool) {
-	if areKeysEqual(p.Keys, keys) && maps.EqualFunc(p.RepositoryKeys, repositoryKeys, areKeysEqual) {
+func (p *publisherPolicy) setKeys(keys PublisherKeys) (isModified bool) {
+	if areKeysEqual(p.Keys, keys.Keys) && maps.EqualFunc(p.RepositoryKeys, keys.RepositoryKeys, areKeysEqual) {
 		return false
 	}
-	updated := publisherPolicy{Keys: keys, RepositoryKeys: repositoryKeys}
+	updated := publisherPolicy{PublisherKeys: keys}
 	for _, record := range p.Signatures {
-		if _, isValid := record.FindSignature(updated.getKeys(record.Repository), []publisher.Signature{record.Signature}); isValid {
+		if _, isValid := record.FindSignature(updated.GetKeys(record.Repository), []publisher.Signature{record.Signature}); isValid {
 			updated.Signatures = append(updated.Signatures, record)
 		}
 	}
@@ -72,7 +89,7 @@ func (p *publisherPolicy) listSignatures(statement publisher.Statement) (signatu
 // listMissingKeys returns the keys for statement of which there is no signature.
 func (p *publisherPolicy) listMissingKeys(statement publisher.Statement) []publisher.Key {
 	signatures := p.listSignatures(statement)
-	return slices.DeleteFunc(slices.Clone(p.getKeys(statement.Repository)), func(key publisher.Key) bool {
+	return slices.DeleteFunc(slices.Clone(p.GetKeys(statement.Repository)), func(key publisher.Key) bool {
 		_, found := statement.FindSignature([]publisher.Key{key}, signatures)
 		return found
 	})
@@ -80,17 +97,10 @@ func (p *publisherPolicy) listMissingKeys(statement publisher.Statement) []publi
 
 // checkStatement returns an error that wraps ErrUnsigned.
 func (p *publisherPolicy) checkStatement(statement publisher.Statement) error {
-	if len(p.getKeys(statement.Repository)) == 0 || len(p.listSignatures(statement)) > 0 {
+	if len(p.GetKeys(statement.Repository)) == 0 || len(p.listSignatures(statement)) > 0 {
 		return nil
 	}
 	return fmt.Errorf(`version %.12s of %s %w; add one with "wisp signature add"`, statement.Version.Hex(), statement.Repository, ErrUnsigned)
-}
-
-// allowsVersion is checkStatement for any repository without RepositoryKeys, which must not sign code.
-func (p *publisherPolicy) allowsVersion(version object.Digest) bool {
-	return len(p.Keys) == 0 || slices.ContainsFunc(p.Signatures, func(record signatureRecord) bool {
-		return record.Version == version && p.RepositoryKeys[record.Repository] == nil
-	})
 }
 
 func (i Image) getStatement() publisher.Statement {
@@ -103,32 +113,10 @@ func (s *state) isUnsigned(image Image) bool {
 	return !image.Version.IsZero() && s.Publishers.checkStatement(image.getStatement()) != nil
 }
 
-// checkActiveStart refuses an image that became active before the robot had its present keys.
-func (s *state) checkActiveStart(active Image) error {
-	if !s.isUnsigned(active) {
-		return nil
-	}
-	return fmt.Errorf("%s does not start until the agent has received a signature: %w", active.Reference, s.Publishers.checkStatement(active.getStatement()))
-}
-
-// checkHeldStart decides whether a held image may start by its digest. That needs no pointer, so checkEligibility does not apply.
-func (s *state) checkHeldStart(held HeldManifest) error {
-	refusal := fmt.Errorf(`version %.12s %w on this robot; fetch it with "wisp pull"`, held.Version.Hex(), ErrUnsigned)
-	for _, p := range s.Pointers {
-		if p.Active.getHeldManifest() == held && refusal != nil {
-			refusal = s.checkActiveStart(p.Active)
-		}
-	}
-	if s.Publishers.allowsVersion(held.Version) {
-		return nil
-	}
-	return refusal
-}
-
 // setPublisherKeys also accepts the signatures that came with the stored tag records, so that a robot needs no network to
 // start a version that was signed before its release.
-func (s *state) setPublisherKeys(keys []publisher.Key, repositoryKeys map[string][]publisher.Key) (isModified bool) {
-	if !s.Publishers.setKeys(keys, repositoryKeys) {
+func (s *state) setPublisherKeys(keys PublisherKeys) (isModified bool) {
+	if !s.Publishers.setKeys(keys) {
 		return false
 	}
 	for reference, tag := range s.Tags {
@@ -166,43 +154,33 @@ func (s *state) addSignature(record signatureRecord) {
 	s.Publishers.Signatures = slices.Concat(older, records[olderCount:])
 }
 
-// SetPublisherKeys durably replaces the keys that every process requires signatures of. No keys remove the requirement.
-func (s *Store) SetPublisherKeys(keys []publisher.Key) error {
+// SetAllPublisherKeys durably replaces the keys that every process requires signatures of. It is one write, so that a key which
+// moves between the fields of keys keeps its signatures.
+func (s *Store) SetAllPublisherKeys(keys PublisherKeys) error {
 	s.publisherKeys.Store(nil)
 	defer s.publisherKeys.Store(&keys)
-	return s.updateState(func(current *state) bool { return current.setPublisherKeys(keys, current.Publishers.RepositoryKeys) })
+	return s.updateState(func(current *state) bool { return current.setPublisherKeys(keys) })
 }
 
-// SetRepositoryKeys durably replaces the keys that apply to single repositories, instead of those of SetPublisherKeys.
-func (s *Store) SetRepositoryKeys(keys map[string][]publisher.Key) error {
-	s.repositoryKeys.Store(nil)
-	defer s.repositoryKeys.Store(&keys)
-	return s.updateState(func(current *state) bool { return current.setPublisherKeys(current.Publishers.Keys, keys) })
-}
-
-// HasRepositoryKeys reports whether the last SetRepositoryKeys of any process had keys.
-func (s *Store) HasRepositoryKeys() (bool, error) {
-	current, err := s.readState()
-	return err == nil && len(current.Publishers.RepositoryKeys) > 0, err
+// SetPublisherKeys is SetAllPublisherKeys with the same keys for all repositories.
+func (s *Store) SetPublisherKeys(keys []publisher.Key) error {
+	return s.SetAllPublisherKeys(PublisherKeys{Keys: keys})
 }
 
 // restorePublisherKeys keeps a rebuilt state, or a write by a command of release 3, from removing the keys of a running agent.
 func (s *Store) restorePublisherKeys(current *state) {
-	if keys := s.publisherKeys.Load(); keys != nil && len(*keys) > 0 {
-		current.setPublisherKeys(*keys, current.Publishers.RepositoryKeys)
-	}
-	if keys := s.repositoryKeys.Load(); keys != nil && len(*keys) > 0 {
-		current.setPublisherKeys(current.Publishers.Keys, *keys)
+	if keys := s.publisherKeys.Load(); keys != nil && !keys.IsEmpty() {
+		current.setPublisherKeys(*keys)
 	}
 }
 
-// ListPublisherKeys returns the argument of the last SetPublisherKeys of any process.
-func (s *Store) ListPublisherKeys() ([]publisher.Key, error) {
+// GetPublisherKeys returns the argument of the last SetAllPublisherKeys of any process.
+func (s *Store) GetPublisherKeys() (PublisherKeys, error) {
 	current, err := s.readState()
 	if err != nil {
-		return nil, err
+		return PublisherKeys{}, err
 	}
-	return current.Publishers.Keys, nil
+	return current.Publishers.PublisherKeys, nil
 }
 
 // RecordSignature durably stores one valid signature of candidates for each key that lacks one. If statement then has none,
@@ -239,7 +217,7 @@ func (s *Store) ListUnsignedStatements() ([]publisher.Statement, error) {
 // ListPartlySignedStatements is ListUnsignedStatements for the images that have signatures of some of their keys, but not of all.
 func (s *Store) ListPartlySignedStatements() ([]publisher.Statement, error) {
 	return s.selectRequiredStatements(func(policy *publisherPolicy, statement publisher.Statement) bool {
-		hasSeveralKeys := len(policy.getKeys(statement.Repository)) > 1
+		hasSeveralKeys := len(policy.GetKeys(statement.Repository)) > 1
 		return hasSeveralKeys && policy.checkStatement(statement) == nil && len(policy.listMissingKeys(statement)) > 0
 	})
 }

@@ -147,3 +147,58 @@ func TestKnownIssueWriteOfRelease3DeletesALaterSignature(t *testing.T) {
 	t.Parallel()
 	testenv.ExpectFailure(t, startsAfterAWriteOfRelease3(t, false), "the signed image does not start")
 }
+
+func TestDigestReferenceNeedsASignatureForItsRepository(t *testing.T) {
+	t.Parallel()
+	signer := publishertest.NewSigner(t)
+	keys := []publisher.Key{signer.Key}
+	for name, required := range map[string]store.PublisherKeys{"agent": {Keys: keys}, "reference": {RepositoryKeys: map[string][]publisher.Key{"app": keys}}} {
+		t.Run(name, func(t *testing.T) {
+			s := openStore(t, t.TempDir())
+			var images []store.Image
+			for index, content := range []string{"oldest", "previous", "active"} {
+				images = append(images, storetest.NewImage(content).MakeReady(t, s, "app:stable", uint64(index+1)))
+			}
+			require.NoError(t, s.SetAllPublisherKeys(required))
+			requireResult := func(expected error, repository string, image store.Image) {
+				t.Helper()
+				_, err := s.ResolveImage(repository + "@" + image.Version.String())
+				require.ErrorIs(t, err, expected, repository)
+			}
+			addSignature := func(repository string, image store.Image) {
+				statement := publisher.Statement{Repository: repository, Version: image.Version}
+				require.NoError(t, s.RecordSignature(statement, []publisher.Signature{signer.SignStatement(statement)}))
+			}
+
+			for _, image := range images {
+				for _, repository := range []string{"app", "unknown", ""} {
+					requireResult(store.ErrUnsigned, repository, image)
+				}
+				addSignature("test/app", image)
+				requireResult(store.ErrUnsigned, "app", image)
+				addSignature("app", image)
+				requireResult(nil, "app", image)
+				requireResult(nil, "", image)
+			}
+		})
+	}
+}
+
+func TestAnotherProcessActivatesAnImageThatARepositoryKeyHasSigned(t *testing.T) {
+	t.Parallel()
+	directory, signer := t.TempDir(), publishertest.NewSigner(t)
+	s := openStore(t, directory)
+	require.NoError(t, s.ConfigureActivation(true, nil))
+	storetest.NewImage("first").MakeReady(t, s, "wisp-site/depot/maps:current", 1)
+	ready := storetest.NewImage("second").MakeReady(t, s, "wisp-site/depot/maps:current", 2)
+	statement := publisher.Statement{Repository: "wisp-site/depot/maps", Version: ready.Version}
+	require.NoError(t, s.SetAllPublisherKeys(store.PublisherKeys{
+		Keys:           []publisher.Key{publishertest.NewSigner(t).Key},
+		RepositoryKeys: map[string][]publisher.Key{store.FormatAnySiteRepository("maps"): {signer.Key}},
+	}))
+	require.NoError(t, s.RecordSignature(statement, []publisher.Signature{signer.SignStatement(statement)}))
+
+	active, err := openStore(t, directory).Activate(t.Context(), ready.Reference)
+	require.NoError(t, err)
+	require.Equal(t, ready, active)
+}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/base/durable"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -63,6 +64,14 @@ type manifestRecord struct {
 	AdoptionCount int `json:"adoption_count,omitempty"`
 	// SeededReference, unless empty, is the reference whose next image starts the countdown of AdoptionCount.
 	SeededReference string `json:"seeded_reference,omitempty"`
+	// Repositories are those for which the image was stored. Earlier releases omit and drop them.
+	Repositories []string `json:"repositories,omitempty"`
+}
+
+func (r *manifestRecord) addRepository(repository string) {
+	if repository != "" && !slices.Contains(r.Repositories, repository) {
+		r.Repositories = append(r.Repositories, repository)
+	}
 }
 
 func (r manifestRecord) isComplete() bool { return !r.IsDamaged && !r.IsRetired }

@@ -25,7 +25,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/base/durable"
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/publisher"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
@@ -80,10 +79,8 @@ type Store struct {
 	verifiedImages sync.Map
 	// permit is the argument of SetPermit.
 	permit atomic.Pointer[Permit]
-	// publisherKeys is the argument of SetPublisherKeys.
-	publisherKeys atomic.Pointer[[]publisher.Key]
-	// repositoryKeys is the same for SetRepositoryKeys.
-	repositoryKeys atomic.Pointer[map[string][]publisher.Key]
+	// publisherKeys is the argument of SetAllPublisherKeys.
+	publisherKeys atomic.Pointer[PublisherKeys]
 }
 
 // Open opens the store of dataDirectory, and creates, migrates or repairs its directories and state files as necessary.
@@ -133,6 +130,7 @@ func (s *Store) RemoveAll() error {
 		return err
 	}
 	entries, err := os.ReadDir(s.directory)
+	err = errors.Join(err, s.RemoveMemoryMarkers())
 	for _, entry := range entries {
 		if entry.Name() != updateLockFile {
 			err = errors.Join(err, os.RemoveAll(s.getPath(entry.Name())))
@@ -176,8 +174,10 @@ func (s *Store) createLayout() error {
 }
 
 // ensureFile creates an empty file in the store directory unless it exists, regardless of its owner.
-func (s *Store) ensureFile(name string) error {
-	file, err := os.OpenFile(s.getPath(name), os.O_CREATE|os.O_EXCL, sharedFileMode)
+func (s *Store) ensureFile(name string) error { return ensurePath(s.getPath(name)) }
+
+func ensurePath(path string) error {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, sharedFileMode)
 	if errors.Is(err, fs.ErrExist) {
 		return nil
 	}

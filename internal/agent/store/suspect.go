@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"os"
@@ -19,7 +18,7 @@ import (
 
 // An object is suspect if a read of it has failed, or if it is corrupt and cannot be moved. It stays in place, because
 // the disk may recover, and counts as missing until it is rehashed from the disk or replaced by a verified copy.
-// A marker file tells other processes. This process also remembers it, so that no disk write is needed.
+// A marker tells other processes. This process also remembers it.
 
 const (
 	minSuspectRetryDelay = 500 * time.Millisecond
@@ -70,7 +69,7 @@ func (s *Store) findSuspect(digest object.Digest) (suspect, bool) {
 
 // loadSuspects adds the markers of other processes to the set, and returns its members.
 func (s *Store) loadSuspects() map[object.Digest]suspect {
-	names, _ := s.listNames(suspectDirectory) // Without a marker, the next failed read finds the object again.
+	names, _ := s.listMarkers(suspectDirectory) // Without a marker, the next failed read finds the object again.
 
 	s.suspects.mutex.Lock()
 	defer s.suspects.mutex.Unlock()
@@ -94,7 +93,11 @@ func (s *Store) markSuspect(digest object.Digest, cause error) error {
 
 	if !wasSuspect {
 		slog.Warn("an object counts as missing until it is readable or replaced", "digest", digest, "cause", cause)
-		_ = s.createMarker(suspectDirectory, digest.Hex()) // The disk may be unwritable.
+		if s.createDiskMarker(suspectDirectory, digest.Hex()) != nil {
+			// Not every process sees the markers in memory. A full disk allows the truncation, and after a failure
+			// readFingerprints trusts none.
+			_ = errors.Join(s.createMemoryMarker(suspectDirectory, digest.Hex()), os.Truncate(s.getPath(fingerprintFile), 0))
+		}
 		s.requestRecheck()
 	}
 	return err
@@ -108,7 +111,7 @@ func (s *Store) clearSuspect(digest object.Digest) {
 	s.suspects.mutex.Unlock()
 
 	if wasSuspect {
-		_ = os.Remove(s.getPath(suspectDirectory, digest.Hex())) // A marker that remains costs a rehash.
+		_ = s.removeMarkers(suspectDirectory, digest.Hex()) // A marker that remains costs a rehash.
 		s.requestRecheck()
 	}
 }
@@ -117,12 +120,4 @@ func (s *Store) clearSuspect(digest object.Digest) {
 func (s *Store) retestSuspects(ctx context.Context) error {
 	_, err := s.FindMissing(ctx, slices.Collect(maps.Keys(s.loadSuspects())))
 	return err
-}
-
-// createMarker creates an empty file, and its directory if that has been removed.
-func (s *Store) createMarker(directory, name string) error {
-	if err := os.Mkdir(s.getPath(directory), privateMode); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return s.ensureFile(directory + "/" + name)
 }

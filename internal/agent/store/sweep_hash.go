@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/base/directread"
+	"github.com/wisp-registry/wisp/internal/base/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -50,6 +51,7 @@ func (s *sweep) hashBatch(ctx context.Context, reader *directread.Reader, batch 
 		}
 		defer file.Close()
 		if s.store.computeFingerprint(selected.digest, &file.Stat) == selected.fingerprint {
+			durable.EvictUnlessDirect(file.Descriptor())
 			files, indexes = append(files, file), append(indexes, index)
 		}
 	}

@@ -163,7 +163,7 @@ func (s *Store) changeObjects(digests []object.Digest, change func(index int, ep
 
 // hasPendingDamage reports whether a process has found damage that the state may not show.
 func (s *Store) hasPendingDamage() bool {
-	requests, err := s.listNames(recheckDirectory)
+	requests, err := s.listMarkers(recheckDirectory)
 	return err != nil || len(requests) > 0 || s.isRecheckRequested.Load() || s.unrecordedCheck.Load() != nil || len(s.loadSuspects()) > 0
 }
 

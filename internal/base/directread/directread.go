@@ -24,7 +24,7 @@ const (
 // AlignSize returns the space that a file of size bytes takes in the buffer.
 func AlignSize(size int64) int64 { return (size + alignment - 1) &^ (alignment - 1) }
 
-// File is an open file whose reads bypass the page cache.
+// File is an open file whose reads bypass the page cache, unless its filesystem ignores O_DIRECT.
 type File struct {
 	descriptor int
 	// Stat is the state of the file before any read.
@@ -47,6 +47,9 @@ func Open(path string) (*File, error) {
 	}
 	return file, nil
 }
+
+// Descriptor is valid until Close.
+func (f *File) Descriptor() int { return f.descriptor }
 
 // Close closes the file.
 func (f *File) Close() error { return unix.Close(f.descriptor) }

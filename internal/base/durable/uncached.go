@@ -86,11 +86,23 @@ func openDirect(path string) (*os.File, error) {
 		err = errors.Join(unix.EINVAL, file.Close())
 	}
 	if errors.Is(err, unix.EINVAL) {
-		if file, err = os.Open(path); err == nil {
-			_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // Advice does not fail on an open regular file.
-		}
+		file, err = os.Open(path)
+	}
+	if err == nil {
+		EvictUnlessDirect(int(file.Fd()))
 	}
 	return file, err
+}
+
+// EvictUnlessDirect drops a file's clean, unmapped pages from the page cache if reads of descriptor would use them. A filesystem may
+// accept O_DIRECT and ignore it, as ext4 does with data=journal, inline data or encryption. Only direct I/O refuses an unaligned read.
+// A read-only ext4 may refuse that too, and still serve aligned reads from the cache.
+func EvictUnlessDirect(descriptor int) {
+	var filesystem unix.Statfs_t
+	isReadOnly := unix.Fstatfs(descriptor, &filesystem) == nil && filesystem.Flags&unix.ST_RDONLY != 0
+	if _, err := unix.Pread(descriptor, make([]byte, 1), 0); isReadOnly || !errors.Is(err, unix.EINVAL) {
+		_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) // Advice does not fail on an open regular file.
+	}
 }
 
 // mayBeInlineOnF2FS reports whether f2fs may store the content of file in its inode. Linux 5.10 then returns wrong bytes

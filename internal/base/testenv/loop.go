@@ -111,3 +111,18 @@ func (f *LoopFilesystem) FillSpace() (path string) {
 	require.ErrorIs(f.t, unix.Fallocate(int(file.Fd()), 0, 0, 1<<32), unix.ENOSPC)
 	return file.Name()
 }
+
+// MakeReadOnly makes the filesystem refuse writes, as an error does with errors=remount-ro.
+func (f *LoopFilesystem) MakeReadOnly() {
+	WaitUntil(f.t, func() bool { return unix.Mount("", f.MountPoint, "", unix.MS_REMOUNT|unix.MS_RDONLY, "") == nil })
+}
+
+// MountAgainWithOption is MountAgain, and makes option a default as "tune2fs -o" does.
+func (f *LoopFilesystem) MountAgainWithOption(option string) {
+	image := f.readFrozenImage()
+	f.imagePath += "-tuned"
+	require.NoError(f.t, os.WriteFile(f.imagePath, image, 0o600))
+	f.runProgram("tune2fs", "-o", option, f.imagePath)
+	require.NoError(f.t, unix.Unmount(f.MountPoint, unix.MNT_DETACH))
+	f.mountImage()
+}
