@@ -144,7 +144,7 @@ func formatRobots(status protocol.FleetStatus) [][]any {
 	chunks, _ := batch.MapChunks(status.Robots, robotsPerChunk, func(robots []protocol.RobotStatus) (rows [][]any, _ error) {
 		for _, robot := range robots {
 			rows = append(rows, []any{
-				robot.Site, robot.Name, formatActiveImages(robot.Images), cmp.Or(robot.AgentVersion, "-"),
+				robot.Site, robot.Name, formatActiveImages(robot.ListHeldImages()), cmp.Or(robot.AgentVersion, "-"),
 				protocol.FormatAge(robot.ContactTime, status.UnixTime), formatRobotState(robot),
 			})
 		}

@@ -2,11 +2,15 @@ package localcluster_test
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -45,4 +49,29 @@ func TestFleetFindNamesTheRobotsThatHaveAFile(t *testing.T) {
 	stopProcess(t, manual.command)
 	cluster.requireSuccess("image", "delete", "app@"+first.Digest)
 	cluster.requireFailure("the result is incomplete", "fleet", "find", "--digest", vulnerable.Hex())
+}
+
+func TestFleetFindNamesARobotWhoseRepairWaits(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir(), "--nodes", "1")
+	release := cluster.pushFile("vulnerable", "app:stable")
+	robot := cluster.startRobot("robot", cluster.createToken("--site", "depot"))
+	waitForImage(release, robot)
+	cluster.requireSuccess("uplink", "pause", "depot")
+	waitForOutput := func(expected string, arguments ...string) {
+		testenv.WaitUntil(t, func() bool { return strings.Contains(cluster.requireSuccess(arguments...), expected) })
+	}
+	waitForOutput("app:stable", "fleet", "status")
+
+	stopProcess(t, robot.command)
+	imageStore, err := store.OpenExisting(robot.dataDirectory)
+	require.NoError(t, err)
+	storetest.CorruptObject(t, imageStore, object.ComputeDigest([]byte("vulnerable")), false)
+	_, err = imageStore.CheckImages(t.Context())
+	require.NoError(t, err)
+	robot.startAgent()
+
+	waitForOutput("awaited_tags", "fleet", "status", "--json")
+	require.Contains(t, cluster.requireSuccess("fleet", "find", "--path", "file"), "depot/robot")
+	require.Contains(t, cluster.requireSuccess("fleet", "status"), "app:stable")
 }

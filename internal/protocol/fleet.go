@@ -71,6 +71,18 @@ type RobotState struct {
 	PendingVersions []object.Digest `cbor:"7,keyasint,omitempty" json:"pending_digests,omitempty"`
 	// IsTransient marks the report of a command such as "wisp pull", which does not know the tags that the agent follows.
 	IsTransient bool `cbor:"8,keyasint,omitempty" json:"-"`
+	// DamagedImages are the references that Images lacks because Digest awaits a repair. Each has only its reference and digests.
+	DamagedImages []ImageStatus `cbor:"110,keyasint,omitempty" json:"damaged_images,omitempty"`
+	// OmittedImageCount is the number of images that Truncate has dropped from Images and DamagedImages.
+	OmittedImageCount int `cbor:"111,keyasint,omitempty" json:"omitted_image_count,omitempty"`
+}
+
+// ListHeldImages returns every reported image of which the robot has files, complete or not.
+func (s RobotState) ListHeldImages() []ImageStatus {
+	if len(s.DamagedImages) == 0 {
+		return s.Images
+	}
+	return slices.Concat(s.Images, s.DamagedImages)
 }
 
 // ListFollowedTags returns the tags that the robot keeps up to date.
@@ -101,6 +113,12 @@ func (s *RobotState) SetFollowedTags(tags []Reference) {
 
 // Truncate returns s within the limits of a report. Images of followed tags are dropped last.
 func (s RobotState) Truncate() RobotState {
+	s.OmittedImageCount = max(s.OmittedImageCount, 0) + max(len(s.Images)-MaxRobotImageCount, 0) + max(len(s.DamagedImages)-MaxRobotImageCount, 0)
+	s.DamagedImages = slices.Clone(s.DamagedImages[:min(len(s.DamagedImages), MaxRobotImageCount)])
+	for index, image := range s.DamagedImages {
+		s.DamagedImages[index] = ImageStatus{Reference: image.Reference, Digest: image.Digest, Sequence: image.Sequence, ActiveDigest: image.ActiveDigest}
+	}
+
 	s.UnfollowedTags = s.UnfollowedTags[:min(len(s.UnfollowedTags), maxListLength)]
 	s.Images = s.Images[:min(len(s.Images), maxListLength)]
 	followed := slices.DeleteFunc(s.ListFollowedTags(), func(reference Reference) bool { return !reference.IsTag() })

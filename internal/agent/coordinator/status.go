@@ -163,6 +163,7 @@ func buildRobotReport(member site.Member, isDownloadReported bool) robotReport {
 		image.Status.HealthIntervalSeconds = getHealthIntervalSeconds(member, image.Status)
 		state.Images, state.StallReason = append(state.Images, image.Status), cmp.Or(state.StallReason, image.Status.HealthFailure)
 	}
+	state.DamagedImages = member.DamagedImages
 	state.SetFollowedTags(member.FollowedTags)
 	if state.IsUpdating || state.StallReason != "" {
 		for _, request := range member.Requests {

@@ -35,6 +35,8 @@ type Member struct {
 	Codecs       []uint8              `cbor:"3,keyasint,omitempty"`
 	FollowedTags []protocol.Reference `cbor:"4,keyasint,omitempty"`
 	Images       []Image              `cbor:"5,keyasint,omitempty"`
+	// DamagedImages is protocol.RobotState.DamagedImages, for the leader's status report.
+	DamagedImages []protocol.ImageStatus `cbor:"110,keyasint,omitempty"`
 	// Manifests lists the manifests that the robot holds with all their files, newest first.
 	Manifests []object.Digest `cbor:"6,keyasint,omitempty"`
 	// DamagedManifests lists the manifests of which the robot has lost a file or page, newest first.

@@ -5,6 +5,7 @@ package updater
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -166,7 +167,7 @@ func (u *Updater) PublishImages(ctx context.Context) error { return u.publishInv
 func (u *Updater) publishInventory(ctx context.Context, includeUnreferenced bool) error {
 	u.inventoryMutex.Lock()
 	defer u.inventoryMutex.Unlock()
-	images, err := ListImages(ctx, u.store)
+	images, damagedImages, err := ListImages(ctx, u.store)
 	if err != nil {
 		return err
 	}
@@ -181,7 +182,7 @@ func (u *Updater) publishInventory(ctx context.Context, includeUnreferenced bool
 		manifests[index] = held.Manifest
 	}
 	u.coordinator.Publish(func(self *site.Member) {
-		self.Images, self.Manifests, self.DamagedManifests = images, manifests, inventory.DamagedManifests
+		self.Images, self.DamagedImages, self.Manifests, self.DamagedManifests = images, damagedImages, manifests, inventory.DamagedManifests
 		if includeUnreferenced {
 			self.HasUnreferencedContent = inventory.HasUnreferencedContent
 		}
@@ -190,23 +191,34 @@ func (u *Updater) publishInventory(ctx context.Context, includeUnreferenced bool
 	return nil
 }
 
-// ListImages returns the ready images of a store.
-func ListImages(ctx context.Context, imageStore *store.Store) ([]site.Image, error) {
-	stored, err := imageStore.ListImages(ctx)
+// ListImages returns the ready images of a store, and the references whose ready image awaits a repair.
+func ListImages(ctx context.Context, imageStore *store.Store) (images []site.Image, damagedImages []protocol.ImageStatus, err error) {
+	complete, err := imageStore.ListImages(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	pointers, err := imageStore.ListReferences()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	images := make([]site.Image, len(stored))
-	for index, image := range stored {
-		if images[index], err = DescribeImage(imageStore, image, pointers[image.Reference]); err != nil {
-			return nil, err
+	for _, ready := range complete {
+		image, err := DescribeImage(imageStore, ready, pointers[ready.Reference])
+		if err != nil {
+			return nil, nil, err
+		}
+		images = append(images, image)
+		delete(pointers, ready.Reference)
+	}
+	for _, reference := range slices.Sorted(maps.Keys(pointers)) {
+		if pointer := pointers[reference]; pointer.IsDamaged {
+			image, err := DescribeImage(imageStore, pointer.Current, pointer)
+			if err != nil {
+				return nil, nil, err
+			}
+			damagedImages = append(damagedImages, image.Status)
 		}
 	}
-	return images, nil
+	return images, damagedImages, nil
 }
 
 // DescribeImage returns the ready image of a reference with the state of its activation.

@@ -89,7 +89,7 @@ func (s *shard) loadInitialImages(ctx context.Context, config emulation.Config) 
 	if err != nil {
 		return nil, err
 	}
-	images, err := updater.ListImages(ctx, pulled)
+	images, _, err := updater.ListImages(ctx, pulled)
 	imagesByReference := map[string]agentsite.Image{}
 	for _, image := range images {
 		if err := config.Verifier.AddImage(ctx, pulled, image.Manifest); err != nil {

@@ -24,8 +24,11 @@ func (r siteRecord) deduplicateRobots() siteRecord {
 	return r
 }
 
-// Expand implements metadata.Expander. It reverses deduplicateRobots.
-func (r siteRecord) Expand() {
+// Expand implements metadata.Expander. It reverses deduplicateRobots and compressRobots.
+func (r *siteRecord) Expand() {
+	if r.CompressedRobots != nil {
+		r.Robots, r.CompressedRobots = r.CompressedRobots, nil
+	}
 	for name, robot := range r.Robots {
 		if template := robot.Template; template != "" {
 			robot.Template = ""

@@ -177,7 +177,7 @@ func explainAbsence(robot *protocol.RobotStatus, record robotRecord) string {
 	case !record.IsReported:
 		return "the robot has not reported since it enrolled"
 	case record.IsOutdated:
-		return "the robot has not reported since the registry was restored"
+		return "the robot has not reported since the registry was restored, or its report exceeds the site's limit"
 	case record.State.IsOffline:
 		return "offline: the site leader does not reach the robot"
 	case robot.IsOffline:

@@ -29,6 +29,10 @@ type siteRecord struct {
 	FormerLayerPullBytes int64 `cbor:"4,keyasint,omitempty"`
 	// MonthlyLayerPulls counts the growth of sumLayerPullBytes.
 	MonthlyLayerPulls monthlyCounter `cbor:"30,keyasint,omitzero"`
+	// CompressedRobots is set only in the stored form of a large record, instead of Robots.
+	CompressedRobots compressedRobots `cbor:"110,keyasint,omitzero"`
+	// UnsavedRobots names the robots whose latest report did not fit in the record. Their entries are outdated or absent.
+	UnsavedRobots []string `cbor:"111,keyasint,omitempty"`
 }
 
 // adjustToFloor returns r, or if the cluster has lost writes since r was written, a copy whose robots are outdated.
@@ -161,6 +165,10 @@ func (s *Service) applyReports(site string, stored siteRecord, reports siteRepor
 		record.applyReport(site, leaseKey, s.excludeNamesakes(reports[leaseKey], stored, enrolled), findLayers)
 	}
 	record.inheritPreviousVersions(stored, findRecords)
+	record.UnsavedRobots = slices.DeleteFunc(slices.Clone(stored.UnsavedRobots), func(name string) bool {
+		_, isEnrolled := findRobot(enrolled, name)
+		return !isEnrolled || (record.Robots[name].IsReported && !record.Robots[name].IsOutdated)
+	})
 
 	for _, name := range slices.Sorted(maps.Keys(record.Robots)) {
 		robot := record.Robots[name]

@@ -117,22 +117,27 @@ func (s *Service) saveTransaction(ctx context.Context, unwritten map[string]site
 	}
 
 	var transaction kv.Transaction
-	sizes := map[string]int{}
+	sizes, oversizedReports := map[string]int{}, map[string]siteReports{}
 	for site, reports := range unwritten {
 		if err := s.readmitRobots(ctx, site, reports); err != nil {
 			return 0, err
 		}
 		stored := s.sites.mirror.Get(site)
-		record := s.applyReports(site, stored.Value.adjustToFloor(counterFloor), reports, findLayers, findRecords).deduplicateRobots()
-		switch encoded := protocol.Marshal(record); {
-		case len(encoded) > maxSiteRecordSize:
-			s.config.Logger.Warn("a site's status exceeds the limit and was not saved", "site", site, "size", len(encoded), "limit", maxSiteRecordSize)
-			sizes[site] = len(encoded)
-		case slices.Equal(encoded, protocol.Marshal(stored.Value.deduplicateRobots())):
-			sizes[site] = 0
-		default:
-			transaction.If, transaction.Then = append(transaction.If, s.sites.table.IfUnchanged(stored)), append(transaction.Then, s.sites.table.Put(site, record))
-			sizes[site], batchSize = len(encoded), batchSize+len(encoded)
+		sizes[site] = 0
+		adjusted := stored.Value.adjustToFloor(counterFloor)
+		record, err := s.buildStoredRecord(ctx, s.applyReports(site, adjusted, reports, findLayers, findRecords))
+		if err == nil && len(record.encoded) > maxSiteRecordSize {
+			s.config.Logger.Warn("a site's status exceeds the limit, so its robots count as outdated", "site", site, "size", len(record.encoded), "limit", maxSiteRecordSize)
+			oversizedReports[site], sizes[site] = reports, len(record.encoded)
+			record, err = s.buildStoredRecord(ctx, adjusted.markUnsaved(reports))
+		}
+		if err != nil {
+			return 0, err
+		}
+
+		if !slices.Equal(record.uncompressed, protocol.Marshal(stored.Value.deduplicateRobots())) {
+			transaction.If, transaction.Then = append(transaction.If, s.sites.table.IfUnchanged(stored)), append(transaction.Then, s.sites.table.Put(site, record.value))
+			sizes[site], batchSize = max(sizes[site], len(record.encoded)), batchSize+len(record.encoded)
 		}
 		if len(transaction.Then) == kv.MaxTransactionSize || batchSize >= maxSize {
 			break
@@ -146,8 +151,9 @@ func (s *Service) saveTransaction(ctx context.Context, unwritten map[string]site
 	}
 	for site, size := range sizes {
 		delete(unwritten, site)
-		s.reports.delaySite(site, size)
+		s.reports.delaySite(site, min(size, maxSiteRecordSize))
 	}
+	s.reports.returnReports(oversizedReports) // Their leaders do not repeat them.
 	return batchSize, nil
 }
 

@@ -3,11 +3,13 @@ package fleet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // ListSiteVersions returns, for each site that isExcluded lacks, references by digest to the distinct images that its robots
@@ -33,14 +35,19 @@ func (s *Service) ListSiteVersions(ctx context.Context, isExcluded map[string]bo
 }
 
 // ListReportedVersions returns every version that a robot of the fleet holds, runs or installs, and the previous ones,
-// which a rollback needs. It includes offline robots, and excludes revoked and removed ones.
+// which a rollback needs. It includes offline robots, and excludes revoked and removed ones. If the record of a
+// site lacks a robot's latest report, it returns the other versions and metadata.ErrUnsavedReport.
 func (s *Service) ListReportedVersions(ctx context.Context) ([]object.Digest, error) {
 	err := errors.Join(s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
 	digests, unreportedKeys := map[object.Digest]bool{}, map[protocol.KeyID]bool{}
 	for _, site := range s.store.Robots.ListSites() {
+		unsavedRobots := s.sites.mirror.Get(site).Value.UnsavedRobots
 		for _, member := range s.listMembers(site, 0) {
 			if member.record.addVersions(digests); !member.record.IsReported {
 				unreportedKeys[member.enrollment.KeyID] = true
+			}
+			if err == nil && slices.Contains(unsavedRobots, member.enrollment.Name) {
+				err = fmt.Errorf("%w: %s/%s; split the site, or remove references from its robots", metadata.ErrUnsavedReport, site, member.enrollment.Name)
 			}
 		}
 	}
@@ -80,7 +87,7 @@ func (s *Service) listPlatformsAtSites(ctx context.Context, tag protocol.Referen
 }
 
 func (r robotRecord) addVersions(digests map[object.Digest]bool) {
-	for _, image := range r.State.Images {
+	for _, image := range r.State.ListHeldImages() {
 		digests[image.Digest], digests[image.ActiveDigest] = true, true
 	}
 	for _, version := range r.PreviousVersions {

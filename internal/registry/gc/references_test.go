@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 func TestTagWithoutVersionRecordIsReportedAndMovable(t *testing.T) {
@@ -44,5 +45,17 @@ func TestRetentionFollowsPolicyThatChangesDuringCollection(t *testing.T) {
 	// A collection lists the roots after it has read the policies.
 	f.Nodes[0].Collector.AddRootProvider(gc.ImageLister(func(context.Context) ([]object.Digest, error) { return nil, changePolicy() }))
 	require.Empty(t, f.collectGarbage().DeletedVersions)
+	f.requireIntact(1)
+}
+
+func TestRetentionDeletesNothingWhileAReportIsUnsaved(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushImage(f.newImage(1))
+	f.Nodes[0].Collector.AddRootProvider(gc.ImageLister(func(context.Context) ([]object.Digest, error) { return nil, metadata.ErrUnsavedReport }))
+	f.collectGarbage()
+
+	callRoute(f, protocol.SetRetentionPolicy, protocol.RetentionPolicy{Pattern: "*"})
+	_, err := client.Call(t.Context(), f.admin, protocol.CollectGarbage, protocol.CollectionRequest{})
+	require.ErrorContains(t, err, "retention cannot tell which versions are in use")
 	f.requireIntact(1)
 }

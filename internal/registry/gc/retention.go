@@ -160,6 +160,9 @@ func (s *Service) readRetentionInput(ctx context.Context) (retentionInput, error
 	for _, digest := range roots.Images {
 		input.isInUse[digest] = true
 	}
+	if roots.ImageOmission != nil {
+		return input, protocol.Errorf(protocol.CodeConflict, "retention cannot tell which versions are in use: %w", roots.ImageOmission)
+	}
 	return input, err
 }
 

@@ -26,6 +26,8 @@ type Roots struct {
 	Recipes []object.Digest
 	// CachedObjects are kept like Objects, but their absence costs only time or bytes, and is not an error.
 	CachedObjects []object.Digest
+	// ImageOmission, unless nil, states why Images is incomplete. Retention then deletes nothing.
+	ImageOmission error
 }
 
 // RootProvider is a service whose metadata records reference objects. It must commit each new reference on the
@@ -56,7 +58,7 @@ type PackPinner interface {
 	GetPinnedRevision(ctx context.Context) (int64, error)
 }
 
-// ImageLister is a RootProvider that has only Roots.Images, which do not expire.
+// ImageLister is a RootProvider that has only Roots.Images, which do not expire. Its metadata.ErrUnsavedReport becomes Roots.ImageOmission.
 type ImageLister func(ctx context.Context) ([]object.Digest, error)
 
 // ExpireRoots implements RootProvider.
@@ -65,6 +67,9 @@ func (ImageLister) ExpireRoots(context.Context) error { return nil }
 // ListRoots implements RootProvider.
 func (list ImageLister) ListRoots(ctx context.Context) (Roots, error) {
 	images, err := list(ctx)
+	if errors.Is(err, metadata.ErrUnsavedReport) {
+		return Roots{Images: images, ImageOmission: err}, nil
+	}
 	return Roots{Images: images}, err
 }
 
@@ -120,7 +125,7 @@ func (s *Service) mergeRoots(listRoots func(RootProvider) (Roots, error)) (all R
 		if err != nil {
 			return Roots{}, err
 		}
-		all.Images = append(all.Images, roots.Images...)
+		all.Images, all.ImageOmission = append(all.Images, roots.Images...), errors.Join(all.ImageOmission, roots.ImageOmission)
 		all.CachedImages = append(all.CachedImages, roots.CachedImages...)
 		all.Recipes = append(all.Recipes, roots.Recipes...)
 		all.Objects = append(all.Objects, roots.Objects...)

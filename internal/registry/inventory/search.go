@@ -3,6 +3,7 @@ package inventory
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -39,14 +40,14 @@ type imageSet map[imageKey]*searchedImage
 // addRobot lists robot once for each version, even if several of its references have that.
 func (s imageSet) addRobot(robot *protocol.RobotStatus) {
 	isActive := map[imageKey]bool{}
-	for _, image := range robot.Images {
+	for _, image := range robot.ListHeldImages() {
 		ready := imageKey{protocol.Reference{Repository: image.Reference.Repository, Digest: image.Digest}, robot.Platform}
 		active := ready
 		active.version.Digest = cmp.Or(image.ActiveDigest, image.Digest)
 		isActive[ready] = isActive[ready] || ready == active
 		isActive[active] = true
 	}
-	if !robot.IsReported {
+	if !robot.IsReported || robot.OmittedImageCount > 0 {
 		isActive[imageKey{}] = true
 	}
 
@@ -81,7 +82,7 @@ func (s *Service) listHeldImages(ctx context.Context, search protocol.FileSearch
 // searchImage sets the record and the files of image, or its Failure. A retryable error fails the whole search instead.
 func (s *Service) searchImage(ctx context.Context, image *searchedImage, search protocol.FileSearch, pattern pathPattern) error {
 	if image.Version.Digest.IsZero() {
-		image.Failure = "these robots have not reported their images"
+		image.Failure = fmt.Sprintf("these robots have not reported their images, or only %d of them", protocol.MaxRobotImageCount)
 		return nil
 	}
 	if !access.GetPrincipal(ctx).Repositories.Allows(image.Version.Repository) {
