@@ -3,6 +3,7 @@ package localcluster_test
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -68,35 +69,39 @@ func TestWithdrawalThatOnlyAnotherRobotKnowsAppliesAfterARestore(t *testing.T) {
 func TestOnlyARobotCanReturnTheWithdrawalOfARemovedNode(t *testing.T) {
 	t.Parallel()
 	root, backupDirectory := t.TempDir(), t.TempDir()
-	cluster := startCluster(t, root, "--nodes", "1")
+	cluster, directory := startCluster(t, root), server.ClusterDirectory(filepath.Join(root, "config"))
 	good := cluster.pushFile("good", "app:stable")
 	informed := cluster.startRobot("informed", cluster.requireSuccess("token", "create", "--site", "depot"))
 	waitForImage(good, informed)
 	stopProcess(t, informed.command)
 	cluster.createBackup(backupDirectory)
-	cluster.replaceCluster(server.ClusterDirectory(filepath.Join(root, "config")))
+	cluster.stopAllNodes()
+	for _, node := range cluster.Nodes {
+		node.Command[slices.Index(node.Command, "--data-dir")+1] = t.TempDir()
+	}
+	cluster.startEmpty()
 	cluster.requireSuccess("backup", "restore", backupDirectory)
 	cluster.requireSuccess("backup", "confirm")
 
 	// The robot gets a record with a lost sequence, from a node that is then removed.
-	directory := server.ClusterDirectory(filepath.Dir(filepath.Dir(getConfigPath(cluster.Nodes[0]))))
-	cluster.addNode(directory, "removed")
+	cluster.addNode(directory, "added")
 	trust, err := client.Call(t.Context(), cluster.newClient(), protocol.GetTrust, protocol.Empty{})
 	require.NoError(t, err)
-	node, err := credentials.LoadNode(filepath.Dir(directory.ConfigPath("removed")), trust.ClusterID)
+	node, err := credentials.LoadNode(filepath.Dir(directory.ConfigPath(cluster.Nodes[0].Name)), trust.ClusterID)
 	require.NoError(t, err)
 	goodVersion, err := object.ParseDigest(good.Digest)
 	require.NoError(t, err)
 	withdrawn := object.ComputeDigest([]byte("withdrawn"))
-	record := protocol.TagRecord{Repository: "app", Tag: "stable", Sequence: 3, Version: goodVersion, Withdrawn: protocol.FormatVersionPrefix(withdrawn)}
+	record := protocol.TagRecord{Repository: "app", Tag: "stable", Sequence: 3, Recipient: "depot", Version: goodVersion, Withdrawn: protocol.FormatVersionPrefix(withdrawn)}
 	signed := protocol.Sign(node.Signer, record)
 	imageStore, err := store.OpenExisting(informed.dataDirectory)
 	require.NoError(t, err)
-	_, err = imageStore.RecordTag("app:stable", store.TagRecord{Sequence: record.Sequence, Version: record.Version, Signed: protocol.Marshal(protocol.Resolution{Record: signed})})
+	resolution, err := client.Call(t.Context(), cluster.newClient(), protocol.Resolve, record.Reference())
 	require.NoError(t, err)
-	cluster.requireSuccess("cluster", "drain", "removed")
-	cluster.requireSuccess("cluster", "remove", "removed")
-	cluster.Nodes = cluster.Nodes[:1]
+	resolution.Record = signed
+	_, err = imageStore.RecordTag("app:stable", store.TagRecord{Site: "depot", Sequence: record.Sequence, Version: record.Version, Signed: protocol.Marshal(resolution)})
+	require.NoError(t, err)
+	cluster.removeFirstNode()
 	cluster.waitUntilHealthy()
 
 	registry, query := cluster.newClient(), protocol.WithdrawalQuery{Tag: record.Reference(), Versions: []object.Digest{withdrawn}}
