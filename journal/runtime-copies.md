@@ -48,7 +48,7 @@ An independent test found wrong assumptions in the first version:
 **Inherent.** The engine starts containers without asking the agent, so at a boot it can start one before any program has read the image. The agent reports that container
 and runs the activation hook again. This applies only to a container with a restart policy: a unit that verifies first avoids it, and the documented
 Compose set-up is now such a unit. Plain `wisp verify` there rehashed the store and the copy at each restart of the application, inside the hook's timeout. `--before-start` reads the copy
-once for each boot, shares that with the agent, and ignores failures of images that are not active. A drop-in for Docker cannot help, because the verification needs the engine's socket.
+once for each boot, shares that with the agent, and ignores failures of images that are not active. A drop-in for Docker seemed useless, because the verification needs the engine's socket. [That was wrong](restart-policies.md).
 
 **Cost.** One read of the imported images after each boot and each day, and one `lstat` with xattrs for each entry of a new layer. Not measured at 12 GB.
 

@@ -2,7 +2,9 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,7 +29,7 @@ var registerRoute = protocol.NewRoute[string, protocol.Empty]("agent/register", 
 // RegisterActiveImage returns once the container runtimes of the agent of dataDirectory start the active image of reference.
 // After an error, the agent makes them do so when it can.
 func RegisterActiveImage(ctx context.Context, dataDirectory, reference string) error {
-	if !slices.ContainsFunc(append([]string{snapshotter.DirectoryName}, engineNames...), func(name string) bool { return hasEntry(dataDirectory, name) }) {
+	if !slices.ContainsFunc(append([]string{snapshotter.DirectoryName}, engineNames...), func(name string) bool { return mayHaveEntry(dataDirectory, name) }) {
 		return nil
 	}
 
@@ -40,9 +42,10 @@ func RegisterActiveImage(ctx context.Context, dataDirectory, reference string) e
 	return fmt.Errorf("%s is active, but a container runtime may still start its previous image: %w", reference, err)
 }
 
-func hasEntry(dataDirectory, name string) bool {
+// mayHaveEntry is false only if name is known to be absent.
+func mayHaveEntry(dataDirectory, name string) bool {
 	_, err := os.Stat(filepath.Join(dataDirectory, name))
-	return err == nil
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // serveRegistration needs no enrollment, and so no network.

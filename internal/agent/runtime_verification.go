@@ -17,14 +17,21 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// importerConfigFile, in an importer's directory, has the dockerimport.Config of the latest agent.
-const importerConfigFile = "config.json"
+// The latest agent leaves one of these in an importer's directory, unless its disk was full.
+const (
+	// importerConfigFile has the dockerimport.Config.
+	importerConfigFile = "config.json"
+	// importerDisabledFile is empty, and means that the engine is no longer in use.
+	importerDisabledFile = "disabled"
+)
+
+var errNoRuntime = errors.New("there is no container runtime to check: the agent needs docker_address, podman_address or, while it runs, containerd_address")
 
 var verifyRuntimesRoute = protocol.NewRoute[RuntimeVerification, RuntimeReport]("agent/verify-runtimes", "")
 
 // RuntimeVerification selects the copies to verify. The zero value rehashes all.
 type RuntimeVerification struct {
-	// IsBeforeStart selects only the active images that have not been verified since the boot.
+	// IsBeforeStart selects Runtime.VerifyBeforeStart.
 	IsBeforeStart bool `cbor:"1,keyasint,omitempty"`
 }
 
@@ -37,10 +44,13 @@ type RuntimeReport struct {
 
 func verifyRuntimeCopies(ctx context.Context, enabled runtimes.Set, request RuntimeVerification) (report RuntimeReport) {
 	var err error
-	if request.IsBeforeStart {
-		err = enabled.VerifyBeforeStart(ctx)
-	} else {
+	switch {
+	case !request.IsBeforeStart:
 		report.RepairedCount, err = enabled.VerifyImages(ctx)
+	case len(enabled) == 0:
+		err = errNoRuntime
+	default:
+		err = enabled.VerifyBeforeStart(ctx)
 	}
 	if err != nil {
 		report.Failure = err.Error()
@@ -50,7 +60,11 @@ func verifyRuntimeCopies(ctx context.Context, enabled runtimes.Set, request Runt
 
 // VerifyRuntimes rehashes and repairs the copies in the engines of the running agent, or else of the latest one.
 func (c Command) VerifyRuntimes(ctx context.Context, request RuntimeVerification) (RuntimeReport, error) {
-	if !slices.ContainsFunc(engineNames, func(name string) bool { return hasEntry(c.DataDirectory, filepath.Join(name, importerConfigFile)) }) {
+	imageStore, err := store.OpenExisting(c.DataDirectory)
+	if err != nil {
+		return RuntimeReport{}, err
+	}
+	if !request.IsBeforeStart && !slices.ContainsFunc(engineNames, func(name string) bool { return mayUseEngine(c.DataDirectory, name) }) {
 		return RuntimeReport{}, nil
 	}
 	lock, err := lockDataDirectory(ctx, c.DataDirectory)
@@ -61,22 +75,13 @@ func (c Command) VerifyRuntimes(ctx context.Context, request RuntimeVerification
 		return RuntimeReport{}, err
 	}
 	defer lock.Close()
-	imageStore, err := store.OpenExisting(c.DataDirectory)
-	if err != nil {
-		return RuntimeReport{}, err
-	}
 
 	var importers runtimes.Set
 	for _, name := range engineNames {
-		config := dockerimport.Config{Directory: filepath.Join(c.DataDirectory, name), Store: imageStore, Logger: slog.With("engine", name)}
-		err := durable.ReadJSON(filepath.Join(config.Directory, importerConfigFile), &config)
-		if errors.Is(err, fs.ErrNotExist) {
+		if !mayUseEngine(c.DataDirectory, name) {
 			continue
 		}
-		if err != nil {
-			return RuntimeReport{}, fmt.Errorf("find the socket of %s: %w", name, err)
-		}
-		importer, err := dockerimport.New(config)
+		importer, err := openImporter(c.DataDirectory, name, imageStore)
 		if err != nil {
 			return RuntimeReport{}, err
 		}
@@ -85,13 +90,32 @@ func (c Command) VerifyRuntimes(ctx context.Context, request RuntimeVerification
 	return verifyRuntimeCopies(ctx, importers, request), nil
 }
 
+// mayUseEngine is false only if no agent has imported into the engine, or the latest one has recorded that it does not.
+func mayUseEngine(dataDirectory, name string) bool {
+	_, disabledErr := os.Stat(filepath.Join(dataDirectory, name, importerDisabledFile))
+	return mayHaveEntry(dataDirectory, filepath.Join(name, importerConfigFile)) || (mayHaveEntry(dataDirectory, name) && disabledErr != nil)
+}
+
+// openImporter returns the importer of the latest agent for the engine name.
+func openImporter(dataDirectory, name string, imageStore *store.Store) (*dockerimport.Importer, error) {
+	config := dockerimport.Config{Directory: filepath.Join(dataDirectory, name), Store: imageStore, Logger: slog.With("engine", name)}
+	if err := durable.ReadJSON(filepath.Join(config.Directory, importerConfigFile), &config); err != nil {
+		return nil, fmt.Errorf("find the socket of %s, which an agent records if its disk has space: %w", name, err)
+	}
+	return dockerimport.New(config)
+}
+
 // recordImporterConfig tells VerifyRuntimes whether an engine is in use, and where it is.
 func recordImporterConfig(config dockerimport.Config) error {
 	path := filepath.Join(config.Directory, importerConfigFile)
+	disabledPath := filepath.Join(config.Directory, importerDisabledFile)
 	if config.SocketPath == "" {
-		return os.RemoveAll(path)
+		if err := errors.Join(os.RemoveAll(path), os.WriteFile(disabledPath, nil, 0o600)); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
 	}
-	return errors.Join(durable.MakeDirectory(config.Directory, 0o700), durable.WriteJSON(path, config, 0o600))
+	return errors.Join(os.RemoveAll(disabledPath), durable.MakeDirectory(config.Directory, 0o700), durable.WriteJSON(path, config, 0o600))
 }
 
 // serveRuntimeVerification needs no enrollment, and so no network.

@@ -37,20 +37,18 @@ func (i *Importer) removeObsoleteImages(ctx context.Context) error {
 		}
 	}
 
-	var obsoleteNames []string
-	for _, reference := range i.state.Load().References {
-		if _, isKept := pointers[reference]; !isKept && imageIDs[formatName(reference)] != "" {
-			obsoleteNames = append(obsoleteNames, formatName(reference))
-		}
+	obsoleteNames := slices.DeleteFunc(i.state.Load().listOwnNames(nil, imageIDs), func(name string) bool {
+		isKept := slices.ContainsFunc(slices.Collect(maps.Keys(pointers)), func(reference string) bool { return formatName(reference) == name })
+		return isKept || (isVersionName(name) && !i.images.IsUnused(ctx, strings.TrimPrefix(name, namePrefix)))
+	})
+	if err := i.removeNames(ctx, obsoleteNames, imageIDs); err != nil {
+		return err
 	}
 	for name, imageID := range imageIDs {
 		if strings.HasPrefix(name, holdingRepository+":") && !slices.Contains(requiredIDs, imageID) {
-			obsoleteNames = append(obsoleteNames, name)
-		}
-	}
-	for _, name := range obsoleteNames {
-		if err := i.removeTag(ctx, name); err != nil {
-			return err
+			if err := i.removeTag(ctx, name); err != nil {
+				return err
+			}
 		}
 	}
 	return i.forgetRemovedImages(ctx, slices.Sorted(maps.Keys(pointers)))
@@ -85,12 +83,23 @@ func (i *Importer) removeTag(ctx context.Context, name string) error {
 	return nil
 }
 
+// forgetRemovedImages keeps the names of references. It first syncs the engine, in which a power loss could otherwise restore a forgotten name.
 func (i *Importer) forgetRemovedImages(ctx context.Context, references []string) error {
 	imageIDs, err := i.engine.listTags(ctx)
 	if err != nil {
 		return err
 	}
 	previous := i.state.Load()
+	if slices.ContainsFunc(previous.References, func(reference string) bool { return !slices.Contains(references, reference) }) {
+		location, err := i.engine.getStorage(ctx)
+		if err == nil {
+			err = location.syncImages()
+		}
+		if err != nil {
+			return err
+		}
+	}
+
 	forget := func(current *state) {
 		maps.DeleteFunc(current.Images, func(root object.Digest, _ imageRecord) bool { return !i.isImported(root, imageIDs) })
 		maps.DeleteFunc(current.CorruptImages, func(imageID, _ string) bool { return imageIDs[imageID] == "" })

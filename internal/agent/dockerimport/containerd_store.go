@@ -122,6 +122,7 @@ func (i *Importer) locateStorage(ctx context.Context) (storage, error) {
 		return location, fmt.Errorf("%w: set --docker-containerd-address to containerd's socket", ErrStoreHidden)
 	}
 	i.imageDirectory.Store(new(location.getImageDirectory()))
+	i.recordEngineDirectory(location.DockerRootDir)
 	return location, nil
 }
 

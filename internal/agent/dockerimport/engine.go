@@ -66,11 +66,14 @@ func newEngine(socketPath string) engine {
 	}}, socketPath: socketPath, loads: &loadMonitor{}}
 }
 
-// sendRequest passes the body of a successful response to consume.
+// sendRequest passes the body of a successful response to consume. A body that is a bytes.Reader must be JSON.
 func (e engine) sendRequest(ctx context.Context, method, path string, body io.Reader, consume func(io.Reader) error) error {
 	request, err := http.NewRequestWithContext(ctx, method, "http://engine"+path, body)
 	if err != nil {
 		return err
+	}
+	if _, isJSON := body.(*bytes.Reader); isJSON {
+		request.Header.Set("Content-Type", "application/json")
 	}
 	response, err := e.client.Do(request)
 	if err != nil {
@@ -81,7 +84,7 @@ func (e engine) sendRequest(ctx context.Context, method, path string, body io.Re
 
 func readResponse(response *http.Response, consume func(io.Reader) error) error {
 	defer response.Body.Close()
-	if response.StatusCode < http.StatusMultipleChoices {
+	if response.StatusCode < http.StatusMultipleChoices || response.StatusCode == http.StatusNotModified { // A container may be running already.
 		return consume(response.Body)
 	}
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize)) // The status alone is an error too.
@@ -105,6 +108,17 @@ func (e engine) callEndpoint(ctx context.Context, method, path string, result an
 		}
 		return json.NewDecoder(body).Decode(result)
 	})
+}
+
+// postJSON sends value, and ignores the body of a successful response.
+func (e engine) postJSON(ctx context.Context, path string, value any) error {
+	content, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return e.sendRequest(ctx, http.MethodPost, path, bytes.NewReader(content), func(io.Reader) error { return nil })
 }
 
 // listTags returns the image ID of each "repository:tag". It also maps each ID to itself.

@@ -56,6 +56,8 @@ type Importer struct {
 	images *store.MemberView
 	engine engine
 	state  atomic.Pointer[state]
+	// generation is the result of loadGeneration.
+	generation string
 	// importMutex serializes imports and removals.
 	importMutex sync.Mutex
 	// tagMutex keeps an older active image from overwriting the tag of a newer one. A rollback needs only this mutex.
@@ -72,8 +74,8 @@ type Importer struct {
 	failedRepairs map[object.Digest]failedVerification
 	// nextArchiveCheck delays restoreArchives. It requires importMutex.
 	nextArchiveCheck time.Time
-	// imageDirectory is that of the latest locateStorage.
-	imageDirectory atomic.Pointer[string]
+	// imageDirectory and engineDirectory are those of the latest locateStorage.
+	imageDirectory, engineDirectory atomic.Pointer[string]
 	// failures is the result of the latest Reconcile.
 	failures atomic.Pointer[failureMap]
 }
@@ -85,7 +87,7 @@ func New(config Config) (*Importer, error) {
 	}
 	i := &Importer{config: config, images: store.NewMemberView(config.Store, config.Followed), engine: newEngine(config.SocketPath)}
 	i.engine.containerd, i.unverifiable = config.Containerd, map[object.Digest]failedVerification{}
-	i.failedRepairs = map[object.Digest]failedVerification{}
+	i.failedRepairs, i.generation = map[object.Digest]failedVerification{}, i.loadGeneration()
 	return i, i.loadState()
 }
 
@@ -132,7 +134,7 @@ func (i *Importer) importAndSetReady(ctx context.Context, image store.Image, set
 		return err
 	}
 
-	if _, err := i.moveTags(ctx, image.Reference); err != nil {
+	if _, err := i.moveTags(ctx, image.Reference); err != nil && !errors.Is(err, store.ErrUpdatesLocked) {
 		i.config.Logger.Warn("the tag will be moved later", "error", i.wrapError(image.Reference, err))
 	}
 	return nil
@@ -151,7 +153,7 @@ func (i *Importer) canDeferRepair(ctx context.Context, root object.Digest, impor
 
 // RegisterImage durably points the engine's tag of reference, or of each of its members, to the active image, and
 // removes the tags that the active image does not have. After a mount, it first verifies that image. If the engine's
-// copy is corrupt and cannot be repaired, it fails and leaves no tag.
+// copy is corrupt and cannot be repaired, it fails and leaves no tag. The error wraps store.ErrUpdatesLocked if a tag must stay for that reason.
 func (i *Importer) RegisterImage(ctx context.Context, reference string) error {
 	for absent := (*store.Image)(nil); ; {
 		var err error

@@ -35,7 +35,9 @@ func (i *Importer) inspectImage(ctx context.Context, reader *layerdiff.StackRead
 	switch {
 	case err != nil:
 	case len(directories) == 0:
-		result, err = i.inspectExport(ctx, record, location)
+		if result, err = i.inspectExport(ctx, record, location); err == nil && entries != nil {
+			err = i.inspectSnapshot(ctx, record, location, entries)
+		}
 	case entries == nil:
 		result, err = inspectContent(ctx, reader, directories, record.ContentDigest)
 	default:

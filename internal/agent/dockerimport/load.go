@@ -208,7 +208,7 @@ func (i *Importer) recordImage(ctx context.Context, image store.Image, tree laye
 	}
 
 	record := imageRecord{ID: imageIDs[attemptName], Layers: layers, HasExactACLs: true}
-	record.Reference, record.ContentDigest = image.Reference, layerdiff.ComputeContentDigest(tree.Entries[1:])
+	record.Reference, record.Version, record.ContentDigest = image.Reference, image.Version, layerdiff.ComputeContentDigest(tree.Entries[1:])
 	replaced, isReplacement := i.state.Load().Images[image.Manifest]
 	if replaced.Condition == conditionIntact {
 		record.MountID = i.getMountID()

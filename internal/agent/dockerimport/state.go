@@ -78,9 +78,11 @@ type imageRecord struct {
 	// has been collected. An import of release 3 gets them at its first verification.
 	Reference     string        `json:"reference,omitempty"`
 	ContentDigest object.Digest `json:"content_digest,omitzero"`
+	// Version is the latest with this manifest. Releases up to 4 omit it.
+	Version object.Digest `json:"version,omitzero"`
 	// HasExactACLs is false for an import of release 2, whose files inherit default ACLs, until it is known to have none.
 	HasExactACLs bool `json:"has_exact_acls,omitempty"`
-	// MountID is that of the engine's filesystem when the image was last loaded or compared with its manifest, and Condition
+	// MountID is the result of getMountID when the image was last loaded or compared with its manifest, and Condition
 	// is the result. It is zero until a repair has been read back, and after VerifyImages has omitted the image.
 	MountID   object.Digest `json:"mount_id,omitzero"`
 	Condition condition     `json:"condition,omitempty"`
@@ -96,10 +98,21 @@ type layerRecord struct {
 	InexactDirectories [][]byte `json:"inexact_directories,omitempty"`
 }
 
-func (i *Importer) loadState() (err error) {
+func (i *Importer) loadState() error {
+	loaded, err := readState(i.config.Directory)
+	i.state.Store(loaded)
+	if errors.Is(err, durable.ErrDamaged) {
+		i.config.Logger.Warn("the images will be imported again", "error", err)
+		return nil
+	}
+	return err
+}
+
+// readState returns an empty state if directory has no readable one.
+func readState(directory string) (_ *state, err error) {
 	for _, name := range []string{stateFile, stateCopyFile} {
 		loaded := newState()
-		readErr := durable.ReadJSON(filepath.Join(i.config.Directory, name), loaded)
+		readErr := durable.ReadJSON(filepath.Join(directory, name), loaded)
 		if readErr == nil {
 			if name == stateCopyFile { // It may lack the latest damage.
 				loaded.RetainedMountID = object.Digest{}
@@ -108,20 +121,13 @@ func (i *Importer) loadState() (err error) {
 					loaded.Images[root] = record
 				}
 			}
-			i.state.Store(loaded)
-			return nil
+			return loaded, nil
 		}
 		if !errors.Is(readErr, fs.ErrNotExist) {
 			err = errors.Join(err, readErr)
 		}
 	}
-
-	i.state.Store(newState())
-	if errors.Is(err, durable.ErrDamaged) {
-		i.config.Logger.Warn("the images will be imported again", "error", err)
-		return nil
-	}
-	return err
+	return newState(), err
 }
 
 // updateState durably applies modify to a copy of the state. It requires importMutex.
@@ -135,10 +141,11 @@ func (i *Importer) updateState(modify func(*state)) error {
 	return nil
 }
 
-// recordFindings is updateState for the result of a verification, which a full disk must not hide. The next process
-// verifies again.
+// recordFindings is updateState for the result of a verification, which a full or read-only disk must not hide. The next process
+// then verifies again.
 func (i *Importer) recordFindings(modify func(*state)) {
 	if err := i.updateState(modify); err != nil {
+		i.voidStoredVerifications()
 		i.config.Logger.Warn("cannot record the verification of an image", "error", err)
 		i.state.Store(i.state.Load().copyWith(modify))
 	}

@@ -3,6 +3,7 @@ package dockerimport
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -70,8 +71,8 @@ func (i *Importer) addVersionTags(ctx context.Context, members []store.Image) er
 	return i.applyTagChanges(ctx, changes, nil)
 }
 
-// moveTags makes the tags of reference match the store. If part of its active image is absent or corrupt, it changes
-// nothing and returns that part.
+// moveTags makes the tags of reference match the store. If part of its active image is absent or corrupt, it returns
+// that part. Then, and while an application holds the update lock, it only removes the tags that must not start.
 func (i *Importer) moveTags(ctx context.Context, reference string) (absent *store.Image, err error) {
 	i.tagMutex.Lock()
 	defer i.tagMutex.Unlock()
@@ -87,6 +88,10 @@ func (i *Importer) moveTags(ctx context.Context, reference string) (absent *stor
 		return nil, err
 	}
 
+	if err := i.removeUnsignedVersionNames(ctx, pointers, imageIDs); err != nil {
+		return nil, err
+	}
+
 	var versionTags []tagChange
 	moves := i.listUnusedTags(ctx, reference, pointers, imageIDs)
 	for _, name := range slices.Sorted(maps.Keys(pointers)) {
@@ -95,22 +100,43 @@ func (i *Importer) moveTags(ctx context.Context, reference string) (absent *stor
 		switch {
 		case !i.isStartable(pointer.Active.Manifest, imageIDs):
 			if !pointer.Active.Manifest.IsZero() && !pointer.IsVersionName && pointer.Owner == reference {
-				return &pointer.Active, nil
+				return &pointer.Active, i.removeRefusedNames(ctx, pointers, imageIDs)
 			}
 			if i.isImportOfAny(imageIDs[change.name], pointer.DisplacedImages) && !pointer.Active.Manifest.IsZero() {
 				moves = append(moves, tagChange{name: change.name})
 			}
 		case imageIDs[change.name] == imageIDs[change.source]:
+		case imageIDs[change.name] == "" && len(i.listUnverified([]store.Image{pointer.Active})) > 0: // It may have lost its tag as corrupt.
+			if !pointer.IsVersionName && pointer.Owner == reference {
+				return nil, fmt.Errorf("%w of %s, which has no tag", errUnverifiable, name)
+			}
 		case pointer.IsVersionName:
 			versionTags = append(versionTags, change)
 		default:
 			moves = append(moves, change)
 		}
 	}
-	if err := i.applyTagChanges(ctx, versionTags, moves); err != nil {
+	if err := i.applyTagChanges(ctx, versionTags, nil); err != nil {
+		return nil, err
+	}
+
+	guard := runDirectly
+	if slices.ContainsFunc(moves, func(move tagChange) bool { return i.changesContent(move, imageIDs) }) {
+		guard = i.config.Store.RunWithoutApplications
+	}
+	if err = i.applyGuardedTagChanges(ctx, nil, moves, guard); errors.Is(err, store.ErrUpdatesLocked) {
+		err = errors.Join(err, i.removeRefusedNames(ctx, pointers, imageIDs))
+	}
+	if err != nil {
 		return nil, err
 	}
 	return nil, i.flushTags(ctx, imageIDs)
+}
+
+// changesContent reports whether change removes an existing tag, or moves it to another manifest. A repair does neither.
+func (i *Importer) changesContent(change tagChange, imageIDs map[string]string) bool {
+	record, _ := i.state.Load().findRecord(imageIDs[change.name])
+	return imageIDs[change.name] != "" && formatHoldingName(record.getManifest()) != change.source
 }
 
 // removeCorruptTags removes the tags by which users would start a corrupt image. Its holding tag keeps the layers for the repair.
@@ -122,9 +148,10 @@ func (i *Importer) removeCorruptTags(ctx context.Context) error {
 	i.tagMutex.Lock()
 	defer i.tagMutex.Unlock()
 	imageIDs, err := i.restoreHoldingTagsLocked(ctx)
-	for _, reference := range current.References {
-		if name := formatName(reference); current.CorruptImages[imageIDs[name]] != "" {
-			err = errors.Join(err, i.applyTagChanges(ctx, nil, []tagChange{{name: name}}))
+	pointers, _ := i.images.ListPointers(ctx) // current.References has most names of an omitted image.
+	for _, name := range current.listOwnNames(pointers, imageIDs) {
+		if current.CorruptImages[imageIDs[name]] != "" {
+			err = errors.Join(err, i.removeNames(ctx, []string{name}, imageIDs))
 		}
 	}
 	return err
@@ -133,7 +160,7 @@ func (i *Importer) removeCorruptTags(ctx context.Context) error {
 // listUserTags returns the sorted tags of imageID that the importer has not created. imageIDs is the result of listTags.
 func (s *state) listUserTags(imageIDs map[string]string, imageID string) (names []string) {
 	for name, taggedID := range imageIDs {
-		if taggedID != imageID || name == imageID || name == "<none>:<none>" || strings.HasPrefix(name, holdingRepository+":") {
+		if taggedID != imageID || name == imageID || name == "<none>:<none>" || strings.HasPrefix(name, holdingRepository+":") || isVersionName(name) {
 			continue
 		}
 		if !slices.ContainsFunc(s.References, func(reference string) bool { return formatName(reference) == name }) {
@@ -173,7 +200,14 @@ func (i *Importer) listUnusedTags(ctx context.Context, reference string, pointer
 }
 
 // applyTagChanges durably applies additions one by one, and then all moves at once. It requires tagMutex.
-func (i *Importer) applyTagChanges(ctx context.Context, additions, moves []tagChange) (err error) {
+func (i *Importer) applyTagChanges(ctx context.Context, additions, moves []tagChange) error {
+	return i.applyGuardedTagChanges(ctx, additions, moves, runDirectly)
+}
+
+func runDirectly(action func() error) error { return action() }
+
+// applyGuardedTagChanges is applyTagChanges, but changes the tags within guard. The slow sync follows that.
+func (i *Importer) applyGuardedTagChanges(ctx context.Context, additions, moves []tagChange, guard func(func() error) error) (err error) {
 	if len(additions)+len(moves) == 0 {
 		return nil
 	}
@@ -183,16 +217,22 @@ func (i *Importer) applyTagChanges(ctx context.Context, additions, moves []tagCh
 		return err
 	}
 
-	location.releaseReserve()
 	defer location.allocateReserve()
-	for _, changes := range append(slices.Collect(slices.Chunk(additions, 1)), moves) {
-		remaining, err := i.engine.replaceRecords(ctx, location.containerd, changes)
-		if err == nil {
-			err = i.engine.changeTags(ctx, remaining)
+	err = guard(func() error {
+		location.releaseReserve()
+		for _, changes := range append(slices.Collect(slices.Chunk(additions, 1)), moves) {
+			remaining, err := i.engine.replaceRecords(ctx, location.containerd, changes)
+			if err == nil {
+				err = i.engine.changeTags(ctx, remaining)
+			}
+			if err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return err
-		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	return location.syncImages()
 }

@@ -20,7 +20,7 @@ type condition string
 
 const (
 	conditionIntact condition = ""
-	// conditionInexact means that only modes, owners or xattrs differ. The image keeps its tags until it is repaired.
+	// conditionInexact means that only modes, owners, hardlinks or xattrs differ. The image keeps its tags until it is repaired.
 	conditionInexact condition = "inexact"
 	// conditionCorrupt means that a file or the config differs. The image loses the tags that users start.
 	conditionCorrupt condition = "corrupt"
@@ -67,14 +67,6 @@ func listImages(pointers map[string]store.NamedPointer) (images []store.Image) {
 		images = append(images, pointers[name].ListImages()...)
 	}
 	return images
-}
-
-// getMountID identifies the current mount of the engine's filesystem. It is zero until the engine has named its directory.
-func (i *Importer) getMountID() object.Digest {
-	if directory := i.imageDirectory.Load(); directory != nil {
-		return store.ComputeMountID(*directory)
-	}
-	return object.Digest{}
 }
 
 // isVerified reports whether record was written or read since the engine's filesystem was mounted as mountID.
@@ -173,7 +165,7 @@ func (i *Importer) verifyImage(ctx context.Context, reader *layerdiff.StackReade
 		record.Layers[index].InexactDirectories = result.inexactDirectories
 	}
 	record.HasExactACLs = record.HasExactACLs || result.condition == conditionIntact
-	record.Reference, record.ContentDigest = image.Reference, layerdiff.ComputeContentDigest(entries[1:])
+	record.Reference, record.Version, record.ContentDigest = image.Reference, image.Version, layerdiff.ComputeContentDigest(entries[1:])
 
 	i.recordFindings(func(current *state) {
 		current.Images[image.Manifest] = record

@@ -13,7 +13,7 @@ import (
 // Difference is a path at which a stack of layers does not show the expected entry.
 type Difference struct {
 	Path string
-	// Attributes names what differs: "mode", "owner" or an xattr. It is empty if the entry is absent or unexpected, or has
+	// Attributes names what differs: "mode", "owner", "hardlink" or an xattr. It is empty if the entry is absent or unexpected, or has
 	// another type or content.
 	Attributes []string
 	// LayerIndex is that of the StoredEntry, or 0 for an absent one.
@@ -21,9 +21,14 @@ type Difference struct {
 }
 
 // CompareEntries returns the differences between expected, which includes the root, and a result of ReadStack. It ignores
-// mtimes and hardlinks, and the digests unless hasDigests is set.
+// mtimes, and the digests unless hasDigests is set.
 func CompareEntries(expected []manifest.Entry, actual []StoredEntry, hasDigests bool) (differences []Difference) {
+	firstLinks := map[string]string{}
 	for _, entry := range expected[1:] {
+		if group := entry.HardlinkGroup; group != "" { // ReadStack names a group by its first path.
+			firstLinks[group] = cmp.Or(firstLinks[group], entry.Path)
+			entry.HardlinkGroup = firstLinks[group]
+		}
 		for ; len(actual) > 0 && manifest.ComparePaths(actual[0].Path, entry.Path) < 0; actual = actual[1:] {
 			differences = append(differences, Difference{Path: actual[0].Path, LayerIndex: actual[0].LayerIndex})
 		}
@@ -70,6 +75,9 @@ func compareAttributes(expected, actual *manifest.Entry) (names []string) {
 	}
 	if expected.UID != actual.UID || expected.GID != actual.GID {
 		names = append(names, "owner")
+	}
+	if cmp.Or(expected.HardlinkGroup, expected.Path) != cmp.Or(actual.HardlinkGroup, actual.Path) {
+		names = append(names, "hardlink")
 	}
 	for _, xattr := range slices.Concat(expected.Xattrs, actual.Xattrs) {
 		isEqual := slices.Contains(expected.Xattrs, xattr) && slices.Contains(actual.Xattrs, xattr)

@@ -25,15 +25,16 @@ type Runtime interface {
 	PrepareImage(ctx context.Context, image store.Image, setReady func() error) error
 
 	// RegisterImage succeeds once a start by name gets the active image of reference, which may be an earlier one after a
-	// rollback. After an error, the name may still start the previous image.
+	// rollback. After an error, the name may still start the previous image. No name gets other content while an application
+	// holds the update lock; the error then wraps store.ErrUpdatesLocked.
 	RegisterImage(ctx context.Context, reference string) error
 
 	// VerifyImages reads the runtime's own copies from the disk, and repairs them from the store. It fails if damage may
 	// remain. repairedCount is the number of images that it has rewritten, and so zero if all are intact.
 	VerifyImages(ctx context.Context) (repairedCount int, err error)
 
-	// VerifyBeforeStart succeeds once the runtime's own copies of the active images have been verified since the boot, or at
-	// once if each start verifies the image.
+	// VerifyBeforeStart succeeds only if the runtime's names select images that store.CheckNamedVersion allows. Its own copies
+	// of them must be intact, and verified since the boot.
 	VerifyBeforeStart(ctx context.Context) error
 
 	// ListFailures returns, by reference, why the runtime cannot start its image. It does not contact the runtime, and so

@@ -45,7 +45,7 @@ const (
 )
 
 // RegisterImage points containerd's record of reference to its active image, without waiting for the next poll. It
-// succeeds once CRI starts that image too.
+// succeeds once CRI starts that image too. The error wraps store.ErrUpdatesLocked if a record must stay for that reason.
 func (s *Service) RegisterImage(ctx context.Context, reference string) error {
 	imageIDs, err := s.registerImages(ctx, func(image target) bool {
 		isSharedName := image.isShared && store.IsNameOf(image.name, reference)
@@ -97,9 +97,22 @@ func (s *Service) registerImages(ctx context.Context, isSelected func(target) bo
 // registerTargets stores the content of all targets before it writes a record, so that the names of a release move in
 // quick succession, and a power loss leaves no record without its content. It adds the names of the active images to imageIDs.
 func (s *Service) registerTargets(ctx context.Context, targets []target, imageIDs map[string]string) (err error) {
-	manifests, pending, err := s.findRegistered(ctx, targets)
+	response, err := imagesapi.NewImagesClient(s.containerd).List(ctx, &imagesapi.ListImagesRequest{})
 	if err != nil {
 		return err
+	}
+	manifests, pending, err := s.findRegistered(ctx, targets, response.GetImages())
+	if err != nil {
+		return err
+	}
+
+	guard := func(action func() error) error { return action() }
+	if slices.ContainsFunc(pending, func(image target) bool { return image.replacesContent(response.GetImages()) }) {
+		guard = s.snapshotter.store.RunWithoutApplications
+	}
+	if lockErr := guard(func() error { return nil }); lockErr != nil { // containerd would collect the images, and each poll create them again.
+		pending = slices.DeleteFunc(pending, func(image target) bool { return !image.isVersionName })
+		guard = func(action func() error) error { return errors.Join(lockErr, action()) }
 	}
 
 	if slices.ContainsFunc(pending, func(image target) bool { return manifests[image.getSnapshotName()] == nil }) {
@@ -111,11 +124,14 @@ func (s *Service) registerTargets(ctx context.Context, targets []target, imageID
 			return err
 		}
 	}
-	for _, image := range pending {
-		if stored := manifests[image.getSnapshotName()]; stored != nil {
-			err = errors.Join(err, s.writeRecord(ctx, image, stored))
+	err = guard(func() (err error) {
+		for _, image := range pending {
+			if stored := manifests[image.getSnapshotName()]; stored != nil {
+				err = errors.Join(err, s.writeRecord(ctx, image, stored))
+			}
 		}
-	}
+		return err
+	})
 	for _, image := range targets {
 		isActive := slices.ContainsFunc(targets, func(other target) bool { return !other.isVersionName && other.Manifest == image.Manifest })
 		if stored := manifests[image.getSnapshotName()]; stored != nil && isActive {
@@ -123,6 +139,14 @@ func (s *Service) registerTargets(ctx context.Context, targets []target, imageID
 		}
 	}
 	return err
+}
+
+// replacesContent reports whether the name of t, which is no version name, has one of records with another image.
+func (t target) replacesContent(records []*imagesapi.Image) bool {
+	return !t.isVersionName && slices.ContainsFunc(records, func(record *imagesapi.Image) bool {
+		labels := record.GetLabels()
+		return record.GetName() == t.formatName() && (getManifestLabel(labels) != t.Manifest.String() || labels[memberLabel] != t.member)
+	})
 }
 
 // storedManifest is an OCI manifest in containerd's content store.
@@ -136,17 +160,13 @@ type storedManifest struct {
 type manifestsBySnapshot map[string]*storedManifest
 
 // findRegistered returns those images of targets that any record keeps, and the targets whose own record must be written.
-func (s *Service) findRegistered(ctx context.Context, targets []target) (_ manifestsBySnapshot, pending []target, _ error) {
-	response, err := imagesapi.NewImagesClient(s.containerd).List(ctx, &imagesapi.ListImagesRequest{})
-	if err != nil {
-		return nil, nil, err
-	}
+func (s *Service) findRegistered(ctx context.Context, targets []target, records []*imagesapi.Image) (_ manifestsBySnapshot, pending []target, _ error) {
 	manifests, snapshotNames, owners := manifestsBySnapshot{}, map[string]string{}, snapshotOwners{}
 	for _, image := range targets {
 		owners[image.getSnapshotName()] = image.Manifest.String()
 	}
 
-	for _, record := range response.GetImages() {
+	for _, record := range records {
 		snapshotName := formatSnapshotName(record.GetLabels())
 		if owner, isNeeded := owners[snapshotName]; !isNeeded || owner != getManifestLabel(record.GetLabels()) || record.GetLabels()[nameLabel] != record.GetName() {
 			continue

@@ -194,9 +194,6 @@ func (s *Service) PrepareImage(_ context.Context, _ store.Image, setReady func()
 // VerifyImages repairs nothing, because containers read the store, and each poll verifies containerd's documents.
 func (s *Service) VerifyImages(context.Context) (repairedCount int, err error) { return 0, nil }
 
-// VerifyBeforeStart has nothing to verify, because each start through the snapshotter checks the store.
-func (s *Service) VerifyBeforeStart(context.Context) error { return nil }
-
 // RefreshImages registers the active images now, and waits at most refreshTimeout for that. A failure is logged and retried.
 func (s *Service) RefreshImages() {
 	done, timeout := make(chan struct{}), time.After(refreshTimeout)

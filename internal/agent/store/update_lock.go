@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -43,41 +42,6 @@ func (s *Store) openUpdateLock(operation int) (*os.File, error) {
 		return nil, err
 	}
 	return lockPath(s.getPath(updateLockFile), operation)
-}
-
-// ExclusiveLock is the side of the update lock that excludes applications.
-type ExclusiveLock struct {
-	// File keeps the lock after a crash, while a child process has it open.
-	File *os.File
-	// Release may be called repeatedly and concurrently.
-	Release func()
-}
-
-// TryLockExclusive returns ErrUpdatesLocked if the update lock is held.
-func (s *Store) TryLockExclusive() (*ExclusiveLock, error) { return s.lockExclusive(unix.LOCK_NB) }
-
-// LockExclusive waits until the update lock is free.
-func (s *Store) LockExclusive() (*ExclusiveLock, error) { return s.lockExclusive(0) }
-
-func (s *Store) lockExclusive(flags int) (*ExclusiveLock, error) {
-	file, err := s.openUpdateLock(unix.LOCK_EX | flags)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, ErrUpdatesLocked
-	}
-	if err != nil {
-		return nil, err
-	}
-	return &ExclusiveLock{File: file, Release: sync.OnceFunc(func() { unlockFile(file) })}, nil
-}
-
-// RunUnlessLocked calls action while no application can take the update lock, or returns ErrUpdatesLocked.
-func (s *Store) RunUnlessLocked(action func() error) error {
-	lock, err := s.TryLockExclusive()
-	if err != nil {
-		return err
-	}
-	defer lock.Release()
-	return action()
 }
 
 // runAfterActivation is RunUnlessLocked that waits for the holder of an ExclusiveLock, which is no application.

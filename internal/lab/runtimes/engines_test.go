@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -35,6 +36,8 @@ type engine struct {
 	name, socketPath string
 	// layerPattern matches the content directory of each layer.
 	layerPattern string
+	// stopDaemon may be called repeatedly.
+	stopDaemon func()
 }
 
 func (f *fixture) startEngine(name string) *engine {
@@ -63,10 +66,11 @@ func (f *fixture) startEngineDaemon(name string, arguments []string) *engine {
 	e := &engine{fixture: f, name: name, socketPath: f.directory + "/" + name + ".sock", layerPattern: f.directory + "/" + name + "/overlay*/*/diff"}
 	command := f.newCommand(arguments[0], arguments[1:]...)
 	require.NoError(f.t, command.Start())
-	f.t.Cleanup(func() {
+	e.stopDaemon = sync.OnceFunc(func() {
 		require.NoError(f.t, command.Process.Signal(syscall.SIGTERM))
 		_ = command.Wait() // podman exits with an error after a signal.
 	})
+	f.t.Cleanup(e.stopDaemon)
 
 	f.waitUntil(func(t *assert.CollectT) { require.FileExists(t, e.socketPath) })
 	f.waitForOutput("", name, "images")
