@@ -48,8 +48,8 @@ The test compares written bytes, not times. A file of an older version of the sa
 ## What remains
 
 - Disk use can show that another repository has a file which the caller already has. A commit may also confirm the other repository's copy, in both kinds of push. That difference in time was not measured.
-- A plan is visible if its target is. A token that learns the ID of another customer's plan for an image that both have can read that plan's deltas.
-  Checking the bases too would refuse plans with a described base, and would end a running download when retention deletes its base.
+- At first a plan was visible if its target was, because checking the bases would end a download when retention deletes one.
+  [The bases are checked now](bugs/plan-id-grants-foreign-delta.md), and a plan records who may continue to read it.
 - A robot that was revoked after the newest snapshot [can read after a restore](bugs/restore-readmits-revoked-token.md) until another returns the revocation.
 - A removed node's directory holds the signing key until a rotation. Keys for each node would need a revocation list that reaches every robot,
   which is what a rotation does. [They were built later](node-keys.md).

@@ -28,6 +28,9 @@ Each credit now repeats the check, as it already did through an edge (`TestHoldA
 for the whole hold. After a definite refusal it waits for its session. Sending the reason as a tag conflict would have shown it on agents of release 3,
 but only a later record clears a conflict, and none comes for a tag that the snapshot lacks. Those agents show the reason only if they have no record of a tag, or a download.
 
+**The registry's own decisions.** The router covers what clients request, so each background job and session message had to remember the hold, and
+[most did not](bugs/unconfirmed-restore-acts-on-the-snapshot.md). They now share `CheckConfirmed`.
+
 **Updates of the lost history.** An independent tester (a model) had a robot download half of a version that was released and rolled back after the snapshot. After the
 confirmation the robot finished and activated it, as it does with any superseded update that no rollback follows. Each record now has the counter floor, and a
 `RollbackSequence` of at least that, which agents of release 3 obey too. The store counts the versions that it had yet to activate as withdrawn, and keeps the withdrawals that it knew.

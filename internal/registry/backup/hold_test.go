@@ -143,3 +143,40 @@ func TestRecordsAfterARestoreCancelUpdatesOfTheLostHistory(t *testing.T) {
 	servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.SetTag, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: stableTag, Target: absentTag})
 	requireCancellation(absentTag)
 }
+
+func TestUnconfirmedRestoreSignsNoPolicyAndNoPermit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	robot := f.EnrollRobot("depot", "picker")
+	f.createSnapshot()
+	f.replaceCluster()
+	f.restoreWithoutConfirmation(0)
+	const lostRevision = 1
+	request := protocol.PermitRequest{Robot: "picker", PolicyRevision: lostRevision, NeedsSchedule: true}
+
+	_, err := client.Call(t.Context(), f.NewClient(robot.Token), protocol.RequestPermit, request)
+	require.ErrorContains(t, err, protocol.RestoreHoldReason)
+	signed, _, err := f.Nodes[0].Metadata.Activation.SignPolicy(t.Context(), protocol.ActivationPolicy{Site: "depot"}, lostRevision)
+	require.ErrorContains(t, err, protocol.RestoreHoldReason)
+	require.True(t, signed.IsZero())
+
+	f.confirmRestore()
+	require.False(t, servertest.CallRoute(t, f.NewClient(robot.Token), protocol.RequestPermit, request).Policy.IsZero())
+}
+
+func TestRestoredStagesArePausedBeforeTheReview(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	f.EnrollRobot("depot", "picker")
+	servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.ChangeRollout, protocol.RolloutChange{
+		RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutStart, Tag: stableTag, Source: f.images[0].Reference("app"),
+		StagePlan: &protocol.StagePlan{Stages: []string{"site=depot", "percent=100"}, SoakPolicy: protocol.SoakPolicy{SoakSeconds: 3600, MinActivePercent: 100}, FailurePolicy: "pause"},
+	})
+	f.createSnapshot()
+	f.replaceCluster()
+	f.restoreWithoutConfirmation(0)
+
+	servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.ConfirmRestore, protocol.ConfirmRestoreRequest{IsDryRun: true})
+	tags := servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.ListTags, protocol.ListRequest{})
+	require.Contains(t, tags[0].Rollout.PauseReason, "lost writes")
+}

@@ -30,10 +30,9 @@ type Service struct {
 	Logger    *slog.Logger
 }
 
-// RegisterRoutes serves exports and confirmations, and applies the hold of a restore to all routes of router.
+// RegisterRoutes serves exports, and applies the hold of a restore to all routes of router.
 func (s Service) RegisterRoutes(router *access.Router) {
 	router.SetHoldCheck(s.Metadata.Backups.IsHeld)
-	access.Register(router, protocol.ConfirmRestore, s.Metadata.Backups.ConfirmRestore)
 	router.Handle(protocol.ExportMetadata.Pattern(), protocol.ExportMetadata.Scope, protocol.ExportMetadata.NewStreamHandler(s.exportMetadata))
 	router.Handle(protocol.ExportObjects.Pattern(), protocol.ExportObjects.Scope, protocol.ExportObjects.NewStreamHandler(s.exportObjects))
 	s.registerPackRoutes(router)

@@ -3,6 +3,7 @@ package fleet
 // The writes of a tag with a protocol.StagePlan: those of an operator, and those that the registry makes with the operator's rights.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,7 +63,7 @@ func (s *Service) selectFirstStage(ctx context.Context, request protocol.Rollout
 }
 
 // authorizeStagePlan returns a context with the rights of plan. The commit checks its token again. After a refusal,
-// only an operator can continue the plan.
+// only an operator can continue the plan, unless the refusal is metadata.ErrUnconfirmed.
 func (s *Service) authorizeStagePlan(ctx context.Context, tag protocol.Reference, plan *protocol.StagePlan) (context.Context, error) {
 	counterFloor, err := s.store.Counters.GetCounterFloor(ctx)
 	if err != nil {
@@ -78,7 +79,7 @@ func (s *Service) authorizeStagePlan(ctx context.Context, tag protocol.Reference
 	if isRefusal(err) {
 		return nil, fmt.Errorf("token %s, with whose rights it advances, is no longer usable (%w)", plan.TokenID, err)
 	}
-	return access.WithPrincipal(ctx, principal), err
+	return access.WithPrincipal(ctx, principal), cmp.Or(err, s.store.Backups.CheckConfirmed(ctx))
 }
 
 // isRefusal reports whether a repetition of the request would have err too.
@@ -101,13 +102,30 @@ func (s *Service) findAdvancingRollout(ctx context.Context, tag protocol.Referen
 		return event, false, err
 	}
 	_, err = s.authorizeStagePlan(ctx, tag, event.StagePlan)
-	if isHeld, holdErr := s.store.Backups.IsHeld(ctx); isHeld || holdErr != nil { // The operator may still correct the tag.
-		return event, false, holdErr
+	if errors.Is(err, metadata.ErrUnconfirmed) {
+		return event, false, nil
 	}
 	if isRefusal(err) {
 		return event, false, s.pauseStages(ctx, event, err)
 	}
 	return event, err == nil, err
+}
+
+// PauseRestoredStages returns once no stage of a restored snapshot runs. The controller pauses them too, but a moment later.
+func (s *Service) PauseRestoredStages(ctx context.Context) error {
+	if err := s.store.Tags.SyncTags(ctx); err != nil {
+		return err
+	}
+	for _, tag := range s.store.Tags.ListTagsWithRunningStages() {
+		_, _, err := s.findAdvancingRollout(ctx, tag)
+		for errors.Is(err, errRolloutChanged) {
+			_, _, err = s.findAdvancingRollout(ctx, tag)
+		}
+		if err != nil {
+			return fmt.Errorf("pause the stages of %s: %w", tag, err)
+		}
+	}
+	return nil
 }
 
 // changeCheckedRollout makes a change that was decided for checked, and fails with errRolloutChanged if that is outdated.

@@ -39,6 +39,9 @@ func (s *Service) CollectGarbage(ctx context.Context, request protocol.Collectio
 		return protocol.CollectionReport{}, protocol.Errorf(protocol.CodeInvalid, "invalid minimum garbage percentage %d: expected 0 to 100", request.MinGarbagePercent)
 	}
 	ctx, restoreErr := s.metadata.Backups.ExcludeRestore(ctx)
+	if restoreErr == nil && !request.IsDryRun { // The operator may still need any version of the snapshot.
+		restoreErr = s.metadata.Backups.CheckConfirmed(ctx)
+	}
 	if restoreErr != nil {
 		return protocol.CollectionReport{}, restoreErr
 	}

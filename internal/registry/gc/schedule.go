@@ -34,6 +34,8 @@ type schedule struct {
 	StartUptime time.Duration `cbor:"6,keyasint,omitempty"`
 	// Attempt is zero once the latest scheduled collection has ended with a result.
 	Attempt collectionAttempt `cbor:"7,keyasint,omitzero"`
+	// CounterFloor is that of the cluster when it last restarted the interval.
+	CounterFloor uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // collectionAttempt describes a scheduled collection that runs, or whose node has stopped.
@@ -90,12 +92,21 @@ func (s *Service) StartScheduler() (stop func()) {
 func (s *Service) collectIfDue(ctx context.Context) error {
 	record, recordErr := s.schedules.Get(ctx, scheduleKey)
 	uptime, uptimeErr := s.metadata.Clock.GetUptime(ctx)
+	floor, floorErr := s.metadata.Counters.GetCounterFloor(ctx)
 	interval := record.Value.getInterval()
 	if s.packs.LacksSpaceForUpdates() {
 		interval = min(interval, shortageInterval)
 	}
-	if err := errors.Join(recordErr, uptimeErr); err != nil || interval == 0 {
+	if err := errors.Join(recordErr, uptimeErr, floorErr); err != nil || interval == 0 {
 		return err
+	}
+	if err := s.metadata.Backups.CheckConfirmed(ctx); errors.Is(err, metadata.ErrUnconfirmed) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if record.Value.CounterFloor != floor {
+		return s.restartInterval(ctx, record, uptime, floor)
 	}
 	if s.hasFailedCollection.Load() {
 		interval += failureDelay
@@ -117,6 +128,15 @@ func (s *Service) collectIfDue(ctx context.Context) error {
 		return err
 	}
 	return s.runAttempt(ctx, attempt)
+}
+
+// restartInterval follows a loss of writes. Those may include reports, so the robots get one interval to report what they run.
+func (s *Service) restartInterval(ctx context.Context, record kv.Record[schedule], uptime time.Duration, floor uint64) error {
+	record.Value.StartUptime, record.Value.CounterFloor, record.Value.Attempt = uptime, floor, collectionAttempt{}
+	if _, err := s.schedules.CompareAndPut(ctx, scheduleKey, record.Revision, record.Value); !errors.Is(err, kv.ErrConflict) {
+		return err
+	}
+	return nil
 }
 
 // runAttempt leaves attempt in the schedule if ctx ends, so that another node repeats it.

@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
 
@@ -90,4 +91,28 @@ func TestScheduledCollectionIsRepeatedAfterItsNodeStops(t *testing.T) {
 	require.True(t, startsCollection(22*time.Hour, stopAtOnce), "a repetition does not delay the next interval")
 	require.True(t, startsCollection(time.Minute, nil))
 	require.False(t, startsCollection(time.Hour, stopAtOnce), "the second attempt has ended with a result")
+}
+
+func TestNoCollectionRunsUntilAnIntervalAfterTheConfirmationOfARestore(t *testing.T) {
+	f := newFixture(t, 1)
+	node := f.Nodes[0]
+	countFilesAfter := func(delay time.Duration) int {
+		metadatatest.AdvanceUptime(t, node.Metadata, delay)
+		require.NoError(t, gc.CollectIfDue(node.Collector, t.Context()))
+		return len(f.listReplicaFiles())
+	}
+	callRoute(f, protocol.ApplyRestoreStep, protocol.RestoreStep{RestoreID: protocol.GenerateRequestID(), CounterFloor: metadata.ComputeCounterFloor(0), IsLast: true})
+	f.deleteImage(f.pushImage(f.newImage(1)))
+
+	require.Equal(t, 1, countFilesAfter(25*time.Hour))
+	_, err := node.Collector.CollectGarbage(t.Context(), protocol.CollectionRequest{})
+	require.ErrorContains(t, err, "wisp backup confirm")
+	_, err = node.Collector.CollectGarbage(t.Context(), protocol.CollectionRequest{IsDryRun: true})
+	require.NoError(t, err)
+
+	callRoute(f, protocol.ConfirmRestore, protocol.ConfirmRestoreRequest{})
+	require.Equal(t, 1, countFilesAfter(0))
+	require.Equal(t, 1, countFilesAfter(23*time.Hour))
+	countFilesAfter(2 * time.Hour)
+	testenv.WaitUntil(t, func() bool { return callRoute(f, protocol.UpdateCollectionSchedule, nil).LastFreedBytes > fileSize })
 }

@@ -2,9 +2,11 @@ package lease
 
 import (
 	"context"
+	"errors"
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // checkFeatureLevel refuses a leader of release 3 at a site with a restrictive policy. It would activate each record at once.
@@ -27,11 +29,12 @@ func (s *Service) admitLeader(ctx context.Context, site string, request protocol
 	return checkFeatureLevel(policy, request.FeatureLevel)
 }
 
-// newActivationCheck sends nothing while the leader has the current revision, or the site has never had a policy.
+// newActivationCheck sends nothing while the leader has the current revision, the site has never had a policy, or a restore is unconfirmed.
 func (s *session) newActivationCheck(knownRevision uint64, featureLevel int) notify.Check {
 	store := s.service.config.Metadata.Activation
 	return func(ctx context.Context, watcher *notify.Watcher) error {
 		store.SubscribeToPolicy(watcher, s.caller.Site)
+		s.service.config.Metadata.Backups.SubscribeToHold(watcher)
 		policy, err := store.GetPolicy(ctx, s.caller.Site)
 		if err == nil {
 			err = checkFeatureLevel(policy, featureLevel)
@@ -40,7 +43,9 @@ func (s *session) newActivationCheck(knownRevision uint64, featureLevel int) not
 			return err
 		}
 		signed, revision, err := store.SignPolicy(ctx, policy, knownRevision)
-		if err != nil || signed.IsZero() {
+		if errors.Is(err, metadata.ErrUnconfirmed) {
+			return nil
+		} else if err != nil || signed.IsZero() {
 			return err
 		}
 		knownRevision = revision

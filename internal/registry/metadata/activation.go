@@ -44,14 +44,17 @@ func (s *ActivationStore) ListPolicies(ctx context.Context) ([]protocol.Activati
 }
 
 // SignPolicy returns what a robot with knownRevision must have instead, or zero, and that policy's revision. After a loss of
-// writes the revision is at least the counter floor, so that the policy supersedes the lost ones.
+// writes the revision is at least the counter floor, so that the policy supersedes the lost ones. It therefore
+// fails with ErrUnconfirmed until the operator has confirmed a restore.
 func (s *ActivationStore) SignPolicy(ctx context.Context, policy protocol.ActivationPolicy, knownRevision uint64) (signed protocol.Signed[protocol.ActivationPolicy], revision uint64, err error) {
 	if policy.Revision == 0 && knownRevision == 0 {
 		return signed, 0, nil
 	}
 	floor, err := s.store.Counters.GetCounterFloor(ctx)
 	if policy.Revision = max(policy.Revision, floor); err == nil && policy.Revision != knownRevision {
-		signed = protocol.Sign(s.signer, policy)
+		if err = s.store.Backups.CheckConfirmed(ctx); err == nil {
+			signed = protocol.Sign(s.signer, policy)
+		}
 	}
 	return signed, policy.Revision, err
 }

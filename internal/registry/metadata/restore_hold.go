@@ -23,12 +23,16 @@ const (
 
 var errHoldStarted = protocol.Errorf(protocol.CodeUnavailable, "%s", protocol.RestoreHoldReason)
 
+// ErrUnconfirmed refuses work that would act on the outdated state of a snapshot.
+var ErrUnconfirmed = protocol.Errorf(protocol.CodeConflict, "%s", protocol.RestoreHoldReason)
+
 func (s *BackupStore) startHold() kv.Operation {
 	return s.restores.Put(holdKey, restoreState{Hold: holdActive})
 }
 
-// ConfirmRestore implements protocol.ConfirmRestore. It fails while the restore is unfinished.
-func (s *BackupStore) ConfirmRestore(ctx context.Context, request protocol.ConfirmRestoreRequest) (protocol.ConfirmRestoreResponse, error) {
+// ConfirmRestore implements protocol.ConfirmRestore. It fails while the restore is unfinished. prepare completes the
+// restored state. It also precedes a dry run, so that the operator reviews what the confirmation releases.
+func (s *BackupStore) ConfirmRestore(ctx context.Context, request protocol.ConfirmRestoreRequest, prepare func(context.Context) error) (protocol.ConfirmRestoreResponse, error) {
 	return kv.RetryOnConflict(func() (response protocol.ConfirmRestoreResponse, err error) {
 		fenced, err := s.ExcludeRestore(ctx)
 		if errors.Is(err, ErrRestoring) {
@@ -41,7 +45,10 @@ func (s *BackupStore) ConfirmRestore(ctx context.Context, request protocol.Confi
 		var transaction kv.Transaction
 		hold, err := kv.GetForUpdate(fenced, &transaction, s.restores, holdKey)
 		response.WasHeld = hold.Value.Hold == holdActive
-		if err != nil || !response.WasHeld || request.IsDryRun {
+		if err != nil || !response.WasHeld {
+			return response, err
+		}
+		if err := prepare(ctx); err != nil || request.IsDryRun {
 			return response, err
 		}
 		transaction.Then = []kv.Operation{s.restores.Put(holdKey, restoreState{Hold: holdConfirmed})}
@@ -56,14 +63,32 @@ func (s *BackupStore) IsHeld(ctx context.Context) (bool, error) {
 	return s.IsHeldInCache(), err
 }
 
+// CheckConfirmed fails with ErrUnconfirmed while a restore is awaited, unfinished or unconfirmed. Its read is linearizable.
+// Whatever the registry decides by itself from tags, reports or settings must pass it after reading them.
+func (s *BackupStore) CheckConfirmed(ctx context.Context) error {
+	if err := s.restoreMirror.Sync(ctx); err != nil {
+		return err
+	}
+	return s.CheckConfirmedInCache()
+}
+
+// CheckConfirmedInCache is CheckConfirmed on this node's possibly stale state.
+func (s *BackupStore) CheckConfirmedInCache() error {
+	if s.isRestoreAwaitedInCache() || s.IsHeldInCache() {
+		return ErrUnconfirmed
+	}
+	return nil
+}
+
 // IsHeldInCache is IsHeld on this node's possibly stale state.
 func (s *BackupStore) IsHeldInCache() bool { return s.getCachedHold() == holdActive }
 
 func (s *BackupStore) getCachedHold() holdState { return s.restoreMirror.Get(holdKey).Value.Hold }
 
-// SubscribeToHold wakes watcher whenever IsHeldInCache may have changed.
+// SubscribeToHold wakes watcher whenever IsHeldInCache or CheckConfirmedInCache may have changed.
 func (s *BackupStore) SubscribeToHold(watcher *notify.Watcher) {
 	s.restoreMirror.WatchRecord(watcher, holdKey)
+	s.restoreMirror.WatchRecord(watcher, awaitedKey)
 }
 
 // NewHoldCheck returns nil while a restore awaits its confirmation. Start a watch of tags only afterward, so that it has

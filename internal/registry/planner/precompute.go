@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 const (
@@ -39,6 +41,9 @@ func (s *Service) StartPrecomputation(listSiteVersions ListSiteVersionsFunc, lis
 				return
 			}
 			if protocol.IsSiteData(event.Repository) { // One site needs the plan, and requests it at once.
+				continue
+			}
+			if errors.Is(s.config.Metadata.Backups.CheckConfirmed(ctx), metadata.ErrUnconfirmed) { // A restore writes every tag, and releases none.
 				continue
 			}
 			s.updates.recordUpdate()

@@ -166,6 +166,9 @@ func (s *Service) IssuePermit(ctx context.Context, request protocol.PermitReques
 	if request.SlotDuration < 0 || request.SlotDuration > protocol.MaxSlotDuration || len(request.Robot) > maxRobotNameLength {
 		return response, protocol.Errorf(protocol.CodeInvalid, "invalid restart slot of %s for robot %.80q: expected at most %s", request.SlotDuration, request.Robot, protocol.MaxSlotDuration)
 	}
+	if err := s.store.Backups.CheckConfirmedInCache(); err != nil { // The snapshot may lack a window, a limit or a slot's holder.
+		return response, err
+	}
 	policy, err := s.store.Activation.GetPolicy(ctx, caller.Site)
 	if err != nil {
 		return response, err

@@ -52,11 +52,16 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.ReplaceNode, n.replaceNode)
 	access.Register(router, protocol.RecordKeyNumbers, withEmptyResponse(store.Nodes.RecordKeyNumbers))
 	access.Register(router, protocol.ApplyRestoreStep, n.Metadata.Backups.ApplyRestoreStep)
+	access.Register(router, protocol.ConfirmRestore, n.confirmRestore)
 	access.Register(router, protocol.Enroll, n.enrollRobot)
 	access.Register(router, protocol.GetClusterStatus, n.getClusterStatus)
 	access.Register(router, getOwnClusterStatus, n.getClusterStatus)
 	access.Register(router, protocol.CheckMetadata, n.checkMetadata)
 	access.Register(router, GetReadiness, getReadiness)
+}
+
+func (n *Node) confirmRestore(ctx context.Context, request protocol.ConfirmRestoreRequest) (protocol.ConfirmRestoreResponse, error) {
+	return n.Metadata.Backups.ConfirmRestore(ctx, request, n.fleet.PauseRestoredStages)
 }
 
 func withEmptyResponse[Request any](handle func(context.Context, Request) error) func(context.Context, Request) (protocol.Empty, error) {

@@ -37,7 +37,7 @@ func (s *Service) Start(isLeader func() bool, getTime func() time.Time) (stop fu
 	running.Go(func() {
 		senders := map[string]sender{}
 		for notify.Sleep(ctx, leadershipCheckInterval) == nil {
-			isSending := isLeader()
+			isSending := isLeader() && s.store.Backups.CheckConfirmedInCache() == nil // The snapshot may have a URL that was replaced.
 			for name, current := range senders {
 				if !isSending || s.mirror.Get(name).Revision != current.revision {
 					current.stop()

@@ -96,16 +96,29 @@ func WithAbort(ctx context.Context) (_ context.Context, finish func(result *erro
 
 var errUnavailable = errors.New("the request to S3 failed")
 
-// convertError returns the error of a Storage for that of a request which ran within ctx.
+// convertReadError is convertError for a read, which alone can show that a blob is absent or short.
+func (b *Bucket) convertReadError(ctx, requestContext context.Context, name string, err error) error {
+	switch response := minio.ToErrorResponse(err); {
+	case response.Code == minio.InvalidRange:
+		return io.ErrUnexpectedEOF
+	case response.Code != minio.NoSuchKey:
+		return b.convertError(ctx, name, err)
+	case response.XMLName.Local != "":
+		return fs.ErrNotExist
+	}
+
+	// The library makes up that code for any status 404 without an error document of S3, such as that of a proxy without a route.
+	listed, err := b.listObjects(requestContext, name)
+	if err == nil && !slices.ContainsFunc(listed, func(info Info) bool { return info.Name == name }) {
+		return fs.ErrNotExist
+	}
+	return b.convertError(ctx, name, cmp.Or(err, errors.New("status 404 for an object that the bucket lists")))
+}
+
+// convertError returns the error of a Storage for that of a request which ran within ctx, and says nothing about a blob.
 func (b *Bucket) convertError(ctx context.Context, name string, err error) error {
 	if err == nil || ctx.Err() != nil {
 		return cmp.Or(ctx.Err(), err)
-	}
-	switch minio.ToErrorResponse(err).Code {
-	case minio.NoSuchKey:
-		return fs.ErrNotExist
-	case minio.InvalidRange:
-		return io.ErrUnexpectedEOF
 	}
 	err = fmt.Errorf("%w for %s%s/%s%s: %w", errUnavailable, BucketScheme, b.name, b.prefix, name, err)
 	if cancel, found := ctx.Value(abortKey{}).(context.CancelCauseFunc); found {
@@ -148,9 +161,13 @@ func (b *Bucket) readObject(ctx context.Context, name string, options minio.GetO
 	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	for range readAttemptCount {
-		body, info, _, requestErr := minio.Core{Client: b.client}.GetObject(requestContext, b.name, b.prefix+name, options)
+		body, info, header, requestErr := minio.Core{Client: b.client}.GetObject(requestContext, b.name, b.prefix+name, options)
 		if requestErr != nil {
-			return nil, b.convertError(ctx, name, requestErr)
+			return nil, b.convertReadError(ctx, requestContext, name, requestErr)
+		}
+		if requested := options.Header().Get("Range"); requested != "" && header.Get("Content-Range") == "" && requested != fmt.Sprint("bytes=0-", info.Size-1) {
+			_ = body.Close() // It is not read.
+			return nil, b.convertError(ctx, name, fmt.Errorf("the server has ignored the range %s", requested))
 		}
 		buffer := bytes.NewBuffer(make([]byte, 0, max(info.Size, 0)+bytes.MinRead))
 		_, err = buffer.ReadFrom(body)
@@ -162,15 +179,20 @@ func (b *Bucket) readObject(ctx context.Context, name string, options minio.GetO
 }
 
 // ListBlobs implements Storage.
-func (b *Bucket) ListBlobs(ctx context.Context, directory string) (listed []Info, err error) {
+func (b *Bucket) ListBlobs(ctx context.Context, directory string) ([]Info, error) {
 	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	for entry := range b.client.ListObjectsIter(requestContext, b.name, minio.ListObjectsOptions{Prefix: b.prefix + directory + "/", Recursive: true}) {
+	listed, err := b.listObjects(requestContext, directory+"/")
+	return listed, b.convertError(ctx, directory, err)
+}
+
+func (b *Bucket) listObjects(ctx context.Context, namePrefix string) (listed []Info, err error) {
+	for entry := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + namePrefix, Recursive: true}) {
 		if entry.Err != nil {
-			return nil, b.convertError(ctx, directory, entry.Err)
+			return nil, entry.Err
 		}
 		listed = append(listed, Info{Name: strings.TrimPrefix(entry.Key, b.prefix), Size: entry.Size})
 	}
 	slices.SortFunc(listed, func(left, right Info) int { return cmp.Compare(left.Name, right.Name) }) // Directory buckets do not sort.
-	return listed, b.convertError(ctx, directory, requestContext.Err())                               // A timeout ends the list without an error.
+	return listed, ctx.Err()                                                                          // A timeout ends the list without an error.
 }
