@@ -74,6 +74,9 @@ type Config struct {
 	// References are followed by the daemon too. A command uses only their keys.
 	References []ReferenceConfig
 	Logger     *slog.Logger
+
+	// failureSources is set by the daemon.
+	failureSources []runtimes.FailureSource
 }
 
 func getStateDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "agent") }
@@ -99,6 +102,7 @@ type robot struct {
 	directTrust *directTrust // nil in a site
 	transfers   *transfer.Store
 	coordinator *coordinator.Coordinator
+	runtimes    *runtimes.Dispatcher
 	updater     *updater.Updater
 }
 
@@ -158,9 +162,10 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	r.coordinator.Publish(func(self *site.Member) {
 		self.IsTransient, self.Agent.RequiresSignatures = isTransient, len(keys.Keys) > 0
 	})
+	r.runtimes = runtimes.NewDispatcher(config.DataDirectory, imageStore, config.Runtimes.started, config.failureSources...)
 	r.updater, err = updater.New(ctx, updater.Config{
 		Coordinator: r.coordinator, Mesh: r.mesh, Registry: r.registry, Objects: objects, Transfers: r.transfers, Trust: trust,
-		Runtimes: runtimes.NewDispatcher(config.DataDirectory, imageStore, config.Runtimes.started), RefreshTrust: refreshTrust,
+		Runtimes: r.runtimes, RefreshTrust: refreshTrust,
 		Platform: config.Platform, Followed: config.Followed, PendingDirectory: getPendingDirectory(config.DataDirectory), Logger: config.Logger,
 		DiskProbePath: filepath.Join(directory, diskProbeFile), Site: r.enrollment.Site, PrefersBytes: config.PrefersBytes,
 		RequiresSignatures: !keys.IsEmpty(),

@@ -15,7 +15,9 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/activation"
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/agent/datadirectory"
 	"github.com/wisp-registry/wisp/internal/agent/permit"
+	"github.com/wisp-registry/wisp/internal/agent/runtimes"
 	"github.com/wisp-registry/wisp/internal/agent/selfupdate"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/base/notify"
@@ -34,6 +36,8 @@ type daemon struct {
 	// started is closed once robot is set.
 	started chan struct{}
 	robot   *robot
+	// directories is set before robot.
+	directories []*datadirectory.Directory
 	// servicesStarted is closed once services is set, which precedes robot.
 	servicesStarted chan struct{}
 	services        *runtimeServices
@@ -102,10 +106,14 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("enroll with a site token: %w", err)
 	}
-	directories, err := config.applyReferences(enrolled.Enrollment, func() *store.Store { return d.robot.store })
+	if d.directories, err = config.applyReferences(enrolled.Enrollment, func() *store.Store { return d.robot.store }); err != nil {
+		return err
+	}
+	instances, err := runtimes.NewInstanceMonitor(config.DataDirectory)
 	if err != nil {
 		return err
 	}
+	config.failureSources = append(config.failureSources, instances)
 	if d.robot, err = d.waitForMove(ctx, config, enrolled); err != nil {
 		return err
 	}
@@ -133,6 +141,9 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 	if err := errors.Join(supervisor.ConfigureStore(), d.robot.store.SetLimits(config.DiskLimits)); err != nil {
 		return err
 	}
+	if err := recordDirectories(d.robot.store, d.directories); err != nil { // The agent must start on a read-only disk.
+		config.Logger.Warn("record the published directories", "error", err)
+	}
 	if err := d.robot.updater.PublishImages(ctx); err != nil {
 		return err
 	}
@@ -146,12 +157,13 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 		group.Go(func() { d.robot.maintainStore(ctx, config.Logger) })
 		group.Go(func() { d.robot.keepSpaceFree(ctx, config.Logger) })
 		group.Go(func() { d.robot.keepStoreSealed(ctx, config.Runtimes.Containerd.VerifiesOnAccess) })
-		group.Go(func() { d.services.runtimes.WatchFailures(ctx, d.robot.updater.PublishImages) })
-		for _, directory := range directories {
+		group.Go(func() { instances.Run(ctx, config.Logger) })
+		group.Go(func() { d.robot.runtimes.WatchFailures(ctx, d.robot.updater.PublishImages) })
+		for _, directory := range d.directories {
 			group.Go(func() { directory.Run(ctx, d.robot.store) })
 		}
 		runScrubs(ctx, func() {
-			for _, directory := range directories {
+			for _, directory := range d.directories {
 				directory.RequestVerification()
 			}
 			_, err := d.robot.store.Scrub(ctx)
@@ -244,6 +256,7 @@ func (d *daemon) newHandler() http.Handler {
 	mux.Handle(announceRoute.Pattern(), announceRoute.NewHandler(d.serveAnnouncement))
 	mux.Handle(registerRoute.Pattern(), registerRoute.NewHandler(d.serveRegistration))
 	mux.Handle(verifyRuntimesRoute.Pattern(), verifyRuntimesRoute.NewHandler(d.serveRuntimeVerification))
+	mux.Handle(verifyDirectoriesRoute.Pattern(), verifyDirectoriesRoute.NewHandler(d.serveDirectoryVerification))
 	pullOperation.registerRoute(mux, d)
 	repairOperation.registerRoute(mux, d)
 	loadOperation.registerRoute(mux, d)
@@ -256,7 +269,7 @@ func (d *daemon) serveStatus(ctx context.Context, _ protocol.Empty) (Status, err
 	select {
 	case <-d.started:
 		status := d.robot.getStatus()
-		status.Addresses, status.RuntimeFailures = d.robot.mesh.Addresses(), d.services.runtimes.ListFailures(ctx)
+		status.Addresses, status.RuntimeFailures = d.robot.mesh.Addresses(), d.robot.runtimes.ListFailures(ctx)
 		if d.services.names != nil {
 			status.NameConflicts = d.services.names.DescribeConflicts(ctx)
 		}

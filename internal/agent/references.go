@@ -52,7 +52,7 @@ func (c *Config) applyReferences(enrollment protocol.Enrollment, getStore func()
 			}
 			actions.PrepareFiles = func(ctx context.Context, image store.Image) error { return directory.Prepare(ctx, getStore(), image) }
 			actions.PublishFiles = func(ctx context.Context, image store.Image) error { return directory.Publish(ctx, getStore(), image) }
-			directories = append(directories, directory)
+			directories, c.failureSources = append(directories, directory), append(c.failureSources, directory)
 		}
 		c.Followed, c.Activation.ReferenceActions[reference.String()] = append(c.Followed, reference), actions
 	}

@@ -25,12 +25,24 @@ func newActivateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			waitForPublication(command, imageStore, image)
 			if err := registerActiveImage(command, image.Reference); err != nil {
 				return err
 			}
 			status := protocol.ImageStatus{Reference: reference, Digest: image.Version, Sequence: image.Sequence}
 			return printResult(command, status, formatImageRows([]protocol.ImageStatus{status})...)
 		}))
+}
+
+// waitForPublication lets the agent switch the directory of active, which starts follow.
+func waitForPublication(command *cobra.Command, imageStore *store.Store, active store.Image) {
+	const timeout, pollInterval = 5 * time.Second, 50 * time.Millisecond
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if statuses, _ := imageStore.ListReferences(); statuses[active.Reference].StartImage == statuses[active.Reference].Active {
+			return
+		}
+	}
+	command.PrintErrf("starts of %s use its previous version until the agent has switched its directory\n", active.Reference)
 }
 
 func registerActiveImage(command *cobra.Command, reference string) error {

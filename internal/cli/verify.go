@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wisp-registry/wisp/internal/agent"
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
+	"github.com/wisp-registry/wisp/internal/agent/runtimes"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 )
 
@@ -24,7 +26,7 @@ type verifyResult struct {
 	// DamagedImageCount includes older images that no reference names.
 	DamagedImageCount int      `json:"damaged_image_count"`
 	DamagedReferences []string `json:"damaged_references,omitempty"`
-	// RuntimeFailure describes the copies in Docker or podman that remain damaged or unverified.
+	// RuntimeFailure describes the copies in Docker, podman, containers and published directories that remain damaged or unverified.
 	RuntimeFailure string `json:"runtime_failure,omitempty"`
 	repairErr      error
 }
@@ -34,9 +36,9 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify",
 		Short: "Rehash a robot's store and repair damaged images",
 		Long: `Rehash a robot's store and repair damaged images from peers or the registry.
-Then rehash the copies in Docker and podman, and repair them from the store.
+Then rehash the copies in Docker, podman and published directories, and repair them from the store.
 
-The command fails if the image of a reference remains damaged, or an engine's copy cannot be verified. An intact store needs no network.`,
+The command fails if the image of a reference remains damaged, a copy cannot be verified, or a container may read a damaged file. An intact store needs no network.`,
 		Args: cobra.NoArgs,
 	}
 	isBeforeStart := command.Flags().Bool("before-start", false, "verify only the engines' copies of the active images, once for each boot; for the unit that starts their containers")
@@ -48,17 +50,19 @@ The command fails if the image of a reference remains damaged, or an engine's co
 		if err != nil {
 			return err
 		}
-		runtimes, err := robot.VerifyRuntimes(command.Context(), agent.RuntimeVerification{})
+		engines, err := robot.VerifyRuntimes(command.Context(), agent.RuntimeVerification{})
 		if err != nil {
-			runtimes.Failure = err.Error()
+			engines.Failure = err.Error()
 		}
-		result.RepairedImageCount, result.RuntimeFailure = result.RepairedImageCount+runtimes.RepairedCount, runtimes.Failure
+		result.RepairedImageCount += engines.RepairedCount
+		failures := append(verifyOtherCopies(command.Context(), robot), engines.Failure)
+		result.RuntimeFailure = strings.Join(slices.DeleteFunc(failures, func(failure string) bool { return failure == "" }), "\n")
 
 		err = printResult(command, result,
 			[]any{"objects", result.ObjectCount}, []any{"corrupt objects", result.CorruptObjectCount}, []any{"unreadable objects", result.UnreadableObjectCount},
 			[]any{"repaired images", result.RepairedImageCount}, []any{"damaged images", result.DamagedImageCount})
 		if result.RuntimeFailure != "" {
-			err = errors.Join(fmt.Errorf("verify the copies in container runtimes: %s", result.RuntimeFailure), err)
+			err = errors.Join(fmt.Errorf("verify the copies in container runtimes and directories: %s", result.RuntimeFailure), err)
 		}
 		if len(result.DamagedReferences) > 0 {
 			return errors.Join(fmt.Errorf("missing, corrupt or unreadable objects remain in %s", strings.Join(result.DamagedReferences, ", ")), result.repairErr, err)
@@ -76,6 +80,19 @@ func verifyBeforeStart(command *cobra.Command, robot agent.Command) error {
 		return fmt.Errorf("verify the copies in container runtimes: %s", report.Failure)
 	}
 	return printResult(command, verifyResult{})
+}
+
+// verifyOtherCopies returns what remains damaged in the published directories, and in mounts and containers.
+func verifyOtherCopies(ctx context.Context, robot agent.Command) (failures []string) {
+	directories, directoryErr := robot.VerifyDirectories(ctx)
+	instances, err := runtimes.NewInstanceMonitor(robot.DataDirectory)
+	if err == nil {
+		err = instances.CheckInstances(ctx)
+	}
+	if err = errors.Join(directoryErr, err); err != nil {
+		failures = append(failures, err.Error())
+	}
+	return append(failures, directories.Failure)
 }
 
 func verifyAndRepair(ctx context.Context, robot agent.Command) (verifyResult, error) {

@@ -22,13 +22,6 @@ const (
 	maxRetryDelay = time.Minute
 	// stopSignalDelay is how long the agent may take to notice a signal that has also ended its hook.
 	stopSignalDelay = time.Second
-	// slowRegistrationDelay limits how long a container runtime keeps applications from taking the update lock.
-	slowRegistrationDelay = 5 * time.Second
-)
-
-var (
-	errSlowRegistration = errors.New("containerd, Docker or podman has not yet accepted the image")
-	errSlowCopy         = errors.New("the files are being copied to their directory")
 )
 
 // Options selects how images are activated. Commands are for sh -c; an empty one succeeds.
@@ -241,7 +234,7 @@ func (s *Supervisor) activateSelected(ctx context.Context, status store.Referenc
 	if status.WaitReason == store.ErrUnverified.Error() {
 		s.recordWait(ctx, status.Activation, store.ErrUpdatesLocked) // Only the lock can delay the image now.
 	}
-	if err := s.admitRestart(ctx, status, status.Selected, status.ChangeConditions); err != nil {
+	if err := s.admitRestart(ctx, status.Selected, status.ChangeConditions); err != nil {
 		return err
 	}
 	return s.Store.ActivatePending(ctx)
@@ -316,13 +309,12 @@ func (s *Supervisor) finishStep(ctx context.Context, step store.Activation, fail
 // applyImage runs the activation hook. It records the result under the update lock, whose next holder may restart the agent.
 func (s *Supervisor) applyImage(ctx context.Context, step store.Activation) error {
 	actions := s.getActions(step.Active.Reference)
-	if !actions.affectsApplication() { // Holding the lock would delay the activation of a concurrent update.
-		s.releaseLock()
-	}
-	if err := s.registerImage(ctx, step); err != nil {
+	needsRegistration, err := s.prepareImage(ctx, step)
+	if err != nil {
 		return err
 	}
-	if !actions.affectsApplication() {
+	if !actions.affectsApplication() { // Holding the lock would delay the activation of a concurrent update.
+		s.releaseLock()
 		return s.finishStep(ctx, step, nil)
 	}
 
@@ -336,6 +328,11 @@ func (s *Supervisor) applyImage(ctx context.Context, step store.Activation) erro
 	if actions.PublishFiles != nil {
 		if err := actions.PublishFiles(ctx, step.Active); err != nil {
 			return s.finishStep(ctx, step, err)
+		}
+	}
+	if needsRegistration && s.RegisterImage != nil {
+		if err := s.RegisterImage(ctx, step.Active.Reference); err != nil { // The next attempt waits in prepareImage.
+			return err
 		}
 	}
 	failure := s.runHook(ctx, hook{script: actions.ActivationHook, mayStartDaemons: true, lock: s.lock.File, hasSlotEnded: hasSlotEnded}, step.Active)
@@ -352,44 +349,12 @@ func (s *Supervisor) applyImage(ctx context.Context, step store.Activation) erro
 	return s.finishStep(ctx, step, failure)
 }
 
-// registerImage calls RegisterImage and Actions.PrepareFiles. It releases the update lock if that is slow.
-func (s *Supervisor) registerImage(ctx context.Context, step store.Activation) error {
-	prepareFiles := s.getActions(step.Active.Reference).PrepareFiles
-	if s.RegisterImage == nil && prepareFiles == nil {
-		return nil
-	}
-	result := make(chan error, 1)
-	go func() {
-		var err error
-		if s.RegisterImage != nil {
-			err = s.RegisterImage(ctx, step.Active.Reference)
-		}
-		if err == nil && prepareFiles != nil {
-			err = prepareFiles(ctx, step.Active)
-		}
-		result <- err
-	}()
-
-	select {
-	case err := <-result:
-		return err
-	case <-time.After(slowRegistrationDelay):
-		s.releaseLock()
-		if prepareFiles != nil {
-			s.recordWait(ctx, step, errSlowCopy)
-		} else {
-			s.recordWait(ctx, step, errSlowRegistration)
-		}
-		return <-result
-	}
-}
-
 // checkHealth repeats the check until the timeout, unless the image is known to fail, is replaced or must no longer start.
 func (s *Supervisor) checkHealth(ctx context.Context, step store.Activation) error {
 	if s.releaseLock(); s.getActions(step.Active.Reference).HealthCheck == "" {
 		return s.finishStep(ctx, step, nil)
 	}
-	if err := s.registerImage(ctx, step); err != nil { // After a boot, a runtime may be down, or verify and repair its copy.
+	if _, err := s.prepareImage(ctx, step); err != nil { // After a boot, a runtime may be down, or verify and repair its copy.
 		return err
 	}
 	if err := s.Store.BeginStep(ctx, step); err != nil {
@@ -399,6 +364,7 @@ func (s *Supervisor) checkHealth(ctx context.Context, step store.Activation) err
 	checkContext, cancel := notify.WithPausableTimeout(ctx, s.Timeout)
 	defer cancel()
 	output := &lastLineWriter{copy: os.Stderr} // An attempt that the timeout interrupts may have no output of its own.
+	var successor backgroundCopy
 	for checkCount := 1; ; checkCount++ {
 		failure := s.runCheck(checkContext, step.Active, output)
 		if failure == nil {
@@ -408,7 +374,8 @@ func (s *Supervisor) checkHealth(ctx context.Context, step store.Activation) err
 			defer s.publishImages(ctx)
 			return s.finishStep(ctx, step, failure)
 		}
-		if statuses, err := s.Store.ListReferences(); err == nil && statuses[step.Active.Reference].Number != step.Number {
+		statuses, err := s.Store.ListReferences()
+		if status := statuses[step.Active.Reference]; err == nil && (status.Number != step.Number || s.activateOnceCopied(ctx, status, &successor)) {
 			return store.ErrStepObsolete
 		}
 		// A check may start the image. Without a result, the attempt must not count as interrupted.

@@ -34,7 +34,7 @@ func (s *Supervisor) admitHook(ctx context.Context, step store.Activation) (hasS
 		return nil, err
 	}
 	status := statuses[step.Active.Reference]
-	if err := s.admitRestart(ctx, status, step.Active, status.StepConditions); err != nil || !status.StepConditions.NeedsSlot {
+	if err := s.admitRestart(ctx, step.Active, status.StepConditions); err != nil || !status.StepConditions.NeedsSlot {
 		return nil, err
 	}
 	return s.Gate.NewSlotEndCheck(), nil
@@ -42,7 +42,7 @@ func (s *Supervisor) admitHook(ctx context.Context, step store.Activation) (hasS
 
 // admitRestart returns nil once it holds the update lock, and has given the store a permit for conditions. It records any
 // other reason than the lock as that of a deferral.
-func (s *Supervisor) admitRestart(ctx context.Context, status store.ReferenceStatus, image store.Image, conditions store.Conditions) error {
+func (s *Supervisor) admitRestart(ctx context.Context, image store.Image, conditions store.Conditions) error {
 	s.Store.SetPermit(store.Permit{})
 	if conditions.IsEmpty() {
 		return s.acquireLock()
@@ -61,7 +61,8 @@ func (s *Supervisor) admitRestart(ctx context.Context, status store.ReferenceSta
 	if errors.Is(err, store.ErrUpdatesLocked) {
 		reason = ""
 	}
-	if reason != status.DeferralReason && ctx.Err() == nil {
+	statuses, _ := s.Store.ListReferences() // A slow copy has changed the reason since the caller's read.
+	if reason != statuses[image.Reference].DeferralReason && ctx.Err() == nil {
 		_ = s.Store.SetDeferralReason(image.Reference, reason) // The next attempt repeats it.
 	}
 	return err
@@ -74,6 +75,11 @@ func (s *Supervisor) satisfyConditions(ctx context.Context, image store.Image, c
 			return nil
 		}
 		return s.Gate.CheckWindow(ctx, conditions.Policy)
+	}
+	if !conditions.Files.IsZero() {
+		if err := s.prepareSelectedFiles(ctx, image); err != nil {
+			return expiryTime, err
+		}
 	}
 	if conditions.NeedsPolicy {
 		s.Gate.RequestPolicy(ctx)

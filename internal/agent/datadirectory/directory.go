@@ -3,7 +3,8 @@
 //	DIRECTORY/current -> .wisp-trees/TREE
 //
 // A tree gets its name after it is complete and synced, is never modified, and loses the name before it is deleted. The symlink is
-// replaced by a rename. So current names one complete version at all times, also after a power loss.
+// replaced by a rename. So current names one complete version, also after a power loss, or is absent while a damaged tree
+// cannot be replaced.
 package datadirectory
 
 import (
@@ -13,14 +14,15 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/base/durable"
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -54,17 +56,28 @@ type Directory struct {
 	Config
 	// mutex guards the following fields and all changes below Path.
 	mutex sync.Mutex
-	// verifiedTrees has, by the result of formatTreePrefix, the tree that this process has last written or verified.
+	// verifiedTrees has, by the result of formatTreePrefix, the tree that this process has written or verified, until it is replaced.
 	verifiedTrees map[string]string
-	// preparedTree, unless empty, is about to become current.
-	preparedTree string
+	// damagedTrees has the trees that differ from their version, and how.
+	damagedTrees map[string]error
+	// unpublishedImage, unless zero, had a damaged tree, whose symlink is removed until there is another.
+	unpublishedImage store.Image
 	// replacementTimes has the time at which this process first saw that a tree was not current.
 	replacementTimes map[string]time.Time
+	// lastWrite is the latest failure to write a tree.
+	lastWrite writeFailure
+	// failure is the result of the latest check of the published files. Its readers do not wait for mutex.
+	failure atomic.Pointer[error]
 }
 
 // New returns a Directory, and performs no I/O.
 func New(config Config) *Directory {
-	return &Directory{Config: config, verifiedTrees: map[string]string{}, replacementTimes: map[string]time.Time{}}
+	return &Directory{Config: config, verifiedTrees: map[string]string{}, damagedTrees: map[string]error{}, replacementTimes: map[string]time.Time{}}
+}
+
+// Describe returns what the store needs to know about d.
+func (d *Directory) Describe() store.PublishedDirectory {
+	return store.PublishedDirectory{LinkPath: filepath.Join(d.Path, linkName), Member: d.Member}
 }
 
 func (d *Directory) getTreePath(tree string) string { return filepath.Join(d.Path, treesName, tree) }
@@ -80,7 +93,7 @@ func (d *Directory) formatOwnerPrefix() string {
 // formatTreePrefix returns the start of the names of the copies of image. ext4 stores a symlink of under 60 bytes in its inode, so
 // short names let a rollback succeed on a full disk.
 func (d *Directory) formatTreePrefix(image store.Image) string {
-	return fmt.Sprintf("%s%.20s-", d.formatOwnerPrefix(), object.ComputeDigest(append(image.Manifest[:], d.Member...)).Hex())
+	return d.formatOwnerPrefix() + d.Describe().FormatCopyID(image.Manifest) + "-"
 }
 
 // readCurrentTree returns "" unless the symlink names a tree.
@@ -104,10 +117,10 @@ func (d *Directory) listTrees() (trees []string, err error) {
 }
 
 // Prepare does the slow part of Publish, and leaves the symlink unchanged.
-func (d *Directory) Prepare(ctx context.Context, imageStore *store.Store, image store.Image) (err error) {
+func (d *Directory) Prepare(ctx context.Context, imageStore *store.Store, image store.Image) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.preparedTree, err = d.ensureTree(ctx, imageStore, image)
+	_, err := d.ensureTree(ctx, imageStore, image)
 	return d.wrapError(err)
 }
 
@@ -121,7 +134,11 @@ func (d *Directory) Publish(ctx context.Context, imageStore *store.Store, image 
 func (d *Directory) publishImage(ctx context.Context, imageStore *store.Store, image store.Image) error {
 	tree, err := d.ensureTree(ctx, imageStore, image)
 	if err == nil {
-		d.preparedTree, err = "", d.replaceLink(tree)
+		err = d.replaceLink(tree)
+	}
+	if err == nil {
+		d.unpublishedImage = store.Image{}
+		d.failure.Store(nil)
 	}
 	return d.wrapError(err)
 }
@@ -140,43 +157,60 @@ func (d *Directory) ensureTree(ctx context.Context, imageStore *store.Store, ima
 	if err != nil {
 		return "", err
 	}
-	isInUse := d.verifiedTrees[prefix] == d.readCurrentTree() || d.verifiedTrees[prefix] == d.preparedTree
-	if isInUse && slices.Contains(trees, d.verifiedTrees[prefix]) {
+	if slices.Contains(trees, d.verifiedTrees[prefix]) {
 		return d.verifiedTrees[prefix], nil
 	}
 	delete(d.verifiedTrees, prefix)
+	if d.lastWrite.prefix == prefix && time.Now().Before(d.lastWrite.retryTime) {
+		return "", d.lastWrite.err
+	}
 
-	pinned, err := imageStore.OpenImage(ctx, image.FormatContentReference())
+	// An existing copy needs only the manifest.
+	pinned, err := imageStore.PinUnverifiedImage(image.FormatContentReference())
 	if err != nil {
 		return "", err
 	}
 	defer pinned.Close()
-	entries, err := listDataEntries(pinned.Manifest, d.Member)
+	loaded, err := manifest.Loader{Source: imageStore}.Load(ctx, image.Manifest)
+	if err != nil {
+		return "", err
+	}
+	entries, err := listDataEntries(loaded, d.Member)
 	if err != nil {
 		return "", err
 	}
 
+	tree, err := d.findIntactTree(ctx, trees, prefix, entries)
+	if tree == "" && err == nil {
+		tree = prefix + rand.Text()[:8]
+		err = d.createTree(ctx, imageStore, pinned, entries, tree)
+	}
+	if err != nil {
+		return "", err
+	}
+	d.verifiedTrees[prefix] = tree
+	return tree, nil
+}
+
+// findIntactTree returns one of trees that has prefix and matches entries, or "".
+func (d *Directory) findIntactTree(ctx context.Context, trees []string, prefix string, entries []manifest.Entry) (string, error) {
 	for _, tree := range trees {
-		if !strings.HasPrefix(tree, prefix) {
+		if !strings.HasPrefix(tree, prefix) || d.damagedTrees[tree] != nil {
 			continue
 		}
 		damage := verifyTree(ctx, d.getTreePath(tree), entries)
 		if damage == nil {
-			d.verifiedTrees[prefix] = tree
 			return tree, nil
 		}
 		if ctx.Err() != nil {
 			return "", ctx.Err()
 		}
 		d.Logger.Warn("a copy of the files differs from its version, and is not used", "directory", d.getTreePath(tree), "error", damage)
+		if _, isReadFailure := errors.AsType[*fs.PathError](damage); !isReadFailure { // That may be temporary.
+			d.damagedTrees[tree] = damage
+		}
 	}
-
-	tree := prefix + rand.Text()[:8]
-	if err := d.writeTree(ctx, imageStore, entries, tree); err != nil {
-		return "", err
-	}
-	d.verifiedTrees[prefix] = tree
-	return tree, nil
+	return "", nil
 }
 
 // listDataEntries applies the rules of a push of files to any image, whose publisher must not create devices or setuid programs.
@@ -195,33 +229,10 @@ func listDataEntries(image *manifest.Manifest, member string) (entries []manifes
 	return entries, nil
 }
 
-func (d *Directory) writeTree(ctx context.Context, source object.Source, entries []manifest.Entry, tree string) error {
-	if err := durable.MakeDirectory(d.getTreePath(""), 0o755); err != nil {
-		return err
-	}
-	// The agent's umask must not hide the trees from applications. The mode of an existing Path is the operator's choice.
-	if err := os.Chmod(d.getTreePath(""), 0o755); err != nil {
-		return err
-	}
-	temporaryPath, err := os.MkdirTemp(d.getTreePath(""), temporaryPrefix)
-	if err != nil {
-		return err
-	}
-	if err = rootfs.WriteDataTree(ctx, source, entries, temporaryPath); err == nil {
-		err = verifyTree(ctx, temporaryPath, entries)
-	}
-	if err == nil {
-		err = os.Rename(temporaryPath, d.getTreePath(tree))
-	}
-	if err != nil {
-		return errors.Join(err, os.RemoveAll(temporaryPath))
-	}
-	return nil
-}
-
 // replaceLink syncs the name of tree first. It syncs also if the symlink is unchanged, because an earlier call may have failed.
 func (d *Directory) replaceLink(tree string) error {
-	if d.readCurrentTree() != tree {
+	if previous := d.readCurrentTree(); previous != tree {
+		maps.DeleteFunc(d.verifiedTrees, func(_, verified string) bool { return verified == previous })
 		if err := durable.SyncDirectory(d.getTreePath("")); err != nil {
 			return err
 		}

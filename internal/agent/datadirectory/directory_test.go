@@ -1,6 +1,7 @@
 package datadirectory_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -42,6 +43,7 @@ func (f *fixture) restartAtSite(path, site string) {
 	require.NoError(f.t, err)
 	f.Directory = datadirectory.New(datadirectory.Config{Path: path, Reference: reference, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(f.t, f.Initialize())
+	require.NoError(f.t, f.store.SetPublishedDirectories(map[string]store.PublishedDirectory{reference.String(): f.Describe()}))
 }
 
 func (f *fixture) storeMap(content string, others ...manifest.Entry) store.Image {
@@ -51,7 +53,10 @@ func (f *fixture) storeMap(content string, others ...manifest.Entry) store.Image
 		image.AddEntry(entry)
 	}
 	f.sequence++
-	return image.MakeReady(f.t, f.store, f.Reference.String(), f.sequence)
+	image.MakeReady(f.t, f.store, f.Reference.String(), f.sequence)
+	active, err := f.store.Activate(f.t.Context(), f.Reference.String())
+	require.NoError(f.t, err)
+	return active
 }
 
 // publishMap returns the path of the new tree.
@@ -197,4 +202,107 @@ func TestUnsafeEntriesAreRefused(t *testing.T) {
 		require.ErrorContains(t, f.Publish(t.Context(), f.store, f.storeMap("second", entry)), entry.Path)
 		f.requireMap("first")
 	}
+}
+
+func TestDamagedTreeIsReplacedOrRemovedOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	filesystem, content := testenv.CreateLoopFilesystem(t, "32M"), string(testenv.GenerateContent(1, 1<<20))
+	f := newFixture(t, filesystem.MountPoint+"/maps")
+	f.publishMap(content)
+	damageTree := func() {
+		file, err := os.OpenFile(filepath.Join(f.Path, "current/floor/map"), os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = file.WriteString("damage")
+		require.NoError(t, errors.Join(err, file.Close()))
+		f.RequestVerification()
+	}
+	reader, err := os.Open(filepath.Join(f.Path, "current"))
+	require.NoError(t, err)
+	defer reader.Close()
+	require.NoError(t, unix.Flock(int(reader.Fd()), unix.LOCK_SH))
+	damageTree()
+	fillerPath := filesystem.FillSpace()
+	require.NoError(t, os.Truncate(fillerPath, getFileSize(t, fillerPath)-64<<10)) // That leaves room for directories.
+
+	require.ErrorIs(t, f.Maintain(t.Context(), f.store, time.Now()), unix.ENOSPC)
+	require.NoFileExists(t, filepath.Join(f.Path, "current"))
+	require.Contains(t, f.ListFailures(t.Context())[f.Reference.String()], "damaged")
+
+	require.NoError(t, unix.Flock(int(reader.Fd()), unix.LOCK_UN))
+	testenv.WaitUntil(t, func() bool { return f.Maintain(t.Context(), f.store, time.Now()) == nil }) // The journal frees the blocks.
+	f.requireMap(content)
+	require.Empty(t, f.ListFailures(t.Context()))
+}
+
+func getFileSize(t *testing.T, path string) int64 {
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	return info.Size()
+}
+
+func TestCopyThatCannotFitIsNotBegun(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testenv.CreateLoopFilesystem(t, "8M").MountPoint+"/maps")
+	f.publishMap("first")
+	err := f.Prepare(t.Context(), f.store, f.storeMap(string(testenv.GenerateContent(1, 9<<20))))
+	require.ErrorIs(t, err, unix.ENOSPC)
+	require.ErrorContains(t, err, "a copy of the files needs 9.4 MB")
+}
+
+func TestTreeOfTheFallbackStays(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	fallback := f.publishMap("healthy")
+	require.NoError(t, f.Publish(t.Context(), f.store, f.storeMap("unchecked")))
+	for _, now := range []time.Time{time.Now(), time.Now().Add(time.Hour)} {
+		require.NoError(t, f.Maintain(t.Context(), f.store, now))
+	}
+	require.DirExists(t, fallback)
+}
+
+func TestFormerSitesTreeIsRemovedFromALateMount(t *testing.T) {
+	t.Parallel()
+	f, hiddenPath := newFixture(t, t.TempDir()+"/maps"), t.TempDir()+"/hidden"
+	f.publishMap("depot")
+	require.NoError(t, os.Rename(f.Path, hiddenPath))
+	f.restartAtSite(f.Path, "harbor")
+	require.NoError(t, errors.Join(os.Remove(f.Path), os.Rename(hiddenPath, f.Path)))
+
+	require.NoError(t, f.Maintain(t.Context(), f.store, time.Now()))
+	require.Empty(t, f.listTrees())
+	require.NoFileExists(t, filepath.Join(f.Path, "current"))
+}
+
+func TestStartsGetTheVersionThatTheSymlinkNames(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	f.publishMap("first")
+	reference := f.Reference.String()
+	first, err := f.store.ResolveImage(reference)
+	require.NoError(t, err)
+	requireStart := func(expected store.Image) store.ReferenceStatus {
+		t.Helper()
+		actual, err := f.store.ResolveImage(reference)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		pointers, err := store.NewMemberView(f.store, nil).ListPointers(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected, pointers[reference].Active)
+		statuses, err := f.store.ListReferences()
+		require.NoError(t, err)
+		return statuses[reference]
+	}
+
+	second := storetest.NewImage("second").MakeReady(t, f.store, reference, 2)
+	status := requireStart(first)
+	require.Equal(t, first, status.Active)
+	require.False(t, status.IsDeferred() || status.IsRestarting())
+	_, reason := status.DescribeWait()
+	require.Equal(t, store.ErrUnprepared.Error(), reason)
+
+	_, err = f.store.Activate(t.Context(), reference) // A crash of the agent before the rename leaves the same state.
+	require.NoError(t, err)
+	require.Equal(t, second, requireStart(first).Active)
+	require.NoError(t, f.Publish(t.Context(), f.store, second))
+	requireStart(second)
 }

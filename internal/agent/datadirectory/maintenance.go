@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,9 +45,18 @@ func (d *Directory) RequestVerification() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	clear(d.verifiedTrees)
+	d.lastWrite = writeFailure{}
 }
 
-// Maintain replaces a missing or damaged copy of the published image, and removes old trees.
+// ListFailures states, under the reference, why the directory lacks an intact copy of the published image.
+func (d *Directory) ListFailures(context.Context) map[string]string {
+	if failure := d.failure.Load(); failure != nil {
+		return map[string]string{d.Reference.String(): (*failure).Error()}
+	}
+	return nil
+}
+
+// Maintain replaces a missing or damaged copy of the published image, and removes old trees and those of other sites.
 func (d *Directory) Maintain(ctx context.Context, imageStore *store.Store, now time.Time) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -55,22 +65,74 @@ func (d *Directory) Maintain(ctx context.Context, imageStore *store.Store, now t
 	if err != nil {
 		return err
 	}
-	// In PhaseApplying, the activation decides when the symlink changes.
 	status := statuses[d.Reference.String()]
-	if isApplied := !status.Active.Manifest.IsZero() && status.Phase != store.PhaseApplying; isApplied {
-		err = d.publishImage(ctx, imageStore, status.Active)
-	} else if strings.HasPrefix(d.readCurrentTree(), d.formatTreePrefix(status.Fallback)) { // The activation may wait for days.
-		preparedTree := d.preparedTree
-		err = d.publishImage(ctx, imageStore, status.Fallback)
-		d.preparedTree = preparedTree
+
+	err = d.wrapError(d.removeForeignTrees()) // The filesystem may have been mounted after Initialize.
+	if image := d.selectPublishedImage(status); !image.Manifest.IsZero() {
+		err = errors.Join(err, d.restoreImage(ctx, imageStore, image))
 	}
-	return errors.Join(err, d.removeReplacedTrees(now))
+	if failure := err; failure == nil {
+		d.failure.Store(nil)
+	} else if ctx.Err() == nil {
+		d.failure.Store(&failure)
+	}
+	return errors.Join(err, d.removeReplacedTrees(status, now, maxReplacedTreeCount))
 }
 
-func (d *Directory) removeReplacedTrees(now time.Time) error {
+// selectPublishedImage returns the image that the symlink should name, or zero. In PhaseApplying, which may last for days, the
+// activation decides when that changes.
+func (d *Directory) selectPublishedImage(status store.ReferenceStatus) store.Image {
+	if status.Phase != store.PhaseApplying || strings.HasPrefix(d.readCurrentTree(), d.formatTreePrefix(status.StartImage)) {
+		return status.StartImage
+	}
+	return d.unpublishedImage
+}
+
+// restoreImage publishes image again. If that fails, applications get no files instead of wrong ones.
+func (d *Directory) restoreImage(ctx context.Context, imageStore *store.Store, image store.Image) error {
+	err := d.publishImage(ctx, imageStore, image)
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	if errors.Is(err, store.ErrUnsigned) && d.readCurrentTree() != "" { // The store reports that, and the files stay.
+		return nil
+	}
+	if removalErr := d.unpublishDamagedTree(image); removalErr != nil {
+		return fmt.Errorf("the files in %s are damaged, and cannot be removed: %w", d.Path, removalErr)
+	}
+	if image.Manifest == d.unpublishedImage.Manifest {
+		return fmt.Errorf("the damaged files are no longer published: %w", err)
+	}
+	return err
+}
+
+// unpublishDamagedTree removes the symlink if it names one of damagedTrees, which is a copy of image.
+func (d *Directory) unpublishDamagedTree(image store.Image) error {
+	if d.damagedTrees[d.readCurrentTree()] == nil {
+		return nil
+	}
+	if err := os.Remove(filepath.Join(d.Path, linkName)); err != nil {
+		return err
+	}
+	d.unpublishedImage = image
+	return durable.SyncDirectory(d.Path)
+}
+
+// isTreeRequired reports whether tree is current, or the only copy that an activation or a rollback can use.
+func (d *Directory) isTreeRequired(tree, current string, status store.ReferenceStatus) bool {
+	return tree == current || slices.ContainsFunc([]store.Image{status.Active, status.Selected, status.Fallback}, func(image store.Image) bool {
+		prefix := d.formatTreePrefix(image)
+		verified, hasVerified := d.verifiedTrees[prefix]
+		return strings.HasPrefix(tree, prefix) && d.damagedTrees[tree] == nil && (!hasVerified || tree == verified)
+	})
+}
+
+// removeReplacedTrees keeps the required and the locked trees, and maxCount recent ones.
+func (d *Directory) removeReplacedTrees(status store.ReferenceStatus, now time.Time, maxCount int) error {
 	trees, err := d.listTrees()
 	current := d.readCurrentTree()
-	trees = slices.DeleteFunc(trees, func(tree string) bool { return tree == current || tree == d.preparedTree })
+	trees = slices.DeleteFunc(trees, func(tree string) bool { return d.isTreeRequired(tree, current, status) })
+	maps.DeleteFunc(d.verifiedTrees, func(_, verified string) bool { return slices.Contains(trees, verified) })
 	for _, tree := range trees {
 		if _, found := d.replacementTimes[tree]; !found {
 			d.replacementTimes[tree] = now
@@ -84,7 +146,7 @@ func (d *Directory) removeReplacedTrees(now time.Time) error {
 		case strings.HasPrefix(tree, temporaryPrefix):
 			delete(d.replacementTimes, tree)
 			err = errors.Join(err, os.RemoveAll(d.getTreePath(tree)))
-		case isRecent && keptCount < maxReplacedTreeCount:
+		case isRecent && keptCount < maxCount:
 			keptCount++
 		default:
 			err = errors.Join(err, d.removeUnlockedTree(tree))
@@ -116,14 +178,14 @@ func (d *Directory) removeTree(tree string) error {
 		return err
 	}
 	delete(d.replacementTimes, tree)
+	delete(d.damagedTrees, tree)
 	if err := durable.SyncDirectory(d.getTreePath("")); err != nil {
 		return err
 	}
 	return os.RemoveAll(temporaryPath)
 }
 
-// Initialize creates Path, which a container may then mount. It removes the data of other sites at once, including the symlink,
-// because a robot that has moved must not use its former site's map.
+// Initialize creates Path, which a container may then mount. It removes the data of other sites at once.
 func (d *Directory) Initialize() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -132,13 +194,17 @@ func (d *Directory) Initialize() error {
 			return d.wrapError(err)
 		}
 	}
+	return d.wrapError(d.removeForeignTrees())
+}
 
+// removeForeignTrees also removes their symlink, because a robot that has moved must not use its former site's map.
+func (d *Directory) removeForeignTrees() error {
 	isForeign := func(tree string) bool {
-		return !strings.HasPrefix(tree, d.formatOwnerPrefix()) && !strings.HasPrefix(tree, sharedOwner+"-")
+		return !strings.HasPrefix(tree, d.formatOwnerPrefix()) && !strings.HasPrefix(tree, sharedOwner+"-") && !strings.HasPrefix(tree, temporaryPrefix)
 	}
 	if current := d.readCurrentTree(); current != "" && isForeign(current) {
 		if err := os.Remove(filepath.Join(d.Path, linkName)); err != nil {
-			return d.wrapError(err)
+			return err
 		}
 	}
 	trees, err := d.listTrees()
@@ -147,5 +213,13 @@ func (d *Directory) Initialize() error {
 			err = errors.Join(err, d.removeTree(tree))
 		}
 	}
-	return d.wrapError(err)
+	return err
+}
+
+// ApplyStoreOwner lets an agent without root delete the trees that a command of root has written.
+func (d *Directory) ApplyStoreOwner(imageStore *store.Store) error {
+	if err := imageStore.ApplyOwnerToTree(d.getTreePath("")); !errors.Is(err, os.ErrNotExist) {
+		return d.wrapError(err)
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/wisp-registry/wisp/internal/base/durable"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage"
@@ -56,6 +57,7 @@ func verifyFile(path string, expected object.Info) error {
 		return err
 	}
 	defer file.Close()
+	durable.EvictUnlessDirect(int(file.Fd())) // The page cache may hide damage on the disk.
 	_, err = io.Copy(io.Discard, object.NewVerifyingReader(file, expected))
 	return err
 }

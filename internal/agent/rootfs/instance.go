@@ -44,10 +44,21 @@ type instance struct {
 	hasStarted bool
 }
 
-// useInstance verifies an image and calls use with a new instance, which remains afterwards if it is mounted. If the
-// disk refuses a write, it repeats that in memory: statfs shows neither a filesystem error nor a lack of metadata space.
-// It also uses memory for a read-only container of an image with large xattrs.
-func (m *Manager) useInstance(ctx context.Context, request startRequest, use func(*instance) error) (err error) {
+// useInstance verifies an image and calls use with a new instance, which remains afterwards if it is mounted.
+func (m *Manager) useInstance(ctx context.Context, request startRequest, use func(*instance) error) error {
+	err := m.tryInstance(ctx, request, use)
+	if errors.Is(err, errVerifierPreventsIndex) {
+		slog.Warn("verifying the whole image before its start", "cause", errVerifierPreventsIndex)
+		request.verifiesOnAccess = false
+		return m.tryInstance(ctx, request, use)
+	}
+	return err
+}
+
+// tryInstance is useInstance with the verification that request selects. If the disk refuses a write, it repeats use in memory:
+// statfs shows neither a filesystem error nor a lack of metadata space. It also uses memory for a read-only container of an image
+// with large xattrs.
+func (m *Manager) tryInstance(ctx context.Context, request startRequest, use func(*instance) error) (err error) {
 	if err := requireRoot(); err != nil {
 		return err
 	}
@@ -100,6 +111,11 @@ func (i *instance) useDirectory(parent string, use func(*instance) error) (err e
 
 	if i.isInMemory {
 		i.lacksMarker = i.manager.store.MarkMemoryInstance(i.directory) != nil // A disk that refuses this must still start its images.
+	}
+	if i.source.verifier != nil {
+		if err := i.createFlag(store.OnAccessFile); err != nil {
+			return err
+		}
 	}
 	return use(i)
 }

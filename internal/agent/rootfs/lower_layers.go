@@ -37,7 +37,7 @@ func (i *instance) mountTree(ctx context.Context, mountPoint string, options Mou
 				return err
 			}
 		}
-		return i.mountOverlay(mountPoint, options, slices.Concat(stubs, content, padding))
+		return i.mountOverlay(ctx, mountPoint, options, slices.Concat(stubs, content, padding))
 	})
 	if err == nil {
 		i.reportOmittedXattrs(mountPoint)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/manifest"
 )
 
 // mountSourcePrefix identifies Wisp's overlays in the mount table. Those of release 1 have the source "wisp".
@@ -49,6 +50,11 @@ func (m *Manager) Mount(ctx context.Context, reference, directory string, option
 		}
 		if err := requireEmptyDirectory(directory); err != nil {
 			return err
+		}
+		if options.IsLowerLayer {
+			if err := created.createFlag(lowerLayerFile); err != nil {
+				return err
+			}
 		}
 		image = created.image
 		if !created.lacksMarker {
@@ -96,7 +102,7 @@ func (i *instance) needsStackedOverlay(options MountOptions) bool {
 
 // mountOverlay mounts lowerDirectories, topmost first. A read-only mount also has a writable layer, because isMountedAnywhere
 // needs one.
-func (i *instance) mountOverlay(mountPoint string, options MountOptions, lowerDirectories []string) error {
+func (i *instance) mountOverlay(ctx context.Context, mountPoint string, options MountOptions, lowerDirectories []string) error {
 	writable := filepath.Join(i.directory, writableDirectory)
 	err := os.Mkdir(writable, 0o700)
 	needsTmpfs := i.isInMemory && !canHoldLayer(i.directory, minWritableInodeCount, 0)
@@ -121,7 +127,7 @@ func (i *instance) mountOverlay(mountPoint string, options MountOptions, lowerDi
 		image.lowerDirectories = append(image.lowerDirectories, i.pinLayer)
 	}
 	if i.isInMemory && !needsTmpfs && !options.IsReadOnly {
-		return i.mountWithPrivateTmpfs(image, mountPoint)
+		return i.mountWithPrivateTmpfs(ctx, image, mountPoint)
 	}
 	if options.IsReadOnly {
 		return image.mountOn(mountPoint)
@@ -129,7 +135,7 @@ func (i *instance) mountOverlay(mountPoint string, options MountOptions, lowerDi
 	if !i.needsStackedOverlay(options) {
 		// An index binds the upper directory to the topmost lower one, which must therefore be that of isMountedAnywhere.
 		image.features, image.lowerDirectories = indexedFeatures, slices.Insert(image.lowerDirectories, 0, filepath.Join(writable, emptyDirectory))
-		return image.mountOn(mountPoint)
+		return i.mountWithIndex(ctx, image, mountPoint)
 	}
 
 	lower := overlay{source: image.source, features: imageFeatures, lowerDirectories: image.lowerDirectories, isReadOnly: true}
@@ -139,9 +145,31 @@ func (i *instance) mountOverlay(mountPoint string, options MountOptions, lowerDi
 	})
 }
 
+// errVerifierPreventsIndex reports a mount in which a write would separate hardlinks. The verifier's filesystem has no UUID, and
+// overlayfs omits its index if another lower layer has none either.
+var errVerifierPreventsIndex = errors.New("the image has hardlinks, and the store's filesystem has no UUID")
+
+// mountWithIndex mounts image, which has indexedFeatures, or returns errVerifierPreventsIndex.
+func (i *instance) mountWithIndex(ctx context.Context, image overlay, mountPoint string) error {
+	if err := image.mountOn(mountPoint); err != nil || i.source.verifier == nil {
+		return err
+	}
+	if _, err := os.Stat(filepath.Join(image.writableDirectory, workDirectory, "index")); err == nil {
+		return nil
+	}
+	loaded, err := loadTree(ctx, i.manager.store, i.image.Manifest)
+	if err == nil && slices.ContainsFunc(loaded.Entries, func(entry manifest.Entry) bool { return entry.HardlinkGroup != "" }) {
+		err = errVerifierPreventsIndex
+	}
+	if err != nil {
+		return errors.Join(err, unix.Unmount(mountPoint, unix.MNT_DETACH))
+	}
+	return nil
+}
+
 // mountWithPrivateTmpfs keeps the writes to image from filling /run. Other mount namespaces cannot see that tmpfs, so
 // an empty overlay, as the lowest layer, holds the lock that isMountedAnywhere tests.
-func (i *instance) mountWithPrivateTmpfs(image overlay, mountPoint string) error {
+func (i *instance) mountWithPrivateTmpfs(ctx context.Context, image overlay, mountPoint string) error {
 	lockHolder := image
 	image.features, lockHolder.features = indexedFeatures, lockHolderFeatures
 	lockHolder.lowerDirectories, lockHolder.isReadOnly = []string{filepath.Join(image.writableDirectory, emptyDirectory)}, true
@@ -151,7 +179,7 @@ func (i *instance) mountWithPrivateTmpfs(image overlay, mountPoint string) error
 				return err
 			}
 			image.lowerDirectories, image.writableDirectory = append(image.lowerDirectories, lowestDirectory), writable
-			return image.mountOn(mountPoint)
+			return i.mountWithIndex(ctx, image, mountPoint)
 		})
 	})
 }

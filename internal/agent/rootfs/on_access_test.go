@@ -288,15 +288,14 @@ func TestStartupSetIsVerifiedAheadOfTheNextStart(t *testing.T) {
 	require.Equal(t, accessedCount, f.countFingerprints(t))
 }
 
-func TestKnownIssueWriteSeparatesAHardlinkOnAccessWithoutAUUID(t *testing.T) {
+func TestWriteChangesEveryHardlinkOnAccessWithoutAUUID(t *testing.T) {
 	t.Parallel()
 	f := newFixtureAt(t, testenv.CreateLoopFilesystem(t, "32M", "-U", "clear").MountPoint, buildVariedImage())
 	f.forgetFingerprints(t)
 	mountPoint := f.mountOnAccess(t)
 
 	require.NoError(t, os.WriteFile(filepath.Join(mountPoint, "links/hardlink"), []byte("new"), 0))
-	actual := readText(t, mountPoint, "read-only/hardlink")
-	testenv.ExpectFailure(t, actual == "new", "content of the other link:", actual)
+	require.Equal(t, "new", readText(t, mountPoint, "read-only/hardlink"))
 }
 
 func TestKnownIssueKilledVerifierFailsLookupsOfIntactFiles(t *testing.T) {

@@ -86,7 +86,9 @@ func (t *tree) verifyContent(content io.Reader) error {
 		err = fmt.Errorf("%s has the checksum %#x, expected %#x", stubImageFile, checksum.Sum64(), t.record.Checksum)
 	}
 	if err != nil {
-		return t.withdraw(err)
+		// If the disk refuses the withdrawal, the next start must find the damage too.
+		_ = unix.Fadvise(int(t.file.Fd()), 0, 0, unix.FADV_DONTNEED) // Advice does not fail on an open regular file.
+		return errors.Join(t.markInstances(), t.withdraw(err))
 	}
 	return nil
 }

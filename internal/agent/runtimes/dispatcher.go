@@ -2,12 +2,17 @@ package runtimes
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 )
+
+const failurePollInterval = time.Second
 
 // Dispatcher passes the images of a store to Mounts and to the enabled runtimes. It omits data images, which no runtime starts.
 // It opens Mounts for each image, as a start does, so that no cached state of the store outlives an update.
@@ -16,11 +21,17 @@ type Dispatcher struct {
 	store         *store.Store
 	// enabled has the runtimes other than Mounts, which has neither names nor failures.
 	enabled Set
+	others  []FailureSource
+}
+
+// FailureSource reports copies of images that belong to no enabled runtime, as Runtime.ListFailures does.
+type FailureSource interface {
+	ListFailures(ctx context.Context) map[string]string
 }
 
 // NewDispatcher returns the Dispatcher for imageStore, the store of dataDirectory.
-func NewDispatcher(dataDirectory string, imageStore *store.Store, enabled Set) *Dispatcher {
-	return &Dispatcher{dataDirectory: dataDirectory, store: imageStore, enabled: enabled}
+func NewDispatcher(dataDirectory string, imageStore *store.Store, enabled Set, others ...FailureSource) *Dispatcher {
+	return &Dispatcher{dataDirectory: dataDirectory, store: imageStore, enabled: enabled, others: others}
 }
 
 // SetReady prepares image for every runtime, and then calls Store.SetReady.
@@ -54,9 +65,23 @@ func (d *Dispatcher) RegisterImage(ctx context.Context, reference string) error 
 	return d.enabled.RegisterImage(ctx, reference)
 }
 
-// ListFailures returns one reason for each reference whose image any runtime cannot start.
+// ListFailures returns one reason for each reference whose image any runtime cannot start, or that has a damaged copy.
 func (d *Dispatcher) ListFailures(ctx context.Context) map[string]string {
-	return d.enabled.ListFailures(ctx)
+	reasons := d.enabled.ListFailures(ctx)
+	for _, source := range d.others {
+		maps.Copy(reasons, source.ListFailures(ctx))
+	}
+	return reasons
+}
+
+// WatchFailures calls publish after each change of ListFailures, until ctx ends.
+func (d *Dispatcher) WatchFailures(ctx context.Context, publish func(context.Context) error) {
+	var published map[string]string
+	for notify.Sleep(ctx, failurePollInterval) == nil {
+		if reasons := d.ListFailures(ctx); !maps.Equal(reasons, published) && publish(ctx) == nil {
+			published = reasons
+		}
+	}
 }
 
 // isDataImage reports whether image has no platform.

@@ -28,7 +28,7 @@ func (m Mounts) VerifyImages(ctx context.Context) (repairedCount int, err error)
 // VerifyBeforeStart has nothing to verify, because each start checks the store and the layers.
 func (Mounts) VerifyBeforeStart(context.Context) error { return nil }
 
-// ListFailures returns none, because a start builds the layers that PrepareImage could not.
+// ListFailures returns none, because a start builds the layers that PrepareImage could not. InstanceMonitor reports damaged mounts.
 func (Mounts) ListFailures(context.Context) map[string]string { return nil }
 
 // ListContainers returns none, because a container ends with its "wisp run".

@@ -4,13 +4,9 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
-	"github.com/wisp-registry/wisp/internal/base/notify"
 )
-
-const failurePollInterval = time.Second
 
 // Set calls a method of each of its runtimes. Apart from PrepareImage, the failure of one runtime skips no other.
 type Set []Runtime
@@ -57,14 +53,4 @@ func (s Set) ListFailures(ctx context.Context) map[string]string {
 		maps.Copy(reasons, runtime.ListFailures(ctx))
 	}
 	return reasons
-}
-
-// WatchFailures calls publish after each change of ListFailures, until ctx ends. It returns at once if s is empty.
-func (s Set) WatchFailures(ctx context.Context, publish func(context.Context) error) {
-	var published map[string]string
-	for len(s) > 0 && notify.Sleep(ctx, failurePollInterval) == nil {
-		if reasons := s.ListFailures(ctx); !maps.Equal(reasons, published) && publish(ctx) == nil {
-			published = reasons
-		}
-	}
 }

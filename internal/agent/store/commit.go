@@ -105,6 +105,7 @@ func (b *Batch) publishObjects(added []stagedObject) error {
 	var replaced []object.Digest
 	for _, next := range added {
 		if _, isSuspect := suspects[next.digest]; isSuspect {
+			b.store.markObjectUsers(next.digest)
 			replaced = append(replaced, next.digest)
 		}
 	}

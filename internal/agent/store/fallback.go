@@ -46,7 +46,7 @@ func (s *state) appendPassedImage(p *Pointer, image Image) {
 // the withdrawal ends.
 func (s *state) updateFallback(p *Pointer) {
 	candidates := p.PassedImages
-	if !s.isWithdrawn(p.Fallback) && p.findRejection(p.Fallback) == "" {
+	if !s.isWithdrawn(p.Fallback) && !s.isFormerVersion(p.Fallback) && p.findRejection(p.Fallback) == "" {
 		index := slices.IndexFunc(candidates, p.Fallback.hasContentOf)
 		if index < 0 {
 			return
@@ -54,7 +54,7 @@ func (s *state) updateFallback(p *Pointer) {
 		candidates = candidates[index+1:]
 	}
 	for _, image := range candidates {
-		if s.isUsableFallback(p, image) {
+		if s.isUsableFallback(p, image) && !s.isFormerVersion(image) {
 			p.Fallback = image
 		}
 	}

@@ -53,14 +53,17 @@ func (s *state) checkActivation(image Image, present preconditions) error {
 }
 
 // checkRestart is checkActivation for an action that restarts the application.
-func (s *state) checkRestart(image Image, exemption Exemption, present preconditions) error {
-	if err := s.checkActivation(image, present); err != nil {
+func (s *state) checkRestart(image Image, conditions Conditions, present preconditions) error {
+	switch err := s.checkActivation(image, present); {
+	case err != nil:
 		return err
-	}
-	if present.isOperatorCommand || present.permit.satisfies(s.listConditions(image.Reference, exemption)) {
+	case present.isOperatorCommand || present.permit.satisfies(conditions):
 		return nil
+	case !conditions.Files.IsZero():
+		return fmt.Errorf("%w%.0w", ErrUnprepared, ErrDeferred) // The message omits ErrDeferred.
+	default:
+		return ErrDeferred
 	}
-	return ErrDeferred
 }
 
 // checkEligibility returns an error that wraps ErrIncomplete or, for a complete image, ErrWithdrawn or ErrUnsigned.

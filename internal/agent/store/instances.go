@@ -93,8 +93,7 @@ func (s *Store) ListInstanceManifests() ([]object.Digest, error) {
 	markedNames, markerErr := s.PruneMemoryMarkers()
 	var roots []object.Digest
 	for _, path := range append(paths, markedNames...) {
-		encoded, _, _ := strings.Cut(filepath.Base(path), "-")
-		if root, err := parseHexDigest(encoded); err == nil {
+		if root, err := parseInstanceManifest(path); err == nil {
 			roots = append(roots, root)
 		}
 	}

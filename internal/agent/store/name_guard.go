@@ -45,7 +45,7 @@ func (v *MemberView) CheckActiveVersions(pointers map[string]NamedPointer) error
 			hasName = hasName || pointer.Owner == reference
 		}
 		if isFollowed := len(v.followed) == 0 || slices.Contains(v.followed, reference); hasName && isFollowed && !status.Active.Version.IsZero() {
-			err = errors.Join(err, v.store.CheckNamedVersion(reference, status.Active.Version))
+			err = errors.Join(err, v.store.CheckNamedVersion(reference, status.StartImage.Version))
 		}
 	}
 	return err

@@ -109,7 +109,7 @@ func (v *MemberView) expandPointer(ctx context.Context, source ReferenceStatus) 
 		return err
 	}
 
-	if err := addImage(source.Active, func(p *NamedPointer, image Image) { p.Active = image }); err != nil {
+	if err := addImage(source.StartImage, func(p *NamedPointer, image Image) { p.Active = image }); err != nil {
 		return nil, err
 	}
 	return pointers, errors.Join(
@@ -148,13 +148,13 @@ func (v *MemberView) rankOwner(name, reference string) (rank int) {
 func (v *MemberView) IsUnused(ctx context.Context, name string) bool {
 	statuses, err := v.store.ListReferences()
 	for reference, status := range statuses {
-		if isVersionNameOf(name, slices.DeleteFunc([]Image{status.Current, status.Active, status.Fallback}, status.IsUnsigned)...) {
+		if isVersionNameOf(name, slices.DeleteFunc([]Image{status.Current, status.StartImage, status.Fallback}, status.IsUnsigned)...) {
 			return false
 		}
-		if !IsNameOf(name, reference) || status.IsUnsigned(status.Active) {
+		if !IsNameOf(name, reference) || status.IsUnsigned(status.StartImage) {
 			continue
 		}
-		images, err := v.Expand(ctx, status.Active)
+		images, err := v.Expand(ctx, status.StartImage)
 		if err != nil || slices.ContainsFunc(images, func(image Image) bool { return image.Reference == name }) {
 			return false
 		}

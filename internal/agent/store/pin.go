@@ -119,7 +119,7 @@ func (s *Store) createPin(root object.Digest) (*os.File, error) {
 	return directory, nil
 }
 
-// listPinnedManifests returns the root digests of the pinned images among records, and those of all instances.
+// listPinnedManifests returns the root digests of the pinned images among records, and those of all instances and published directories.
 func (s *Store) listPinnedManifests(records []manifestRecord) (roots []object.Digest, err error) {
 	directory, err := openUnpolled(s.directory)
 	if err != nil {
@@ -137,6 +137,11 @@ func (s *Store) listPinnedManifests(records []manifestRecord) (roots []object.Di
 		}
 	}
 
+	if current, err := s.readState(); err == nil { // Without a state, no reference starts.
+		for _, image := range current.publishedImages {
+			roots = append(roots, image.Manifest)
+		}
+	}
 	instanceRoots, err := s.ListInstanceManifests() // An instance is created under a pin, so it is listed second.
 	return append(roots, instanceRoots...), err
 }

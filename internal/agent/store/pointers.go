@@ -71,7 +71,7 @@ func (s *Store) BeginStep(ctx context.Context, step Activation) error {
 		return err
 	}
 	return s.updateStep(step, func(current *state, p *Pointer) error {
-		if err := current.checkRestart(p.Active, p.getStepExemption(), present); err != nil {
+		if err := current.checkRestart(p.Active, current.listConditions(p.Active.Reference, p.getStepExemption()), present); err != nil {
 			return err
 		}
 		p.AttemptCount, p.WaitReason, p.IsOnTrial = p.AttemptCount+1, "", true

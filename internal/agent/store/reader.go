@@ -212,6 +212,7 @@ func (s *Store) quarantineObject(digest object.Digest, inodeNumber uint64) error
 	var current unix.Stat_t
 	err := unix.Stat(path, &current)
 	if err == nil && current.Ino == inodeNumber {
+		s.markObjectUsers(digest)
 		_ = os.Mkdir(s.getPath(quarantineDirectory), privateMode) // The rename reports a directory that is absent.
 		err = immutable.RunUnprotected(path, func() error { return os.Rename(path, s.getPath(quarantineDirectory, digest.Hex())) })
 		if err == nil {

@@ -9,13 +9,17 @@ import (
 // ReferenceStatus is a Pointer and what follows from the rest of the store's state.
 type ReferenceStatus struct {
 	Pointer
+	// StartImage is the one that starts get. It is Active, unless a published directory still has the files of another.
+	StartImage Image
+	// IsStartImageUsable means that StartImage is eligible and has not failed.
+	IsStartImageUsable bool
 	// Selected is the image that becomes active once it is verified and the update lock is free.
 	Selected Image
 	// ChangeConditions are those of the change to Selected, and StepConditions those of the step that is due for Active.
 	ChangeConditions, StepConditions Conditions
 	// CurrentRefusal and ActiveRefusal, unless nil, state why no hook runs for that image. They are from checkEligibility.
 	CurrentRefusal, ActiveRefusal error
-	// UnsignedImages are those of Current, Active and Fallback that must not start, because they lack a required signature.
+	// UnsignedImages are those of Current, Active, Fallback and StartImage that must not start, because they lack a required signature.
 	UnsignedImages []Image
 	// IsSoaking is set while the active image is the candidate of a rollout that advances by itself.
 	IsSoaking bool
@@ -54,7 +58,7 @@ func (r ReferenceStatus) NeedsAnnouncement() bool {
 // DescribeWait returns the IsUpdateLocked and WaitReason of protocol.ImageStatus.
 func (r ReferenceStatus) DescribeWait() (isUpdateLocked bool, reason string) {
 	switch {
-	case r.IsDeferred():
+	case r.IsDeferred(), r.isAwaitingFiles():
 		return false, r.DeferralReason
 	case r.Selected != r.Active && r.WaitReason == ErrUnverified.Error():
 		return false, r.WaitReason
@@ -62,7 +66,7 @@ func (r ReferenceStatus) DescribeWait() (isUpdateLocked bool, reason string) {
 		return true, ""
 	case r.CurrentRefusal != nil && (r.IsHealthCheckPending || !r.IsCurrentActive()):
 		return false, r.CurrentRefusal.Error()
-	case !r.IsHealthCheckPending:
+	case !r.IsHealthCheckPending && (!r.NeedsStep() || r.IsCurrentActive() || !r.IsCurrentRejected()): // A rollback's step may wait too.
 		return false, ""
 	case r.WaitReason == ErrUpdatesLocked.Error():
 		return true, ""
@@ -83,12 +87,14 @@ func (s *state) describeReference(reference string) ReferenceStatus {
 	p := s.Pointers[reference]
 	status := ReferenceStatus{Pointer: p, Selected: s.selectActive(p), HealthFailure: p.findRejection(p.Current)}
 	status.CurrentRefusal, status.ActiveRefusal = s.checkEligibility(p.Current), s.checkEligibility(p.Active)
-	status.ChangeConditions = s.listConditions(reference, s.selectExemption(p, status.Selected))
+	status.StartImage = s.getStartImage(reference)
+	status.IsStartImageUsable = s.isUsableFallback(&p, status.StartImage)
+	status.ChangeConditions = s.listChangeConditions(status.Selected, s.selectExemption(p, status.Selected))
 	status.StepConditions = s.listConditions(reference, p.getStepExemption())
 	status.IsDamaged = !s.isComplete(p.Current) || !s.isComplete(p.Active)
 	status.IsSoaking = s.isSoaking(p.Active)
 	status.SoakDuration, status.StageSoakDuration = s.getSoakDurations(reference)
-	status.UnsignedImages = slices.DeleteFunc([]Image{p.Current, p.Active, p.Fallback}, func(image Image) bool { return !s.isUnsigned(image) })
+	status.UnsignedImages = slices.DeleteFunc([]Image{p.Current, p.Active, p.Fallback, status.StartImage}, func(image Image) bool { return !s.isUnsigned(image) })
 	isCurrentActive := p.IsCurrentActive()
 
 	switch {

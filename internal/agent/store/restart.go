@@ -2,8 +2,10 @@ package store
 
 import (
 	"errors"
+	"strings"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -35,13 +37,15 @@ type Conditions struct {
 	// NeedsPolicy means that the record of Reference names a later policy than Policy. No Permit replaces that.
 	NeedsPolicy                        bool
 	NeedsWindow, NeedsCheck, NeedsSlot bool
+	// Files, unless zero, is the manifest whose copy must be in the reference's published directory.
+	Files object.Digest
 	// IsLastRestart means that the slot need not also cover a rollback.
 	IsLastRestart bool
 }
 
 // IsEmpty reports whether the restart needs no Permit.
 func (c Conditions) IsEmpty() bool {
-	return !c.NeedsPolicy && !c.NeedsWindow && !c.NeedsCheck && !c.NeedsSlot
+	return !c.NeedsPolicy && !c.NeedsWindow && !c.NeedsCheck && !c.NeedsSlot && c.Files.IsZero()
 }
 
 // Permit states that Conditions have held until a moment ago.
@@ -61,7 +65,8 @@ func (p Permit) satisfies(required Conditions) bool {
 	lacksWindow := required.NeedsWindow && !granted.NeedsWindow
 	lacksCheck := required.NeedsCheck && !granted.NeedsCheck
 	lacksSlot := required.NeedsSlot && !granted.NeedsSlot
-	return !lacksWindow && !lacksCheck && !lacksSlot
+	lacksFiles := !required.Files.IsZero() && granted.Files != required.Files
+	return !lacksWindow && !lacksCheck && !lacksSlot && !lacksFiles
 }
 
 // SetPermit replaces the permit that ActivatePending and BeginStep of this Store use.
@@ -116,10 +121,24 @@ func (s *state) listConditions(reference string, exemption Exemption) Conditions
 	}
 }
 
+// listChangeConditions returns the conditions for image to replace the active one.
+func (s *state) listChangeConditions(image Image, exemption Exemption) Conditions {
+	conditions := s.listConditions(image.Reference, exemption)
+	if _, hasDirectory := s.Directories[image.Reference]; hasDirectory && exemption != ExemptFromAll {
+		conditions.Files = image.Manifest
+	}
+	return conditions
+}
+
+// isAwaitingFiles reports a wait for the copy of Selected. The site has not asked for that, so it is no deferral.
+func (r ReferenceStatus) isAwaitingFiles() bool {
+	return r.Selected != r.Active && strings.HasPrefix(r.DeferralReason, ErrUnprepared.Error())
+}
+
 // IsDeferred reports whether the change to Selected, or else the hook of Active, waits for DeferralReason.
 func (r ReferenceStatus) IsDeferred() bool {
 	if r.Selected != r.Active {
-		return r.DeferralReason != "" && !r.ChangeConditions.IsEmpty()
+		return r.DeferralReason != "" && !r.ChangeConditions.IsEmpty() && !r.isAwaitingFiles()
 	}
 	return r.DeferralReason != "" && r.NeedsStep() && !r.StepConditions.IsEmpty()
 }
@@ -131,7 +150,7 @@ func (r ReferenceStatus) IsRestarting() bool {
 		return true
 	}
 	isHookWaiting := r.Phase == PhaseApplying && r.AttemptCount == 0 && r.HookExemption < ExemptFromCheck &&
-		(r.DeferralReason != "" || r.WaitReason == ErrUpdatesLocked.Error())
+		(r.DeferralReason != "" || r.WaitReason != "")
 	return r.NeedsStep() && r.Failure == "" && !isHookWaiting
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// ListActiveImages is like ListImages, but returns the active image of each reference, unless it is unsigned.
+// ListActiveImages is like ListImages, but returns the image that each reference starts, unless it is unsigned.
 func (s *Store) ListActiveImages(ctx context.Context) ([]Image, error) {
 	current, err := s.readCheckedState(ctx)
 	if err != nil {
@@ -22,7 +22,7 @@ func (s *Store) ListActiveImages(ctx context.Context) ([]Image, error) {
 	}
 	var images []Image
 	for _, reference := range slices.Sorted(maps.Keys(current.Pointers)) {
-		if active := current.Pointers[reference].Active; current.isComplete(active) && !current.isUnsigned(active) {
+		if active := current.getStartImage(reference); current.isComplete(active) && !current.isUnsigned(active) {
 			images = append(images, active)
 		}
 	}

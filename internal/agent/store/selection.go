@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 )
@@ -59,10 +60,11 @@ func (s *state) selectFallback(p Pointer) (_ Image, found bool) {
 }
 
 // setActive makes starts use image, and is the only function that changes the content of p.Active. The steps begin anew
-// for other content, and for a new sequence of a failing one.
+// for other content, and for a failing one that the registry has released again. Other new sequences concern other sites or robots.
 func (s *state) setActive(p *Pointer, image Image, present preconditions) error {
 	if image.hasContentOf(p.Active) {
-		if p.Failure != "" && image != p.Active {
+		retrySequence := cmp.Or(s.Tags[image.Reference].RetrySequence, image.Sequence) // A registry of release 2 may leave it 0.
+		if isRetried := p.Active.Sequence < retrySequence && retrySequence <= image.Sequence; isRetried && p.Failure != "" {
 			p.restartSteps()
 		}
 		p.Active = image
@@ -70,7 +72,7 @@ func (s *state) setActive(p *Pointer, image Image, present preconditions) error 
 	}
 
 	exemption := s.selectExemption(*p, image)
-	if err := s.checkRestart(image, exemption, present); err != nil {
+	if err := s.checkRestart(image, s.listChangeConditions(image, exemption), present); err != nil {
 		return err
 	}
 	p.HookExemption, p.DeferralReason, p.IsOnTrial = exemption, "", false

@@ -39,7 +39,7 @@ func (s *state) isSoaking(image Image) bool {
 
 // hasPassed reports whether p.Active has passed its health check and its soak, if it has one.
 func (s *state) hasPassed(p *Pointer) bool {
-	return p.Phase == PhaseHealthy && p.findRejection(p.Active) == "" && !s.isSoaking(p.Active)
+	return p.Phase == PhaseHealthy && p.findRejection(p.Active) == "" && !s.isSoaking(p.Active) && !s.isFormerVersion(p.Active)
 }
 
 // confirmActive makes p.Active the fallback of later images if it has passed.

@@ -29,8 +29,9 @@ func (i Image) FormatContentReference() string {
 // resolveImage also resolves a digest reference to any held version, such as a tag's previous image. Of several
 // platforms, it prefers an active one.
 func (s *state) resolveImage(reference string) (Image, error) {
-	if existing, found := s.Pointers[reference]; found {
-		return existing.Active, s.checkActiveStart(existing.Active)
+	if _, found := s.Pointers[reference]; found {
+		image := s.getStartImage(reference)
+		return image, s.checkActiveStart(image)
 	}
 	_, digest, _ := strings.Cut(reference, "@")
 	versionDigest, manifestDigest, _ := strings.Cut(digest, "/")

@@ -46,6 +46,11 @@ type state struct {
 	// RetainedVersions is the argument of the last SetRetainedVersions.
 	RetainedVersions []object.Digest `json:"retained_versions,omitempty"`
 	Publishers       publisherPolicy `json:"publishers,omitzero"`
+	// Directories is the argument of the last SetPublishedDirectories.
+	Directories map[string]PublishedDirectory `json:"directories,omitempty"`
+
+	// publishedImages has, by reference, the image that a directory still shows in place of the active one. Only readState sets it.
+	publishedImages map[string]Image
 }
 
 // Pointer is the state of one reference. Current is its ready image.

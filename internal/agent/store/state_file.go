@@ -109,6 +109,8 @@ func (s *Store) readState() (*state, error) {
 		_ = errors.Join(syncFile(copies[0].path), durable.SyncDirectory(s.directory))
 	}
 	s.restorePublisherKeys(copies[0].state)
+	s.restoreDirectories(copies[0].state)
+	copies[0].state.readPublishedImages()
 	return copies[0].state, nil
 }
 
@@ -125,6 +127,7 @@ func (s *Store) updateState(modify func(*state) (isModified bool)) error {
 		return err
 	}
 	s.restorePublisherKeys(copies[0].state)
+	s.restoreDirectories(copies[0].state)
 	if !modify(copies[0].state) {
 		return nil
 	}

@@ -81,6 +81,8 @@ type Store struct {
 	permit atomic.Pointer[Permit]
 	// publisherKeys is the argument of SetAllPublisherKeys.
 	publisherKeys atomic.Pointer[PublisherKeys]
+	// directories is the argument of SetPublishedDirectories.
+	directories atomic.Pointer[map[string]PublishedDirectory]
 }
 
 // Open opens the store of dataDirectory, and creates, migrates or repairs its directories and state files as necessary.

@@ -29,6 +29,11 @@ type TagRecord struct {
 	// UnconfirmedWithdrawals are those of UnlistedWithdrawals for which that is unknown. A command of release 3 drops this
 	// field, so they then count as withdrawn.
 	UnconfirmedWithdrawals []object.Digest `json:"unconfirmed_withdrawals,omitempty"`
+	// OverrideVersions are those of the robot's images that only a rollout or pin has named. In a record with an override, it is nil
+	// only after a write by an earlier release. The store sets it.
+	OverrideVersions []object.Digest `json:"override_versions,omitzero"`
+	// FormerVersions were OverrideVersions, or withdrawn, at the robot's former site or with its former key. The store sets it.
+	FormerVersions []object.Digest `json:"former_versions,omitempty"`
 }
 
 // RecordTag durably stores record unless reference has a record of the same site with a higher sequence.
@@ -50,6 +55,7 @@ func (s *Store) RecordTag(reference string, record TagRecord) (TagRecord, error)
 
 func (s *state) setTag(reference string, record TagRecord) {
 	s.setUnlistedWithdrawals(reference, &record)
+	s.setOverrideVersions(reference, &record)
 	s.storeTag(reference, record)
 }
 

@@ -31,10 +31,15 @@ func decodeTagRecord(encodedResolution []byte) (_ protocol.Signed[protocol.TagRe
 // isWithdrawn reports whether the version of image is withdrawn, or may be. A doubt does not displace the active version.
 func (s *state) isWithdrawn(image Image) bool {
 	stored := s.Tags[image.Reference]
+	isActive := image.Version == s.Pointers[image.Reference].Active.Version
 	if slices.Contains(stored.UnconfirmedWithdrawals, image.Version) {
-		return image.Version != s.Pointers[image.Reference].Active.Version
+		return !isActive
 	}
-	return stored.decodeSigned().Withdrawn.HasVersion(image.Version) || slices.Contains(stored.UnlistedWithdrawals, image.Version)
+	return stored.hasWithdrawal(image.Version) || (s.isFormerVersion(image) && !isActive)
+}
+
+func (r TagRecord) hasWithdrawal(version object.Digest) bool {
+	return r.decodeSigned().Withdrawn.HasVersion(version) || slices.Contains(r.UnlistedWithdrawals, version)
 }
 
 // setUnlistedWithdrawals sets that field and UnconfirmedWithdrawals of next, which is about to replace the record of reference.

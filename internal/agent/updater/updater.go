@@ -225,8 +225,8 @@ func ListImages(ctx context.Context, imageStore *store.Store) (images []site.Ima
 func DescribeImage(imageStore *store.Store, ready store.Image, pointer store.ReferenceStatus) (site.Image, error) {
 	image, err := convertImage(ready)
 	status := &image.Status
-	if !pointer.IsCurrentActive() {
-		status.ActiveDigest = pointer.Active.Version
+	if started := pointer.StartImage; started.Version != pointer.Current.Version || started.Manifest != pointer.Current.Manifest {
+		status.ActiveDigest = started.Version
 	}
 	status.IsHealthCheckPending, status.HealthFailure = pointer.IsHealthCheckPending, pointer.HealthFailure
 	status.IsUpdateLocked, status.WaitReason = pointer.DescribeWait()

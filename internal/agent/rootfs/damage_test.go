@@ -1,0 +1,111 @@
+package rootfs_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/agent/rootfs"
+	"github.com/wisp-registry/wisp/internal/agent/runtimes"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// quarantineFile corrupts the object with content, and lets a verification find that.
+func (f *fixture) quarantineFile(t *testing.T, content string) {
+	storetest.CorruptObject(t, f.store, object.ComputeDigest([]byte(content)), true)
+	report, err := f.store.Verify(t.Context())
+	require.NoError(t, err)
+	require.Len(t, report.Quarantined, 1)
+}
+
+func (f *fixture) countDamagedInstances(t *testing.T) int {
+	damaged, err := f.ListDamagedInstances(t.Context())
+	require.NoError(t, err)
+	return len(damaged)
+}
+
+func TestMountWithACorruptFileIsReportedAndRestartedOnce(t *testing.T) {
+	t.Parallel()
+	image := storetest.NewImage("file")
+	f := newFixture(t, image)
+	storetest.NewImage("unrelated").MakeReady(t, f.store, "other:stable", 1)
+	mountPoint := f.mountImage(t, rootfs.MountOptions{})
+	monitor, err := runtimes.NewInstanceMonitor(f.dataDirectory)
+	require.NoError(t, err)
+	requireActivationNumber := func(expected uint64) {
+		t.Helper()
+		require.ErrorContains(t, monitor.CheckInstances(t.Context()), "may read a damaged file")
+		require.Contains(t, monitor.ListFailures(t.Context()), reference)
+		statuses, err := f.store.ListReferences()
+		require.NoError(t, err)
+		require.Equal(t, expected, statuses[reference].Number)
+	}
+
+	f.quarantineFile(t, "unrelated")
+	require.NoError(t, monitor.CheckInstances(t.Context()))
+	f.quarantineFile(t, "file")
+	requireActivationNumber(1)
+	image.MakeReady(t, f.store, reference, 1)
+	require.Equal(t, "file", readText(t, f.mountImage(t, rootfs.MountOptions{}), "file"))
+	requireActivationNumber(2)
+	requireActivationNumber(2)
+
+	f.removeMount(t, mountPoint)
+	testenv.WaitUntil(t, func() bool { return monitor.CheckInstances(t.Context()) == nil })
+	require.Empty(t, monitor.ListFailures(t.Context()))
+}
+
+func TestMountAboveADamagedLayerIsReported(t *testing.T) {
+	t.Parallel()
+	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("file"))
+	f.mountImage(t, rootfs.MountOptions{})
+	require.NotZero(t, testenv.CorruptFiles(t, filepath.Join(f.dataDirectory, "trees/base-*/stubs.ext4")))
+	require.NoError(t, f.VerifyLayers(t.Context()))
+	require.Equal(t, 1, f.countDamagedInstances(t))
+}
+
+func TestLowerLayerIsReportedOnlyBelowAContainer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, storetest.NewImage("file"))
+	link, container := filepath.Join(t.TempDir(), "current"), t.TempDir()
+	require.NoError(t, os.Symlink(f.mountImage(t, rootfs.MountOptions{IsReadOnly: true, IsLowerLayer: true}), link))
+	f.quarantineFile(t, "file")
+	require.Zero(t, f.countDamagedInstances(t))
+
+	require.NoError(t, unix.Mount("overlay", container, "overlay", 0, "lowerdir="+link+":"+t.TempDir()))
+	defer unix.Unmount(container, unix.MNT_DETACH) //nolint:errcheck // The test has its result by then.
+	require.Equal(t, 1, f.countDamagedInstances(t))
+}
+
+func TestMountThatVerifiesOnAccessIsReportedOnlyForAFileThatHasPassed(t *testing.T) {
+	t.Parallel()
+	const content = "the content that no lookup has verified"
+	filesystem, image := testenv.CreateLoopFilesystem(t, "32M"), storetest.NewImage("opened")
+	image.AddFile(manifest.Entry{Path: "unopened", Mode: 0o644}, content)
+	newFixtureAt(t, filesystem.MountPoint, image)
+	filesystem.MountAgainWithCorruption(content)
+	f := openFixture(t, filesystem.MountPoint)
+	require.Equal(t, "opened", readText(t, f.mountOnAccess(t), "opened"))
+
+	_, err := f.store.Verify(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, f.countDamagedInstances(t))
+	f.quarantineFile(t, "opened")
+	require.Equal(t, 1, f.countDamagedInstances(t))
+}
+
+// openFixture returns what a new process sees of dataDirectory.
+func openFixture(t *testing.T, dataDirectory string) *fixture {
+	imageStore, err := store.OpenExisting(dataDirectory)
+	require.NoError(t, err)
+	manager, err := rootfs.NewManager(dataDirectory)
+	require.NoError(t, err)
+	return &fixture{Manager: manager, dataDirectory: dataDirectory, store: imageStore}
+}

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// A reference with a published directory changes in two writes: that of the state, and the rename of the directory's symlink.
+// The change of its active image waits for the copy of the files: see Conditions.Files. Between the writes, which a crash or
+// "wisp activate" can separate for long, starts use the image that the symlink names. So they never get files of two versions.
+
+// ErrUnprepared starts the DeferralReason of an image whose files are not in their directory.
+var ErrUnprepared = errors.New("the agent has not yet copied the files to their directory")
+
+// PublishedDirectory is where package datadirectory keeps the files of a reference.
+type PublishedDirectory struct {
+	// LinkPath is the symlink, whose target contains the result of FormatCopyID.
+	LinkPath string `json:"link_path"`
+	Member   string `json:"member,omitempty"`
+}
+
+// FormatCopyID identifies the files that d gets from the manifest root.
+func (d PublishedDirectory) FormatCopyID(root object.Digest) string {
+	return fmt.Sprintf("%.20s", object.ComputeDigest(append(root[:], d.Member...)).Hex())
+}
+
+// SetPublishedDirectories durably replaces the directories, by reference. This Store uses them even if that fails.
+func (s *Store) SetPublishedDirectories(directories map[string]PublishedDirectory) error {
+	s.directories.Store(nil)
+	defer s.directories.Store(&directories)
+	return s.updateState(func(current *state) (isModified bool) {
+		isModified, current.Directories = !maps.Equal(current.Directories, directories), directories
+		return isModified
+	})
+}
+
+// ListPublishedDirectories returns the argument of the last SetPublishedDirectories of any process.
+func (s *Store) ListPublishedDirectories() (map[string]PublishedDirectory, error) {
+	current, err := s.readState()
+	if err != nil {
+		return nil, err
+	}
+	return current.Directories, nil
+}
+
+// restoreDirectories undoes a write by a command of an earlier release, which drops them.
+func (s *Store) restoreDirectories(current *state) {
+	if directories := s.directories.Load(); directories != nil {
+		current.Directories = *directories
+	}
+}
+
+// readPublishedImages sets s.publishedImages. It reads a symlink only in PhaseApplying, which ends after its rename.
+func (s *state) readPublishedImages() {
+	s.publishedImages = map[string]Image{}
+	for reference, directory := range s.Directories {
+		p := s.Pointers[reference]
+		if p.Phase != PhaseApplying {
+			continue
+		}
+		target, _ := os.Readlink(directory.LinkPath) // Without files, there is no other version to mix with.
+		candidates := []Image{p.Active, p.Current, p.Previous, p.Fallback}
+		for _, record := range s.Manifests {
+			candidates = append(candidates, Image{Reference: reference, Version: record.Version, Manifest: record.Manifest})
+		}
+		isPublished := func(image Image) bool { return strings.Contains(target, directory.FormatCopyID(image.Manifest)) }
+		if index := slices.IndexFunc(candidates, isPublished); index > 0 {
+			s.publishedImages[reference] = candidates[index]
+		}
+	}
+}
+
+// getStartImage returns the image that a start of reference gets.
+func (s *state) getStartImage(reference string) Image {
+	if published, found := s.publishedImages[reference]; found {
+		return published
+	}
+	return s.Pointers[reference].Active
+}
