@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/index"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
 const (
@@ -21,6 +22,9 @@ const (
 	LargePackSize = 128 << 20
 	// MaxRepackedEntryCount limits the objects of a repacked pack, whose indexing a concurrent push must wait for.
 	MaxRepackedEntryCount = 16_384
+
+	// maxRepackedTableSize is what a node reads at once. Only the chunk lists of terabytes of files reach it.
+	maxRepackedTableSize = replica.MaxRangeLength
 
 	// packOverheadSize exceeds a header and a trailer.
 	packOverheadSize = 1 << 10
@@ -192,7 +196,8 @@ func (r *repacker) readBufferedChunk(ctx context.Context, record catalog.Record,
 func (r *repacker) writeCopy(ctx context.Context, loaded *loadedObject) error {
 	// The margin keeps a merge of nearly targetSize in one pack.
 	maxSize := r.targetSize + 2*pack.ChunkSize
-	if r.output != nil && (r.output.GetSize()+loaded.PackedSize() > maxSize || r.output.GetEntryCount() == MaxRepackedEntryCount) {
+	if r.output != nil && (r.output.GetSize()+loaded.PackedSize() > maxSize || r.output.GetEntryCount() == MaxRepackedEntryCount ||
+		r.output.GetTableSize()+loaded.PackedSize()-loaded.StoredSize > maxRepackedTableSize) {
 		if err := r.uploadOutput(ctx); err != nil {
 			return err
 		}

@@ -27,6 +27,9 @@ func (s *Store) uploadPack(ctx context.Context, created catalog.Pack, content []
 	if created.Summary, err = pack.Summarize(content); err != nil {
 		return err
 	}
+	if tableSize := created.Summary.TableSize(); tableSize > replica.MaxRangeLength {
+		return protocol.Errorf(protocol.CodeInvalid, "a file is too large: its pack's table has %d bytes, and a node reads at most %d", tableSize, replica.MaxRangeLength)
+	}
 	if err := s.flagCachedPack(ctx, &created); err != nil {
 		return err
 	}

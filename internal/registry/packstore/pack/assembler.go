@@ -32,6 +32,9 @@ func (a *Assembler) AddEntry(entry Entry, stored []byte) {
 // GetEntryCount returns the number of objects.
 func (a *Assembler) GetEntryCount() int { return len(a.entries.digests) }
 
+// GetTableSize returns the size of the table.
+func (a *Assembler) GetTableSize() int64 { return int64(len(a.entries.table)) }
+
 // GetSize returns the size of the file that Finish would return.
 func (a *Assembler) GetSize() int64 {
 	return int64(len(a.content) + len(a.entries.table) + trailerSize)
