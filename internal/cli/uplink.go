@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -28,6 +29,10 @@ func newUplinkCommand(name, summary string, fill func(*cobra.Command, *protocol.
 		settings, err := callRegistry(command, protocol.ChangeUplinkSettings, change)
 		if err != nil {
 			return err
+		}
+		isIgnored := func(requested *int64, stored int64) bool { return requested != nil && *requested != stored }
+		if isIgnored(change.MaxMeteredBytes, settings.MaxMeteredBytes) || isIgnored(change.HeartbeatSeconds, settings.HeartbeatSeconds) {
+			return errors.New("a node of release 3 has ignored --max-metered-update and --heartbeat-interval, and applied any other flag: repeat the command after the upgrade")
 		}
 		return printResult(command, settings,
 			[]any{"Paused:", settings.IsPaused},

@@ -193,3 +193,20 @@ func TestNodeOfRelease3RefusesAConditionalRolloutChange(t *testing.T) {
 		require.Equal(t, expected, cluster.runTagCommand("tag", "get", "app:stable"))
 	}
 }
+
+func TestOptionsThatANodeOfRelease3IgnoresFailOrApply(t *testing.T) {
+	t.Parallel()
+	cluster := startReleaseCluster(t, testenv.BuildRelease3(t), 1)
+	for _, site := range []string{"depot", "harbor"} {
+		cluster.requireSuccess("token", "create", "--site", site)
+	}
+	cluster.executable = ""
+	cluster.requireFailure("release 3 has ignored", "uplink", "set", "depot", "--max-metered-update", "50MB")
+	cluster.requireFailure("release 3 has ignored", "uplink", "set", "depot", "--heartbeat-interval", "1m")
+	cluster.requireSuccess("uplink", "set", "depot", "--heartbeat-interval", "0", "--mbps", "2")
+
+	page := cluster.requireSuccess("fleet", "status", "--limit", "1", "--json")
+	require.Contains(t, page, "depot")
+	require.NotContains(t, page, "harbor")
+	require.Contains(t, cluster.requireSuccess("fleet", "status", "--limit", "1", "--after", "depot", "--json"), "harbor")
+}
