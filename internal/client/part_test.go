@@ -59,11 +59,11 @@ func (s *partServer) newService(datagrams *datagram.Listener) *delivery.Service 
 			}
 			return s, nil
 		},
-		LoadPart: func(context.Context, protocol.PartRequest) ([]byte, error) {
+		OpenPart: func(context.Context, protocol.PartRequest) (delivery.Part, error) {
 			if s.beforeLoad != nil {
-				return s.content, s.beforeLoad()
+				return delivery.NewBytesPart(s.content), s.beforeLoad()
 			}
-			return s.content, nil
+			return delivery.NewBytesPart(s.content), nil
 		},
 		WatchAccess: func(ctx context.Context, _ *http.Request) (context.Context, context.CancelFunc) {
 			ctx, cancel := context.WithCancel(ctx)

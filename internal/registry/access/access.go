@@ -21,7 +21,7 @@ type Router struct {
 	isHeld       func(context.Context) (bool, error)
 	admission    admission
 	patterns     []string
-	// handlers has the typed handler of each route of Register, by path.
+	// handlers has the typed handler of each route of Register and RegisterList, by path.
 	handlers map[string]any
 }
 
@@ -41,7 +41,7 @@ func Register[Request, Response any](router *Router, route protocol.Route[Reques
 		}
 		return handle(ctx, request)
 	}
-	router.handlers[route.Path] = handleChecked
+	router.handlers[route.Path] = func(ctx context.Context, request Request) (any, error) { return handleChecked(ctx, request) }
 
 	handler := route.NewHandler(handleChecked)
 	if route.HasRequestIDHeader {
@@ -54,8 +54,9 @@ func Register[Request, Response any](router *Router, route protocol.Route[Reques
 }
 
 // CallRoute runs a route of Register for the caller of ctx, who has been authorized for the route's scope. requestID is as GetRequestID.
-func CallRoute[Request, Response any](ctx context.Context, router *Router, route protocol.Route[Request, Response], request Request, requestID string) (Response, error) {
-	handle := router.handlers[route.Path].(func(context.Context, Request) (Response, error))
+// The result is a Response, or a protocol.LazyList for a route of RegisterList.
+func CallRoute[Request, Response any](ctx context.Context, router *Router, route protocol.Route[Request, Response], request Request, requestID string) (any, error) {
+	handle := router.handlers[route.Path].(func(context.Context, Request) (any, error))
 	return handle(context.WithValue(ctx, requestIDKey{}, requestID), request)
 }
 
@@ -73,6 +74,10 @@ func (r *Router) Handle(pattern string, scope protocol.Scope, handler http.Handl
 	if pattern != "/" && scope != protocol.ScopeNode { // A node's stream is as slow as the client that feeds it.
 		handler = transport.RequireProgress(handler)
 	}
+	limiter := &r.admission
+	if streamCount, isStream := streamsPerClient[pattern]; isStream {
+		limiter = &admission{requestLimit: streamCount * r.admission.requestLimit}
+	}
 	r.mux.Handle(pattern, measureRequests(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		principal, err := r.Authorize(request, scope)
 		if protocol.HasCode(err, protocol.CodeUnauthenticated) {
@@ -87,7 +92,7 @@ func (r *Router) Handle(pattern string, scope protocol.Scope, handler http.Handl
 		if r.observer != nil {
 			writer = r.observer(writer, request)
 		}
-		r.admission.serveRequest(writer, request, handler)
+		limiter.serveRequest(writer, request, handler)
 	}))
 }
 

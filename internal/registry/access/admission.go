@@ -17,6 +17,10 @@ const (
 	overloadRetryDelay   = 5 * time.Second
 )
 
+// streamsPerClient has, for each route whose requests stay open, how many a node accepts for each of its connections.
+// Each route has its own limit, so that idle sites and slow downloads displace no short request.
+var streamsPerClient = map[string]int64{protocol.OpenSession.Pattern(): 1, protocol.WatchNodes.Pattern(): 2, protocol.StreamSegments.Pattern(): 1}
+
 // admission refuses the client requests that exceed a node's limits. It is safe for concurrent use.
 type admission struct {
 	requestLimit int64
@@ -45,9 +49,13 @@ func (a *admission) serveWithinLimits(writer http.ResponseWriter, request *http.
 	runningCount := a.runningCount.Add(1)
 	defer detach.CleanUp(request.Context(), func() { a.runningCount.Add(-1) })
 	refusal := &protocol.Error{Code: protocol.CodeOverloaded, RetryAfter: overloadRetryDelay}
-	switch socket := transport.GetSocket(request.Context()); {
-	case socket != nil && socket.IsOverLimit:
+	socket := transport.GetSocket(request.Context())
+	isOverLimit := socket != nil && socket.IsOverLimit
+	if isOverLimit {
 		writer.Header().Set("Connection", "close")
+	}
+	switch {
+	case isOverLimit && GetPrincipal(request.Context()).CheckScope(protocol.ScopePush) != nil: // Sites must not lock out a release or a rollback.
 		refusal.Message = "node is at its connection limit"
 	case runningCount > a.requestLimit:
 		refusal.Message = fmt.Sprintf("node is at its limit of %d requests", a.requestLimit)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -50,5 +51,32 @@ func TestUnfinishedAnonymousRequestsAreBoundedAndPingsPass(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, http.StatusTooManyRequests, serveRequest(route.Path))
 		require.Equal(t, http.StatusOK, serveRequest(protocol.Ping.Path))
+	})
+}
+
+func TestIdleStreamsDisplaceNoRequest(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		router := NewRouter(func(*http.Request) (Principal, error) { return Principal{Scope: protocol.ScopeSite}, nil })
+		router.admission.requestLimit = 2
+		route := protocol.NewRoute[protocol.Empty, protocol.Empty]("short", protocol.ScopeSite)
+		Register(router, route, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
+		for pattern := range streamsPerClient {
+			router.Handle(pattern, protocol.ScopeSite, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
+		}
+		serveRequest := func(path string) int {
+			response := httptest.NewRecorder()
+			router.ServeHTTP(response, httptest.NewRequest(http.MethodPost, path, nil))
+			return response.Code
+		}
+
+		for path, streamCount := range map[string]int{protocol.OpenSession.Path: 2, protocol.WatchNodes.Path: 4, protocol.StreamSegments.Path: 2} {
+			for range streamCount {
+				go func() { assert.Equal(t, http.StatusOK, serveRequest(path), path) }()
+			}
+			synctest.Wait()
+			require.Equal(t, http.StatusTooManyRequests, serveRequest(path), path)
+		}
+		require.Equal(t, http.StatusOK, serveRequest(route.Path))
 	})
 }

@@ -7,6 +7,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"reflect"
 
@@ -83,6 +84,13 @@ func newHandler(serve func(*http.Request) (any, error)) http.Handler {
 		response, err := serve(request)
 		if err != nil {
 			protocol.WriteError(writer, err)
+			return
+		}
+		if list, isLazy := response.(protocol.LazyList); isLazy {
+			protocol.NewRawHandler(func(_ context.Context, _ io.Reader, output *protocol.ResponseStream) error {
+				writer.Header().Set("Content-Type", "application/json")
+				return list.WriteJSON(output)
+			}).ServeHTTP(writer, request)
 			return
 		}
 		writer.Header().Set("Content-Type", "application/json")

@@ -24,7 +24,7 @@ type stream struct {
 	// wake has capacity 1. It tells the sending goroutine to select a credit again.
 	wake  chan struct{}
 	tasks sync.WaitGroup
-	// loadSlots limits the parts that are loaded at once.
+	// loadSlots limits the parts that are opened at once.
 	loadSlots chan struct{}
 	// latestPart belongs to the receiving goroutine.
 	latestPart *part
@@ -35,15 +35,15 @@ type stream struct {
 	unrequestedBytes int64
 }
 
-// part is shared by consecutive credits. stream.mutex guards the result of loading it.
+// part is shared by consecutive credits. stream.mutex guards the result of opening it.
 type part struct {
-	request  protocol.PartRequest
-	isLoaded bool
-	content  []byte
-	err      error
+	request protocol.PartRequest
+	isOpen  bool
+	Part
+	err error
 }
 
-// credit is a checked protocol.CreditFrame. Only the sending goroutine changes it.
+// credit is a checked protocol.CreditFrame. Only the sending goroutine changes it, apart from its blocks.
 type credit struct {
 	id                      uint64
 	rank                    transport.Rank
@@ -54,6 +54,8 @@ type credit struct {
 	// sentLog and err are the result of Config.BeginRead.
 	sentLog SentLog
 	err     error
+	// currentBlock and nextBlock are guarded by stream.mutex. Each is nil until it is needed.
+	currentBlock, nextBlock *blockRead
 }
 
 // newStream returns a stream without a sender.
@@ -67,6 +69,7 @@ func (s *stream) serveCredits(ctx context.Context, input *bufio.Reader, frames [
 	defer s.service.streamCount.Add(-1)
 
 	ctx, cancel := context.WithCancelCause(ctx)
+	defer s.removeCredits(func(*credit) bool { return true })
 	defer s.tasks.Wait()
 	defer cancel(nil)
 	defer func() { s.sender.CloseInput(context.Cause(ctx)) }()
@@ -132,7 +135,7 @@ func (s *stream) applyFrames(ctx context.Context, frames []protocol.CreditFrame)
 			added.sentLog, added.err = s.service.config.BeginRead(ctx, epoch)
 		}
 		if frame.Part != nil {
-			s.startLoading(ctx, added)
+			s.startOpening(ctx, added)
 		}
 		if err := s.addCredit(added, int64(min(frame.UnrequestedBytes, math.MaxInt64/2))); err != nil {
 			return err
@@ -151,22 +154,22 @@ func (s *stream) selectPart(request *protocol.PartRequest) error {
 	return nil
 }
 
-// startLoading loads the part of a credit in the background, so that a slow disk delays no other part.
-func (s *stream) startLoading(ctx context.Context, first *credit) {
-	loaded := first.part
+// startOpening opens the part of a credit in the background, so that a slow disk delays no other part.
+func (s *stream) startOpening(ctx context.Context, first *credit) {
+	opened := first.part
 	if first.err != nil {
-		loaded.isLoaded, loaded.err = true, first.err
+		opened.isOpen, opened.err = true, first.err
 		return
 	}
 	s.loadSlots <- struct{}{}
 	s.tasks.Go(func() {
-		content, err := s.service.config.LoadPart(ctx, loaded.request)
+		source, err := s.service.config.OpenPart(ctx, opened.request)
 		<-s.loadSlots
 
 		defer s.wakeSender()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		loaded.isLoaded, loaded.content, loaded.err = true, content, err
+		opened.isOpen, opened.Part, opened.err = true, source, err
 	})
 }
 
@@ -185,28 +188,41 @@ func (s *stream) withdrawCredit(id uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if index := slices.IndexFunc(s.credits, func(candidate *credit) bool { return candidate.id == id }); index >= 0 {
+		s.credits[index].releaseBlocks()
 		s.credits[index] = &credit{
-			id: id, part: &part{isLoaded: true}, frameCount: s.credits[index].frameCount, err: protocol.Errorf(protocol.CodeConflict, "credit %d was withdrawn", id),
+			id: id, part: &part{isOpen: true}, frameCount: s.credits[index].frameCount, err: protocol.Errorf(protocol.CodeConflict, "credit %d was withdrawn", id),
 		}
 	}
 }
 
 func (s *stream) removeCredit(id uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.credits = slices.DeleteFunc(s.credits, func(candidate *credit) bool { return candidate.id == id })
+	s.removeCredits(func(candidate *credit) bool { return candidate.id == id })
 }
 
-// selectCredit returns the most urgent credit whose part is loaded, or nil.
-func (s *stream) selectCredit() (best *credit) {
+func (s *stream) removeCredits(isRemoved func(*credit) bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, candidate := range s.credits {
-		if candidate.part.isLoaded && (best == nil || candidate.rank.Precedes(best.rank)) {
+		if isRemoved(candidate) {
+			candidate.releaseBlocks()
+		}
+	}
+	s.credits = slices.DeleteFunc(s.credits, isRemoved)
+}
+
+// selectSegment returns the most urgent credit that can send a frame, or nil, and that frame's segment or error.
+func (s *stream) selectSegment(ctx context.Context) (best *credit, segment []byte, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, candidate := range s.credits {
+		if s.prepareSegment(ctx, candidate) && (best == nil || candidate.rank.Precedes(best.rank)) {
 			best = candidate
 		}
 	}
-	return best
+	if best != nil {
+		segment, err = best.getSegment()
+	}
+	return best, segment, err
 }
 
 // countUnsentBytes belongs to the sending goroutine. It takes each segment for a full one.

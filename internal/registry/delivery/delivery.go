@@ -33,8 +33,8 @@ type SentLog interface {
 type Config struct {
 	// BeginRead refuses a robot that does not hold its site's lease at epoch, by a linearizable read.
 	BeginRead func(ctx context.Context, epoch uint64) (SentLog, error)
-	// LoadPart returns the verified content of a part that the caller may read.
-	LoadPart func(ctx context.Context, request protocol.PartRequest) ([]byte, error)
+	// OpenPart fails unless the caller may read the part.
+	OpenPart func(ctx context.Context, request protocol.PartRequest) (Part, error)
 	// GetUplinkPolicy returns the current policy of a site.
 	GetUplinkPolicy func(site string) protocol.UplinkPolicy
 	// Datagrams, unless nil, is at the address of the node's TCP listener, and carries the channels of protocol.OpenChannel.
@@ -49,6 +49,7 @@ type Config struct {
 // Service is one node's side of protocol.StreamSegments. It is safe for concurrent use.
 type Service struct {
 	config          Config
+	blocks          *blockPool
 	pacers          transport.PacerSet
 	limitedChannels channelSet
 	streamCount     atomic.Int64
@@ -59,7 +60,9 @@ type Service struct {
 }
 
 // NewService returns a Service.
-func NewService(config Config) *Service { return &Service{config: config} }
+func NewService(config Config) *Service {
+	return &Service{config: config, blocks: newBlockPool(transport.GetClientLimit() * blockBytesPerClient)}
+}
 
 // RegisterRoutes serves protocol.StreamSegments and protocol.OpenChannel.
 func (s *Service) RegisterRoutes(router *access.Router) {

@@ -35,7 +35,7 @@ func (s *stream) sendSegments(ctx context.Context) error {
 		if err := permit.Renew(func() error { return s.service.config.WaitForCPU(ctx) }); err != nil {
 			return err
 		}
-		delay, err := s.sendNextSegment()
+		delay, err := s.sendNextSegment(ctx)
 		if err != nil {
 			return err
 		}
@@ -55,13 +55,12 @@ func (s *stream) sendSegments(ctx context.Context) error {
 }
 
 // sendNextSegment sends one frame, or returns how long to wait for a wakeup.
-func (s *stream) sendNextSegment() (time.Duration, error) {
-	next := s.selectCredit()
+func (s *stream) sendNextSegment(ctx context.Context) (time.Duration, error) {
+	next, segment, err := s.selectSegment(ctx)
 	if next == nil {
 		s.sender.LeaveQueue()
 		return time.Hour, nil
 	}
-	segment, err := next.getSegment()
 	if err != nil {
 		return 0, s.sendError(next, err)
 	}
@@ -90,19 +89,28 @@ func (c *credit) countFrame() uint32 {
 	return *c.frameCount - 1
 }
 
+// checkRange returns the error with which c ends before any read.
+func (c *credit) checkRange() error {
+	err := cmp.Or(c.err, c.part.err)
+	if err == nil && (c.endSegment-1)*protocol.SegmentSize >= c.part.Size {
+		return protocol.Errorf(protocol.CodeInvalid, "segment %d exceeds the %d bytes of part %s", c.endSegment-1, c.part.Size, c.part.request.Part)
+	}
+	return err
+}
+
+// getSegment needs stream.mutex, and a true result of prepareSegment.
 func (c *credit) getSegment() ([]byte, error) {
-	content := c.part.content
-	if err := cmp.Or(c.err, c.part.err); err != nil {
+	if err := c.checkRange(); err != nil {
 		return nil, err
 	}
-	if (c.endSegment-1)*protocol.SegmentSize >= int64(len(content)) {
-		return nil, protocol.Errorf(protocol.CodeInvalid, "segment %d exceeds the %d bytes of part %s", c.endSegment-1, len(content), c.part.request.Part)
+	if c.currentBlock.err != nil {
+		return nil, c.currentBlock.err
 	}
-	remainder := content[c.nextSegment*protocol.SegmentSize:]
+	remainder := c.currentBlock.content[c.nextSegment%segmentsPerBlock*protocol.SegmentSize:]
 	return remainder[:min(len(remainder), protocol.SegmentSize)], nil
 }
 
 func (c *credit) recordSent() error {
 	segments := protocol.SegmentRange{Part: c.part.request.Index, FirstSegment: int(c.nextSegment), SegmentCount: 1}
-	return c.sentLog.RecordSent(c.part.request.Plan, protocol.NewSegmentSet(segments, int64(len(c.part.content))))
+	return c.sentLog.RecordSent(c.part.request.Plan, protocol.NewSegmentSet(segments, c.part.Size))
 }

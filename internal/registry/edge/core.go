@@ -3,11 +3,13 @@ package edge
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/delivery"
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
@@ -125,9 +127,15 @@ func (s CoreService) writePart(ctx context.Context, request partRequest, output 
 	if err != nil {
 		return err
 	}
-	content, err := s.Planner.LoadPart(ctx, request.Part)
+	part, err := s.Planner.OpenPart(ctx, request.Part)
+	// After the first write, the edge could not tell an expired plan from a failed connection.
+	var blocks net.Buffers
+	for index := int64(0); err == nil && index*delivery.BlockSize < part.Size; index++ {
+		blocks = append(blocks, nil)
+		blocks[index], err = part.ReadBlock(ctx, index)
+	}
 	if err == nil {
-		_, err = output.Write(content)
+		_, err = blocks.WriteTo(output)
 	}
 	return err
 }

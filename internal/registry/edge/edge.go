@@ -94,7 +94,7 @@ func Start(config Config) (*Service, error) {
 	s.router.Handle("/", protocol.ScopePublic, transport.RequireProgress(newForwarder(s.cores, &s.traffic.meter)))
 	source := &segmentSource{lifetime: ctx, cores: s.cores, checks: s.checks, sender: sender, parts: parts, grants: newGrantCache()}
 	delivery.NewService(delivery.Config{
-		BeginRead: source.beginRead, LoadPart: source.loadPart, GetUplinkPolicy: source.getUplinkPolicy, Datagrams: config.Datagrams, WaitForCPU: config.WaitForCPU,
+		BeginRead: source.beginRead, OpenPart: source.openPart, GetUplinkPolicy: source.getUplinkPolicy, Datagrams: config.Datagrams, WaitForCPU: config.WaitForCPU,
 	}).RegisterRoutes(s.router)
 	return s, nil
 }

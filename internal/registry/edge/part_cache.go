@@ -3,14 +3,17 @@ package edge
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"math"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -18,23 +21,30 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/delivery"
 )
 
 const (
 	memoryCacheBytes = 256 << 20
 	// entryOverheadBytes is charged for each part, so that small ones cannot use up the inodes.
 	entryOverheadBytes = 4 << 10
+	// maxWholeLoadCount limits the whole parts that are in memory because they are being fetched or verified.
+	maxWholeLoadCount = 32
+	maxLayoutCount    = 1 << 16
 )
 
 var fetchedBytesCounter = promauto.NewCounter(prometheus.CounterOpts{Name: "wisp_registry_edge_fetched_bytes_total", Help: "Bytes of parts that this edge has fetched from core nodes."})
 
-// partCache keeps the most recently used parts in memory and in one file each. It verifies each file that it reads, so it
+// partCache keeps the most recently used blocks in memory, and parts in one file each. It verifies each file that it reads, so it
 // syncs none, and a disk that is full, damaged or emptied costs only fetches. It is safe for concurrent use.
 type partCache struct {
-	directory     string
-	logger        *slog.Logger
-	loads         singleflight.Group
+	directory      string
+	logger         *slog.Logger
+	loads          singleflight.Group
+	wholeLoadSlots chan struct{}
+	// memory is keyed by the digests of blocks, and the others by those of parts.
 	memory, files *partIndex
+	layouts       *lru.Cache[object.Digest, partLayout]
 }
 
 func openPartCache(directory string, capacityBytes int64, logger *slog.Logger) (*partCache, error) {
@@ -54,6 +64,8 @@ func openPartCache(directory string, capacityBytes int64, logger *slog.Logger) (
 	slices.SortFunc(files, func(left, right fs.FileInfo) int { return left.ModTime().Compare(right.ModTime()) })
 
 	c := &partCache{directory: directory, logger: logger, memory: newPartIndex(memoryCacheBytes), files: newPartIndex(capacityBytes)}
+	c.wholeLoadSlots = make(chan struct{}, maxWholeLoadCount)
+	c.layouts, _ = lru.New[object.Digest, partLayout](maxLayoutCount) // Only a count below 1 is an error.
 	for _, file := range files {
 		if digest, err := object.ParseDigest("sha256:" + file.Name()); err == nil {
 			c.removeFiles(c.files.addEntry(digest, partEntry{size: file.Size()})...)
@@ -62,55 +74,121 @@ func openPartCache(directory string, capacityBytes int64, logger *slog.Logger) (
 	return c, nil
 }
 
-// loadPart calls fetch, which returns verified content, unless the part is cached or another caller is fetching it.
-func (c *partCache) loadPart(ctx context.Context, digest object.Digest, fetch func() ([]byte, error)) ([]byte, error) {
-	if entry, found := c.memory.findEntry(digest); found {
-		c.files.findEntry(digest)
-		return entry.content, nil
+// openPart calls fetch, which returns verified content, unless the part is cached or another caller is fetching it.
+// Reading a block calls it again if the cache has since lost that block.
+func (c *partCache) openPart(ctx context.Context, digest object.Digest, fetch func() (partBlocks, error)) (delivery.Part, error) {
+	loadWhole := func(ctx context.Context) (wholePart, error) {
+		return shareLoad(ctx, &c.loads, digest.Hex(), func() (wholePart, error) { return c.readOrFetchPart(digest, fetch) })
 	}
+	layout, found := c.layouts.Get(digest)
+	if !found {
+		whole, err := loadWhole(ctx)
+		if err != nil {
+			return delivery.Part{}, err
+		}
+		layout = whole.layout
+	}
+
+	return delivery.Part{Size: layout.size, ReadBlock: func(ctx context.Context, index int64) ([]byte, error) {
+		c.files.findEntry(digest)
+		if entry, found := c.memory.findEntry(layout.blockDigests[index]); found {
+			return entry.content, nil
+		}
+		block, err := shareLoad(ctx, &c.loads, fmt.Sprint(digest, "/", index), func() ([]byte, error) { return c.readBlock(digest, layout, index), nil })
+		if block != nil || err != nil {
+			return block, err
+		}
+		whole, err := loadWhole(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return whole.blocks[index], nil
+	}}, nil
+}
+
+// shareLoad returns the result of load, or of the running load of key.
+func shareLoad[Value any](ctx context.Context, loads *singleflight.Group, key string, load func() (Value, error)) (value Value, err error) {
 	for {
 		var isOwnLoad bool
-		results := c.loads.DoChan(digest.Hex(), func() (any, error) {
+		results := loads.DoChan(key, func() (any, error) {
 			isOwnLoad = true
-			return c.readOrFetchPart(digest, fetch)
+			return load()
 		})
 		select {
 		case result := <-results:
 			// A refusal of another caller's token says nothing about this one.
 			if result.Err == nil || isOwnLoad || protocol.IsRetryable(result.Err) {
-				content, _ := result.Val.([]byte)
-				return content, result.Err
+				return result.Val.(Value), result.Err
 			}
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return value, context.Cause(ctx)
 		}
 	}
 }
 
-func (c *partCache) readOrFetchPart(digest object.Digest, fetch func() ([]byte, error)) ([]byte, error) {
-	if entry, found := c.memory.findEntry(digest); found {
-		return entry.content, nil
+// readBlock returns nil unless the part's file has the block intact.
+func (c *partCache) readBlock(digest object.Digest, layout partLayout, index int64) []byte {
+	file, err := os.Open(c.getPath(digest))
+	if err != nil {
+		return nil
 	}
-	content, err := os.ReadFile(c.getPath(digest))
-	if err == nil && object.ComputeDigest(content) == digest {
-		c.files.findEntry(digest)
-	} else {
-		if content, err = fetch(); err != nil {
-			return nil, err
-		}
-		fetchedBytesCounter.Add(float64(len(content)))
-		c.writeFile(digest, content)
+	defer file.Close()
+	block := make([]byte, min(delivery.BlockSize, layout.size-index*delivery.BlockSize))
+	if _, err := file.ReadAt(block, index*delivery.BlockSize); err != nil || object.ComputeDigest(block) != layout.blockDigests[index] {
+		return nil
 	}
-	c.memory.addEntry(digest, partEntry{size: int64(len(content)), content: content})
-	return content, nil
+	c.memory.addEntry(layout.blockDigests[index], partEntry{size: int64(len(block)), content: block})
+	return block
 }
 
-func (c *partCache) writeFile(digest object.Digest, content []byte) {
-	evicted := c.files.addEntry(digest, partEntry{size: int64(len(content))})
+type wholePart struct {
+	blocks partBlocks
+	layout partLayout
+}
+
+func (c *partCache) readOrFetchPart(digest object.Digest, fetch func() (partBlocks, error)) (wholePart, error) {
+	c.wholeLoadSlots <- struct{}{}
+	defer func() { <-c.wholeLoadSlots }()
+	blocks, err := c.readFile(digest)
+	isFetched := err != nil
+	if isFetched {
+		if blocks, err = fetch(); err != nil {
+			return wholePart{}, err
+		}
+	}
+
+	layout := blocks.computeLayout()
+	if isFetched {
+		fetchedBytesCounter.Add(float64(layout.size))
+		c.writeFile(digest, layout.size, blocks)
+	}
+	for index, block := range blocks {
+		c.memory.addEntry(layout.blockDigests[index], partEntry{size: int64(len(block)), content: block})
+	}
+	c.layouts.Add(digest, layout)
+	return wholePart{blocks, layout}, nil
+}
+
+func (c *partCache) readFile(digest object.Digest) (partBlocks, error) {
+	file, err := os.Open(c.getPath(digest))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return readPartBlocks(file, digest)
+}
+
+func (c *partCache) writeFile(digest object.Digest, size int64, blocks partBlocks) {
+	evicted := c.files.addEntry(digest, partEntry{size: size})
 	if c.removeFiles(evicted...); slices.Contains(evicted, digest) {
 		return
 	}
-	if err := os.WriteFile(c.getPath(digest), content, 0o600); err != nil {
+	file, err := os.OpenFile(c.getPath(digest), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err == nil {
+		_, err = new(net.Buffers(slices.Clone(blocks))).WriteTo(file)
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
 		c.logger.Warn("cannot cache a part", "error", err)
 		c.removeFiles(digest)
 	}
@@ -128,7 +206,7 @@ func (c *partCache) getPath(digest object.Digest) string {
 	return filepath.Join(c.directory, digest.Hex())
 }
 
-// partEntry has content only in the index of the memory.
+// partEntry has content, which is one block, only in the index of the memory.
 type partEntry struct {
 	size    int64
 	content []byte

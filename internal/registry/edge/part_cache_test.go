@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"bytes"
+	"context"
 	"log/slog"
 	"os"
 	"sync"
@@ -14,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/delivery"
 )
 
 const testPartSize = 10_000
@@ -22,6 +25,23 @@ func openTestCache(t *testing.T, directory string, partCount int64) *partCache {
 	cache, err := openPartCache(directory, partCount*(testPartSize+entryOverheadBytes), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	return cache
+}
+
+// loadPart joins the blocks of a part.
+func (c *partCache) loadPart(ctx context.Context, digest object.Digest, fetch func() ([]byte, error)) (content []byte, err error) {
+	part, err := c.openPart(ctx, digest, func() (partBlocks, error) {
+		content, err := fetch()
+		if err != nil {
+			return nil, err
+		}
+		return readPartBlocks(bytes.NewReader(content), digest)
+	})
+	for index := int64(0); err == nil && int64(len(content)) < part.Size; index++ {
+		var block []byte
+		block, err = part.ReadBlock(ctx, index)
+		content = append(content, block...)
+	}
+	return content, err
 }
 
 // loadTestPart requires the right content, and reports whether it was fetched.
@@ -93,4 +113,18 @@ func TestCallersShareOneFetchButNoRefusal(t *testing.T) {
 		callers.Wait()
 		require.EqualValues(t, 1, fetchCount.Load())
 	})
+}
+
+func TestEvictedBlocksAreReadFromTheFileAndVerified(t *testing.T) {
+	for _, size := range []int{2 * delivery.BlockSize, 2*delivery.BlockSize + 1} {
+		cache, content := openTestCache(t, t.TempDir(), 1000), testenv.GenerateContent(1, size)
+		cache.memory = newPartIndex(0)
+		require.True(t, loadTestPart(t, cache, content))
+		require.False(t, loadTestPart(t, cache, content))
+
+		damaged := bytes.Clone(content)
+		damaged[size-1]++
+		require.NoError(t, os.WriteFile(cache.getPath(object.ComputeDigest(content)), damaged, 0o600))
+		require.True(t, loadTestPart(t, cache, content))
+	}
 }

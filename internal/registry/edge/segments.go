@@ -3,14 +3,12 @@ package edge
 import (
 	"context"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/recipe"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/delivery"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
@@ -89,8 +87,8 @@ func (s *segmentSource) getUplinkPolicy(site string) (policy protocol.UplinkPoli
 	return policy
 }
 
-// loadPart first authorizes a caller with repository patterns, because the cache is shared by all.
-func (s *segmentSource) loadPart(ctx context.Context, part protocol.PartRequest) ([]byte, error) {
+// openPart first authorizes a caller with repository patterns, because the cache is shared by all.
+func (s *segmentSource) openPart(ctx context.Context, part protocol.PartRequest) (delivery.Part, error) {
 	request := partRequest{Authorization: getCredential(ctx).authorization, Part: part}
 	if caller := access.GetPrincipal(ctx); caller.IsLimited() {
 		if err := s.grants.checkAccess(ctx, caller.Repositories, part, func() (protocol.RepositoryPatterns, error) {
@@ -98,14 +96,14 @@ func (s *segmentSource) loadPart(ctx context.Context, part protocol.PartRequest)
 			defer cancel()
 			return callCore(ctx, s.cores, part.Plan.Hex(), authorizePart, request)
 		}); err != nil {
-			return nil, err
+			return delivery.Part{}, err
 		}
 	}
-	return s.parts.loadPart(ctx, part.Part, func() ([]byte, error) { return s.fetchPart(request) })
+	return s.parts.openPart(ctx, part.Part, func() (partBlocks, error) { return s.fetchPart(request) })
 }
 
 // fetchPart outlasts the request that needs it, because others may wait for it. All edges ask the same core node for a part.
-func (s *segmentSource) fetchPart(request partRequest) (content []byte, err error) {
+func (s *segmentSource) fetchPart(request partRequest) (blocks partBlocks, err error) {
 	ctx, cancel := context.WithTimeout(s.lifetime, fetchTimeout)
 	defer cancel()
 	err = s.cores.tryUpstreams(ctx, request.Part.Part.Hex(), func(core *upstream) error {
@@ -116,13 +114,10 @@ func (s *segmentSource) fetchPart(request partRequest) (content []byte, err erro
 			return err
 		}
 		defer body.Close()
-		if content, err = io.ReadAll(io.LimitReader(body, recipe.MaxEncodedSize)); err != nil {
-			return err
-		}
-		if actual := object.ComputeDigest(content); actual != request.Part.Part {
-			return fmt.Errorf("part from node %s: expected digest %s, actual digest %s", core.node.Name, request.Part.Part, actual)
+		if blocks, err = readPartBlocks(body, request.Part.Part); err != nil {
+			return fmt.Errorf("node %s: %w", core.node.Name, err)
 		}
 		return nil
 	})
-	return content, err
+	return blocks, err
 }

@@ -29,7 +29,11 @@ func (s *session) loadFirstSegments(ctx context.Context, response protocol.PlanR
 	if first.Index != 1 || !s.offer.takeBytes(byteCount) {
 		return nil
 	}
-	content, err := s.service.planner.LoadPart(ctx, protocol.PartRequest{Epoch: s.granted.Epoch, Part: first.Part.Digest, Plan: first.Plan, Index: first.Index})
+	part, err := s.service.planner.OpenPart(ctx, protocol.PartRequest{Epoch: s.granted.Epoch, Part: first.Part.Digest, Plan: first.Plan, Index: first.Index})
+	var content []byte
+	if err == nil {
+		content, err = part.ReadBlock(ctx, 0)
+	}
 	if err != nil {
 		return nil // The leader's credit gets the error.
 	}

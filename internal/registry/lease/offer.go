@@ -10,6 +10,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/delivery"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
@@ -31,7 +32,7 @@ type standingOffer struct {
 type Planner interface {
 	// StreamPlan must check the request's epoch. It may pass parts to sendParts instead of returning them.
 	StreamPlan(ctx context.Context, request protocol.PlanRequest, sendParts func([][]byte)) (protocol.PlanResponse, error)
-	LoadPart(ctx context.Context, request protocol.PartRequest) ([]byte, error)
+	OpenPart(ctx context.Context, request protocol.PartRequest) (delivery.Part, error)
 }
 
 // SetPlanner must be called before serving.

@@ -70,16 +70,7 @@ func (s *TagStore) ScanTagHistory(ctx context.Context, reference protocol.Refere
 	})
 }
 
-// GetTagHistory returns every change of a tag, oldest first.
-func (s *TagStore) GetTagHistory(ctx context.Context, reference protocol.Reference) (events []protocol.TagEvent, err error) {
-	err = s.ScanTagHistory(ctx, reference, func(event protocol.TagEvent) error {
-		events = append(events, event)
-		return nil
-	})
-	return events, err
-}
-
-// ListTagVersions is GetTagHistory with only the candidate of each rollout.
+// ListTagVersions returns the events of ScanTagHistory with only the candidate of each rollout.
 func (s *TagStore) ListTagVersions(ctx context.Context, reference protocol.Reference) (events []protocol.TagEvent, err error) {
 	err = s.scanWholeHistory(ctx, reference, func(entry historyEntry) error {
 		entry.Rollout = protocol.Rollout{Candidate: entry.Rollout.Candidate}

@@ -60,12 +60,18 @@ func (s *Store) ListEntries(ctx context.Context, packID uuid.UUID) ([]pack.Entry
 
 // ListChunks returns the chunks of an object, or none if it has at most pack.ChunkSize bytes. It fails like OpenObject.
 func (s *Store) ListChunks(ctx context.Context, digest object.Digest) ([]object.Digest, error) {
-	// The content determines the chunks, so an entry of any pack, even a removed one, is correct.
+	entry, err := s.FindEntry(ctx, digest)
+	return entry.Chunks, err
+}
+
+// FindEntry returns an entry with the size and the chunks of an object. It fails like OpenObject.
+func (s *Store) FindEntry(ctx context.Context, digest object.Digest) (pack.Entry, error) {
+	// The content determines both, so an entry of any pack, even a removed one, is correct.
 	if locations, err := s.findLocations(digest); err == nil && len(locations) > 0 {
-		return locations[0].Chunks, nil
+		return locations[0].Entry, nil
 	}
 	loaded, err := s.loadObject(ctx, digest)
-	return loaded.Chunks, err
+	return loaded.Entry, err
 }
 
 // IsUnlisted reports whether the table of every readable pack is known, and none lists digest. It is false after any failure.

@@ -9,14 +9,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
@@ -61,31 +59,19 @@ func listMoves(events []protocol.TagEvent) []tagMove {
 	return moves
 }
 
-// describeHistory implements protocol.DescribeTagHistory. It encodes one event at a time, because the sites and pins of
-// all events may take hundreds of megabytes.
-func (s *Service) describeHistory(ctx context.Context, reference protocol.Reference, output *protocol.ResponseStream) error {
-	if err := access.GetPrincipal(ctx).CheckRepositories(reference.Repository); err != nil {
-		return err
-	}
+// describeHistory implements protocol.DescribeTagHistory. The sites and pins of all events may take gigabytes.
+func (s *Service) describeHistory(ctx context.Context, reference protocol.Reference, visit func(protocol.DescribedTagEvent) error) error {
 	descriptions, err := s.describeMoves(ctx, reference)
 	if err != nil {
 		return err
 	}
-	encoder := cbor.NewEncoder(output)
-	if err := encoder.StartIndefiniteArray(); err != nil {
-		return err
-	}
-	err = s.config.Metadata.Tags.ScanTagHistory(ctx, reference, func(event protocol.TagEvent) error {
+	return s.config.Metadata.Tags.ScanTagHistory(ctx, reference, func(event protocol.TagEvent) error {
 		described := protocol.DescribedTagEvent{TagEvent: event}
 		if len(descriptions) > 0 { // The tag may have moved meanwhile.
 			described.MoveDescription, descriptions = descriptions[0], descriptions[1:]
 		}
-		return encoder.Encode(cbor.RawMessage(protocol.Marshal(described)))
+		return visit(described)
 	})
-	if err != nil {
-		return err
-	}
-	return encoder.EndIndefinite()
 }
 
 // describeMoves returns the description of each event of a tag.

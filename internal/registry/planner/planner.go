@@ -20,6 +20,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 	"github.com/wisp-registry/wisp/internal/registry/visibility"
 )
 
@@ -105,11 +106,12 @@ type Service struct {
 	relatedContents *cache[*recipe.RelatedContents]
 	searchSlots     *semaphore.Weighted
 	// holeSizes has the results of measureObjectHoles.
-	holeSizes *cache[int64]
-	summaries *recipe.SummaryCache
-	plans     *cache[*storedPlan]
-	variants  *cache[planVariant]
-	objects   *cache[[]byte]
+	holeSizes  *cache[int64]
+	summaries  *recipe.SummaryCache
+	plans      *cache[*storedPlan]
+	variants   *cache[planVariant]
+	objects    *cache[[]byte]
+	chunkLists *cache[pack.Entry]
 	// progressTables has the results of bundle.MeasureProgress.
 	progressTables *cache[[]int64]
 }
@@ -146,6 +148,7 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 		plans:           newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
 		variants:        newCache(tasks, variantCacheSize, func(variant planVariant) int { return entrySize + len(variant.Choices) }),
 		progressTables:  newCache(tasks, artifactCacheSize, func(progress []int64) int { return entrySize + 8*len(progress) }),
+		chunkLists:      newCache(tasks, artifactCacheSize, func(entry pack.Entry) int { return entrySize + len(entry.Chunks)*len(object.Digest{}) }),
 		objects:         newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
 	}
 	s.attempts = newAttemptLog(config.Metadata, config.NodeName, s.getProcessID)
@@ -170,28 +173,16 @@ func (s *Service) RegisterRoutes(router *access.Router, runner *jobs.Runner) {
 	access.Register(router, protocol.ReadPage, s.readPage)
 	access.Register(router, protocol.ReadManifestDiff, s.readManifestDiff)
 	jobs.Register(router, runner, protocol.DiffJob, addRepair(s, s.diffImages))
-	router.Handle(protocol.DescribeTagHistory.Pattern(), protocol.DescribeTagHistory.Scope, protocol.DescribeTagHistory.NewStreamHandler(s.describeHistory))
+	access.RegisterList(router, protocol.DescribeTagHistory, s.describeHistory)
 	access.Register(router, computeRoute, s.computeForPeer)
 	access.Register(router, uploadRoute, s.receiveUploadNotice)
 	access.Register(router, processRoute, func(context.Context, protocol.Empty) (string, error) { return s.attempts.processID, nil })
 }
 
-// LoadPart returns the verified content of a part that the caller of ctx may read.
-func (s *Service) LoadPart(ctx context.Context, request protocol.PartRequest) ([]byte, error) {
-	return addRepair(s, s.loadPart)(ctx, request)
-}
-
-// AuthorizePart fails if LoadPart would refuse the caller of ctx. It reads no part. It returns patterns with which any
+// AuthorizePart fails if OpenPart would refuse the caller of ctx. It reads no part. It returns patterns with which any
 // caller may read the part: those of this one, without site data unless that is necessary.
 func (s *Service) AuthorizePart(ctx context.Context, request protocol.PartRequest) (protocol.RepositoryPatterns, error) {
 	return addRepair(s, s.findSufficientPatterns)(ctx, request)
-}
-
-func (s *Service) loadPart(ctx context.Context, request protocol.PartRequest) ([]byte, error) {
-	if err := s.authorizePart(ctx, request); err != nil {
-		return nil, err
-	}
-	return s.loadObject(ctx, request.Part)
 }
 
 func (s *Service) readPage(ctx context.Context, request protocol.PageRequest) ([]byte, error) {
@@ -206,15 +197,4 @@ func (s *Service) readPage(ctx context.Context, request protocol.PageRequest) ([
 		return nil, protocol.Errorf(protocol.CodeNotFound, "read manifest page: %w", err)
 	}
 	return content, err
-}
-
-// loadObject returns the verified content of an artifact's object.
-func (s *Service) loadObject(ctx context.Context, digest object.Digest) ([]byte, error) {
-	return s.objects.getValue(ctx, digest, func(ctx context.Context) ([]byte, error) {
-		content, err := object.ReadAll(ctx, s.config.Packs, digest, maxArtifactSize)
-		if packstore.IsDataLoss(err) {
-			return nil, lostObjectError{digest, protocol.Errorf(protocol.CodeNotFound, "plan has expired: %w", err)}
-		}
-		return content, err
-	})
 }

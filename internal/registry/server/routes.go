@@ -19,7 +19,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.ReturnWithdrawals, withEmptyResponse(n.receiveWithdrawals))
 	access.Register(router, protocol.SetTag, n.followerGuard.SetTag)
 	access.Register(router, protocol.AddSignature, withEmptyResponse(store.Versions.AddSignature))
-	access.Register(router, protocol.GetTagHistory, store.Tags.GetTagHistory)
+	access.RegisterList(router, protocol.GetTagHistory, store.Tags.ScanTagHistory)
 	access.Register(router, protocol.DeleteTag, withEmptyResponse(store.Tags.DeleteTag))
 	access.Register(router, protocol.DeleteImage, withEmptyResponse(store.Versions.DeleteVersion))
 	access.Register(router, protocol.ListTags, func(ctx context.Context, request protocol.ListRequest) ([]protocol.TagEvent, error) {

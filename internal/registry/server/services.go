@@ -145,7 +145,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 			}
 			return leaseService.BeginRead(ctx, epoch)
 		},
-		LoadPart: plannerService.LoadPart, GetUplinkPolicy: fleetService.GetUplinkPolicy, WaitForCPU: n.downloads.waitForCPU, Datagrams: n.datagrams,
+		OpenPart: plannerService.OpenPart, GetUplinkPolicy: fleetService.GetUplinkPolicy, WaitForCPU: n.downloads.waitForCPU, Datagrams: n.datagrams,
 		WatchAccess: n.cancelOnRevocation,
 	}).RegisterRoutes(router)
 	edge.CoreService{
