@@ -72,9 +72,9 @@ type RobotState struct {
 	// IsTransient marks the report of a command such as "wisp pull", which does not know the tags that the agent follows.
 	IsTransient bool `cbor:"8,keyasint,omitempty" json:"-"`
 	// DamagedImages are the references that Images lacks because Digest awaits a repair. Each has only its reference and digests.
-	DamagedImages []ImageStatus `cbor:"110,keyasint,omitempty" json:"damaged_images,omitempty"`
+	DamagedImages []ImageStatus `cbor:"9,keyasint,omitempty" json:"damaged_images,omitempty"`
 	// OmittedImageCount is the number of images that Truncate has dropped from Images and DamagedImages.
-	OmittedImageCount int `cbor:"111,keyasint,omitempty" json:"omitted_image_count,omitempty"`
+	OmittedImageCount int `cbor:"10,keyasint,omitempty" json:"omitted_image_count,omitempty"`
 }
 
 // ListHeldImages returns every reported image of which the robot has files, complete or not.
