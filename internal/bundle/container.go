@@ -46,15 +46,15 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) {
 		if bytecode.HaveSameCode(current.base, current.target) {
 			continue
 		}
-		maxSize, joinedSize := e.expansionBudget, int(measureJoinedBase(current.Base))
+		options, joinedSize := container.Options{MaxSize: e.expansionBudget, IsExtended: e.isOffered(CodecArchive), Directory: e.spoolDirectory}, int(measureJoinedBase(current.Base))
 		if e.hasManyItems || joinedSize > 0 {
-			// Such an item is not decoded through a temporary file.
-			maxSize = min(maxSize, max(e.getExpansionMemory()-delta.DecoderMemory-joinedSize-len(current.target), 0)/2)
+			// Such an item is not decoded through a temporary file, and another item may make its section one of CodecArchive.
+			options.MaxSize = min(options.MaxSize, max(e.decoderMemory-getExtraMemory(options.IsExtended)-delta.DecoderMemory-joinedSize-len(current.target), 0)/2)
 		}
-		expansion, err := e.expandInput(ctx, current, maxSize)
+		expansion, err := e.expandWithinDecoderMemory(ctx, current, options)
 		if err != nil {
 			e.recordFallback(fmt.Errorf("expand object %s: %w", current.Target.Digest, err))
-		} else if expansion != nil && len(expansion.Target)+len(current.target) <= e.getExpansionMemory() && isRecordSizeAcceptable(ctx, current, expansion) {
+		} else if expansion != nil && isRecordSizeAcceptable(ctx, current, expansion) {
 			current.expansion = expansion
 			e.expansionBudget -= max(len(expansion.Base), len(expansion.Target))
 			e.memory.addGrowth(len(expansion.Base) + len(expansion.Target) - len(current.base) - len(current.target))
@@ -62,16 +62,41 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) {
 	}
 }
 
-// getExpansionMemory returns the part of DecoderMemory that an expanded item may use.
-func (e *encoder) getExpansionMemory() int {
-	if e.isOffered(CodecArchive) {
-		return DecoderMemory - archiveMemory
-	}
-	return DecoderMemory
+// GetMaxExpandedSize returns the largest expansion from which a decoder rebuilds one item of size bytes.
+func GetMaxExpandedSize(size int64) int64 {
+	return int64(computeMaxExpandedSize(DecoderMemory, int(min(size, DecoderMemory)), false))
 }
 
-func (e *encoder) getExpansionOptions(maxSize int) container.Options {
-	return container.Options{MaxSize: maxSize, IsExtended: e.isOffered(CodecArchive), Directory: e.spoolDirectory}
+// computeMaxExpandedSize is GetMaxExpandedSize for a decoder with memory bytes, and an item that may need CodecArchive.
+func computeMaxExpandedSize(memory, size int, isArchive bool) int {
+	return min(MaxExpandedSize, memory-getExtraMemory(isArchive)-size)
+}
+
+func getExtraMemory(isArchive bool) int {
+	if isArchive {
+		return archiveMemory
+	}
+	return 0
+}
+
+// fitsArchiveDecoder reports whether the expansion of current, if any, leaves a decoder the memory of CodecArchive.
+func (e *encoder) fitsArchiveDecoder(current *input, expansion *container.Expansion) bool {
+	return expansion == nil || len(expansion.Target) <= computeMaxExpandedSize(e.decoderMemory, len(current.target), true)
+}
+
+// expandWithinDecoderMemory does without CodecArchive if the item leaves no memory for that.
+func (e *encoder) expandWithinDecoderMemory(ctx context.Context, current *input, options container.Options) (*container.Expansion, error) {
+	options.MaxSize = min(options.MaxSize, computeMaxExpandedSize(e.decoderMemory, len(current.target), false))
+	expansion, err := e.expandInput(ctx, current, options)
+	if err != nil || e.fitsArchiveDecoder(current, expansion) || !expansion.IsExtended {
+		return expansion, err
+	}
+	cause := fmt.Errorf("%d bytes that expand to %d exceed the decoder's memory", len(current.target), len(expansion.Target))
+	options.IsExtended = false
+	if expansion, err = e.expandInput(ctx, current, options); err == nil && expansion == nil {
+		return nil, cause
+	}
+	return expansion, err
 }
 
 // isRecordSizeAcceptable rejects an expansion whose record, which is large for an unknown compressor, exceeds the
@@ -85,11 +110,11 @@ func isRecordSizeAcceptable(ctx context.Context, current *input, expansion *cont
 	return err == nil && len(expansion.Record) < len(current.target)-alignment.EstimateCost(delta.LevelFast).MatchedBytes
 }
 
-func (e *encoder) expandInput(ctx context.Context, current *input, maxSize int) (_ *container.Expansion, err error) {
+func (e *encoder) expandInput(ctx context.Context, current *input, options container.Options) (_ *container.Expansion, err error) {
 	defer RecoverPanic(&err)
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // Large tables are mapped files.
 	if current.Kind != KindContainerPiece {
-		return e.expandWholeInput(ctx, current, maxSize)
+		return e.expandWholeInput(ctx, current, options)
 	}
 	ranges := []Range{current.Target}
 	if current.base != nil {
@@ -108,17 +133,17 @@ func (e *encoder) expandInput(ctx context.Context, current *input, maxSize int) 
 		defer reader.Close()
 		sides[side] = container.Input{File: reader, Offset: byteRange.Offset, Length: byteRange.Length, Index: index}
 	}
-	return container.Expand(ctx, sides[1], sides[0], e.getExpansionOptions(maxSize))
+	return container.Expand(ctx, sides[1], sides[0], options)
 }
 
 // expandWholeInput measures the expansion and reserves its memory first, because no Spec foresees a stream that
 // inflates a thousandfold.
-func (e *encoder) expandWholeInput(ctx context.Context, current *input, maxSize int) (*container.Expansion, error) {
+func (e *encoder) expandWholeInput(ctx context.Context, current *input, options container.Options) (*container.Expansion, error) {
 	// Nested streams are not measured.
 	const nestedFactor, nestedAllowance = 16, 1 << 20
 	measureExpansion := func(content []byte) (int, error) {
 		size, err := container.MeasureExpandedSize(ctx, content)
-		return int(min(size, int64(maxSize))), err
+		return int(min(size, int64(options.MaxSize))), err
 	}
 	var baseSize, targetSize int
 	var baseErr, targetErr error
@@ -131,7 +156,8 @@ func (e *encoder) expandWholeInput(ctx context.Context, current *input, maxSize 
 	if err := e.memory.reserveGrowth(growth); err != nil {
 		return nil, err
 	}
-	return container.Expand(ctx, newContainerInput(current.base), newContainerInput(current.target), e.getExpansionOptions(min(maxSize, nestedFactor*largestSize+nestedAllowance)))
+	options.MaxSize = min(options.MaxSize, nestedFactor*largestSize+nestedAllowance)
+	return container.Expand(ctx, newContainerInput(current.base), newContainerInput(current.target), options)
 }
 
 // measureJoinedBase returns the bytes of base that a decoder holds beside its expansion.

@@ -73,6 +73,8 @@ type encoder struct {
 	codecs         []Codec
 	effort         Effort
 	spoolDirectory string
+	// decoderMemory is DecoderMemory, except in tests.
+	decoderMemory int
 	// expansionBudget is the size that the remaining items may expand to.
 	expansionBudget int
 	hasManyItems    bool
@@ -106,7 +108,7 @@ func EncodeWithin(ctx context.Context, output io.Writer, spec Spec, source objec
 
 	var err error
 	for range maxAttemptCount {
-		e := encoder{source: source, codecs: codecs, effort: min(spec.Effort, EffortLow), spoolDirectory: resources.SpoolDirectory}
+		e := encoder{source: source, codecs: codecs, effort: min(spec.Effort, EffortLow), spoolDirectory: resources.SpoolDirectory, decoderMemory: DecoderMemory}
 		e.memory = encoderMemory{reserve: resources.ReserveMemory, cancel: cancel, initialSize: spec.measureEncoderMemory(0)}
 		if err = e.encodeBundle(ctx, output, spec); err == nil {
 			return e.report, nil

@@ -56,7 +56,7 @@ func (s splitter) splitContainer(ctx context.Context, current *file, isExecutabl
 
 	size, expandedSize := max(current.Size, current.base.Size), max(target.ExpandedSize(), base.ExpandedSize())
 	isIndivisible := isExecutable || target.MaxFrameSize() > maxWholeSize
-	mustStayWhole := isIndivisible && expandedSize <= bundle.MaxExpandedSize && size+expandedSize <= bundle.DecoderMemory
+	mustStayWhole := isIndivisible && expandedSize <= bundle.GetMaxExpandedSize(size)
 	if max(size, expandedSize) <= maxWholeArchiveSize || mustStayWhole {
 		return []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: target.ExpandedSize()}}
 	}

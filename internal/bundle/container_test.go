@@ -1,0 +1,50 @@
+package bundle
+
+import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/base/testenv"
+)
+
+func buildCompressedTar(t *testing.T, names ...string) (compressed []byte, expandedSize int) {
+	var plain, output bytes.Buffer
+	archive := tar.NewWriter(&plain)
+	for _, name := range names {
+		content := fmt.Appendf(nil, "%x", testenv.GenerateContent(name, 100_000))
+		require.NoError(t, archive.WriteHeader(&tar.Header{Name: name, Size: int64(len(content))}))
+		_, err := archive.Write(content)
+		require.NoError(t, err)
+	}
+	require.NoError(t, archive.Close())
+	compressor := gzip.NewWriter(&output)
+	_, err := compressor.Write(plain.Bytes())
+	require.NoError(t, err)
+	require.NoError(t, compressor.Close())
+	return output.Bytes(), plain.Len()
+}
+
+// The planner keeps a file whole up to GetMaxExpandedSize, whichever codecs are offered.
+func TestEveryItemThatFitsTheDecoderIsExpanded(t *testing.T) {
+	t.Parallel()
+	base, _ := buildCompressedTar(t, "a", "b", "c")
+	target, expandedSize := buildCompressedTar(t, "c", "a", "d")
+	const marginSize = 1 << 10
+	for spareMemory, isExpanded := range map[int]bool{-marginSize: false, marginSize: true, archiveMemory - marginSize: true, archiveMemory + marginSize: true} {
+		e := encoder{codecs: SupportedCodecs(), spoolDirectory: t.TempDir(), expansionBudget: MaxExpandedSize, decoderMemory: len(target) + expandedSize + spareMemory}
+		e.memory.reserve = func(int64) error { return nil }
+		current := &input{base: base, target: target}
+		e.expandInputs(t.Context(), []*input{current})
+		require.Equal(t, isExpanded, current.expansion != nil, "spare memory %d", spareMemory)
+
+		require.NoError(t, e.alignInput(t.Context(), current))
+		if isExpanded && spareMemory < archiveMemory {
+			require.Equal(t, CodecContainer, current.getDeltaCodec(), "spare memory %d", spareMemory)
+		}
+	}
+}
