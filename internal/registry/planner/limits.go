@@ -11,14 +11,13 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// encodingTier is how much of an encoder a job may use. Each attempt that exceeds its bounds, fails on its content or is lost with its
-// node, lowers it by one. See journal/job-bounds.md.
+// encodingTier is how much of an encoder a job may use. Each attempt that exceeds its bounds or fails on its content lowers it by one.
+// So do repeated losses with their nodes. See journal/job-bounds.md.
 type encodingTier int
 
 const (
 	tierFull encodingTier = iota
-	// tierReduced runs alone on its node, without the slowest models. It keeps the deltas, because most nodes that
-	// die with a job do not die of it.
+	// tierReduced runs alone on its node, without the slowest models.
 	tierReduced
 	// tierUnexpanded has only plain deltas, whose memory and time are linear in the files and bases as they are stored.
 	tierUnexpanded
@@ -52,6 +51,8 @@ type boundedTask struct {
 	// memory is the estimate for the first two tiers, and the others those for tierUnexpanded and tierPlain.
 	memory, unexpandedMemory, plainMemory int64
 	timeLimit                             time.Duration
+	// runsAlone gives the task all the memory of queue.
+	runsAlone bool
 	// encode calls reserveMemory with its total size before it exceeds the estimate.
 	encode func(ctx context.Context, tier encodingTier, reserveMemory func(size int64) error) (jobOutput, error)
 }
@@ -67,7 +68,9 @@ func (s *Service) runBounded(ctx context.Context, task boundedTask) (jobOutput, 
 	if err != nil {
 		return jobOutput{}, err
 	}
-	tier := []encodingTier{tierFull, tierReduced, tierPlain}[min(lostCount, 2)] // No further node may be put at risk.
+	// Most nodes that die with a job do not die of it, and every later site gets the result.
+	tier := []encodingTier{tierFull, tierFull, tierUnexpanded, tierPlain}[min(lostCount, 3)]
+	task.runsAlone = lostCount > 0
 	if tier > tierFull {
 		s.config.Logger.Warn("job uses a cheaper encoding, because nodes stopped while they ran it", "job", task.job.Key, "count", lostCount)
 	}
@@ -105,7 +108,7 @@ func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingT
 	}
 
 	memory := *estimate
-	if tier == tierReduced {
+	if tier == tierReduced || task.runsAlone {
 		memory = task.queue.memoryBudget
 	}
 	worker, err := task.queue.acquireWorker(ctx, task.job, memory)

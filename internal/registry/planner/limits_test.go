@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -101,23 +102,49 @@ func TestJobWaitsForMemoryThatOthersUse(t *testing.T) {
 	require.Zero(t, s.workers.measureLoad())
 }
 
-func TestEachNodeThatDiesWithAJobLowersItsTier(t *testing.T) {
-	t.Parallel()
-	store, processIDs, task := metadatatest.NewStore(t), map[string]string{}, boundedTask{timeLimit: time.Hour}
-	survivor := newBoundedService(store, "node1", processIDs)
-	for _, name := range []string{"node2", "node3"} {
-		defer newBoundedService(store, name, processIDs).attempts.startAttempt(t.Context(), task.job.Key)()
+// startAttemptsElsewhere returns a node beside which nodeCount others run the job with the zero key, and a function that kills one of those.
+func startAttemptsElsewhere(t *testing.T, nodeCount int) (survivor *Service, killNode func()) {
+	store, processIDs := metadatatest.NewStore(t), map[string]string{}
+	survivor = newBoundedService(store, "survivor", processIDs)
+	for index := range nodeCount {
+		t.Cleanup(newBoundedService(store, fmt.Sprint("node", index), processIDs).attempts.startAttempt(t.Context(), object.Digest{}))
 	}
 	testenv.WaitUntil(t, func() bool {
 		records, _, err := survivor.attempts.table.List(t.Context(), "")
-		return err == nil && len(records) == 2
+		return err == nil && len(records) == nodeCount
 	})
+	return survivor, func() {
+		nodeCount--
+		if name := fmt.Sprint("node", nodeCount); nodeCount%2 == 0 {
+			delete(processIDs, name)
+		} else {
+			newBoundedService(store, name, processIDs) // The node has restarted.
+		}
+	}
+}
+
+func TestOnlyRepeatedDeathsOfNodesLowerAJobsTier(t *testing.T) {
+	t.Parallel()
+	survivor, killNode := startAttemptsElsewhere(t, 3)
+	task := boundedTask{timeLimit: time.Hour}
 	require.Equal(t, []encodingTier{tierFull}, listTiers(t, survivor, task, succeed), "the other attempts still run")
 
-	delete(processIDs, "node2")
-	require.Equal(t, []encodingTier{tierReduced}, listTiers(t, survivor, task, succeed))
-	restarted := newBoundedService(store, "node3", processIDs)
-	require.Equal(t, []encodingTier{tierPlain}, listTiers(t, restarted, task, succeed))
+	for _, expected := range []encodingTier{tierFull, tierUnexpanded, tierPlain} {
+		killNode()
+		require.Equal(t, []encodingTier{expected}, listTiers(t, survivor, task, func(context.Context, encodingTier, func(int64) error) error {
+			require.Zero(t, survivor.workers.freeMemory, "the job must run alone")
+			return nil
+		}))
+	}
+}
+
+func TestKnownIssueTwoCrashesDuringOneJobCacheACheaperEncoding(t *testing.T) {
+	t.Parallel()
+	survivor, killNode := startAttemptsElsewhere(t, 2)
+	killNode()
+	killNode()
+	tiers := listTiers(t, survivor, boundedTask{timeLimit: time.Hour}, succeed)
+	testenv.ExpectFailure(t, tiers[0] == tierFull, "the job has tier", tiers[0])
 }
 
 func TestNodeRefusesAPlanWithACodecThatItLacks(t *testing.T) {
