@@ -37,11 +37,12 @@ type Outcome struct {
 // Controller numbers packets from zero, in the order of RecordPacket. A rate above 1.1 times the measured capacity
 // lasts only for one probe. It is not safe for concurrent use.
 type Controller struct {
-	history history
-	path    path
-	queue   queueMonitor
-	probe   prober
-	loss    lossDetector
+	history  history
+	path     path
+	queue    queueMonitor
+	probe    prober
+	loss     lossDetector
+	collapse collapseLimiter
 
 	rate, rateLimit          float64
 	roundTrip, baseRoundTrip float64
@@ -55,7 +56,7 @@ func New(expectedRate float64, roundTrip time.Duration) *Controller {
 		path: path{capacity: safeRate, lostCount: 1, packetCount: 50}, rate: safeRate, rateLimit: math.Inf(1),
 		roundTrip: roundTrip.Seconds(), baseRoundTrip: math.Inf(1), activeTime: math.Inf(-1),
 	}
-	c.queue = newQueueMonitor(safeRate)
+	c.queue, c.collapse = newQueueMonitor(safeRate), newCollapseLimiter(0)
 	c.probe = prober{interval: 1, isSearching: true}
 	if expectedRate > safeRate {
 		c.probe.rememberedCapacity = expectedRate
@@ -131,7 +132,7 @@ func (c *Controller) StartTransfer(remainingBytes int64, now time.Duration) {
 	c.path.capacity = min(remembered, allowedRate)
 	c.probe.restart(remembered, &c.path)
 	c.queue, c.loss = newQueueMonitor(c.path.capacity), lossDetector{start: c.history.getSentCount()}
-	c.rate = c.path.capacity
+	c.rate, c.collapse = c.path.capacity, newCollapseLimiter(c.history.getSentCount())
 }
 
 // RecordPacket records a packet with content, of size IP bytes. queuedBytes could follow at once, and remainingBytes will
@@ -150,7 +151,7 @@ func (c *Controller) RecordPacket(size int, queuedBytes, remainingBytes int64, n
 	if c.activeTime-c.sendTime > 2*maxBurstDuration {
 		c.sendTime = c.activeTime
 	}
-	c.sendTime = max(c.sendTime, c.activeTime-c.path.getBurstDuration()) + float64(size)/min(rate, c.rateLimit)
+	c.sendTime = max(c.sendTime, c.activeTime-c.path.getBurstDuration()) + float64(size)/min(rate, c.getRateLimit())
 	return c.history.getSentCount() == c.probe.end
 }
 
@@ -184,6 +185,7 @@ func (c *Controller) ResolvePackets(outcomes []Outcome, now time.Duration) {
 		c.estimateCapacity(firstNew)
 		c.detectForeignQueue(now.Seconds())
 	}
+	c.limitCollapse(firstNew)
 	c.detectExcessLoss(firstNew)
 	c.evaluateProbe()
 	c.evaluateLossTest()

@@ -56,7 +56,7 @@ func (c *Controller) startProbeIfDue(queuedBytes, remainingBytes float64) {
 		return
 	}
 	isBusy := probe.isRunning() || c.loss.test != nil
-	if !probe.isDue || isBusy || capacity >= c.rateLimit || remainingBytes <= capacity*c.roundTrip {
+	if !probe.isDue || isBusy || capacity >= c.getRateLimit() || remainingBytes <= capacity*c.roundTrip {
 		return
 	}
 
