@@ -37,6 +37,7 @@ var (
 type channel struct {
 	owner      *Client
 	connection *connection
+	id         protocol.ChannelID
 	datagrams  *datagram.Client
 	// lifetime ends, with the reason as its cause, after the last message of datagrams has been delivered.
 	lifetime    context.Context
@@ -69,7 +70,7 @@ func (c *Client) openChannel(primary *connection) (*channel, error) {
 
 	c.pathSegmentCount.Store(0) // The previous channel may have used another uplink.
 	lifetime, cancel := context.WithCancelCause(context.Background())
-	opened := &channel{owner: c, connection: primary, datagrams: datagrams, lifetime: lifetime, opened: make(chan struct{})}
+	opened := &channel{owner: c, connection: primary, id: request.GetChannelID(), datagrams: datagrams, lifetime: lifetime, opened: make(chan struct{})}
 	opened.segments = newStreamSource(func() *creditStream { return newCreditStream(lifetime, channelOutput{opened}, protocol.LinkHint{}) })
 	go func() { cancel(opened.receiveMessages()) }()
 	go opened.establish(request)

@@ -343,6 +343,25 @@ func TestSessionReceivesPushedPartsOrGoesOnWithoutThem(t *testing.T) {
 	require.Less(t, bed.streamBytes.Load(), int64(protocol.SegmentSize))
 }
 
+func TestPushOnAReplacedChannelIsNotAwaited(t *testing.T) {
+	t.Parallel()
+	for _, segmentCount := range []int{2, 5} {
+		bed := newChannelTestbed(t, segmentCount, true)
+		session, err := bed.client.OpenSession(t.Context(), protocol.LeaseRequest{})
+		require.NoError(t, err)
+		defer session.Close()
+		bed.requireDownload(t, func(int) {})
+
+		// The node pushes on its channel, and the client has another by the time that it reads the message.
+		session.connection.channel.Load().id += 2
+		require.NoError(t, session.Send(protocol.LeaderMessage{}))
+		message, err := session.Receive()
+		require.NoError(t, err)
+		require.Empty(t, message.Plan.Response.Parts)
+		require.Zero(t, message.Plan.Response.PushedSegmentCount)
+	}
+}
+
 func TestSmallPushStaysInItsSessionMessage(t *testing.T) {
 	t.Parallel()
 	bed := newChannelTestbed(t, 1, true)

@@ -198,11 +198,10 @@ func (s *channelSelector) recordFailureLocked(cause error) {
 	}
 }
 
-// closeChannelAtNode stops the node from pushing into a channel whose last report may not reach it.
+// closeChannelAtNode stops the node from pushing into a channel whose last report may not reach it. The node may have had
+// the reports of a channel that was never established here.
 func (c *connection) closeChannelAtNode() {
-	if ended := c.channel.Load(); ended != nil && ended.datagrams.GetStatus().IsEstablished {
-		_, _ = protocol.OpenChannel.Invoke(c.lifetime, c, c.baseURL, protocol.ChannelRequest{}) // The channel also ends with c.
-	}
+	_, _ = protocol.OpenChannel.Invoke(c.lifetime, c, c.baseURL, protocol.ChannelRequest{}) // The channel also ends with c.
 }
 
 func (s *channelSelector) closeChannel() {

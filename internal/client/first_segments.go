@@ -9,9 +9,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// firstSegmentsTimeout frees the protocol.FirstSegments of a plan that the leader does not download.
-const firstSegmentsTimeout = time.Minute
-
 // segmentID names one segment of a part.
 type segmentID struct {
 	part  object.Digest
@@ -29,7 +26,7 @@ func (p *pushedParts) expectFirstSegments(first protocol.FirstSegments) {
 		p.expectedSegments[segmentID{first.Part, index}] = pieceID{first.PushID, uint32(index)}
 	}
 
-	time.AfterFunc(firstSegmentsTimeout, func() {
+	time.AfterFunc(pushTimeout, func() {
 		defer p.added.Broadcast()
 		p.mutex.Lock()
 		defer p.mutex.Unlock()

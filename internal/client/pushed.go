@@ -11,8 +11,13 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// maxPushedPieces bounds the pieces that no session message has claimed. It exceeds what an offer allows.
-const maxPushedPieces = 256
+const (
+	// maxPushedPieces bounds the pieces that no session message has claimed. It exceeds what an offer allows.
+	maxPushedPieces = 256
+	// pushTimeout ends the wait for a push, which a node of release 4 may have sent on an earlier channel. It also frees the
+	// protocol.FirstSegments of a plan that the leader does not download.
+	pushTimeout = time.Minute
+)
 
 // pushedParts holds the pieces of protocol.ChannelParts, which may arrive before the session message that names them.
 type pushedParts struct {
@@ -72,7 +77,7 @@ func (p *pushedParts) takeContent(id uint64, pieceCount int) (content []byte, is
 	return slices.Concat(pieces...), true
 }
 
-// readPushedParts returns nil if the channel fails. The leader then requests those parts like any others. c may be nil.
+// readPushedParts returns nil if the channel fails, or after pushTimeout. The leader then requests those parts like any others. c may be nil.
 func (c *channel) readPushedParts(ctx context.Context, pushed protocol.ChannelParts) (parts [][]byte) {
 	var size int64
 	for _, partSize := range pushed.Sizes {
@@ -82,7 +87,7 @@ func (c *channel) readPushedParts(ctx context.Context, pushed protocol.ChannelPa
 		return nil
 	}
 	defer c.beginWait()()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
 
@@ -100,21 +105,30 @@ func (c *channel) readPushedParts(ctx context.Context, pushed protocol.ChannelPa
 	return parts
 }
 
+// findChannel returns the latest channel of c, or nil if id names another.
+func (c *connection) findChannel(id protocol.ChannelID) *channel {
+	if current := c.channel.Load(); current != nil && (id == 0 || id == current.id) {
+		return current
+	}
+	return nil
+}
+
 // resolvePushedParts puts the parts that plan names where a node without a channel would have sent them. It returns nil for a
 // message that had nothing else.
 func (s *Session) resolvePushedParts(plan *protocol.PushedPlan) *protocol.PushedPlan {
 	if plan == nil {
 		return nil
 	}
-	current := s.connection.channel.Load()
-	if first := plan.FirstSegments; first != nil && current != nil && plan.Response != nil {
-		current.pushed.expectFirstSegments(*first)
-		plan.Response.PushedSegmentCount = first.SegmentCount
+	if first := plan.FirstSegments; first != nil && plan.Response != nil {
+		if current := s.connection.findChannel(first.ChannelID); current != nil {
+			current.pushed.expectFirstSegments(*first)
+			plan.Response.PushedSegmentCount = first.SegmentCount
+		}
 	}
 	if plan.ChannelParts == nil {
 		return plan
 	}
-	parts := current.readPushedParts(s.lifetime, *plan.ChannelParts)
+	parts := s.connection.findChannel(plan.ChannelParts.ChannelID).readPushedParts(s.lifetime, *plan.ChannelParts)
 	if plan.ChannelParts = nil; plan.Response != nil {
 		plan.Response.Parts = parts
 	} else if plan.EarlyParts = parts; len(parts) == 0 {

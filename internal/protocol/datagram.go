@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/wisp-registry/wisp/internal/object"
+import (
+	"encoding/binary"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
 
 // OpenChannel replaces the datagram channel of the request's TLS connection. The channel carries what a StreamSegments request
 // does, between the IP addresses of that connection and at the node's own port. A node without channels fails with CodeNotFound.
@@ -19,20 +23,30 @@ type ChannelRequest struct {
 	RoundTripMilliseconds uint16 `cbor:"3,keyasint,omitempty"`
 }
 
-// ChannelParts stands for parts that the connection's channel delivers. Their concatenation is divided into pieces of
+// ChannelID tells the consecutive channels of a connection apart. It is zero in a message of release 4.
+type ChannelID uint16
+
+// GetChannelID returns the ID, which is not zero, of the channel that r opens.
+func (r ChannelRequest) GetChannelID() ChannelID {
+	return ChannelID(binary.BigEndian.Uint16(r.Salt) | 1)
+}
+
+// ChannelParts stands for parts that the channel with ChannelID delivers. Their concatenation is divided into pieces of
 // SegmentSize, each after a SegmentFrame with IsPushed and that ID.
 type ChannelParts struct {
-	ID    uint64   `cbor:"1,keyasint"`
-	Sizes []uint32 `cbor:"2,keyasint"`
+	ID        uint64    `cbor:"1,keyasint"`
+	Sizes     []uint32  `cbor:"2,keyasint"`
+	ChannelID ChannelID `cbor:"3,keyasint,omitempty"`
 }
 
 // FirstSegments is the start of part 1 of a plan that exceeds its offer's credit. The client uses those segments in place of
 // the first credits for Part, so they enter the site under the rules of any credit.
 type FirstSegments struct {
 	Part object.Digest `cbor:"1,keyasint"`
-	// PushID and SegmentCount describe the pieces on the channel, as in ChannelParts.
-	PushID       uint64 `cbor:"2,keyasint,omitempty"`
-	SegmentCount int    `cbor:"3,keyasint,omitempty"`
+	// PushID, SegmentCount and ChannelID describe the pieces on the channel, as in ChannelParts.
+	PushID       uint64    `cbor:"2,keyasint,omitempty"`
+	SegmentCount int       `cbor:"3,keyasint,omitempty"`
+	ChannelID    ChannelID `cbor:"6,keyasint,omitempty"`
 	// Content replaces them between a core node and an edge. FollowingBytes then estimates the rest of the plan.
 	Content        []byte `cbor:"4,keyasint,omitempty"`
 	FollowingBytes int64  `cbor:"5,keyasint,omitempty"`

@@ -23,6 +23,12 @@ var errChannelReplaced = errors.New("the client has replaced its datagram channe
 // pushCount numbers the protocol.ChannelParts of this process.
 var pushCount atomic.Uint64
 
+// socketChannel is the datagram channel of a Socket.
+type socketChannel struct {
+	*datagram.Channel
+	id protocol.ChannelID
+}
+
 // OpenChannel replaces the datagram channel of the connection of request. The new one ends with that connection.
 func OpenChannel(listener *datagram.Listener, request *http.Request, options protocol.ChannelRequest) (*datagram.Channel, error) {
 	socket := GetSocket(request.Context())
@@ -48,8 +54,12 @@ func OpenChannel(listener *datagram.Listener, request *http.Request, options pro
 		},
 		CountIPBytes: func(byteCount int) { socket.datagramByteCount.Add(int64(byteCount)) },
 	})
-	socket.replaceChannel(channel)
-	return channel, err
+	if err != nil {
+		socket.replaceChannel(nil)
+		return nil, err
+	}
+	socket.replaceChannel(&socketChannel{channel, options.GetChannelID()})
+	return channel, nil
 }
 
 // CloseChannel closes the datagram channel of the connection of the request that ctx belongs to, if it has one.
@@ -59,7 +69,7 @@ func CloseChannel(ctx context.Context) {
 	}
 }
 
-func (s *Socket) replaceChannel(next *datagram.Channel) {
+func (s *Socket) replaceChannel(next *socketChannel) {
 	if previous := s.channel.Swap(next); previous != nil {
 		previous.Close(errChannelReplaced)
 	}
@@ -78,7 +88,7 @@ func (s *Socket) HasReachableChannel() bool {
 	return s.getReachableChannel() != nil
 }
 
-func (s *Socket) getReachableChannel() *datagram.Channel {
+func (s *Socket) getReachableChannel() *socketChannel {
 	if s != nil {
 		if channel := s.channel.Load(); channel != nil && channel.IsReachable() {
 			return channel
@@ -99,8 +109,10 @@ func (s *Socket) PushPlanParts(plan *protocol.PushedPlan) {
 	}
 
 	if first != nil {
-		if pushID, err := pushContent(channel, first.Content, first.FollowingBytes); err == nil {
-			plan.FirstSegments = &protocol.FirstSegments{Part: first.Part, PushID: pushID, SegmentCount: (len(first.Content) + protocol.SegmentSize - 1) / protocol.SegmentSize}
+		if pushID, err := pushContent(channel.Channel, first.Content, first.FollowingBytes); err == nil {
+			plan.FirstSegments = &protocol.FirstSegments{
+				Part: first.Part, PushID: pushID, SegmentCount: (len(first.Content) + protocol.SegmentSize - 1) / protocol.SegmentSize, ChannelID: channel.id,
+			}
 		}
 	}
 
@@ -112,8 +124,8 @@ func (s *Socket) PushPlanParts(plan *protocol.PushedPlan) {
 	if len(content) < minChannelPushBytes {
 		return
 	}
-	if pushID, err := pushContent(channel, content, 0); err == nil {
-		plan.ChannelParts = &protocol.ChannelParts{ID: pushID}
+	if pushID, err := pushContent(channel.Channel, content, 0); err == nil {
+		plan.ChannelParts = &protocol.ChannelParts{ID: pushID, ChannelID: channel.id}
 		for _, part := range *parts {
 			plan.ChannelParts.Sizes = append(plan.ChannelParts.Sizes, uint32(len(part)))
 		}

@@ -121,7 +121,7 @@ func (s *Socket) selectHeartbeatChannel(isAllowed bool) *datagram.Channel {
 		return nil
 	}
 	if channel := s.channel.Load(); channel != nil && channel.SetHeartbeats(isAllowed) {
-		return channel
+		return channel.Channel
 	}
 	return nil
 }

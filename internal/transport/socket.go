@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wisp-registry/wisp/internal/transport/datagram"
 )
 
 const (
@@ -40,7 +39,7 @@ type Socket struct {
 	hasIdleLimit, hasDownloaded bool
 
 	// channel is the latest datagram channel, or nil. datagramByteCount has the IP bytes of all of them.
-	channel           atomic.Pointer[datagram.Channel]
+	channel           atomic.Pointer[socketChannel]
 	datagramByteCount atomic.Int64
 }
 
