@@ -14,7 +14,9 @@ import (
 )
 
 func TestTagHistoryIsWrittenWhileItIsRead(t *testing.T) {
-	router := access.NewRouter(func(*http.Request) (access.Principal, error) { return access.Principal{Scope: protocol.ScopeAdmin}, nil })
+	router := access.NewRouter(func(*http.Request) (access.Principal, error) {
+		return access.Principal{Scope: protocol.ScopeAdmin}, nil
+	})
 	var response *httptest.ResponseRecorder
 	const eventCount = 100
 	access.RegisterList(router, protocol.GetTagHistory, func(_ context.Context, tag protocol.Reference, visit func(protocol.TagEvent) error) error {
