@@ -82,7 +82,7 @@ no list satisfies both. Wisp follows the suite.
 
 The index that keeps hardlinks together stores file handles, which name their filesystem by its UUID. With `--verify-on-access`, the lower layers include the verifier's FUSE filesystem,
 which cannot have one, and the store. If the store's has none either, the kernel cannot tell them apart, and mounts without an index.
-`TestKnownIssueWriteSeparatesAHardlinkOnAccessWithoutAUUID` shows it.
+Such an image is [now verified as a whole](bugs/on-access-separates-hardlinks.md).
 
 Not inherent from Linux 6.5, and not tried: the store could be a data-only layer. That moves its lookup from the verifier's lookup to the first `open`, which changes the order on which a verified
 start rests, and needs a second mount layout for earlier kernels. Serving the content through FUSE would slow every read.
