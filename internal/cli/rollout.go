@@ -44,6 +44,9 @@ func runRolloutChange(command *cobra.Command, request protocol.RolloutRequest, a
 	if err != nil {
 		return err
 	}
+	if err := checkStagesRemain(command, change); err != nil {
+		return err
+	}
 	record, err := callRegistry(command, protocol.ChangeRollout, change)
 	if err != nil {
 		return err
@@ -54,6 +57,18 @@ func runRolloutChange(command *cobra.Command, request protocol.RolloutRequest, a
 		return nil
 	}
 	return printRolloutStatus(command, status)
+}
+
+// checkStagesRemain refuses a share of active robots for a rollout without stages. A node of release 3 would ignore it.
+func checkStagesRemain(command *cobra.Command, change protocol.RolloutChange) error {
+	if change.MinActivePercent == 0 {
+		return nil
+	}
+	status, err := callRegistry(command, protocol.GetRolloutStatus, change.Tag)
+	if err != nil {
+		return err
+	}
+	return change.CheckStagesRemain(status.Tag.StagePlan)
 }
 
 func newRolloutStatusCommand() *cobra.Command {

@@ -38,7 +38,7 @@ func addRolloutFlags(command *cobra.Command, action protocol.RolloutAction) (rea
 	failurePolicy := flags.String("on-failure", string(protocol.PauseOnFailure), "pause or rollback, once more than --max-failures robots have failed")
 	maxFailureCount := flags.Int("max-failures", 0, "robots that may fail the health check before the rollout pauses or rolls back by itself")
 	isForced := flags.Bool("force", false, "release the version even if it lacks a platform or a signature that the tag's followers need")
-	ignoresWindow := flags.Bool("ignore-window", false, "let robots leave the withdrawn version outside their site's activation window")
+	ignoresWindow := flags.Bool("ignore-window", false, "let robots leave the withdrawn version outside their site's activation window; needs an admin token")
 	expectedSequence := flags.Uint64("if-sequence", 0, "fail unless TAG_REF has this sequence, as in 'wisp rollout status'")
 	flags.VisitAll(func(flag *pflag.Flag) {
 		if action.AcceptsFlag(flag.Name) {

@@ -81,6 +81,9 @@ func (g rolloutGoal) describeShortfall(status protocol.RolloutStatus) string {
 	if plan := status.Tag.StagePlan; plan.IsRunning() {
 		text += fmt.Sprintf("; stage %d of %d", plan.StageIndex+1, len(plan.Stages))
 	}
+	if status.Soak != nil && status.Soak.Refusal != "" {
+		text += "; not promoted: " + status.Soak.Refusal
+	}
 	if g.soak != nil {
 		return text + g.soak.describeProgress()
 	}
@@ -118,7 +121,7 @@ func waitForRollout(command *cobra.Command, tag protocol.Reference, goal rollout
 			return &status, fmt.Errorf("the rollout of %s is still running: %s", tag, status.PauseFailure)
 		case isComplete && status.RobotCount > 0 && !status.Tag.Rollout.IsPaused && goal.isMetBy(count, status):
 			return &status, nil
-		case !awaitsStages && !goal.isMetBy(status.RobotCount-status.FailedCount+status.Tag.Rollout.CountWithheldFailures(status.Tag.Rollout.ListSelectedScopes()...), status):
+		case !awaitsStages && !goal.isMetBy(status.RobotCount-status.FailedCount+status.UncountedFailureCount, status):
 			return &status, fmt.Errorf("the health check of %s failed on %d of %d robots, with %s", tag, status.FailedCount, status.RobotCount, goal.describeShortfall(status))
 		case previous == nil || status.RolloutCounts != previous.RolloutCounts:
 			fmt.Fprintf(command.ErrOrStderr(), "%d of %d robots are %s\n", count, status.RobotCount, state)

@@ -22,6 +22,7 @@ const (
 	EventTagDeleted        EventType = "tag.deleted"
 	EventRolloutStarted    EventType = "rollout.started"
 	EventRolloutExpanded   EventType = "rollout.expanded"
+	EventStagesPassed      EventType = "rollout.stages_passed"
 	EventRolloutCompleted  EventType = "rollout.completed"
 	EventRolloutPaused     EventType = "rollout.paused"
 	EventRolloutResumed    EventType = "rollout.resumed"
@@ -34,7 +35,7 @@ const (
 // ListEventTypes returns every EventType.
 func ListEventTypes() []EventType {
 	return []EventType{
-		EventTagMoved, EventTagDeleted, EventRolloutStarted, EventRolloutExpanded, EventRolloutCompleted, EventRolloutPaused,
+		EventTagMoved, EventTagDeleted, EventRolloutStarted, EventRolloutExpanded, EventStagesPassed, EventRolloutCompleted, EventRolloutPaused,
 		EventRolloutResumed, EventRolloutRolledBack, EventRolloutPinned, EventRolloutUnpinned, EventRobotFailed,
 	}
 }
@@ -55,8 +56,9 @@ type Event struct {
 	Stage int `cbor:"9,keyasint,omitempty" json:"stage,omitempty"`
 	// Reason is why the registry has paused or rolled back by itself, or describes failures. It can have the output of a robot.
 	Reason string `cbor:"10,keyasint,omitempty" json:"reason,omitempty"`
-	// FailedCount is set for EventRobotFailed.
-	FailedCount int `cbor:"11,keyasint,omitempty" json:"failed_count,omitempty"`
+	// FailedCount is set for EventRobotFailed. It counts the robots on which FailedVersion has failed since its release.
+	FailedCount   int           `cbor:"11,keyasint,omitempty" json:"failed_count,omitempty"`
+	FailedVersion object.Digest `cbor:"12,keyasint,omitzero" json:"failed_digest,omitzero"`
 }
 
 // MaxEventPageSize is the default and the limit of EventQuery.PageSize.

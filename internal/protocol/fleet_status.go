@@ -106,7 +106,7 @@ type TagCounts struct {
 	FollowerCount int `cbor:"16,keyasint" json:"follower_count"`
 	UpToDateCount int `cbor:"17,keyasint" json:"up_to_date_count"`
 	// InactiveCount counts the followers that are ready but start another version, WithdrawnCount those that start a
-	// withdrawn one, and FailedFollowerCount those on which their site's version has failed.
+	// withdrawn one, and FailedFollowerCount those with TagProgress.HasFailure.
 	InactiveCount       int `cbor:"19,keyasint,omitempty" json:"inactive_count"`
 	WithdrawnCount      int `cbor:"20,keyasint,omitempty" json:"withdrawn_count"`
 	FailedFollowerCount int `cbor:"21,keyasint,omitempty" json:"failed_follower_count"`
@@ -144,15 +144,18 @@ type TagProgress struct {
 	Reason string `cbor:"6,keyasint,omitempty" json:"reason,omitempty"`
 	// InactiveReason is set if State is StateReady, and another version is active.
 	InactiveReason string `cbor:"7,keyasint,omitempty" json:"inactive_reason,omitempty"`
-	// IsCounted reports that TargetDigest is the tag's newest version, so that RolloutCounts includes the robot.
+	// IsCounted reports that TargetDigest is the tag's newest version, and that a staged rollout has selected the robot.
+	// RolloutCounts then includes it.
 	IsCounted bool `cbor:"8,keyasint,omitempty" json:"is_counted"`
 	// ReadyTime is the element of RobotStatus.ReadyTimes for ReadyDigest.
 	ReadyTime int64 `cbor:"9,keyasint,omitempty" json:"ready_unix_time,omitempty"`
 	// IsActiveWithdrawn reports that the site has returned from ActiveDigest to an earlier version.
 	IsActiveWithdrawn bool `cbor:"10,keyasint,omitempty" json:"is_active_withdrawn,omitempty"`
-	// WithheldFailure is set if the candidate of a paused rollout has failed on the robot, and its site no longer gets that.
+	// WithheldFailure is set if the candidate has failed on the robot, and State no longer shows that, as after a pause or a pin.
 	// RolloutCounts.FailedCount includes the robot, whatever its State.
 	WithheldFailure string `cbor:"11,keyasint,omitempty" json:"withheld_failure,omitempty"`
+	// FailedKeyID is the robot's key if the candidate has failed on it. It is set only within a node.
+	FailedKeyID KeyID `cbor:"-" json:"-"`
 	// IsSelected and IsPinned report that the rollout names this single robot. IsWithheld is Rollout.IsWithheld. They are set only within a node.
 	IsSelected, IsPinned, IsWithheld bool `cbor:"-" json:"-"`
 }

@@ -13,8 +13,6 @@ type RobotSummary struct {
 type SiteProgress struct {
 	Tag Reference
 	TagCounts
-	// WithheldFailureCount counts the robots that have a TagProgress.WithheldFailure, and AnyFailureCount those with TagProgress.HasFailure.
-	WithheldFailureCount, AnyFailureCount int
 	// AttentionCount counts the robots with TagProgress.NeedsAttention, and without a warning.
 	AttentionCount int
 	// SelectedCount, PinnedCount and WithheldCount count the robots with the corresponding field of TagProgress.
@@ -28,7 +26,7 @@ func (p TagProgress) NeedsAttention() bool {
 	return p.Reason != "" || p.InactiveReason != "" || p.WithheldFailure != ""
 }
 
-// HasFailure reports whether the site's version, or the candidate of a paused rollout, has failed on the robot.
+// HasFailure reports whether the site's version, or the candidate of a rollout, has failed on the robot.
 func (p TagProgress) HasFailure() bool { return p.State == StateFailed || p.WithheldFailure != "" }
 
 // SummarizeRobots counts robots.
@@ -67,9 +65,11 @@ func (s *SiteProgress) addRobot(progress TagProgress, hasWarning bool) {
 	addOneIf(&s.ReadyFollowerCount, isReady)
 	addOneIf(&s.InactiveCount, isReady && progress.InactiveReason != "")
 	addOneIf(&s.WithdrawnCount, progress.IsActiveWithdrawn)
-	addOneIf(&s.FailedFollowerCount, hasFailed)
-	addOneIf(&s.WithheldFailureCount, progress.WithheldFailure != "")
-	addOneIf(&s.AnyFailureCount, progress.HasFailure())
+	addOneIf(&s.FailedFollowerCount, progress.HasFailure())
+	isCountedFailure := progress.IsCounted && hasFailed
+	hasRolloutFailure := isCountedFailure || progress.FailedKeyID != 0 || progress.WithheldFailure != ""
+	addOneIf(&s.FailedCount, hasRolloutFailure)
+	addOneIf(&s.UncountedFailureCount, hasRolloutFailure && !isCountedFailure)
 	addOneIf(&s.AttentionCount, progress.NeedsAttention() && !hasWarning)
 	addOneIf(&s.SelectedCount, progress.IsSelected)
 	addOneIf(&s.PinnedCount, progress.IsPinned)
@@ -79,7 +79,6 @@ func (s *SiteProgress) addRobot(progress TagProgress, hasWarning bool) {
 	}
 
 	s.RobotCount++
-	addOneIf(&s.FailedCount, hasFailed)
 	if isReady {
 		s.ReadyCount++
 		addOneIf(&s.ActiveCount, progress.InactiveReason == "")
@@ -99,6 +98,7 @@ func (c *TagCounts) AddCounts(other TagCounts, factor int) {
 	c.ReadyCount += factor * other.ReadyCount
 	c.ActiveCount += factor * other.ActiveCount
 	c.FailedCount += factor * other.FailedCount
+	c.UncountedFailureCount += factor * other.UncountedFailureCount
 	c.FollowerCount += factor * other.FollowerCount
 	c.ReadyFollowerCount += factor * other.ReadyFollowerCount
 	c.UpToDateCount += factor * other.UpToDateCount

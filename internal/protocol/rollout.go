@@ -11,8 +11,8 @@ import (
 
 // Routes of staged rollouts.
 var (
-	// ChangeRollout is linearizable with all other writes of the tag. Pins, and changes of a rollout that
-	// IsProtected, need ScopeAdmin.
+	// ChangeRollout is linearizable with all other writes of the tag. Pins, IgnoresWindow, and changes of a rollout
+	// that IsProtected, need ScopeAdmin.
 	ChangeRollout    = NewRoute[RolloutChange, TagRecord]("rollout/change", ScopePush).WithRequestLimit(maxRolloutChangeSize)
 	GetRolloutStatus = NewRoute[Reference, RolloutStatus]("rollout/status", ScopeProgress)
 )
@@ -66,6 +66,14 @@ type RolloutChange struct {
 	Condition *RolloutCondition `cbor:"9,keyasint,omitempty"`
 }
 
+// CheckStagesRemain fails with CodeConflict if c has a MinActivePercent, and plan, which may be nil, has ended.
+func (c RolloutChange) CheckStagesRemain(plan *StagePlan) error {
+	if c.MinActivePercent != 0 && !plan.IsRunning() {
+		return Errorf(CodeConflict, "the rollout of %s has no stages left to which a share of active robots could apply", c.Tag)
+	}
+	return nil
+}
+
 // rolloutConditional is the RolloutChange.Action of a change with a Condition.
 const rolloutConditional RolloutAction = "if-sequence"
 
@@ -100,21 +108,11 @@ type Rollout struct {
 	// PauseReason then describes them.
 	MaxFailureCount int    `cbor:"7,keyasint,omitempty" json:"max_failure_count,omitempty"`
 	PauseReason     string `cbor:"8,keyasint,omitempty" json:"pause_reason,omitempty"`
-	// FailedKeys has, by selected scope, the robots on which Candidate had failed at a pause or resume. A robot whose site has
-	// returned to the tag's version does not report that failure, and may never report again.
+	// FailedKeys has, by scope, the robots whose failures the operator has been shown by a pause, or has accepted. A resumption
+	// without a limit accepts only those.
 	FailedKeys map[string][]KeyID `cbor:"10,keyasint,omitempty" json:"-"`
 	// FailedReleaseSequence is the TagEvent.ReleaseSequence that FailedKeys describes. Only the format of release 3 has it.
 	FailedReleaseSequence uint64 `cbor:"11,keyasint,omitempty" json:"-"`
-}
-
-// CountWithheldFailures returns the number of FailedKeys in those of scopes from which a pause withholds the candidate.
-func (r Rollout) CountWithheldFailures(scopes ...string) (sum int) {
-	for _, scope := range scopes {
-		if len(r.FailedKeys[scope]) > 0 && r.IsWithheld(scope) {
-			sum += len(r.FailedKeys[scope])
-		}
-	}
-	return sum
 }
 
 // IsWithheld reports whether scope would get the candidate without the pause.
@@ -247,15 +245,17 @@ type RolloutDetails struct {
 	RollbackRefusal string
 }
 
-// RolloutCounts counts the enrolled robots, online or not, that follow a tag and get its newest version.
+// RolloutCounts counts the enrolled robots, online or not, that follow a tag and get its newest version. During a staged
+// rollout, those are only selected ones.
 type RolloutCounts struct {
 	RobotCount int `cbor:"2,keyasint" json:"robot_count"`
 	// ReadyCount counts the robots that hold the version, and ActiveCount those of them whose starts use it.
 	ReadyCount  int `cbor:"3,keyasint" json:"ready_count"`
 	ActiveCount int `cbor:"5,keyasint" json:"active_count"`
-	// FailedCount counts the robots on which the version failed its health check. It includes
-	// Rollout.CountWithheldFailures.
+	// FailedCount counts the robots on which the version failed its health check. During a staged rollout, it has every failure since the start.
 	FailedCount int `cbor:"4,keyasint" json:"failed_count"`
+	// UncountedFailureCount is the part of FailedCount that RobotCount lacks, or that no longer reports a failure.
+	UncountedFailureCount int `cbor:"6,keyasint,omitempty" json:"-"`
 }
 
 // BehindRobot is a robot that does not run the version that it should.

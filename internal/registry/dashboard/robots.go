@@ -26,7 +26,7 @@ var robotFilters = []robotFilter{
 		},
 	},
 	{
-		"failed", "Failed", func(site siteRow) int { return site.Summary.AnyFailureCount },
+		"failed", "Failed", func(site siteRow) int { return site.Summary.FailedFollowerCount },
 		func(_ *protocol.RobotStatus, progress protocol.TagProgress) bool { return progress.HasFailure() },
 	},
 	{

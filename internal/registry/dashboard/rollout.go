@@ -85,6 +85,10 @@ func countScopes(pins map[string]object.Digest) (siteCount, robotCount int) {
 // EncodeRequest returns the body of a request that the registry refuses once the tag differs from the one on the page.
 // The script does not build it, because a JavaScript number cannot hold every sequence.
 func (p *page) EncodeRequest(action protocol.RolloutAction, ignoresWindow bool) (string, error) {
-	encoded, err := json.Marshal(protocol.RolloutRequest{Action: action, Tag: p.Tag.Tag, IfSequence: &p.Tag.Event.Sequence, IgnoresWindow: ignoresWindow})
+	request := protocol.RolloutRequest{Action: action, Tag: p.Tag.Tag, IfSequence: &p.Tag.Event.Sequence, IgnoresWindow: ignoresWindow}
+	if action == protocol.RolloutResume { // A failure changes no sequence, so the request accepts only those that the dialog shows.
+		request.MaxFailureCount = new(max(p.Tag.Event.Rollout.MaxFailureCount, p.Tag.FailedCount))
+	}
+	encoded, err := json.Marshal(request)
 	return string(encoded), err
 }

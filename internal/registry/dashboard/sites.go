@@ -32,7 +32,7 @@ func (p *page) buildSiteRows(sites []protocol.SiteStatus) []siteRow {
 // getRank orders the sites that need attention first.
 func (r siteRow) getRank() int {
 	summary := r.Summary
-	return findRank(summary.AnyFailureCount > 0, summary.WithdrawnCount > 0, r.StallReason != "", r.IsOffline && r.RobotCount > 0, r.Download != nil,
+	return findRank(summary.FailedFollowerCount > 0, summary.WithdrawnCount > 0, r.StallReason != "", r.IsOffline && r.RobotCount > 0, r.Download != nil,
 		summary.ReadyFollowerCount < summary.FollowerCount, summary.WithheldCount > 0, r.IsStaged || summary.SelectedCount > 0, r.IsPinned || summary.PinnedCount > 0)
 }
 
@@ -40,5 +40,5 @@ func (r siteRow) getRank() int {
 func (r siteRow) getRobotRank() int {
 	summary := r.Summary
 	isBehind := summary.BehindCount > 0
-	return findRank(summary.AnyFailureCount > 0, summary.WithdrawnCount > 0, isBehind && r.Download == nil, isBehind, summary.WaitingCount > 0)
+	return findRank(summary.FailedFollowerCount > 0, summary.WithdrawnCount > 0, isBehind && r.Download == nil, isBehind, summary.WaitingCount > 0)
 }

@@ -46,6 +46,7 @@ type Service struct {
 	settings    mirroredTable[protocol.UplinkSettings]
 	checkpoints mirroredTable[cbor.RawMessage]
 	soaks       mirroredTable[soakRecord]
+	failures    *failureTable
 	askSites    AskFunc
 	activity    *activityTable
 	meter       Meter
@@ -78,15 +79,16 @@ func (t *mirroredTable[Value]) openTable(ctx context.Context, store *metadata.St
 // NewService returns the Service of one node. ctx bounds only the call.
 func NewService(ctx context.Context, config Config) (*Service, error) {
 	store := config.Metadata
-	s := &Service{config: config, store: store, activity: newActivityTable(config.NodeName), releases: newReleaseMeter()}
+	s := &Service{config: config, store: store, activity: newActivityTable(config.NodeName), releases: newReleaseMeter(), failures: newFailureTable()}
 	if err := errors.Join(s.sites.openTable(ctx, store, "site-status"), s.settings.openTable(ctx, store, "site-uplinks"), s.checkpoints.openTable(ctx, store, "site-activity")); err != nil {
 		return nil, err
 	}
 
-	if err := s.soaks.openTable(ctx, store, metadata.SoakTableName); err != nil {
+	if err := errors.Join(s.soaks.openTable(ctx, store, metadata.SoakTableName), s.failures.openTable(ctx, store, "robot-failures")); err != nil {
 		return nil, err
 	}
 
+	s.failures.mirror.Observe(s.observeStoredFailure)
 	s.sites.mirror.Observe(s.observeFailures)
 	s.sites.mirror.Observe(s.releases.observeSite)
 	s.sites.mirror.Observe(s.summaries.observeRecord)
@@ -123,6 +125,8 @@ func (s *Service) Start() (stop func()) {
 	waitForUpdate := s.store.Tags.SubscribeToTags()
 	running.Go(func() { s.recordBaselines(ctx, waitForUpdate) })
 	repeat(reportInterval, func(ctx context.Context) { s.saveReports(ctx) })
+	repeat(reportInterval, s.storeFailures)
+	repeat(failureCleanupInterval, s.deleteEndedFailures)
 	repeat(pollInterval, s.pauseFailingRollouts)
 	repeat(pollInterval, s.removeExpiredPins)
 	repeat(pollInterval, s.announceFailures)

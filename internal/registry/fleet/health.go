@@ -7,26 +7,12 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
 // errRolloutChanged cancels a change that was decided for an earlier state of its tag.
 var errRolloutChanged = errors.New("the rollout has changed")
-
-// observeFailures notes the tags for which a site's record has a failed health check. A starting node sees all records,
-// so a crash loses no failure.
-func (s *Service) observeFailures(record kv.Record[siteRecord]) {
-	for _, robot := range record.Value.Robots {
-		for _, image := range robot.State.Images {
-			if image.HealthFailure != "" {
-				s.failingTags.Store(image.Reference, true)
-				s.unannouncedTags.Store(image.Reference, true)
-			}
-		}
-	}
-}
 
 // pauseFailingRollouts pauses or rolls back each staged rollout whose candidate has failed on more robots than it allows.
 // A failure for one tag delays no other, and is repeated by the next call.
@@ -58,21 +44,21 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 		return err
 	}
 	checked, _, err := s.store.Tags.GetCachedTag(ctx, tag)
-	if err != nil || checked.Rollout.Candidate.IsZero() || checked.Rollout.IsPaused {
+	rollsBack := checked.StagePlan.IsRunning() && checked.StagePlan.FailurePolicy == protocol.RollBackOnFailure
+	if err != nil || checked.Rollout.Candidate.IsZero() || (checked.Rollout.IsPaused && !rollsBack) {
 		return err
 	}
-	fleet, err := s.describeFleet(ctx, tag)
+	fleet, err := s.describeFleet(ctx, checked)
 	if err != nil {
 		return err
 	}
-	fleet = preloadRobots(fleet, checked.Rollout.ListSelectedSites())
 	failures := fleet.DescribeExcessFailures(checked)
 	if failures == "" {
 		s.pauseFailures.Delete(tag)
 		return nil
 	}
 	reason := "paused because " + failures
-	if plan := checked.StagePlan; plan.IsRunning() && plan.FailurePolicy == protocol.RollBackOnFailure {
+	if rollsBack {
 		if err = s.rollBackStages(ctx, checked, failures); err == nil || errors.Is(err, errRolloutChanged) {
 			return err
 		}
@@ -82,8 +68,12 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 		}
 		reason += "; it was not rolled back, because " + err.Error()
 	}
+	if checked.Rollout.IsPaused {
+		return nil
+	}
 
-	command := rollout.Command{RolloutChange: protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutPause, Tag: tag}, Fleet: fleet}
+	command := rollout.Command{Fleet: preloadRobots(fleet, checked.Rollout.ListSelectedSites()), ShowsFailures: true}
+	command.RolloutChange = protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutPause, Tag: tag}
 	_, err = s.store.Tags.ChangeRollout(ctx, command.RolloutChange, func(event *protocol.TagEvent, state *rollout.State, source object.Digest) error {
 		if event.Sequence != checked.Sequence {
 			return errRolloutChanged

@@ -20,7 +20,7 @@ func (s *Service) waitForCurrentReports(ctx context.Context, request protocol.Ro
 	command := rollout.Command{RolloutChange: request}
 	event, err := s.store.Tags.GetTag(ctx, request.Tag)
 	if err == nil {
-		command.Fleet, err = s.describeFleet(ctx, request.Tag)
+		command.Fleet, err = s.describeFleet(ctx, event)
 	}
 	for err == nil && command.CheckSitesAreCurrent(event) != nil {
 		err = notify.Sleep(ctx, reportInterval)

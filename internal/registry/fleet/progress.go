@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
 
 // tagAssessor compares robots with the tags that they follow. It reads each tag once, so all of its callers see the same event
@@ -17,24 +18,32 @@ type tagAssessor struct {
 	readTag      func(protocol.Reference) (event protocol.TagEvent, found bool, err error)
 	counterFloor uint64
 	now          time.Time
-	// getLatestKeyID is metadata.RobotStore.GetLatestKeyID.
-	getLatestKeyID func(protocol.KeyID) protocol.KeyID
+	// readFailures is Service.listCandidateFailures.
+	readFailures func(protocol.TagEvent) ([]rollout.Failure, error)
 
 	mutex sync.RWMutex
-	tags  map[protocol.Reference]*protocol.TagStatus
-	// readErr has the failures of readTag. Those tags seem to be missing.
+	tags  map[protocol.Reference]*assessedTag
+	// readErr has the errors of loadTag. Those tags seem to be missing.
 	readErr error
+}
+
+// assessedTag is immutable.
+type assessedTag struct {
+	protocol.TagStatus
+	// failures has those of the candidate, by the robots' latest keys.
+	failures map[protocol.KeyID]rollout.Failure
 }
 
 func (s *Service) newAssessor(ctx context.Context, counterFloor uint64) *tagAssessor {
 	readTag := func(tag protocol.Reference) (protocol.TagEvent, bool, error) {
 		return s.store.Tags.GetCachedTag(ctx, tag)
 	}
-	return &tagAssessor{readTag: readTag, counterFloor: counterFloor, now: s.Now(), getLatestKeyID: s.store.Robots.GetLatestKeyID}
+	readFailures := func(event protocol.TagEvent) ([]rollout.Failure, error) { return s.listCandidateFailures(ctx, event) }
+	return &tagAssessor{readTag: readTag, readFailures: readFailures, counterFloor: counterFloor, now: s.Now()}
 }
 
 // getTag returns a status without counts, which the caller must not modify.
-func (t *tagAssessor) getTag(tag protocol.Reference) *protocol.TagStatus {
+func (t *tagAssessor) getTag(tag protocol.Reference) *assessedTag {
 	t.mutex.RLock()
 	status := t.tags[tag]
 	t.mutex.RUnlock()
@@ -45,24 +54,38 @@ func (t *tagAssessor) getTag(tag protocol.Reference) *protocol.TagStatus {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.tags == nil {
-		t.tags = map[protocol.Reference]*protocol.TagStatus{}
+		t.tags = map[protocol.Reference]*assessedTag{}
 	}
 	if t.tags[tag] == nil {
-		event, found, err := t.readTag(tag)
-		t.tags[tag], t.readErr = &protocol.TagStatus{Tag: tag, IsMissing: true}, cmp.Or(t.readErr, err)
-		if found {
-			t.tags[tag] = &protocol.TagStatus{Tag: tag, Event: event, Digest: event.Version, NewestDigest: event.GetNewestVersion()}
-		}
+		loaded, err := t.loadTag(tag)
+		t.tags[tag], t.readErr = loaded, cmp.Or(t.readErr, err)
 	}
 	return t.tags[tag]
 }
 
+func (t *tagAssessor) loadTag(tag protocol.Reference) (*assessedTag, error) {
+	event, found, err := t.readTag(tag)
+	if !found || err != nil {
+		return &assessedTag{TagStatus: protocol.TagStatus{Tag: tag, IsMissing: true}}, err
+	}
+	loaded := &assessedTag{TagStatus: protocol.TagStatus{Tag: tag, Event: event, Digest: event.Version, NewestDigest: event.GetNewestVersion()}}
+	if event.Rollout.Candidate.IsZero() {
+		return loaded, nil
+	}
+	failures, err := t.readFailures(event)
+	loaded.failures = make(map[protocol.KeyID]rollout.Failure, len(failures))
+	for _, failure := range failures {
+		loaded.failures[failure.KeyID] = failure
+	}
+	return loaded, err
+}
+
 // setTag adds a result of another assessor's getTag.
-func (t *tagAssessor) setTag(status *protocol.TagStatus) {
+func (t *tagAssessor) setTag(status *assessedTag) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.tags == nil {
-		t.tags = map[protocol.Reference]*protocol.TagStatus{}
+		t.tags = map[protocol.Reference]*assessedTag{}
 	}
 	t.tags[status.Tag] = status
 }
@@ -82,15 +105,27 @@ func (t *tagAssessor) assessRobot(robot *protocol.RobotStatus, member member, fo
 			continue
 		}
 		tag := t.getTag(reference)
-		progress := t.assessProgress(robot, robotID, member.record, tag)
+		progress := t.assessProgress(robot, robotID, member.record, &tag.TagStatus)
 		if patterns := member.enrollment.Repositories; progress.State == protocol.StateBehind && !patterns.ApplySiteData(protocol.ScopeSite, robot.Site).Allows(reference.Repository) {
 			progress.Reason = "the robot's site allows only the repositories " + patterns.String()
 		}
 		describeAssignment(&progress, robotID, &tag.Event.Rollout)
-		progress.WithheldFailure = t.describeWithheldFailure(robotID, member, tag.Event.Rollout)
+		describeStoredFailure(&progress, member, tag)
 		if robot.Tags = append(robot.Tags, progress); progress.State != protocol.StateWaiting {
 			robot.BehindReason = cmp.Or(robot.BehindReason, progress.Reason)
 		}
+	}
+}
+
+// describeStoredFailure adds the failure of the candidate, which the robot's latest report need not show.
+func describeStoredFailure(progress *protocol.TagProgress, robot member, tag *assessedTag) {
+	failure, found := tag.failures[cmp.Or(robot.enrollment.KeyID, robot.record.KeyID)]
+	if !found {
+		return
+	}
+	progress.FailedKeyID = failure.KeyID
+	if progress.State != protocol.StateFailed || progress.TargetDigest != tag.NewestDigest {
+		progress.WithheldFailure = fmt.Sprintf("version %.12s failed its health check here earlier in its rollout: %s", tag.NewestDigest.Hex(), failure.Reason)
 	}
 }
 
@@ -104,7 +139,9 @@ func describeAssignment(progress *protocol.TagProgress, robotID string, current 
 
 func (t *tagAssessor) assessProgress(robot *protocol.RobotStatus, robotID string, record robotRecord, tag *protocol.TagStatus) protocol.TagProgress {
 	target := tag.Event.GetSiteRecord(robotID)
-	progress := protocol.TagProgress{Tag: tag.Tag, TargetDigest: target.Version, IsCounted: !tag.IsMissing && target.Version == tag.NewestDigest, State: protocol.StateBehind}
+	progress := protocol.TagProgress{Tag: tag.Tag, TargetDigest: target.Version, State: protocol.StateBehind}
+	isSelected := tag.Event.Rollout.Candidate.IsZero() || tag.Event.Rollout.IsSelected(robotID)
+	progress.IsCounted = !tag.IsMissing && target.Version == tag.NewestDigest && isSelected
 	var image protocol.ImageStatus
 	if index, found := robot.FindImage(tag.Tag); found {
 		image, progress.ReadyTime = robot.Images[index], robot.ReadyTimes[index]

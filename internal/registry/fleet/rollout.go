@@ -1,8 +1,8 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/base/batch"
@@ -14,8 +14,16 @@ import (
 )
 
 func (s *Service) applyRolloutChange(ctx context.Context, request protocol.RolloutChange, wrap changeWrapper) (record protocol.TagRecord, err error) {
-	if request.Action.ChangesPins() {
+	if request.Action.ChangesPins() || request.IgnoresWindow { // An admin has set the windows.
 		if err := access.GetPrincipal(ctx).CheckScope(protocol.ScopeAdmin); err != nil {
+			return record, err
+		}
+	}
+	if request.Action.ChangesPins() {
+		if err := s.sites.mirror.Sync(ctx); err != nil {
+			return record, err
+		}
+		if err := s.storeTagFailures(ctx, request.Tag); err != nil { // Whether a failure counts depends on the pins at its time.
 			return record, err
 		}
 	}
@@ -39,7 +47,7 @@ func (s *Service) applyRolloutChange(ctx context.Context, request protocol.Rollo
 		if condition := request.Condition; condition != nil && condition.Sequence != event.Sequence {
 			return protocol.Errorf(protocol.CodeConflict, "tag %s has changed: expected sequence %d, actual sequence %d", request.Tag, condition.Sequence, event.Sequence)
 		}
-		fleet, err := s.describeFleetForCommand(ctx, request, event.Rollout)
+		fleet, err := s.describeFleetForCommand(ctx, request, *event)
 		if err != nil {
 			return err
 		}
@@ -49,8 +57,8 @@ func (s *Service) applyRolloutChange(ctx context.Context, request protocol.Rollo
 }
 
 // describeFleetForCommand checks the sites that request names, and reads only what deciding it needs.
-func (s *Service) describeFleetForCommand(ctx context.Context, request protocol.RolloutChange, current protocol.Rollout) (rollout.Fleet, error) {
-	fleet, err := s.describeFleet(ctx, request.Tag)
+func (s *Service) describeFleetForCommand(ctx context.Context, request protocol.RolloutChange, current protocol.TagEvent) (rollout.Fleet, error) {
+	fleet, err := s.describeFleet(ctx, current)
 	if err != nil || request.Action == protocol.RolloutUnpin { // A site that no longer exists can be unpinned.
 		return fleet, err
 	}
@@ -72,7 +80,7 @@ func (s *Service) describeFleetForCommand(ctx context.Context, request protocol.
 	case request.Action == protocol.RolloutRollBack, request.Action == protocol.RolloutPin:
 		return fleet, nil
 	default:
-		return preloadRobots(fleet, current.ListSelectedSites()), nil
+		return preloadRobots(fleet, current.Rollout.ListSelectedSites()), nil
 	}
 }
 
@@ -99,11 +107,15 @@ func preloadRobots(fleet rollout.Fleet, sites []string) rollout.Fleet {
 }
 
 // describeFleet returns the state of the reports at the call, or a later one. It leaves Sites empty.
-func (s *Service) describeFleet(ctx context.Context, tag protocol.Reference) (rollout.Fleet, error) {
+func (s *Service) describeFleet(ctx context.Context, event protocol.TagEvent) (rollout.Fleet, error) {
 	listMembers, err := s.syncMembers(ctx)
-	listRobots := func(site string) []rollout.Robot { return describeMembers(site, listMembers(site), tag) }
+	if err := errors.Join(err, s.failures.mirror.Sync(ctx)); err != nil {
+		return rollout.Fleet{}, err
+	}
+	failures, err := s.listCandidateFailures(ctx, event)
+	listRobots := func(site string) []rollout.Robot { return describeMembers(site, listMembers(site), event.Reference()) }
 	return rollout.Fleet{
-		ListRobots: listRobots, GetLatestKeyID: s.store.Robots.GetLatestKeyID, GetSiteLabels: s.store.Labels.GetSiteLabels,
+		ListRobots: listRobots, Failures: failures, GetSiteLabels: s.store.Labels.GetSiteLabels,
 		FindRelease3Robot: func(site string) string { return findRelease3Member(listMembers(site)) },
 	}, err
 }
@@ -113,7 +125,7 @@ func describeMembers(site string, members []member, tag protocol.Reference) []ro
 	robots := make([]rollout.Robot, 0, len(members))
 	for _, robot := range members {
 		robots = append(robots, rollout.Robot{
-			ID: robot.getID(site), Name: robot.enrollment.Name, KeyID: cmp.Or(robot.enrollment.KeyID, robot.record.KeyID),
+			ID: robot.getID(site), Name: robot.enrollment.Name,
 			FollowsTag: slices.Contains(robot.listFollowedTags(members), tag), Image: robot.getImage(tag),
 		})
 	}

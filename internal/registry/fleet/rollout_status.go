@@ -22,7 +22,7 @@ func (s *Service) getRolloutStatus(ctx context.Context, reference protocol.Refer
 	}
 
 	status := protocol.RolloutStatus{Tag: event}
-	if tag := fleet.describeTag(reference); tag.FollowerCount > 0 && !tag.IsMissing {
+	if tag := fleet.describeTag(reference); tag.FollowerCount+tag.FailedCount > 0 && !tag.IsMissing {
 		status.Tag, status.RolloutCounts = tag.Event, tag.RolloutCounts
 	}
 	_, robots := s.describeSites(selectBehindSites(fleet.sites, reference), fleet.assessor, true)
@@ -67,7 +67,7 @@ func selectBehindSites(sites []*siteSummary, tag protocol.Reference) (selected [
 	behindCount, inactiveCount := 0, 0
 	for index := 0; index < len(sites) && behindCount < maxBehindCount; index++ {
 		progress := sites[index].GetProgress(tag)
-		siteBehindCount := max(progress.RobotCount-progress.ReadyCount, progress.WithheldFailureCount)
+		siteBehindCount := max(progress.RobotCount-progress.ReadyCount, progress.FailedCount)
 		siteInactiveCount := progress.ReadyCount - progress.ActiveCount
 		isInactiveNeeded := siteInactiveCount > 0 && inactiveCount < maxBehindCount
 		if siteBehindCount > 0 || isInactiveNeeded {
@@ -83,7 +83,7 @@ func selectBehindRobots(robots []protocol.RobotStatus, tag protocol.Reference) [
 	var behind, inactive []protocol.RobotStatus
 	for index := 0; index < len(robots) && len(behind) < maxBehindCount; index++ {
 		switch progress, _ := robots[index].FindTag(tag); {
-		case progress.WithheldFailure != "":
+		case progress.FailedKeyID != 0:
 			behind = append(behind, robots[index])
 		case !progress.IsCounted:
 		case progress.Reason != "":

@@ -68,7 +68,7 @@ func (s *Service) selectRobots(fleet fleetSummary, text string) (fleetSummary, e
 		return selected, nil
 	})
 
-	selected := fleetSummary{sites: slices.Concat(chunks...), totals: tagTotals{}, assessor: fleet.assessor, hasSelector: true}
+	selected := fleetSummary{sites: slices.Concat(chunks...), totals: tagTotals{}, assessor: fleet.assessor, isPartial: true}
 	for _, site := range selected.sites {
 		selected.totals.addSite(site, 1)
 	}

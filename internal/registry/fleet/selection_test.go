@@ -131,7 +131,7 @@ func TestPauseLeavesTheCandidateOnlyToTheCanariesThatPassed(t *testing.T) {
 	require.Equal(t, []object.Digest{second.Digest, first, first}, f.listOwnVersions())
 	f.reportOwnVersions()
 	status := f.checkRollout()
-	require.Equal(t, protocol.RolloutCounts{RobotCount: 1, ReadyCount: 1, ActiveCount: 1, FailedCount: 1}, status.RolloutCounts)
+	require.Equal(t, protocol.RolloutCounts{RobotCount: 1, ReadyCount: 1, ActiveCount: 1, FailedCount: 1, UncountedFailureCount: 1}, status.RolloutCounts)
 	require.Equal(t, "b", status.Behind[0].Name)
 
 	f.runCommands("resume")

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,10 +17,16 @@ const MaxAskDuration = 20 * time.Second
 // AskFunc sends query to the leaders of sites, and returns the answers that arrive, by site.
 type AskFunc func(ctx context.Context, sites []string, query protocol.HealthQuery) (map[string]rollout.SiteAnswer, error)
 
-// soakSnapshot has the robots that should get the newest version of event.
+// noRobotRefusal is the protocol.SoakStatus.Refusal of a soak that cannot end.
+const noRobotRefusal = "no robot gets the version, because the selected ones were removed, wiped, moved or pinned, or do not follow the tag: " +
+	"select others with 'wisp rollout expand'"
+
+// soakSnapshot has the robots that should get the newest version of event, and the selected ones on which that has failed.
 type soakSnapshot struct {
 	rollout.Soak
 	event protocol.TagEvent
+	// failureCount counts the stored failures of its candidate.
+	failureCount int
 }
 
 // readSoak reflects every report and change of the tag that was stored before the call.
@@ -30,12 +37,22 @@ func (s *Service) readSoak(ctx context.Context, tag protocol.Reference) (snapsho
 	}
 	sites := slices.DeleteFunc(slices.Clone(fleet.sites), func(site *siteSummary) bool { return site.GetProgress(tag).RobotCount == 0 })
 	_, robots := s.describeSites(sites, fleet.assessor, true)
+	assessed := fleet.assessor.getTag(tag)
+	uncounted := maps.Clone(assessed.failures)
 	for index := range robots {
 		if progress, _ := robots[index].FindTag(tag); progress.IsCounted {
 			snapshot.Robots = append(snapshot.Robots, describeSoakRobot(&robots[index], progress))
+			delete(uncounted, progress.FailedKeyID)
 		}
 	}
-	snapshot.event = fleet.assessor.getTag(tag).Event
+	// Otherwise a pin or a removal of the failed robots would raise the share of healthy ones.
+	for _, key := range slices.Sorted(maps.Keys(uncounted)) {
+		if failure := uncounted[key]; failure.IsSelected {
+			blocker := "the robot no longer gets the version, which failed there: " + failure.Reason
+			snapshot.Robots = append(snapshot.Robots, rollout.SoakRobot{Site: protocol.GetScopeSite(failure.Scope), Name: failure.Name, Blocker: blocker, HasFailed: true})
+		}
+	}
+	snapshot.event, snapshot.failureCount = assessed.Event, len(assessed.failures)
 	if plan := snapshot.event.StagePlan; plan != nil {
 		snapshot.SoakPolicy = plan.SoakPolicy
 	}
@@ -43,7 +60,7 @@ func (s *Service) readSoak(ctx context.Context, tag protocol.Reference) (snapsho
 }
 
 func describeSoakRobot(robot *protocol.RobotStatus, progress protocol.TagProgress) rollout.SoakRobot {
-	described := rollout.SoakRobot{Site: robot.Site, Name: robot.Name}
+	described := rollout.SoakRobot{Site: robot.Site, Name: robot.Name, HasFailed: progress.FailedKeyID != 0}
 	index, found := robot.FindImage(progress.Tag)
 	switch {
 	case !found || progress.State != protocol.StateReady || progress.InactiveReason != "":
@@ -62,7 +79,7 @@ func (s *Service) confirmSoak(ctx context.Context, snapshot soakSnapshot) (proto
 	defer cancel()
 	query := protocol.HealthQuery{Tag: snapshot.event.Reference(), Version: snapshot.event.GetNewestVersion()}
 	answers, err := s.askSites(ctx, snapshot.ListCountedSites(), query)
-	maxFailureCount := snapshot.event.Rollout.MaxFailureCount
+	maxFailureCount := snapshot.event.Rollout.MaxFailureCount - snapshot.failureCount
 	if snapshot.event.Rollout.Candidate.IsZero() { // Only the share of healthy robots applies.
 		maxFailureCount = len(snapshot.Robots)
 	}
@@ -101,6 +118,9 @@ func (s *Service) describeSoak(ctx context.Context, event protocol.TagEvent) (*p
 	snapshot.SoakPolicy = event.StagePlan.SoakPolicy
 	stored, err := s.soaks.table.Get(ctx, event.Reference().String())
 	record := stored.Value.selectSoak(event.StagePlan)
+	if len(snapshot.Robots) == 0 && !event.Rollout.IsPaused {
+		record.Refusal = noRobotRefusal
+	}
 	elapsedSeconds := min(int64(record.Elapsed/time.Second), event.StagePlan.SoakSeconds)
 	return &protocol.SoakStatus{SoakAssessment: snapshot.AssessReports(), ElapsedSeconds: elapsedSeconds, Refusal: record.Refusal}, err
 }

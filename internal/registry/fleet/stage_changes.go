@@ -182,7 +182,7 @@ func (s *Service) advanceStage(ctx context.Context, checked protocol.TagEvent) e
 
 // checkFailures is the check that an expansion makes, for the end of the last stage.
 func (s *Service) checkFailures(ctx context.Context, event protocol.TagEvent) error {
-	fleet, err := s.describeFleet(ctx, event.Reference())
+	fleet, err := s.describeFleet(ctx, event)
 	if err == nil && fleet.DescribeExcessFailures(event) != "" {
 		return rollout.ErrCandidateFailed
 	}

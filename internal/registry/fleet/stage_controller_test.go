@@ -140,6 +140,28 @@ func TestStageWaitsForReportsAndItsPlanEndsWithoutCompleting(t *testing.T) {
 	require.Empty(t, soaks)
 }
 
+func TestEventOfTheLastStageHasItsNumberAndIsNoExpansion(t *testing.T) {
+	t.Parallel()
+	for expectedType, stages := range map[protocol.EventType][]string{
+		protocol.EventStagesPassed: {"site=lab"}, protocol.EventRolloutCompleted: {"site=lab", "percent=100"},
+	} {
+		t.Run(string(expectedType), func(t *testing.T) {
+			f := startStages(t, 0, protocol.PauseOnFailure, stages...)
+			f.reportVersion("lab", "")
+			f.stepWithoutDelay()
+			events := f.listEvents()
+			require.Equal(t, expectedType, events[len(events)-1].Type)
+			require.Equal(t, len(stages), events[len(events)-1].Stage)
+		})
+	}
+}
+
+func TestOnlyAnAdminCanIgnoreActivationWindows(t *testing.T) {
+	f, change := startStages(t, 0, protocol.PauseOnFailure, "site=lab"), protocol.RolloutChange{Action: protocol.RolloutRollBack, IgnoresWindow: true}
+	require.True(t, protocol.HasCode(f.changeWithNewToken(change), protocol.CodeForbidden))
+	require.NoError(t, f.tryChange(change))
+}
+
 func TestWhatHappensWhileTheSitesAnswerPreventsThePromotion(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {

@@ -35,8 +35,8 @@ type fleetSummary struct {
 	sites    []*siteSummary
 	totals   tagTotals
 	assessor *tagAssessor
-	// hasSelector is set if sites may lack some of their robots.
-	hasSelector bool
+	// isPartial is set if sites may lack some robots of the fleet.
+	isPartial bool
 }
 
 func findSite(sites []*siteSummary, name string) (index int, found bool) {
@@ -44,7 +44,7 @@ func findSite(sites []*siteSummary, name string) (index int, found bool) {
 }
 
 func (f fleetSummary) selectSites(names []string) (fleetSummary, error) {
-	selected := fleetSummary{totals: tagTotals{}, assessor: f.assessor}
+	selected := fleetSummary{totals: tagTotals{}, assessor: f.assessor, isPartial: true}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		index, found := findSite(f.sites, name)
 		if !found {
@@ -73,18 +73,13 @@ func (f fleetSummary) replaceSite(index int, summary *siteSummary) {
 }
 
 func (f fleetSummary) describeTag(tag protocol.Reference) protocol.TagStatus {
-	status := *f.assessor.getTag(tag)
+	assessed := f.assessor.getTag(tag)
+	status := assessed.TagStatus
 	status.TagCounts = f.totals[tag]
-	if f.hasSelector {
-		for _, site := range f.sites {
-			status.FailedCount += site.GetProgress(tag).WithheldFailureCount
-		}
-		return status
-	}
-	for scope := range status.Event.Rollout.FailedKeys {
-		if _, found := findSite(f.sites, protocol.GetScopeSite(scope)); found {
-			status.FailedCount += status.Event.Rollout.CountWithheldFailures(scope)
-		}
+	if unlistedCount := len(assessed.failures) - status.FailedCount; unlistedCount > 0 && !f.isPartial { // They were removed, or follow other tags.
+		status.FailedCount += unlistedCount
+		status.UncountedFailureCount += unlistedCount
+		status.FailedFollowerCount += unlistedCount
 	}
 	return status
 }
@@ -144,7 +139,7 @@ func (t *summaryTable) takeChanges() (changes siteChanges) {
 // summarizeFleet returns the state at the call, or a later one. The caller checks the assessor's error after using it for further tags.
 func (s *Service) summarizeFleet(ctx context.Context) (fleetSummary, error) {
 	counterFloor, err := s.store.Counters.GetCounterFloor(ctx)
-	if err = errors.Join(err, s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx), s.store.Tags.SyncTags(ctx)); err != nil {
+	if err = errors.Join(err, s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx), s.failures.mirror.Sync(ctx), s.store.Tags.SyncTags(ctx)); err != nil {
 		return fleetSummary{}, err
 	}
 
@@ -170,15 +165,21 @@ func (s *Service) updateSummary(previous fleetSummary, changes siteChanges, asse
 		next.setSiteNames(s.store.Robots.ListSites())
 	}
 
-	changedTags := map[protocol.Reference]bool{}
+	changedTags, failedSites := map[protocol.Reference]bool{}, map[string]bool{}
 	for tag := range previous.totals {
 		before := previous.assessor.getTag(tag)
-		if protocol.IsSiteData(tag.Repository) && s.store.Tags.IsCachedRecord(before.Event.TagRecord) { // No cache holds the states of all sites.
+		if protocol.IsSiteData(tag.Repository) && before.Event.Rollout.Candidate.IsZero() && s.store.Tags.IsCachedRecord(before.Event.TagRecord) { // No cache holds the states of all sites.
 			assessor.setTag(before)
 			continue
 		}
-		if after := assessor.getTag(tag); before.IsMissing != after.IsMissing || before.Event.TagRecord != after.Event.TagRecord {
+		after := assessor.getTag(tag)
+		if before.IsMissing != after.IsMissing || before.Event.TagRecord != after.Event.TagRecord {
 			changedTags[tag] = true
+		}
+		for key, failure := range after.failures {
+			if before.failures[key] != failure {
+				failedSites[protocol.GetScopeSite(failure.Scope)] = true
+			}
 		}
 	}
 	followsChangedTag := func(progress protocol.SiteProgress) bool { return changedTags[progress.Tag] }
@@ -187,7 +188,7 @@ func (s *Service) updateSummary(previous fleetSummary, changes siteChanges, asse
 	var indexes []int
 	for index, site := range next.sites {
 		hasChangedTag := len(changedTags) > 0 && slices.ContainsFunc(site.Progress, followsChangedTag)
-		if site.isVolatile || changes.sites[site.name] || hasChangedTag {
+		if site.isVolatile || changes.sites[site.name] || failedSites[site.name] || hasChangedTag {
 			outdated, indexes = append(outdated, site), append(indexes, index)
 		}
 	}

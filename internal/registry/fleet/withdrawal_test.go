@@ -22,7 +22,7 @@ func TestRecordListsTheVersionsWithdrawnFromItsSite(t *testing.T) {
 		"push v1, push v2, rollback, push v3 | pin v2 @lab":                            "v3",
 		"push v1, push v2, rollback, start v3 @lab | push v2":                          "v3",
 		"push v1, push v2, rollback, push v3 | start v2 @lab":                          "",
-		"push v1, push v2, rollback, push v3 | start v2 100%":                          "",
+		"push v1, push v2, rollback, push v3 | start v2 100%":                          "v3",
 		"push v1, push v2, start v1 @depot | expand @lab":                              "",
 		"push v1, push v2, start v1 @lab | pause":                                      "v1",
 		"push v1, push v2, start v1 @lab | start v3 @depot":                            "v1",

@@ -64,8 +64,8 @@ var eventTypes = map[protocol.RolloutAction]protocol.EventType{
 	protocol.RolloutUnpin:    protocol.EventRolloutUnpinned,
 }
 
-// describeTagChange returns the event of action, which resulted in tag.
-func describeTagChange(tag protocol.TagEvent, action protocol.RolloutAction) protocol.Event {
+// describeTagChange returns the event of action, which turned previous into tag.
+func describeTagChange(previous, tag protocol.TagEvent, action protocol.RolloutAction) protocol.Event {
 	event, plan := protocol.Event{Type: eventTypes[action]}, tag.StagePlan
 	isSelection := action == protocol.RolloutStart || action == protocol.RolloutExpand
 	switch {
@@ -73,7 +73,13 @@ func describeTagChange(tag protocol.TagEvent, action protocol.RolloutAction) pro
 		event.Type = protocol.EventTagDeleted
 	case isSelection && tag.Rollout.Candidate.IsZero():
 		event.Type = protocol.EventRolloutCompleted
-	case action == protocol.RolloutPause:
+		// An operator's expansion completes the plan without beginning a stage.
+		if plan != nil && (action == protocol.RolloutStart || (previous.StagePlan.IsRunning() && plan.StageIndex > previous.StagePlan.StageIndex)) {
+			event.Stage = plan.StageIndex + 1
+		}
+	case previous.StagePlan.IsRunning() && plan != nil && plan.State == protocol.StagesExhausted:
+		event.Type, event.Stage = protocol.EventStagesPassed, plan.StageIndex+1
+	case action == protocol.RolloutPause && !previous.Rollout.IsPaused:
 		event.Reason = tag.Rollout.PauseReason
 	case action == protocol.RolloutRollBack && plan != nil:
 		event.Reason = plan.RollbackReason
@@ -84,11 +90,11 @@ func describeTagChange(tag protocol.TagEvent, action protocol.RolloutAction) pro
 	return event
 }
 
-// appendTagEvent adds the event of action, which resulted in tag, to transaction.
-func (s *EventLog) appendTagEvent(ctx context.Context, transaction *kv.Transaction, tag protocol.TagEvent, action protocol.RolloutAction) error {
+// appendTagEvent adds the event of action, which turned previous into tag, to transaction.
+func (s *EventLog) appendTagEvent(ctx context.Context, transaction *kv.Transaction, previous, tag protocol.TagEvent, action protocol.RolloutAction) error {
 	isUpgraded, err := s.store.Format.HasRelease4Format(ctx)
 	if isUpgraded {
-		transaction.Then = append(transaction.Then, s.BuildWrite(ctx, describeTagChange(tag, action), tag))
+		transaction.Then = append(transaction.Then, s.BuildWrite(ctx, describeTagChange(previous, tag, action), tag))
 	}
 	return err
 }

@@ -52,7 +52,7 @@ func (s *TagStore) prepareTagChange(ctx context.Context, transaction *kv.Transac
 	next.Event.CounterFloor, next.PinExpiry = floor.Value, next.rollouts.FindEarliestPinExpiry()
 	next.Resolution.Record = protocol.Sign(s.signer, next.Event.TagRecord)
 	s.appendTagWrites(ctx, transaction, next, change.target.Action)
-	return next.Event.TagRecord, s.store.Events.appendTagEvent(ctx, transaction, next.Event, change.target.Action)
+	return next.Event.TagRecord, s.store.Events.appendTagEvent(ctx, transaction, current.Event, next.Event, change.target.Action)
 }
 
 // buildSuccessor returns the tag after change, without its log and signature.
@@ -126,7 +126,7 @@ func (s *TagStore) appendTagWrites(ctx context.Context, transaction *kv.Transact
 func (s *TagStore) appendTagDeletion(ctx context.Context, transaction *kv.Transaction, current tagState) error {
 	deletion := current.buildDeletion()
 	s.appendTagWrites(ctx, transaction, deletion, "")
-	return s.store.Events.appendTagEvent(ctx, transaction, deletion.Event, "")
+	return s.store.Events.appendTagEvent(ctx, transaction, current.Event, deletion.Event, "")
 }
 
 // ListDanglingVersions returns the versions that a tag names although they have no record.

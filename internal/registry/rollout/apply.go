@@ -1,5 +1,7 @@
 package rollout
 
+import "github.com/wisp-registry/wisp/internal/protocol"
+
 // ApplyChange advances s by the next change of its tag. The directory of s must have every site of change.
 func (s *State) ApplyChange(change Change) {
 	for _, digest := range change.AddedVersions {
@@ -24,6 +26,9 @@ func (t *transition) applyChange() {
 	if version := &s.versions[s.stage.version]; version.rank == 0 {
 		s.namedVersions = append(s.namedVersions, s.stage.version)
 		version.rank = len(s.namedVersions)
+	}
+	if t.change.Action == protocol.RolloutStart {
+		s.startSequence = t.change.Sequence
 	}
 	if t.change.Failures != nil {
 		s.failures = *t.change.Failures

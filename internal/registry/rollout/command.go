@@ -14,7 +14,6 @@ type Robot struct {
 	// ID is the robot's scope. It is that of its site if the registry lacks its enrollment.
 	ID         string
 	Name       string
-	KeyID      protocol.KeyID
 	FollowsTag bool
 	// Image is the latest reported image of the tag, or zero.
 	Image protocol.ImageStatus
@@ -28,9 +27,9 @@ type Fleet struct {
 	// Sites has the sorted names of all sites. Only a percentage and a protocol.Selection read it.
 	Sites      []string
 	ListRobots func(site string) []Robot
-	// GetLatestKeyID returns the ID of the key that has replaced a robot's key, or its argument.
-	GetLatestKeyID func(protocol.KeyID) protocol.KeyID
-	GetSiteLabels  func(site string) protocol.Labels
+	// Failures is the result of MergeFailures for the tag's current rollout.
+	Failures      []Failure
+	GetSiteLabels func(site string) protocol.Labels
 	// FindRelease3Robot returns the name of a robot of site that ignores protocol.TagRecord.Robots, or "".
 	FindRelease3Robot func(site string) string
 }
@@ -61,6 +60,8 @@ func (f Fleet) selectScopes(scopes []string, matches func(Robot) bool) (selected
 type Command struct {
 	protocol.RolloutChange
 	Fleet Fleet
+	// ShowsFailures is set for a pause whose reason states the failures.
+	ShowsFailures bool
 }
 
 // ModifyEvent sets the version and rollout of event, which describes state, to those after c. source is the version that
@@ -94,13 +95,14 @@ func (c Command) ModifyEvent(event *protocol.TagEvent, state *State, source obje
 		return c.expandRollout(event)
 	case protocol.RolloutPause:
 		rollout.ReachedSites, rollout.ReachedRobots = c.listReachedScopes(*rollout)
-		rollout.FailedKeys = c.Fleet.collectFailures(*event).keys
+		// A resumption accepts FailedKeys. An operator's pause prints the status, and the registry's shows only its reason.
+		if !rollout.IsPaused && (rollout.PauseReason == "" || c.ShowsFailures) {
+			rollout.FailedKeys = c.Fleet.listFailedKeys(*rollout)
+		}
 		rollout.IsPaused = true
 	case protocol.RolloutResume:
-		// The failures that the operator has seen must not pause the rollout again.
-		failures := c.Fleet.collectFailures(*event)
-		rollout.FailedKeys, rollout.MaxFailureCount = failures.keys, max(rollout.MaxFailureCount, failures.count)
 		rollout.ReachedSites, rollout.ReachedRobots, rollout.IsPaused, rollout.PauseReason = nil, nil, false, ""
+		return c.acceptFailures(event)
 	default:
 		return protocol.Errorf(protocol.CodeInvalid, "unknown rollout action %q", c.Action)
 	}
@@ -131,7 +133,7 @@ func (c Command) expandRollout(event *protocol.TagEvent) error {
 	return nil
 }
 
-// selectByPercent returns the further sites with which c.Percent of the following ones get the candidate.
+// selectByPercent returns the further sites with which c.Percent of the following ones are selected and get the candidate.
 func (c Command) selectByPercent(rollout protocol.Rollout) []string {
 	population := c.Fleet.selectScopes(c.Fleet.Sites, func(robot Robot) bool { return robot.FollowsTag })
 	if len(population) == 0 {
@@ -143,7 +145,7 @@ func (c Command) selectByPercent(rollout protocol.Rollout) []string {
 	for _, site := range population {
 		if version, hasOverride := rollout.FindOverride(site); !hasOverride {
 			others = append(others, site)
-		} else if version == rollout.Candidate {
+		} else if version == rollout.Candidate && rollout.IsSelected(site) {
 			missingCount--
 		}
 	}

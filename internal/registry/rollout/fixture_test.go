@@ -42,7 +42,7 @@ type testTag struct {
 
 // newTestTag returns an absent tag. Each of sites has no robot.
 func newTestTag(t testing.TB, sites ...string) *testTag {
-	fleet := Fleet{Sites: sites, ListRobots: func(string) []Robot { return nil }, GetLatestKeyID: func(key protocol.KeyID) protocol.KeyID { return key }}
+	fleet := Fleet{Sites: sites, ListRobots: func(string) []Robot { return nil }}
 	fleet.GetSiteLabels, fleet.FindRelease3Robot = func(string) protocol.Labels { return nil }, func(string) string { return "" }
 	tag := &testTag{TB: t, fleet: fleet, state: NewState(&Directory{})}
 	tag.event.Repository, tag.event.Tag, tag.event.IsDeletion = stableTag.Repository, stableTag.Tag, true

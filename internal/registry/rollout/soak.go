@@ -25,6 +25,8 @@ type SoakRobot struct {
 	Blocker string
 	// CheckInterval is zero if the robot repeats no health check.
 	CheckInterval time.Duration
+	// HasFailed reports that the rollout has a Failure of the robot.
+	HasFailed bool
 }
 
 // SiteAnswer is a site leader's answer to a protocol.HealthQuery.
@@ -78,14 +80,14 @@ func (s Soak) ListCountedSites() (sites []string) {
 }
 
 // AssessAnswers counts the robots whose report and whose site's answer both prove the whole soak. More than maxFailureCount
-// robots whose latest check has failed refuse it too, because their reports may be on the way.
+// further robots whose latest check has failed refuse it too, because their reports may be on the way.
 func (s Soak) AssessAnswers(answers map[string]SiteAnswer, maxFailureCount int) protocol.SoakAssessment {
 	assessment, failingCount := s.newAssessment(), 0
 	var missingDurations []time.Duration
 	for _, robot := range s.Robots {
 		answer, isAnswered := answers[robot.Site]
 		health, isActive := answer.findHealth(robot)
-		if health.IsFailing {
+		if health.IsFailing && !robot.HasFailed {
 			failingCount++
 		}
 		if !s.isCounted(robot) {

@@ -129,11 +129,8 @@ func FollowCommand(event *protocol.TagEvent, change protocol.RolloutChange, oper
 	default:
 		return nil
 	}
-	if change.MinActivePercent != 0 && !event.StagePlan.IsRunning() {
-		return protocol.Errorf(protocol.CodeConflict, "the rollout of %s has no stages left to which a share of active robots could apply", change.Tag)
-	}
-	if event.StagePlan == nil {
-		return nil
+	if err := change.CheckStagesRemain(event.StagePlan); err != nil || event.StagePlan == nil {
+		return err
 	}
 
 	plan := *event.StagePlan

@@ -17,6 +17,8 @@ type State struct {
 	stage     stage
 	failures  []SiteFailures
 	pinCount  int
+	// startSequence is that of the latest protocol.RolloutStart.
+	startSequence uint64
 
 	// versions is indexed by VersionIndex, so its first element is unused.
 	versions       []versionState

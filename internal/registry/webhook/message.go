@@ -30,6 +30,7 @@ var summaries = map[protocol.EventType]string{
 	protocol.EventTagDeleted:        "the tag was deleted",
 	protocol.EventRolloutStarted:    "a rollout has started",
 	protocol.EventRolloutExpanded:   "the rollout was expanded",
+	protocol.EventStagesPassed:      "the last stage has passed, and the rollout waits for a command",
 	protocol.EventRolloutCompleted:  "the rollout is complete",
 	protocol.EventRolloutPaused:     "the rollout is paused",
 	protocol.EventRolloutResumed:    "the rollout was resumed",
@@ -42,6 +43,9 @@ func describeEvent(event protocol.Event) string {
 	summary := summaries[event.Type]
 	if event.Type == protocol.EventRobotFailed {
 		summary = english.Plural(event.FailedCount, "robot has", "robots have") + " failed"
+		if !event.FailedVersion.IsZero() {
+			summary += fmt.Sprintf(" with %.12s", event.FailedVersion.Hex())
+		}
 	}
 	text := fmt.Sprintf("%s: %s. Version %.12s", event.Tag, summary, event.Version.Hex())
 	if !event.Candidate.IsZero() {
