@@ -1,6 +1,6 @@
-// Package recoverymodel is a model checker for tests. Its own tests have a bounded model of Raft with generations, fences, pairs
-// and rolled-back disks, with atomic elections and one write. The tests of package cluster have a model of histories and
-// forced quorums. Changes of the node list are in neither.
+// Package recoverymodel is a model checker for tests. Its own tests have a bounded model of Raft with generations, fences, pairs,
+// zones, added nodes and rolled-back disks, with atomic elections and one write. The tests of package cluster have a model of histories and
+// forced quorums. The removal of a node from the list is in neither.
 package recoverymodel
 
 // An explicit-state checker. It stores 64-bit fingerprints, so a run of n states omits one with a probability of about n*n/2^65.

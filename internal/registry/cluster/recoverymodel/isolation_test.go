@@ -17,7 +17,7 @@ func (i isolation) isCurrent(view *summary) bool {
 
 func (e *expansion) canSend(sender, receiver int) bool {
 	own := e.current.nodes[sender].isolation
-	return e.allowsIsolatedMessages || !own.target.hasNode(receiver) || !own.isCurrent(&e.summaries[sender])
+	return !e.isLinkBroken(sender, receiver) && (e.allowsIsolatedMessages || !own.target.hasNode(receiver) || !own.isCurrent(&e.summaries[sender]))
 }
 
 // isolateMember lets a voter isolate any other node, silent or not. The second such step also stands for both confirmations.

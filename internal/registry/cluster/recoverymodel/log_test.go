@@ -26,6 +26,8 @@ const (
 	admitEntry
 	promoteEntry
 	removeEntry
+	// nodeStartEntry clears metadata.Node.IsUnstarted. It is no membership entry of Raft.
+	nodeStartEntry
 )
 
 func (e entry) getKind() entry   { return e &^ 15 }
@@ -73,6 +75,7 @@ type summary struct {
 	// changeLength is the length of the log at its last membership entry, or else at the generation's start.
 	changeLength    uint8
 	voters, members nodeSet
+	startedNodes    nodeSet
 	// identities has, for each member, the length of the log at the entry that created its Raft ID.
 	identities [maxNodeCount]uint8
 	// pendingMembers and minVoterCount are MemberNames and MinVoterCount of package raftlog.
@@ -90,7 +93,7 @@ type summary struct {
 }
 
 func (m *model) summarizeLog(s *state, l *raftLog) (r summary) {
-	r.recoverySet, r.possibleSet = m.allNodes, m.allNodes
+	r.recoverySet, r.possibleSet, r.startedNodes = m.allNodes, m.allNodes, m.listStartedNodes(l)
 	startIndex := l.findLastIndex(startEntry, l.length)
 	if startIndex < 0 {
 		return r
@@ -110,6 +113,9 @@ func (m *model) summarizeLog(s *state, l *raftLog) (r summary) {
 	}
 	for index := uint8(startIndex + 1); index < l.length; index++ {
 		kind, argument, isApplied := l.entries[index].getKind(), l.entries[index].getArgument(), index < l.appliedCount
+		if kind == nodeStartEntry {
+			continue
+		}
 		named := nodeSet(1) << argument
 		if kind >= markerEntry {
 			r.previousKind, r.lastKind, r.removed, r.isLastApplied = r.lastKind, kind, 0, isApplied || kind == markerEntry

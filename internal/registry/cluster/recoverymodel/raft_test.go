@@ -31,6 +31,11 @@ type model struct {
 	// maxIsolationCount limits the steps in which a node isolates another. Zero disables isolation_test.go.
 	maxIsolationCount uint8
 
+	layout
+	writeRule writeRule
+	// checksLoss adds findLoss to the invariants, and checksZoneQuorum adds findZoneQuorum.
+	checksLoss, checksZoneQuorum bool
+
 	exclusion exclusionMode
 	// isExact counts voters as voter_rule.go does. A marker entry stands for appliedVoters.
 	isExact bool
@@ -43,6 +48,7 @@ type model struct {
 	witnessCheck witnessCheck
 
 	// Each of these removes one guard.
+	rejoinsWithoutLeaderLink, countsUnstartedNodes                                                                           bool
 	ignoresLaterPromise                                                                                                      bool
 	allowsDelayedRemoval, allowsEarlyPair, allowsSecondPartner, allowsOutsider, trustsRestartedWitness, trustsFormingWitness bool
 	allowsIsolatedMessages, allowsOneIsolation, ignoresIsolatingWitness, ignoresPendingAdmission, allowsEarlyRecord          bool
@@ -101,6 +107,8 @@ type state struct {
 	// writeGeneration is the generation that acknowledged the write. One write suffices, because it can be any write.
 	writeGeneration           uint8
 	isWritten, isAcknowledged bool
+	// writeNodes is the node list with which the write was acknowledged.
+	writeNodes nodeSet
 	// agreedIsolation is the last one that both other nodes have confirmed. Its removal and records can be delayed without limit.
 	agreedIsolation isolation
 	isolationCount  uint8
@@ -118,8 +126,8 @@ var pairPrefix = []string{
 
 func (m *model) buildInitialState() (s state) {
 	s.generations[0] = generation{initialVoters: m.allNodes, recoverySet: m.allNodes, committedLength: 1, isUsed: true, isEstablished: true}
-	s.generations[0].initialVoters >>= m.initiallyRemovedCount
-	for index := range m.nodeCount {
+	s.generations[0].initialVoters >>= m.initiallyRemovedCount + m.unstartedCount
+	for index := range m.nodeCount - m.unstartedCount {
 		s.nodes[index] = node{log: raftLog{entries: [maxLogLength]entry{startEntry}, length: 1, appliedCount: 1}, isRunning: true, isLeader: index == 0, identity: 1}
 	}
 	for index := 0; m.startsAsPair && index < len(pairPrefix); index++ {
@@ -178,6 +186,7 @@ func (m *model) VisitSuccessors(s *state, visit func(Step, *state)) {
 	for index := range m.nodeCount {
 		if s.nodes[index].isLeader {
 			e.proposeEntries(index)
+			e.recordStartedNodes(index)
 			e.replicateLog(index)
 			e.commitEntries(index)
 		}
@@ -240,9 +249,7 @@ func (e *expansion) proposeEntries(leader int) {
 		e.emitStep("node %[1]d appends the write", leader, 0, 0)
 	}
 	if !s.isAcknowledged && log.findLastIndex(writeEntry, log.appliedCount) >= 0 && isEstablished && (e.canServe(leader) || log.findLastIndex(writeEntry, log.appliedCount) >= int(view.termStartLength)) {
-		e.beginStep(leader)
-		e.next.isAcknowledged, e.next.writeGeneration = true, view.generation
-		e.emitStep("node %[1]d acknowledges the write", leader, 0, 0)
+		e.acknowledgeWrite(leader)
 	}
 	if view.hasPendingChange || log.appliedCount < view.termStartLength || s.changeCount == e.maxChangeCount {
 		return
@@ -259,7 +266,7 @@ func (e *expansion) proposeEntries(leader int) {
 	for index := range e.nodeCount {
 		n := &s.nodes[index]
 		haveAllApplied = haveAllApplied && (!view.voters.hasNode(index) || n.isRunning && e.summaries[index].generation == view.generation && e.summaries[index].identities == view.identities && e.summaries[index].members == view.members && e.summaries[index].voters == view.voters)
-		if index == leader {
+		if index == leader || !view.startedNodes.hasNode(index) {
 			continue
 		}
 		if !view.members.hasNode(index) {
@@ -274,15 +281,18 @@ func (e *expansion) proposeEntries(leader int) {
 			}
 			continue
 		}
-		if !view.voters.hasNode(index) && n.identity == view.identities[index] && n.identityGeneration == view.generation {
+		if !view.voters.hasNode(index) && n.identity == view.identities[index] && n.identityGeneration == view.generation && !e.isLinkBroken(leader, index) {
 			beginChange(promoteEntry | entry(index))
 			e.emitStep("node %[1]d appends promote(%[2]d)", leader, index, 0)
+		}
+		if e.hasNoRestarts && (!e.rejoinsWithoutLeaderLink || !e.isLinkBroken(leader, index)) {
+			continue
 		}
 		beginChange(removeEntry | entry(index))
 		if n.identity == view.identities[index] && n.identityGeneration == view.generation {
 			e.next.nodes[index].stopMember()
 		}
-		e.emitStep("node %[2]d restarts; node %[1]d appends remove(%[2]d)", leader, index, 0)
+		e.emitStep("node %[2]d restarts or rejoins; node %[1]d appends remove(%[2]d)", leader, index, 0)
 		isRemovedAlone := e.exclusion != noExclusion && e.exclusion != byGeneration && isEstablished && (view.voters.countNodes() > e.majority || e.allowsDelayedRemoval)
 		if isRemovedAlone || (s.agreedIsolation.target.hasNode(index) && s.agreedIsolation.isCurrent(view)) {
 			beginChange(removeEntry | entry(index))
@@ -312,7 +322,7 @@ func (e *expansion) handleApplied(index int) {
 			started.confirmed |= view.voters & (1 << index)
 			counted = started.confirmed
 		}
-		if counted.countNodes() >= e.majority && counted.includes(started.required) {
+		if isMajority(counted, view.startedNodes) && counted.includes(started.required) {
 			started.isEstablished, started.confirmed, started.required = true, 0, 0
 		}
 	}

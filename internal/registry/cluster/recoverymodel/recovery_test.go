@@ -43,6 +43,9 @@ func (e *expansion) addReport(s *state, index int, view *summary, isOld bool, at
 // recoverQuorum lets initiator start a recovery from its log or from any earlier copy of it, or continue one.
 func (e *expansion) recoverQuorum(initiator int) {
 	n := &e.current.nodes[initiator]
+	if n.log.length == 0 {
+		return
+	}
 	if n.recovery.generation != 0 {
 		e.fenceMembers(*e.current, initiator, &e.summaries[initiator], n.recovery, 0, Step{Format: "node %[1]d continues its recovery"}, 0)
 	}
@@ -183,8 +186,8 @@ func (e *expansion) hasFullReports(attempt recoveryAttempt, view *summary) bool 
 		}
 		spareCount = getSpareCount(count)
 	}
-	isLastGeneration := e.usesPromises && !attempt.hasLaterPromise && attempt.reporters.includes(view.pendingMembers) && view.pendingMembers.countNodes() >= e.majority
-	return (isLastGeneration || (e.allNodes&^attempt.reporters).countNodes() <= getSpareCount(e.nodeCount)) && (view.pendingMembers&^attempt.reporters).countNodes() <= spareCount
+	isLastGeneration := e.usesPromises && !attempt.hasLaterPromise && attempt.reporters.includes(view.pendingMembers) && isMajority(view.pendingMembers, view.startedNodes)
+	return (isLastGeneration || (view.startedNodes&^attempt.reporters).countNodes() <= getSpareCount(view.startedNodes.countNodes())) && (view.pendingMembers&^attempt.reporters).countNodes() <= spareCount
 }
 
 // FindViolation implements Model.
@@ -205,6 +208,14 @@ func (m *model) FindViolation(s *state) string {
 		if m.checksReachability && s.generations[n.identityGeneration].followsRollback && m.newExpansion(s).canServe(index) {
 			return "reachable: two nodes, one with an old disk, serve the write"
 		}
+	}
+	if m.checksLoss && s.isAcknowledged {
+		if loss := m.findLoss(s); loss != "" {
+			return loss
+		}
+	}
+	if m.checksZoneQuorum {
+		return m.findZoneQuorum(s)
 	}
 	return ""
 }

@@ -29,6 +29,18 @@ var isolationRules = modifyRules(pairRules, func(m *model) { m.maxIsolationCount
 
 var unstartedRules = model{requiresConfirmation: true, isExact: true, usesPromises: true, initiallyRemovedCount: 2}
 
+// The layouts of three faults with which one zone, or a minority, had a quorum of the voters.
+var (
+	partitionLayout = layout{zones: [maxNodeCount]uint8{1, 1, 2, 2, 3}, hasPartialPartition: true, hasNoRestarts: true}
+	restartLayout   = layout{zones: partitionLayout.zones}
+	growthLayout    = layout{zones: [maxNodeCount]uint8{1, 2, 3, 1, 1}, unstartedCount: 1, neverStartedCount: 2, hasNoRestarts: true}
+)
+
+// buildLossRules lacks the guards that keep the voters in several zones, so only rule protects the write.
+func buildLossRules(machines layout, rule writeRule) model {
+	return model{layout: machines, writeRule: rule, checksLoss: true, requiresConfirmation: true, isExact: true, rejoinsWithoutLeaderLink: true, countsUnstartedNodes: true}
+}
+
 func modifyRules(rules model, modify func(*model)) model { modify(&rules); return rules }
 
 var scenarios = []scenario{
@@ -40,6 +52,22 @@ var scenarios = []scenario{
 	{"small-isolation-3", [6]int{3, 2, 1, 0, 1, 0}, isolationRules, false},
 	{"small-isolation-reachable-3", [6]int{3, 3, 1, 0, 1, 0}, modifyRules(isolationRules, func(m *model) { m.checksReachability = true }), true},
 	{"small-isolation-with-messages-3", [6]int{3, 2, 1, 0, 1, 0}, modifyRules(isolationRules, func(m *model) { m.allowsIsolatedMessages = true }), true},
+	{"small-partition-by-voters-5", [6]int{5, 2, 0, 0, 0, 0}, buildLossRules(partitionLayout, byVoters), true},
+	{"small-partition-5", [6]int{5, 4, 0, 0, 0, 0}, buildLossRules(partitionLayout, byMajorityInTwoZones), false},
+	{"small-partition-rejoining-voters-5", [6]int{5, 2, 0, 1, 0, 0}, model{layout: partitionLayout, checksZoneQuorum: true, rejoinsWithoutLeaderLink: true}, true},
+	{"small-partition-voters-5", [6]int{5, 2, 0, 1, 0, 0}, model{layout: partitionLayout, checksZoneQuorum: true}, false},
+	{"small-restarts-by-voters-5", [6]int{5, 3, 0, 0, 0, 0}, buildLossRules(layout{}, byVoters), true},
+	{"small-restarts-5", [6]int{5, 3, 0, 0, 0, 0}, buildLossRules(layout{}, byMajority), false},
+	{"small-growth-by-voters-5", [6]int{5, 2, 0, 0, 0, 0}, buildLossRules(growthLayout, byVoters), true},
+	{"small-growth-by-majority-5", [6]int{5, 2, 0, 0, 0, 0}, buildLossRules(growthLayout, byMajority), true},
+	{"small-growth-5", [6]int{5, 2, 0, 0, 0, 0}, buildLossRules(growthLayout, byMajorityInTwoZones), false},
+	{"small-growth-unstarted-voters-5", [6]int{5, 2, 0, 0, 0, 0}, model{layout: growthLayout, checksZoneQuorum: true, countsUnstartedNodes: true}, true},
+	{"small-growth-voters-5", [6]int{5, 2, 0, 0, 0, 0}, model{layout: growthLayout, checksZoneQuorum: true}, false},
+	{"zones-restarts-5", [6]int{5, 4, 0, 0, 0, 0}, buildLossRules(restartLayout, byMajorityInTwoZones), false},
+	{"zones-elections-5", [6]int{5, 2, 0, 1, 0, 0}, buildLossRules(restartLayout, byMajorityInTwoZones), false},
+	{"zones-recovery-5", [6]int{5, 3, 1, 0, 0, 0}, buildLossRules(restartLayout, byMajorityInTwoZones), false},
+	{"zones-partition-recovery-5", [6]int{5, 4, 1, 1, 0, 0}, buildLossRules(partitionLayout, byMajorityInTwoZones), false},
+	{"zones-growth-recovery-5", [6]int{5, 2, 1, 1, 0, 0}, buildLossRules(growthLayout, byMajorityInTwoZones), false},
 	{"isolation-by-one-node-3", [6]int{3, 2, 1, 1, 1, 0}, modifyRules(isolationRules, func(m *model) { m.allowsOneIsolation = true }), true},
 	{"isolation-second-partner-3", [6]int{3, 3, 2, 0, 1, 0}, modifyRules(isolationRules, func(m *model) { m.ignoresIsolatingWitness = true }), true},
 	{"isolation-pending-admission-3", [6]int{3, 4, 2, 0, 1, 0}, modifyRules(isolationRules, func(m *model) { m.ignoresPendingAdmission = true }), true},
