@@ -57,7 +57,7 @@ func TestPackagedRegistryFormsNoClusterWithoutItsDisk(t *testing.T) {
 		isEtcReadOnly                       bool
 	}{
 		{name: "missing /var", missingDirectory: "lib", markerDirectories: "etc/markers\nlib/wisp-registry-markers"},
-		{name: "read-only /etc", missingDirectory: "lib/wisp-registry", markerDirectories: "lib/wisp-registry-markers", isEtcReadOnly: true},
+		{name: "read-only /etc", missingDirectory: "lib", markerDirectories: "lib/wisp-registry-markers", isEtcReadOnly: true},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
@@ -79,6 +79,10 @@ func TestPackagedRegistryFormsNoClusterWithoutItsDisk(t *testing.T) {
 				f.runProgram("machine", "mount", "--bind", "--read-only", machineRoot+"/etc", machineRoot+"/etc")
 			}
 			f.runProgram("systemctl", "start", "registry")
+			if testCase.isEtcReadOnly {
+				waitForReadiness("wisp registry start-empty")
+				f.runProgram("wisp", "registry", "start-empty", "--config", "etc/node/config.toml")
+			}
 			waitForReadiness("<nil>")
 			require.Equal(t, testCase.markerDirectories, f.runProgram("find", "etc", "lib", "-name", "first-start-*.used", "-printf", "%h\n"))
 

@@ -60,11 +60,13 @@ func (d ClusterDirectory) writePermits(nodes []NodeAddress, isForRestore bool) e
 
 // permit is a node's first-start permit. It is zero for a directory from "wisp cluster add" or an earlier release.
 type permit struct {
-	// isUnused implies that markerPaths is not empty, because a permit whose use could not be recorded counts as used.
+	// isUnused implies a boundMarkerPath, because a permit whose use could be forgotten counts as used.
 	isUnused     bool
 	isForRestore bool
 	// markerPaths are in writable directories.
 	markerPaths []string
+	// boundMarkerPath is the one of markerPaths that findBoundMarkerPath has returned, or "".
+	boundMarkerPath string
 }
 
 func (n *Node) readPermit() (result permit) {
@@ -80,15 +82,19 @@ func (n *Node) readPermit() (result permit) {
 	if result.markerPaths = listWritablePaths(configured, name); len(result.markerPaths) == 0 {
 		result.markerPaths = listWritablePaths(defaults, name)
 	}
+	result.boundMarkerPath = findBoundMarkerPath(n.config.directory, configured, name)
+	if result.boundMarkerPath != "" && !slices.Contains(result.markerPaths, result.boundMarkerPath) {
+		result.markerPaths = append(result.markerPaths, result.boundMarkerPath)
+	}
 
 	// A node that is started by hand must find the markers of the packaged unit.
-	packaged := []string{filepath.Join(n.config.directory, "..", "markers"), filepath.Clean(n.dataDirectory) + "-markers"}
+	packaged := []string{getPackagedMarkerDirectory(n.config.directory), filepath.Clean(n.dataDirectory) + "-markers"}
 	if slices.ContainsFunc(slices.Concat(configured, defaults, packaged), func(directory string) bool { return mayExist(filepath.Join(directory, name)) }) {
 		return result
 	}
-	if result.isUnused = len(result.markerPaths) > 0; !result.isUnused {
-		n.logger.Warn(`this node cannot record its first start, so a new cluster needs "wisp registry start-empty": pass a writable --marker-dir`,
-			"directories", slices.Concat(configured, defaults))
+	if result.isUnused = result.boundMarkerPath != ""; !result.isUnused {
+		n.logger.Warn(`this node cannot record its first start beside its permit, so a new cluster needs "wisp registry start-empty": `+
+			"the directory is read-only, or part of a container's image", "directory", n.config.directory)
 	}
 	return result
 }
@@ -138,20 +144,16 @@ func isInsideDirectory(path, directory string) bool {
 	return false
 }
 
-// writeMarkers writes the missing markers of n.permit. It fails if the permit is unused and stays so.
+// writeMarkers writes the missing markers of n.permit. It fails if the permit is unused and its bound marker stays missing.
 func (n *Node) writeMarkers() error {
 	content := fmt.Sprintf("Node %s has belonged to cluster %s, and forms no new one by itself.\n", n.config.Name, n.config.ClusterID)
-	var failures []error
 	for _, path := range n.permit.markerPaths {
 		if _, err := os.Lstat(path); err == nil {
 			continue
 		}
-		if err := durable.WriteFile(path, []byte(content), 0o644); err != nil {
-			failures = append(failures, err)
+		if err := durable.WriteFile(path, []byte(content), 0o644); err != nil && n.permit.isUnused && path == n.permit.boundMarkerPath {
+			return fmt.Errorf("record the first start: %w", err)
 		}
-	}
-	if n.permit.isUnused && len(failures) == len(n.permit.markerPaths) {
-		return fmt.Errorf("record the first start: %w", errors.Join(failures...))
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -238,7 +240,65 @@ func TestMovedNodesWithoutTheirDisksAcceptNoVersion(t *testing.T) {
 	require.NoError(t, commitVersion(2))
 }
 
-func TestKnownIssueNodeWithoutItsDataAndMarkerFormsANewCluster(t *testing.T) {
+func TestMarkerThatIsMissingWithTheDataDoesNotRenewThePermit(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.New(t, 1)
+	cluster.Configs[0].MarkerDirectories = []string{t.TempDir()}
+	cluster.StartStoppedNodes()
+
+	replaceDataDirectories(t, cluster)
+	cluster.Configs[0].MarkerDirectories = []string{t.TempDir()}
+	requireRefusalOfEmptyStart(t, cluster)
+}
+
+func TestPermitCountsOnlyIfItsMarkerCannotVanishWithoutIt(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	mountOverlay := func(t *testing.T, directory string) {
+		options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", directory, filepath.Join(directory, "..", "upper"), filepath.Join(directory, "..", "work"))
+		require.NoError(t, unix.Mount("overlay", directory, "overlay", 0, options))
+		t.Cleanup(func() { assert.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	}
+	for name, test := range map[string]struct {
+		prepare   func(t *testing.T, directory string)
+		isHonored bool
+	}{
+		"read-only directory": {prepare: func(t *testing.T, directory string) {
+			require.NoError(t, unix.Mount(directory, directory, "", unix.MS_BIND, ""))
+			t.Cleanup(func() { assert.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+			require.NoError(t, unix.Mount("", directory, "", unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+		}},
+		"permit in a container's image": {prepare: mountOverlay},
+		"permit in a container's own layer": {isHonored: true, prepare: func(t *testing.T, directory string) {
+			mountOverlay(t, directory)
+			editPermit(t, filepath.Join(directory, "config.toml"), strings.TrimSpace)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, root := servertest.New(t, 1), testenv.CreateLoopFilesystem(t, "16M", "-I", "256").MountPoint
+			directory := filepath.Join(root, "node")
+			require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Dir(cluster.Directory.ConfigPath("node1")))))
+			require.NoError(t, os.Chtimes(filepath.Join(directory, "first-start-permit"), time.Time{}, time.Now().Add(-time.Hour)))
+			require.NoError(t, errors.Join(os.Mkdir(filepath.Join(root, "upper"), 0o700), os.Mkdir(filepath.Join(root, "work"), 0o700)))
+			test.prepare(t, directory)
+			config, err := server.LoadConfig(filepath.Join(directory, "config.toml"))
+			require.NoError(t, err)
+			config.MarkerDirectories, config.Listen, config.RaftListen = []string{t.TempDir()}, cluster.Configs[0].Listen, cluster.Configs[0].RaftListen
+			cluster.Configs[0] = config
+
+			if test.isHonored {
+				cluster.StartStoppedNodes()
+				cluster.StopNode(0)
+			} else {
+				requireRefusalOfEmptyStart(t, cluster)
+			}
+		})
+	}
+}
+
+// The node then reads exactly the files of its first start.
+func TestKnownIssueNewCopyOfTheNodeDirectoryWithoutDataAndMarkersFormsANewCluster(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)
 	replaceDataDirectories(t, cluster)
