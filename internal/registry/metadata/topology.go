@@ -37,6 +37,11 @@ func (t Topology) ListActiveNodes() Topology {
 	return slices.DeleteFunc(slices.Clone(t), func(node Node) bool { return node.IsDraining })
 }
 
+// ListStartedNodes omits the added nodes that have not started, which have neither a vote nor replicas.
+func (t Topology) ListStartedNodes() Topology {
+	return slices.DeleteFunc(slices.Clone(t), func(node Node) bool { return node.IsUnstarted })
+}
+
 func (t Topology) selectRole(role protocol.NodeRole) Topology {
 	return slices.DeleteFunc(slices.Clone(t), func(node Node) bool { return node.Role != role })
 }

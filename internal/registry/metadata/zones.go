@@ -35,6 +35,28 @@ func (t Topology) ValidateZones() error {
 	return nil
 }
 
+// ValidateZoneChange is ValidateZones for t and for its started nodes. If those of previous are invalid too, as release 4
+// allowed, they do not count, so that the commands which repair that can run.
+func (t Topology) ValidateZoneChange(previous Topology) error {
+	if err := t.ValidateZones(); err != nil {
+		return err
+	}
+	if err := t.ListStartedNodes().ValidateZones(); err != nil && previous.ListStartedNodes().ValidateZones() == nil {
+		return fmt.Errorf("without the added nodes that have not started: %w", err)
+	}
+	return nil
+}
+
+// CheckFirstStart fails if the vote of the unstarted node added would give its zone a majority of the started voters.
+func (t Topology) CheckFirstStart(added Node) error {
+	voters := append(t.ListVoters().ListStartedNodes(), added)
+	if zoneVoterCount := len(voters.GroupByFailureDomain()[added.Zone]); added.Zone != "" && 2*zoneVoterCount > len(voters) {
+		return fmt.Errorf("zone %s would have %d of the %d started voters, so node %s joins once an added node of another zone has started",
+			added.Zone, zoneVoterCount, len(voters), added.Name)
+	}
+	return nil
+}
+
 // CheckZoneTolerance fails if the loss of one zone would leave no quorum.
 func (t Topology) CheckZoneTolerance() error {
 	if zone, zoneVoterCount := t.findLargestZone(); t.HasZones() && 2*zoneVoterCount >= len(t.ListVoters()) {

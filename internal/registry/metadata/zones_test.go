@@ -2,7 +2,9 @@ package metadata_test
 
 import (
 	"strconv"
+	"strings"
 	"testing"
+	"unicode"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,4 +54,26 @@ func TestEdgesNeitherVoteNorStore(t *testing.T) {
 	require.Equal(t, nodes[:3], nodes.ListStorageNodes())
 	require.Equal(t, nodes[3:], nodes.ListEdgeNodes())
 	require.NoError(t, nodes.CheckZoneTolerance())
+}
+
+func TestUnstartedNodesSatisfyNoZoneRule(t *testing.T) {
+	t.Parallel()
+	// An uppercase letter is an unstarted node.
+	parse := func(zones string) metadata.Topology {
+		nodes := parseTopology(strings.ToLower(zones))
+		for index, letter := range zones {
+			nodes[index].IsUnstarted = unicode.IsUpper(letter)
+		}
+		return nodes
+	}
+
+	require.NoError(t, parse("abcABCA").ValidateZoneChange(parse("abcABC")))
+	require.ErrorContains(t, parse("aaabcBC").ValidateZoneChange(parse("aaabbcBC")), "not started: zone a would have 3 of the 5 voters")
+	require.ErrorContains(t, parse("abC").ValidateZoneChange(parse("abcC")), "actual zone count 2")
+	require.NoError(t, parse("aaabcBCC").ValidateZoneChange(parse("aaabcBC")), "release 4 has allowed the previous nodes")
+
+	for zones, isExpected := range map[string]bool{"abcBCA": true, "aabcBCA": false, "aabbcCA": true, "aaabcB": true} {
+		nodes := parse(zones)
+		require.Equal(t, isExpected, nodes.CheckFirstStart(nodes[len(nodes)-1]) == nil, zones)
+	}
 }

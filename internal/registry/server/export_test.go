@@ -12,3 +12,6 @@ func (n *Node) ListRoutePatterns() []string {
 
 // GetServiceRouter returns a handler whose requests no revocation cancels, like those of a paused node.
 func (n *Node) GetServiceRouter() http.Handler { return n.services.Load().router }
+
+// CheckRemoval is what "wisp cluster remove" requires of the cluster's status.
+var CheckRemoval = checkRemoval

@@ -85,7 +85,7 @@ func (n *Node) pollAddedNodes() (stop func()) {
 	return func() { cancel(); task.Wait() }
 }
 
-// recordStartedNodes lets each added node join that answers for the first time.
+// recordStartedNodes lets each added node join that answers for the first time, unless that gives its zone a majority.
 func (n *Node) recordStartedNodes(ctx context.Context) {
 	var queries sync.WaitGroup
 	defer queries.Wait()
@@ -95,7 +95,7 @@ func (n *Node) recordStartedNodes(ctx context.Context) {
 				return
 			}
 			_ = n.Metadata.Nodes.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) { // The next call repeats it.
-				if index := slices.Index(nodes, added); index >= 0 {
+				if index := slices.Index(nodes, added); index >= 0 && metadata.Topology(nodes).CheckFirstStart(added) == nil {
 					nodes[index].IsUnstarted = false
 				}
 				return nodes, nil
@@ -139,12 +139,12 @@ func (n *Node) recordOwnAddress(nodes []metadata.Node) ([]metadata.Node, error) 
 
 // updateNodes refuses a result that is not a valid cluster.
 func (n *Node) updateNodes(ctx context.Context, modify func([]metadata.Node) ([]metadata.Node, error)) error {
-	return n.Metadata.Nodes.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
-		nodes, err := modify(nodes)
+	return n.Metadata.Nodes.UpdateNodes(ctx, func(previous []metadata.Node) ([]metadata.Node, error) {
+		nodes, err := modify(slices.Clone(previous))
 		if err != nil {
 			return nil, err
 		}
-		if err := cmp.Or(validateNodes(toAddresses(nodes)), metadata.Topology(nodes).ValidateZones()); err != nil {
+		if err := cmp.Or(validateNodes(toAddresses(nodes)), metadata.Topology(nodes).ValidateZoneChange(previous)); err != nil {
 			return nil, protocol.Errorf(protocol.CodeInvalid, "%w", err)
 		}
 		return nodes, nil
@@ -176,7 +176,24 @@ func (n *Node) addNode(ctx context.Context, request protocol.AddNodeRequest) err
 	})
 }
 
+// waitForAddedNodes gives the unstarted nodes other than exceptName a few seconds, because the command may follow their start at once.
+func (n *Node) waitForAddedNodes(ctx context.Context, exceptName string) {
+	const timeout, pollInterval = 5 * time.Second, 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		nodes, _ := n.Metadata.Nodes.ListNodes(ctx) // The caller's own read reports a failure.
+		isAwaited := func(node metadata.Node) bool { return node.IsUnstarted && node.Name != exceptName }
+		if !slices.ContainsFunc(nodes, isAwaited) || notify.Sleep(ctx, pollInterval) != nil {
+			return
+		}
+	}
+}
+
 func (n *Node) drainNode(ctx context.Context, request protocol.DrainNodeRequest) error {
+	if request.IsDraining {
+		n.waitForAddedNodes(ctx, request.Name)
+	}
 	return n.updateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
 		node, isFound := metadata.FindNode(nodes, request.Name)
 		if !isFound {
@@ -190,9 +207,10 @@ func (n *Node) drainNode(ctx context.Context, request protocol.DrainNodeRequest)
 				nodes[index].IsDraining = request.IsDraining
 			}
 		}
-		activeCount := len(metadata.Topology(nodes).ListStorageNodes().ListActiveNodes())
-		if request.IsDraining && activeCount < minReplicatedNodeCount {
-			return nil, protocol.Errorf(protocol.CodeConflict, "draining node %s would leave %d nodes for %d replicas: add a node first", request.Name, activeCount, minReplicatedNodeCount)
+		activeCount := len(metadata.Topology(nodes).ListStorageNodes().ListStartedNodes().ListActiveNodes())
+		if request.IsDraining && !node.IsUnstarted && activeCount < minReplicatedNodeCount {
+			return nil, protocol.Errorf(protocol.CodeConflict, "draining node %s would leave %d nodes for %d replicas: add a node first, and start it",
+				request.Name, activeCount, minReplicatedNodeCount)
 		}
 		return nodes, nil
 	})

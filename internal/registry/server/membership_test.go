@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -197,4 +199,54 @@ func TestAddedNodeJoinsWithOutdatedAddresses(t *testing.T) {
 	cluster.StartStoppedNodes()
 	_, err := cluster.Nodes[3].Metadata.KV.ReadRevision(t.Context())
 	require.NoError(t, err)
+}
+
+func TestAddedNodeGivesItsZoneNoMajorityOfTheStartedNodes(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.New(t, 6)
+	addresses := slices.Clone(cluster.Configs[0].Nodes)
+	for index, zone := range []string{"east", "west", "north", "east", "west", "east"} {
+		addresses[index].Zone = zone
+	}
+	for index := range cluster.Configs {
+		cluster.Configs[index].Nodes = addresses[:max(3, index+1)]
+	}
+	cluster.Endpoints = cluster.Endpoints[:3]
+	cluster.LaunchNodes(0, 1, 2)()
+	registry := cluster.NewClient(cluster.AdminToken)
+	for index, address := range addresses[3:] {
+		request := newAddRequest(address, 4+index)
+		request.Zone = address.Zone
+		servertest.CallRoute(t, registry, protocol.AddNode, request)
+	}
+	_, err := client.Call(t.Context(), registry, protocol.DrainNode, protocol.DrainNodeRequest{Name: addresses[1].Name, IsDraining: true})
+	require.ErrorContains(t, err, "add a node first, and start it")
+
+	cluster.LaunchNodes(3)()
+	waitUntilServing := cluster.LaunchNodes(5)
+	require.Eventually(t, func() bool {
+		status, err := client.Call(t.Context(), registry, protocol.GetClusterStatus, protocol.Empty{})
+		return err == nil && len(status.Nodes) == 6 && strings.Contains(status.Nodes[5].Error, "zone east would have 3 of the 5 started voters")
+	}, 2*time.Minute, 10*time.Millisecond)
+	require.Never(t, func() bool {
+		nodes, _ := cluster.Nodes[0].Metadata.Nodes.ListNodes(t.Context())
+		return len(nodes.ListStartedNodes()) > 4
+	}, 3*time.Second, 100*time.Millisecond)
+
+	cluster.LaunchNodes(4)()
+	waitUntilServing()
+}
+
+func TestRemovalNeedsTheCountOfUndrainedPacks(t *testing.T) {
+	t.Parallel()
+	// The nodes have answered as voters, but the reads of the node list before and after that have failed.
+	status := protocol.ClusterStatus{Nodes: []protocol.NodeStatus{{Name: "drained", IsDraining: true}}}
+	for _, name := range []string{"a", "b", "c"} {
+		status.Nodes = append(status.Nodes, protocol.NodeStatus{Name: name, State: protocol.NodeVoter})
+	}
+	request := protocol.RemoveNodeRequest{Name: "drained"}
+	require.True(t, protocol.HasCode(server.CheckRemoval(status, request), protocol.CodeUnavailable))
+
+	status.HasQuorum, status.Replication = true, &protocol.ReplicationStatus{}
+	require.NoError(t, server.CheckRemoval(status, request))
 }

@@ -43,6 +43,9 @@ func (n *Node) deleteNodeRecord(ctx context.Context, request protocol.RemoveNode
 }
 
 func checkRemoval(status protocol.ClusterStatus, request protocol.RemoveNodeRequest) error {
+	if status.Replication == nil { // Each NeededPackCount is then 0.
+		return protocol.Errorf(protocol.CodeUnavailable, "cannot count the packs of node %s without a quorum", request.Name)
+	}
 	for _, node := range status.Nodes {
 		switch {
 		case node.Name != request.Name:

@@ -133,9 +133,7 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 	if status.HasQuorum = status.HasQuorum && err == nil; !status.HasQuorum {
 		return status, nil
 	}
-	if err := nodes.CheckZoneTolerance(); err != nil {
-		status.ZoneWarning = err.Error()
-	}
+	addZoneWarnings(&status, nodes)
 	_, restoreErr := n.Metadata.Backups.ExcludeRestore(ctx)
 	status.IsRestoring = errors.Is(restoreErr, metadata.ErrRestoring)
 	if status.IsRestoreHeld, err = n.Metadata.Backups.IsHeld(ctx); err != nil {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -27,6 +28,18 @@ func validateNewCluster(nodes []NodeAddress) error {
 		return err
 	}
 	return toTopology(nodes).CheckZoneTolerance()
+}
+
+// addZoneWarnings completes status, which has one element for each of nodes.
+func addZoneWarnings(status *protocol.ClusterStatus, nodes metadata.Topology) {
+	if err := cmp.Or(nodes.ListStartedNodes().CheckZoneTolerance(), nodes.CheckZoneTolerance()); err != nil {
+		status.ZoneWarning = err.Error()
+	}
+	for index, node := range nodes {
+		if err := nodes.CheckFirstStart(node); err != nil && node.IsUnstarted && status.Nodes[index].State == protocol.NodeJoining {
+			status.Nodes[index].Error = err.Error()
+		}
+	}
 }
 
 // setZones changes all zones in one transaction. Repair then moves the replicas.
