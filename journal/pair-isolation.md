@@ -105,4 +105,4 @@ A history check on a machine with saturated disks found no pair 32 s after a nod
 the silent member's removal. The stall also reset the 12 s timer, which required exactly one silent node, and a crash 4 s after the stall left the registry waiting for the third node.
 
 The timer now continues for a node that is isolated and has not answered since. Two options were rejected without measurement. A timer for each node would exclude the last node to return
-from a partition of all three. Resuming every isolation that has no valid record could isolate a node that is rejoining. A stall before the isolation still restarts the timer.
+from a partition of all three. Resuming every isolation that has no valid record could isolate a node that is rejoining. A stall before the isolation restarted the timer until [a later fix](bugs/stall-restarts-pair-timer.md).

@@ -27,6 +27,10 @@ type MetadataStatus struct {
 	IsSeparate bool `cbor:"9,keyasint,omitempty" json:"is_separate,omitempty"`
 	// StallDuration is how long the node has been waiting for a read of the metadata, or for a write to its disk.
 	StallDuration time.Duration `cbor:"10,keyasint,omitempty" json:"-"`
+	// ConfirmedRevision is one that the node knows a majority of the nodes to have, in two zones. Releases 3 and 4 report 0.
+	ConfirmedRevision int64 `cbor:"11,keyasint,omitempty" json:"-"`
+	// ReachedCount is how many nodes, including itself, have answered the node's last comparison. Releases 3 and 4 report 0.
+	ReachedCount int `cbor:"12,keyasint,omitempty" json:"-"`
 }
 
 // HaveDifferentChecksums reports whether two of statuses, which are of one revision, contradict each other.

@@ -60,6 +60,8 @@ func (c currentKV) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpRe
 				rows = append(rows, result.GetResponseRange().GetKvs()...)
 			}
 			err = c.verifyResult(ctx, instance, transaction.Header.Revision, rows)
+		} else if err == nil {
+			err = c.verifyResult(ctx, instance, instance.KV().Rev(), nil)
 		}
 		return response, err
 	})

@@ -33,7 +33,7 @@ type checksumRequest struct {
 	// IsScrub makes the member verify its files first.
 	IsScrub bool       `cbor:"3,keyasint,omitempty"`
 	Caller  callerInfo `cbor:"4,keyasint,omitzero"`
-	// Index, unless 0, raises Revision to the member's own once it has applied that entry.
+	// Index, unless 0, raises Revision to the member's own once it has applied that entry. The member answers once its disk has them.
 	Index uint64 `cbor:"5,keyasint,omitempty"`
 }
 
@@ -50,6 +50,9 @@ func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (stat
 	}
 	status.CommitDuration, status.HasRecentSlowCommit = instance.disk.getCommitDuration(), instance.disk.hasRecentSlowCommit()
 	status.QuorumRoundTrip = time.Duration(m.quorumRoundTrip.Load())
+	if names := instance.reachedNames.Load(); names != nil {
+		status.ReachedCount = len(*names)
+	}
 
 	if request.IsScrub {
 		if err := m.scrubUnlessHung(ctx, instance); errors.Is(err, ErrStalled) {
@@ -71,7 +74,10 @@ func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (stat
 	if status.Checksum = instance.waitForChecksum(ctx, request.Revision); status.Checksum != "" {
 		status.Revision = request.Revision
 	}
-	status.WaitDuration = time.Since(startTime)
+	if request.Index != 0 && instance.waitForLogSync(ctx, instance.getApplyingIndex()) != nil {
+		return protocol.MetadataStatus{}, kv.ErrUnavailable
+	}
+	status.WaitDuration, status.ConfirmedRevision = time.Since(startTime), instance.confirmation.revision.Load()
 	return status, nil
 }
 
@@ -141,19 +147,27 @@ func findMajorityChecksum(statuses map[string]protocol.MetadataStatus, nodeCount
 // which member is wrong, so each one verifies its own files.
 func (m *Member) runComparisons(ctx context.Context) {
 	var previousRoundTrip time.Duration
+	var connectivity connectivityCounts
 	for silence := new(silenceTimer); notify.Sleep(ctx, comparisonInterval) == nil; {
 		queryContext, cancel := context.WithTimeout(ctx, stateQueryTimeout)
+		instance := m.instance.Load()
 		statuses, roundTrip := m.compareMetadata(queryContext, false)
 		cancel()
+		if instance != nil && len(statuses) > 0 {
+			instance.reachedNames.Store(new(slices.Collect(maps.Keys(statuses))))
+		}
 		m.quorumRoundTrip.Store(int64(min(roundTrip, previousRoundTrip))) // One late answer does not count.
 		previousRoundTrip = roundTrip
 
-		if instance := m.instance.Load(); instance != nil && protocol.HaveDifferentChecksums(slices.Collect(maps.Values(statuses))) {
+		if instance != nil && protocol.HaveDifferentChecksums(slices.Collect(maps.Values(statuses))) {
 			instance.requestScrub()
 		}
 		m.trackSilence(ctx, statuses, silence)
 		m.isolateSilentNode(ctx)
 		m.yieldIfSlow(ctx, statuses)
+		if names := connectivity.listBetterConnectedNodes(statuses, m.config.Self.Name); len(names) > 0 && !m.isBusy() {
+			m.moveLeadership(ctx, names)
+		}
 	}
 }
 

@@ -49,8 +49,14 @@ type etcdInstance struct {
 	path          string
 	closeListener func()
 
+	// confirmation is that of a write quorum, and probeConfirmation that of any other node.
+	confirmation, probeConfirmation confirmation
+	// isForcedMinority and lacksWriteQuorum are explained in write_quorum.go.
+	isForcedMinority, lacksWriteQuorum atomic.Bool
+	// reachedNames are the nodes that have answered the last comparison, including this one. It is nil before the first.
+	reachedNames atomic.Pointer[[]string]
+
 	checksums     *checksum.Tracker
-	confirmation  confirmation
 	scrubRequests chan struct{}
 	damage        atomic.Pointer[error]
 	// copyLock is read-locked while the database is copied to another node.
@@ -107,7 +113,7 @@ func startEtcd(config Config, path string, staged raftlog.StagedMember, authoriz
 	instance.generation, instance.staged = uint64(instance.Cluster().ID()), staged
 	instance.beginLifetime()
 
-	instance.confirmation.lock = semaphore.NewWeighted(1)
+	instance.confirmation.lock, instance.probeConfirmation.lock = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	instance.checksums = checksum.NewTracker(instance.EtcdServer, staged.History)
 	instance.GoAttach(func() { instance.reportDamage(instance.recoverFromPanic(instance.checksums.Run)) })
 	for _, run := range []func(){instance.runDiskProbes, instance.checksums.RunCommits} {

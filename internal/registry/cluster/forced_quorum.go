@@ -24,7 +24,10 @@ var endForcedQuorum = protocol.NewRoute[protocol.Empty, memberState]("members/en
 // continue from the newest log among them. Commits that only other nodes hold are lost. The forced quorum
 // has no effect if ctx ends before its generation is established.
 func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
-	nodes, err := selectForcedQuorumNodes(m.queryStatesUntil(ctx, includesServingNode), m.config.Self.Name)
+	states := m.queryStatesUntil(ctx, func(states []memberState) bool {
+		return slices.ContainsFunc(states, func(state memberState) bool { return state.isServing() && !state.IsInMinority })
+	})
+	nodes, err := selectForcedQuorumNodes(states, m.config.Self.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -48,11 +51,12 @@ func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
 
 // selectForcedQuorumNodes returns the nodes of states that a forced quorum of the node selfName includes, or why it is refused.
 func selectForcedQuorumNodes(states []memberState, selfName string) ([]metadata.Node, error) {
-	if index := slices.IndexFunc(states, memberState.isServing); index >= 0 {
+	needsOverride := isMinority(states) // Their voters may have a Raft quorum, which acknowledges no write.
+	if index := slices.IndexFunc(states, memberState.isServing); index >= 0 && !needsOverride {
 		return nil, protocol.Errorf(protocol.CodeConflict, "node %s has a quorum: no override is needed", states[index].Node.Name)
 	}
 	// On slow disks, the read that proves a quorum times out.
-	if isElectionPossible(states) && slices.ContainsFunc(states, func(state memberState) bool { return state.IsEstablished }) {
+	if !needsOverride && isElectionPossible(states) && slices.ContainsFunc(states, func(state memberState) bool { return state.IsEstablished }) {
 		return nil, protocol.Errorf(protocol.CodeConflict, "a majority of the voters is running: no override is needed; if they do not serve, check their disks and Raft ports")
 	}
 	newest := findNewestState(states)
@@ -118,14 +122,15 @@ func (m *Member) endForcedQuorum(context.Context, protocol.Empty) (memberState, 
 }
 
 // queryStatesAndCheckForcedQuorum is queryStates, and discards a forced quorum that the node of its command has lost in a restart.
-func (m *Member) queryStatesAndCheckForcedQuorum(ctx context.Context) ([]memberState, error) {
+// Without a forced quorum, which includes only nodes with a direct link, it is queryStatesWithRelays.
+func (m *Member) queryStatesAndCheckForcedQuorum(ctx context.Context, silentNames *[]string) ([]memberState, error) {
 	m.mutex.Lock()
 	names, expiryTime := m.forcedNodeNames, m.forcedQuorumExpiryTime
 	m.mutex.Unlock()
-	states := m.queryStates(ctx)
 	if len(names) == 0 {
-		return states, nil
+		return m.queryStatesWithRelays(ctx, silentNames), nil
 	}
+	states := m.queryStates(ctx)
 	if state, isFound := findState(states, names[0]); !isFound || state.HasForcedQuorum || state.IsEstablished {
 		return states, nil
 	}

@@ -70,7 +70,7 @@ func (c *testCluster) runRelease2ForcedQuorum() *Member {
 	member, err := NewMember(c.configs[0])
 	require.NoError(c.t, err)
 	member.forcedNodeNames, member.stop = []string{"a", "b", "c"}, func() {}
-	require.NoError(c.t, member.startStagedInstance(c.stageRelease2ForcedQuorum(), true, nil))
+	require.NoError(c.t, member.startStagedInstance(c.stageRelease2ForcedQuorum(), generationStatus{isEstablished: true, isForcedMinority: true}))
 	c.members[0] = member
 	return member
 }

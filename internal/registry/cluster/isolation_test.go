@@ -121,7 +121,8 @@ func TestPairFormationResumesAtOnceAfterAStall(t *testing.T) {
 		}
 		return silentNames
 	}
-	require.Equal(t, []string{"", ""}, trackComparisons(stalled, healthy), "c is not isolated yet")
+	require.Equal(t, []string{"c", "c"}, trackComparisons(stalled, unreachable, healthy), "c is not isolated yet")
+	require.Equal(t, []string{"", ""}, trackComparisons(statusMap{}, healthy), "the member has not served meanwhile")
 
 	// These are the steps of formPair before it writes the records.
 	require.Eventually(t, func() bool {

@@ -93,7 +93,8 @@ func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 		return fmt.Errorf("%w: %w", errStaging, err)
 	}
 	m.config.Logger.Info("joining as a learner", "through", source.Node.Name)
-	return m.startStagedInstance(staged, source.IsEstablished, source.RequiredNames)
+	isForcedMinority := !source.RequiresWriteQuorum && staged.Lineage.Epoch != 0 // Only a forced quorum raises the epoch.
+	return m.startStagedInstance(staged, generationStatus{isEstablished: source.IsEstablished, isForcedMinority: isForcedMinority, requiredNames: source.RequiredNames})
 }
 
 // stopForJoin stops the member and returns its promise, unless the log of source must not replace its own.
@@ -223,7 +224,7 @@ func (m *Member) isMemberRunning(ctx context.Context, member *membership.Member)
 	defer cancel()
 	var isRunning atomic.Bool
 	var queries sync.WaitGroup
-	for _, node := range slices.DeleteFunc(m.listAddresses(), func(node metadata.Node) bool { return node.Name != member.Name }) {
+	for _, node := range m.listAddressesOf(member.Name) {
 		queries.Go(func() {
 			if state, err := callNode(ctx, m, node, getMemberState, m.getState, m.getCallerInfo()); err == nil && state.RunningID == member.ID {
 				isRunning.Store(true)

@@ -157,7 +157,7 @@ func normalizeStates(states []memberState, selfName string) []memberState {
 		if state.HistoryID == historyID || state.isServing() {
 			continue
 		}
-		empty := memberState{Node: state.Node, HasForcedQuorum: state.HasForcedQuorum, isForeign: state.HistoryID.IsFinal()}
+		empty := memberState{Node: state.Node, HasForcedQuorum: state.HasForcedQuorum, isForeign: state.HistoryID.IsFinal(), relay: state.relay}
 		if !empty.isForeign {
 			empty.PromisedGeneration, empty.PreviousPromise = max(state.PromisedGeneration, state.Position.Generation), state.PreviousPromise
 			empty.HandedOverPosition = state.HandedOverPosition // A withheld log has no history unless its lineage was saved.

@@ -232,11 +232,17 @@ func (m *Member) stopInstance() {
 	}
 }
 
+// generationStatus has the initial values of the fields of an etcdInstance with the same names.
+type generationStatus struct {
+	isEstablished, isForcedMinority bool
+	requiredNames                   []string
+}
+
 // startStagedInstance replaces the log on disk with the staged one and runs it. It needs m.mutex.
-func (m *Member) startStagedInstance(staged raftlog.StagedMember, isEstablished bool, requiredNames []string) error {
+func (m *Member) startStagedInstance(staged raftlog.StagedMember, status generationStatus) error {
 	previousWitness := m.witness
 	m.stoppedLog, m.witness = nil, nil
-	isProvisional := !isEstablished && staged.Lineage.Epoch > m.stored.KnownEpochs[staged.Lineage.HistoryID]
+	isProvisional := !status.isEstablished && staged.Lineage.Epoch > m.stored.KnownEpochs[staged.Lineage.HistoryID]
 	path, err := m.directory.InstallStaged(isProvisional)
 	if err != nil {
 		return err
@@ -249,10 +255,11 @@ func (m *Member) startStagedInstance(staged raftlog.StagedMember, isEstablished 
 	if len(m.forcedNodeNames) == 0 {
 		m.forcedQuorumExpiryTime = time.Now().Add(ForcedQuorumTimeout) // A restart may have erased the forced quorum.
 	}
-	instance.requiredNames = requiredNames
+	instance.requiredNames = status.requiredNames
+	instance.isForcedMinority.Store(status.isForcedMinority)
 	m.witness = previousWitness.recordStart(staged.Pair)
 	m.instance.Store(instance)
-	if isEstablished {
+	if status.isEstablished {
 		m.establishInstance(instance)
 	}
 	return nil
@@ -281,7 +288,7 @@ func (m *Member) establishInstance(instance *etcdInstance) {
 // leader before its own connections work again and before it has caught up, and requests would wait for both.
 func (m *Member) updateLeadership(ctx context.Context) {
 	previous, next := m.leadership.Load(), &leadership{startTime: time.Now()}
-	if instance := m.instance.Load(); instance.isServing() && (previous.leaderID != 0 || instance.canRead(ctx)) {
+	if instance := m.instance.Load(); instance.isServing() && !instance.lacksWriteQuorum.Load() && (previous.leaderID != 0 || instance.canRead(ctx)) {
 		next.leaderID, next.term = instance.Lead(), instance.Term()
 	}
 	if previous != nil && previous.leaderID == next.leaderID && previous.term == next.term {

@@ -20,15 +20,11 @@ func (m *Member) SetNodes(nodes []metadata.Node, revokedKeyNumbers ...int) {
 	m.storeNodes(nodes, revokedKeyNumbers...)
 }
 
-func selectStartedNodes(nodes []metadata.Node) []metadata.Node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node metadata.Node) bool { return node.IsUnstarted })
-}
-
 // storeNodes records the current list, so each known node that it lacks was removed. It needs m.mutex.
 func (m *Member) storeNodes(nodes []metadata.Node, revokedKeyNumbers ...int) {
 	m.raiseMinKeyNumbers(nodes)
 	hasNewRevocation := m.addRevokedKeyNumbers(revokedKeyNumbers)
-	started := selectStartedNodes(nodes)
+	started := metadata.Topology(nodes).ListStartedNodes()
 	unstartedNames := selectUnlistedNames(started, metadata.ListNodeNames(nodes))
 	if hasNewRevocation || !slices.Equal(started, m.stored.Nodes) || !slices.Equal(unstartedNames, m.stored.OmittedNames) {
 		m.stored.RemovedNames = selectUnlistedNames(nodes, metadata.ListNodeNames(m.stored.Nodes), m.stored.OmittedNames, m.stored.RemovedNames)
@@ -68,6 +64,10 @@ func (m *Member) listAddresses() []metadata.Node {
 	return nodes
 }
 
+func (m *Member) listAddressesOf(name string) []metadata.Node {
+	return selectNodes(m.listAddresses(), []string{name})
+}
+
 func (m *Member) listPeerAddresses() []metadata.Node {
 	return slices.DeleteFunc(m.listAddresses(), func(node metadata.Node) bool { return node.Name == m.config.Self.Name })
 }
@@ -82,7 +82,7 @@ func (m *Member) adoptLoggedNodes(log raftlog.Log) {
 		}
 	}
 	m.raiseMinKeyNumbers(nodes)
-	m.adoptNodes(selectStartedNodes(nodes.ListVoters()))
+	m.adoptNodes(nodes.ListVoters().ListStartedNodes())
 }
 
 // adoptNodes stores nodes unless SetNodes keeps the list current. They may be outdated, so no node that they lack counts

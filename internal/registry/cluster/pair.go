@@ -222,18 +222,16 @@ func (i *etcdInstance) canStartPairGeneration(ctx context.Context, maxSize int64
 	return canStart
 }
 
-// trackSilence notes for how long exactly one of three nodes has not answered the comparisons, or hangs. Once that exceeds the
-// delay, the member offers to exclude it. silence belongs to the caller.
+// trackSilence notes for how long one of three nodes, which was the only one at first, has not answered the comparisons or hangs.
+// Once that exceeds the delay, the member offers to exclude it. silence belongs to the caller.
 func (m *Member) trackSilence(ctx context.Context, statuses map[string]protocol.MetadataStatus, silence *silenceTimer) {
 	nodeNames := metadata.ListNodeNames(m.ListNodes())
 	silentNames := slices.DeleteFunc(slices.Clone(nodeNames), func(name string) bool {
 		status, hasAnswered := statuses[name]
 		return hasAnswered && status.StallDuration < slowProbeDuration
 	})
-	isOnlySilentNode := slices.Equal(silentNames, []string{silence.name})
-	// A stall of either other node may have interrupted formPair, whose repetition must not wait for the delay again.
-	isSilentAndIsolated := slices.Contains(silentNames, silence.name) && m.hasIsolated(silence.name)
-	shouldKeepTimer := isOnlySilentNode || isSilentAndIsolated
+	// A stall of either other node must not delay the pair, without which a crash after that stall would end the quorum.
+	shouldKeepTimer := slices.Contains(silentNames, silence.name) && (len(silentNames) < len(nodeNames) || m.hasIsolated(silence.name))
 	if len(nodeNames) != pairedNodeCount || !shouldKeepTimer {
 		*silence = silenceTimer{startTime: time.Now()}
 		if len(silentNames) == 1 {

@@ -90,27 +90,15 @@ func (m *Member) checkPairEnd(ctx context.Context, instance *etcdInstance, name 
 }
 
 // probeNode returns nil if the named node answers at one of its addresses, and does not hang.
-func (m *Member) probeNode(ctx context.Context, name string) (failures error) {
+func (m *Member) probeNode(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
 	defer cancel()
-	nodes := slices.DeleteFunc(m.listAddresses(), func(node metadata.Node) bool { return node.Name != name })
-	results := make(chan error, len(nodes))
-	for _, node := range nodes {
-		go func() {
-			status, err := callNode(ctx, m, node, getChecksum, m.getChecksum, checksumRequest{})
-			if status.StallDuration >= hungProbeDuration {
-				err = ErrStalled
-			}
-			results <- err
-		}()
-	}
-
-	for range nodes {
-		err := <-results
-		if err == nil {
-			return nil
+	_, err := callAnyNode(m.listAddressesOf(name), func(node metadata.Node) (protocol.MetadataStatus, error) {
+		status, err := callNode(ctx, m, node, getChecksum, m.getChecksum, checksumRequest{})
+		if status.StallDuration >= hungProbeDuration {
+			err = ErrStalled
 		}
-		failures = errors.Join(failures, err)
-	}
-	return failures
+		return status, err
+	})
+	return err
 }

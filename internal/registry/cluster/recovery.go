@@ -123,7 +123,11 @@ func (m *Member) fenceNodes(ctx context.Context, rule recoveryRule, states []mem
 
 	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
-	return collectStates(ctx, m, listReportingNodes(states), fenceMember, m.fenceMember, request, includesServingNode), request
+	reports := m.collectReports(listReportingNodes(states), includesServingNode, func(node metadata.Node) (memberState, error) {
+		state, _ := findState(states, node.Name)
+		return m.sendFence(ctx, state, request)
+	})
+	return normalizeStates(reports, m.config.Self.Name), request
 }
 
 func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, fence fenceRequest) error {
@@ -166,7 +170,8 @@ func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, fence 
 		return err
 	}
 	m.config.Logger.Info("starting a metadata generation from this node's log", "generation", fence.Generation, "position", log.Position, "pair", pair.Names)
-	if err = m.startStagedInstance(staged, false, listRequiredNames(pair, fenced)); err != nil {
+	status := generationStatus{isForcedMinority: len(rule.forcedNodeNames) > 0, requiredNames: listRequiredNames(pair, fenced)}
+	if err = m.startStagedInstance(staged, status); err != nil {
 		m.withholdLog(err, time.Now().Add(logRetryInterval))
 	}
 	return err

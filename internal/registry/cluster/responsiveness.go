@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -132,7 +133,9 @@ func (m *Member) yieldIfSlow(ctx context.Context, statuses map[string]protocol.M
 
 	fasterNames := listFasterNodes(statuses, m.config.Self.Name, len(m.ListNodes()))
 	period := m.speed.Load()
-	isStalled := len(m.ListNodes()) > 1 && isStalledAlone(statuses, m.config.Self.Name) && !m.isBusy()
+	// Load excuses an overdue probe only until the stall is declared. Clients would otherwise return whenever the process is busy.
+	isExcused := m.isBusy() && !errors.Is(context.Cause(period.lifetime), ErrStalled)
+	isStalled := len(m.ListNodes()) > 1 && canOthersReplace(statuses, m.config.Self.Name, len(m.ListNodes())) && !isExcused
 	if len(fasterNames) == 0 && !isStalled {
 		if period.lifetime.Err() != nil {
 			m.speed.Store(newSpeedPeriod())
@@ -154,18 +157,9 @@ func (m *Member) yieldIfSlow(ctx context.Context, statuses map[string]protocol.M
 	successorNames := fasterNames
 	if len(fasterNames) == 0 {
 		// A leader whose database hangs keeps sending heartbeats, so no election replaces it, and only a leader starts a pair.
-		successorNames = listOtherServingNodes(statuses, m.config.Self.Name)
+		successorNames = listResponsiveNodes(statuses, m.config.Self.Name)
 	}
 	m.moveLeadership(ctx, successorNames)
-}
-
-func listOtherServingNodes(statuses map[string]protocol.MetadataStatus, selfName string) (names []string) {
-	for name, status := range statuses {
-		if name != selfName && status.Checksum != "" {
-			names = append(names, name)
-		}
-	}
-	return names
 }
 
 // moveLeadership hands this member's leadership, if it has that, to the first voter among successorNames.

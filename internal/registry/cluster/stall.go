@@ -3,6 +3,7 @@ package cluster
 // A node whose disk hangs still answers from memory. Two probes show it: a linearizable read, and a write to its disk.
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -52,16 +53,29 @@ func (m *Member) IsHung() bool { return m.getStallDuration() >= hungProbeDuratio
 func (m *Member) runReadProbes(ctx context.Context) {
 	defer m.readProbe.stopProbe()
 	for notify.Sleep(ctx, readProbeInterval) == nil {
-		if m.readProbe.startProbe(); !m.instance.Load().isServing() || m.canAnswer(ctx) {
+		instance := m.instance.Load()
+		if m.readProbe.startProbe(); !instance.isServing() {
 			m.readProbe.stopProbe()
+		} else if m.canAnswer(ctx, instance) {
+			m.readProbe.stopProbe()
+			m.probeWriteQuorum(ctx, instance)
 		}
 	}
 }
 
-func (m *Member) canAnswer(ctx context.Context) bool {
+// canAnswer needs no write quorum. A member that counts as hung gives no reports, without which no node could join it.
+func (m *Member) canAnswer(ctx context.Context, instance *etcdInstance) bool {
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	_, err := m.Client().Do(ctx, clientv3.OpGet("\x00", clientv3.WithCountOnly()))
+	_, err := callEtcd(ctx, instance, func(ctx context.Context) (none struct{}, _ error) {
+		return none, instance.recoverFromPanic(func() error {
+			response, err := instance.client.Get(ctx, "\x00", clientv3.WithCountOnly())
+			if err != nil {
+				return err
+			}
+			return cmp.Or(instance.verifyRows(ctx, response.Header.Revision, nil), m.confirmChecksum(ctx, instance))
+		})
+	})
 	return err == nil
 }
 
@@ -77,14 +91,29 @@ func (m *Member) runWriteProbes(ctx context.Context) {
 	}
 }
 
-// isStalledAlone reports whether the probes of selfName are overdue, and those of no other node that answers.
-func isStalledAlone(statuses map[string]protocol.MetadataStatus, selfName string) bool {
+// canOthersReplace reports whether the probes of selfName are overdue while those of a majority of nodeCount nodes are not, or
+// those of no other node that answers. If more nodes stall, no node could serve the clients sooner.
+func canOthersReplace(statuses map[string]protocol.MetadataStatus, selfName string, nodeCount int) bool {
+	isOtherStalled := false
 	for name, status := range statuses {
-		if name != selfName && status.StallDuration >= slowProbeDuration/2 {
-			return false
+		isOtherStalled = isOtherStalled || (name != selfName && status.StallDuration >= slowProbeDuration/2)
+	}
+	isMajorityResponsive := len(listResponsiveNodes(statuses, selfName)) > nodeCount/2
+	return statuses[selfName].StallDuration >= slowProbeDuration && (isMajorityResponsive || !isOtherStalled)
+}
+
+func isResponsive(status protocol.MetadataStatus) bool {
+	return status.Checksum != "" && status.StallDuration < slowProbeDuration/2
+}
+
+// listResponsiveNodes returns the other nodes that have the compared revision and no overdue probe.
+func listResponsiveNodes(statuses map[string]protocol.MetadataStatus, selfName string) (names []string) {
+	for name, status := range statuses {
+		if name != selfName && isResponsive(status) {
+			names = append(names, name)
 		}
 	}
-	return statuses[selfName].StallDuration >= slowProbeDuration
+	return names
 }
 
 // scrubUnlessHung is scrubFiles, but returns ErrStalled instead of waiting for a system call that does not end.

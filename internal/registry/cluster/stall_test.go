@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // hangDatabase makes the member at leaderIndex the leader, and blocks the database of member c, which keeps answering from memory.
@@ -104,4 +106,39 @@ func TestOverdueProbeCountsAsProgressOnlyWithRecentlyAppliedEntries(t *testing.T
 
 	require.True(t, isProgressingAfter(-time.Minute))
 	require.False(t, isProgressingAfter(progressRetention))
+}
+
+func TestStalledNodesYieldToAResponsiveMajority(t *testing.T) {
+	t.Parallel()
+	// Each letter is a node, beginning with this one: stalled, responsive or down.
+	for nodes, isExpected := range map[string]bool{"srr": true, "sdd": true, "ssrrr": true, "sssrrrr": true, "ssr": false, "sssrr": false, "ssrrd": false, "rsrrr": false} {
+		statuses := map[string]protocol.MetadataStatus{}
+		for index, letter := range nodes {
+			if status := (protocol.MetadataStatus{Checksum: "0"}); letter != 'd' {
+				if letter == 's' {
+					status.StallDuration = slowProbeDuration
+				}
+				statuses[string(rune('a'+index))] = status
+			}
+		}
+		require.Equal(t, isExpected, canOthersReplace(statuses, "a", len(nodes)), nodes)
+	}
+}
+
+func TestLoadEndsNoDeclaredStall(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.stopBackgroundTasks() // The probes and samples must not replace the injected states.
+	member, future := c.members[0], time.Now().Add(time.Hour)
+	isYieldingWith := func(load loadState, stallDuration time.Duration) bool {
+		member.load.state.Store(&load)
+		member.yieldIfSlow(t.Context(), map[string]protocol.MetadataStatus{"a": {StallDuration: stallDuration}})
+		return member.WatchSpeed().Err() != nil
+	}
+	saturated := loadState{progressTime: future, saturationTime: future}
+
+	require.Eventually(t, func() bool { return !isYieldingWith(loadState{}, 0) && !isYieldingWith(saturated, slowProbeDuration) }, testTimeout, stepInterval)
+	require.True(t, isYieldingWith(loadState{}, slowProbeDuration))
+	require.True(t, isYieldingWith(saturated, slowProbeDuration))
+	require.False(t, isYieldingWith(saturated, 0))
 }

@@ -6,13 +6,15 @@ package cluster
 // a Raft identity runs once. If the other nodes have a quorum, the node copies their database, joins as a new
 // learner and is promoted (join.go). Otherwise enough nodes stop and report their logs, and the node with the
 // newest log starts a new generation, a Raft cluster that the others then join (recovery.go). pair.go lets
-// two of three nodes do so. lineage.go decides which logs are comparable.
+// two of three nodes do so. lineage.go decides which logs are comparable, and write_quorum.go when the voters may answer.
 //
 // Timeouts here decide only when a step is tried. Every step is safe at any time.
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -37,6 +39,7 @@ const (
 
 var (
 	errWaitingForRaft = errors.New("waiting for a Raft leader and a majority of voters")
+	errNoWriteQuorum  = errors.New("too few nodes have the metadata: a write needs a majority of all started nodes, in two zones if there are zones")
 	errStaging        = errors.New("cannot install a copy of the metadata database")
 )
 
@@ -57,8 +60,11 @@ func (t *stallTimer) isExpired() bool {
 
 // stallTimers belong to the goroutine of maintainMembership.
 type stallTimers struct {
-	withoutLeader, withoutQuorum stallTimer
-	withoutPromotion             promotionTimer
+	withoutLeader    leaderTimer
+	withoutQuorum    stallTimer
+	withoutPromotion promotionTimer
+	// silentNames have not answered in the last step.
+	silentNames []string
 }
 
 // maintainMembership makes the member a voter of an established generation, at the start and whenever it ceases to be one.
@@ -89,15 +95,18 @@ func (m *Member) advanceMembership(ctx context.Context, timers *stallTimers) err
 	instance := m.instance.Load()
 	if instance.hasLeader() {
 		m.completeJoin(ctx, instance)
-		timers.withoutLeader = stallTimer{}
+		timers.withoutLeader = leaderTimer{}
 	}
 	if instance.isServing() {
 		*timers = stallTimers{}
 		m.loggedNames.Store(nil)
 		m.saveLineage(instance)
+		if m.requiresWriteQuorum(instance) && instance.lacksWriteQuorum.Load() {
+			return errNoWriteQuorum
+		}
 		return m.excludeSilentNode(ctx)
 	}
-	states, err := m.queryStatesAndCheckForcedQuorum(ctx)
+	states, err := m.queryStatesAndCheckForcedQuorum(ctx, &timers.silentNames)
 	if err != nil {
 		return err
 	}
@@ -107,12 +116,16 @@ func (m *Member) advanceMembership(ctx context.Context, timers *stallTimers) err
 	}
 	source, hasSource := chooseSource(states)
 	if !hasSource {
-		timers.withoutLeader = stallTimer{}
+		timers.withoutLeader = leaderTimer{}
 		return m.recoverQuorum(ctx, omitExcludedNode(omitFormerNodes(states)), &timers.withoutQuorum)
 	}
 	timers.withoutQuorum = stallTimer{}
-	if instance == nil || source.MemberIDs[m.config.Self.Name] != uint64(instance.MemberID()) || timers.withoutLeader.isExpired() {
-		timers.withoutLeader = stallTimer{}
+	if source.isRelayed() {
+		return fmt.Errorf("node %s has a quorum, but only node %s reaches it", source.Node.Name, source.relay.Name)
+	}
+	isMember := instance != nil && !isClosed(instance.StoppingNotify()) && source.MemberIDs[m.config.Self.Name] == uint64(instance.MemberID())
+	if !isMember || m.isMemberDefective(ctx, source, &timers.withoutLeader) {
+		timers.withoutLeader = leaderTimer{}
 		return m.joinAsLearner(ctx, source)
 	}
 	if source.IsEstablished {
@@ -120,7 +133,7 @@ func (m *Member) advanceMembership(ctx context.Context, timers *stallTimers) err
 		defer m.mutex.Unlock()
 		m.establishInstance(instance)
 	}
-	return errWaitingForRaft
+	return cmp.Or(timers.withoutLeader.linkError, errWaitingForRaft)
 }
 
 // chooseSource returns a node with a quorum in a generation that is established or can still become so.

@@ -111,6 +111,13 @@ type memberState struct {
 	CanIsolate bool `cbor:"27,keyasint,omitempty"`
 	// SilentName is the node that has been silent for the exclusion delay, or "".
 	SilentName string `cbor:"28,keyasint,omitempty"`
+	// RequiresWriteQuorum and IsInMinority are explained in write_quorum.go. Both are false for releases 3 and 4.
+	RequiresWriteQuorum bool `cbor:"29,keyasint,omitempty"`
+	IsInMinority        bool `cbor:"30,keyasint,omitempty"`
+	// LeaderRaftAddress is that of the running member's leader, or "".
+	LeaderRaftAddress string `cbor:"31,keyasint,omitempty"`
+	// relay is the node that has forwarded this report, if any (see relay.go).
+	relay metadata.Node
 	// isForeign is set by normalizeStates for a node that will not join this one's history.
 	isForeign bool
 }
@@ -139,6 +146,7 @@ func (m *Member) RegisterRoutes(router *access.Router) {
 	access.Register(router, getChecksum, m.getChecksum)
 	access.Register(router, getKnownEpochs, func(context.Context, protocol.Empty) (knownEpochs, error) { return m.getKnownEpochs(), nil })
 	access.Register(router, fenceMember, m.serveFence)
+	access.Register(router, relayRequest, m.serveRelay)
 	access.Register(router, isolateMember, m.isolateMember)
 	access.Register(router, writePairRecord, m.writePairRecord)
 	access.Register(router, allowRecovery, m.allowRecovery)
@@ -198,6 +206,8 @@ func (m *Member) getLocalState() memberState {
 			state.RunningID, state.VoterIDs = instance.MemberID(), instance.listVoterIDs()
 		}
 		state.IsEstablished, state.RequiredNames = instance.isEstablished.Load(), instance.requiredNames
+		state.RequiresWriteQuorum, state.IsInMinority = m.requiresWriteQuorum(instance), m.isInMinority(instance)
+		state.LeaderRaftAddress = instance.getLeaderRaftAddress()
 		state.Pair, state.IsWitness, state.ExcludedName = instance.getPairState(), state.IsEstablished, m.getExcludedName()
 		state.WitnessPairNames, state.SilentName = instance.getIsolation().PairNames, m.getSilentName()
 		state.Position, state.CounterFloor = instance.getLogEnd(), instance.checksums.GetCounterFloor()
@@ -205,7 +215,7 @@ func (m *Member) getLocalState() memberState {
 			state.Position.Term, state.Position.Index = instance.Term(), instance.AppliedIndex() // Pair ignores the later entries too.
 		}
 		if len(state.VoterIDs) > 1 {
-			state.CommittedRevision = instance.confirmation.revision.Load()
+			state.CommittedRevision = max(instance.confirmation.revision.Load(), instance.probeConfirmation.revision.Load())
 		}
 		if !state.IsEstablished {
 			m.witness.addToState(&state)
@@ -235,7 +245,11 @@ func (m *Member) getLocalState() memberState {
 
 // queryStates returns early once a node is serving, or a pair has answered.
 func (m *Member) queryStates(ctx context.Context) []memberState {
-	return m.queryStatesUntil(ctx, func(states []memberState) bool { return includesServingNode(states) || isPairComplete(states) })
+	return m.queryStatesUntil(ctx, isQueryComplete)
+}
+
+func isQueryComplete(states []memberState) bool {
+	return includesServingNode(states) || isPairComplete(states)
 }
 
 func includesServingNode(states []memberState) bool {
@@ -264,12 +278,18 @@ func (m *Member) findServingPeer(ctx context.Context) (source memberState, isFou
 // It returns early once isComplete holds for them. This node's own answer comes from handle.
 func collectStates[Request any](ctx context.Context, m *Member, nodes []metadata.Node, route protocol.Route[Request, memberState],
 	handle func(context.Context, Request) (memberState, error), request Request, isComplete func([]memberState) bool,
-) (states []memberState) {
+) []memberState {
+	reports := m.collectReports(nodes, isComplete, func(node metadata.Node) (memberState, error) { return callNode(ctx, m, node, route, handle, request) })
+	return normalizeStates(reports, m.config.Self.Name)
+}
+
+// collectReports is collectStates for any call. Only the argument of isComplete is normalized.
+func (m *Member) collectReports(nodes []metadata.Node, isComplete func([]memberState) bool, call func(metadata.Node) (memberState, error)) (reports []memberState) {
 	responses, isAwaited := make(chan *memberState, len(nodes)), map[string]bool{}
 	for _, node := range nodes {
 		isAwaited[node.Name] = true
 		go func() {
-			state, err := callNode(ctx, m, node, route, handle, request)
+			state, err := call(node)
 			if err != nil || state.Node.Name != node.Name || !m.acceptRelease(state) {
 				responses <- nil
 			} else {
@@ -278,18 +298,17 @@ func collectStates[Request any](ctx context.Context, m *Member, nodes []metadata
 		}()
 	}
 
-	var reports []memberState
 	for range nodes {
 		if state := <-responses; state != nil && isAwaited[state.Node.Name] {
 			delete(isAwaited, state.Node.Name)
 			m.learnEpochs(state.KnownEpochs)
 			reports = append(reports, *state)
-			if states = normalizeStates(reports, m.config.Self.Name); isComplete(states) || len(isAwaited) == 0 {
+			if len(isAwaited) == 0 || isComplete(normalizeStates(reports, m.config.Self.Name)) {
 				break
 			}
 		}
 	}
-	return states
+	return reports
 }
 
 func listReportingNodes(states []memberState) (nodes []metadata.Node) {

@@ -14,14 +14,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
-// runInBothFormats runs test on a new cluster, and on one that lists a node of release 3 and so keeps its format.
+// runInBothFormats runs test on a new cluster, and on one that lists an added node of release 3 and so keeps its format.
 func runInBothFormats(t *testing.T, test func(*testing.T, *servertest.Cluster)) {
 	t.Run("format 4", func(t *testing.T) { test(t, servertest.Start(t, 1)) })
 	t.Run("format 3", func(t *testing.T) {
 		cluster := servertest.Start(t, 1)
 		db := cluster.Nodes[0].Metadata.KV
 		_, err := db.Commit(t.Context(), kv.Transaction{Then: []kv.Operation{
-			kv.NewTable[metadata.Node](db, "nodes").Put("old", metadata.Node{Name: "old", FormatVersion: metadata.Release3FormatVersion}),
+			kv.NewTable[metadata.Node](db, "nodes").Put("old", metadata.Node{Name: "old", FormatVersion: metadata.Release3FormatVersion, IsUnstarted: true}),
 			kv.NewTable[int](db, "format").Put("version", metadata.Release3FormatVersion),
 		}})
 		require.NoError(t, err)

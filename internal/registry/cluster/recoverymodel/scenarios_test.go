@@ -67,7 +67,7 @@ var scenarios = []scenario{
 	{"zones-elections-5", [6]int{5, 2, 0, 1, 0, 0}, buildLossRules(restartLayout, byMajorityInTwoZones), false},
 	{"zones-recovery-5", [6]int{5, 3, 1, 0, 0, 0}, buildLossRules(restartLayout, byMajorityInTwoZones), false},
 	{"zones-partition-recovery-5", [6]int{5, 4, 1, 1, 0, 0}, buildLossRules(partitionLayout, byMajorityInTwoZones), false},
-	{"zones-growth-recovery-5", [6]int{5, 2, 1, 1, 0, 0}, buildLossRules(growthLayout, byMajorityInTwoZones), false},
+	{"zones-growth-recovery-5", [6]int{5, 2, 1, 0, 0, 0}, buildLossRules(growthLayout, byMajorityInTwoZones), false},
 	{"isolation-by-one-node-3", [6]int{3, 2, 1, 1, 1, 0}, modifyRules(isolationRules, func(m *model) { m.allowsOneIsolation = true }), true},
 	{"isolation-second-partner-3", [6]int{3, 3, 2, 0, 1, 0}, modifyRules(isolationRules, func(m *model) { m.ignoresIsolatingWitness = true }), true},
 	{"isolation-pending-admission-3", [6]int{3, 4, 2, 0, 1, 0}, modifyRules(isolationRules, func(m *model) { m.ignoresPendingAdmission = true }), true},
