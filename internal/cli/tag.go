@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -78,18 +79,36 @@ func newTagHistoryCommand() *cobra.Command {
 }
 
 func runTagHistory(command *cobra.Command, reference protocol.Reference) error {
-	header := []any{"SEQUENCE", "CHANGE", "DIGEST", "TIME", "TOKEN", "DOWNLOAD", "REVISION"}
-	earlier := []protocol.TagEvent{{}}
-	return printListing(command, protocol.DescribeTagHistory, reference, header, func(event protocol.DescribedTagEvent) []any {
+	registry, err := newClient(command)
+	if err != nil {
+		return err
+	}
+	defer registry.Close()
+	scanHistory := func(visit func(protocol.DescribedTagEvent) error) error {
+		return client.ScanList(command.Context(), registry, protocol.DescribeTagHistory, reference, visit)
+	}
+	if isJSON, _ := command.Flags().GetBool("json"); isJSON {
+		return protocol.LazyList(func(visit func(any) error) error {
+			return scanHistory(func(event protocol.DescribedTagEvent) error { return visit(event) })
+		}).WriteJSON(command.OutOrStdout())
+	}
+
+	rows, earlier := [][]any{{"SEQUENCE", "CHANGE", "DIGEST", "TIME", "TOKEN", "DOWNLOAD", "REVISION"}}, []protocol.TagEvent{{}}
+	if err := scanHistory(func(event protocol.DescribedTagEvent) error {
 		change := describeTagChange(earlier, event.TagEvent)
+		earlier[len(earlier)-1].Rollout = protocol.Rollout{} // The sites and pins of all events may take gigabytes.
 		earlier = append(earlier, event.TagEvent)
 
 		download := "-"
 		if event.DownloadBytes != nil {
 			download = humanize.Bytes(uint64(*event.DownloadBytes))
 		}
-		return []any{event.Sequence, change, event.Version, formatUnixTime(event.UnixTime), event.Actor, download, cmp.Or(event.Revision, "-")}
-	})
+		rows = append(rows, []any{event.Sequence, change, event.Version, formatUnixTime(event.UnixTime), event.Actor, download, cmp.Or(event.Revision, "-")})
+		return nil
+	}); err != nil {
+		return err
+	}
+	return printResult(command, nil, rows...)
 }
 
 // describeTagChange names what distinguishes event from the last of the earlier ones, of which there is at least one.

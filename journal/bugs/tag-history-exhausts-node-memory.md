@@ -6,8 +6,8 @@
 
 **Cause.** The route expanded the sites and pins of every event, kept them all, and encoded the result in memory.
 
-**Fix.** `access.RegisterList` writes one event at a time, as CBOR or JSON. The response has the same content, so the programs that read it need no change. Counts instead of the lists would have been smaller, and would have broken them.
+**Fix.** `access.RegisterList` writes one event at a time, as CBOR or JSON, and `wisp tag history` reads one at a time. The response has the same content, so the programs that read it need no change. Counts instead of the lists would have been smaller, and would have broken them.
 
 **Cost.** A failure after the first event resets the response instead of giving a status. The response is as large as before.
 
-**Test.** `TestTagHistoryIsWrittenWhileItIsRead`.
+**Tests.** `TestTagHistoryIsWrittenWhileItIsRead`, `TestListIsReadBeyondTheResponseLimitAndNeverInPart`.
