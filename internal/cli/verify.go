@@ -41,7 +41,7 @@ Then rehash the copies in Docker, podman and published directories, and repair t
 The command fails if the image of a reference remains damaged, a copy cannot be verified, or a container may read a damaged file. An intact store needs no network.`,
 		Args: cobra.NoArgs,
 	}
-	isBeforeStart := command.Flags().Bool("before-start", false, "verify only the engines' copies of the active images, once for each boot; for the unit that starts their containers")
+	isBeforeStart := command.Flags().Bool("before-start", false, "check only that the engines' names select intact, signed and not withdrawn images; for the unit that starts their containers")
 	return configureRobotCommand(command, func(robot agent.Command, _ []string) error {
 		if *isBeforeStart {
 			return verifyBeforeStart(command, robot)
