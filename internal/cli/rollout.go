@@ -13,7 +13,7 @@ func init() {
 	registerGroup("rollout", "Release a tag to some sites first; pause, roll back and pin",
 		defineRolloutCommand("start SOURCE_REF TAG_REF", "Give the version of SOURCE_REF to some sites or robots that follow TAG_REF", cobra.ExactArgs(2)),
 		defineRolloutCommand("expand TAG_REF", "Add sites or robots to the rollout; --percent 100 completes it and moves the tag", cobra.ExactArgs(1)),
-		defineRolloutCommand("pause TAG_REF", "Withhold the new version from every site where no robot has it yet", cobra.ExactArgs(1)),
+		defineRolloutCommand("pause TAG_REF", "Withhold the new version from every robot that does not run it yet", cobra.ExactArgs(1)),
 		defineRolloutCommand("resume TAG_REF", "Continue a paused rollout", cobra.ExactArgs(1)),
 		defineRolloutCommand("rollback TAG_REF", "Withdraw the rollout or, without one, return the tag to its previous version", cobra.ExactArgs(1)),
 		defineRolloutCommand("pin [SOURCE_REF] TAG_REF", "Keep sites or robots at the version of SOURCE_REF, or at their current one", cobra.RangeArgs(1, 2)),

@@ -94,7 +94,7 @@ type Rollout struct {
 	// Candidate, unless zero, goes to Sites. Both lists of sites are sorted.
 	Candidate object.Digest `cbor:"1,keyasint,omitzero" json:"candidate,omitzero"`
 	Sites     []string      `cbor:"2,keyasint,omitempty" json:"sites,omitempty"`
-	// While IsPaused, Candidate goes only to ReachedSites, where a robot had it at the time of the pause.
+	// While IsPaused, Candidate goes only to ReachedSites, where it was active on all robots at the time of the pause.
 	IsPaused     bool     `cbor:"3,keyasint,omitempty" json:"is_paused,omitempty"`
 	ReachedSites []string `cbor:"4,keyasint,omitempty" json:"reached_sites,omitempty"`
 	// Robots and ReachedRobots are as Sites and ReachedSites, with the IDs of single robots.

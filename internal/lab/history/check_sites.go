@@ -79,7 +79,7 @@ func checkMonotonicRobots(h History, verdict *Verdict) {
 		digests[tagVersion{write.Reference, write.Sequence}] = write.Digest
 	}
 	sites := h.mapRobotsToSites()
-	for _, operations := range h.groupRobotOperations() {
+	for _, operations := range h.translateKeptCandidates().groupRobotOperations() {
 		reports := operations.selectSuccessful().selectWhere(func(operation Operation) bool {
 			// An enrolled robot has hooks, so the active image, which it exports, can precede the ready one.
 			_, hasHooks := sites[operation.Client]

@@ -28,7 +28,7 @@ type tagModel struct {
 
 // checkLinearizableTags searches, for each tag, for a sequential order of its operations that respects real time.
 func checkLinearizableTags(h History, verdict *Verdict) {
-	relevant := h.selectWhere(func(operation Operation) bool {
+	relevant := h.translateKeptCandidates().selectWhere(func(operation Operation) bool {
 		switch operation.Kind {
 		case KindGetTag, KindPull:
 			return !operation.isIndeterminate()

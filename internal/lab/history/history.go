@@ -98,7 +98,8 @@ type Operation struct {
 	IfSequence *uint64 `json:"if_sequence,omitempty"`
 	// RolloutAction is set for a KindCommand, and for a KindSetTag that starts, changes or ends a site's own version. Sequence and Digest
 	// are then those that the site must see, and the sequence may skip.
-	RolloutAction string `json:"rollout_action,omitempty"`
+	RolloutAction string        `json:"rollout_action,omitempty"`
+	Kept          KeptCandidate `json:"kept,omitzero"`
 	// Sequence is a tag's sequence or a lease's epoch.
 	Sequence uint64 `json:"sequence,omitempty"`
 	// Content is a hash of the names and contents of an image's files, computed by the harness.

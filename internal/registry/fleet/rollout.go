@@ -109,13 +109,14 @@ func preloadRobots(fleet rollout.Fleet, sites []string) rollout.Fleet {
 // describeFleet returns the state of the reports at the call, or a later one. It leaves Sites empty.
 func (s *Service) describeFleet(ctx context.Context, event protocol.TagEvent) (rollout.Fleet, error) {
 	listMembers, err := s.syncMembers(ctx)
-	if err := errors.Join(err, s.failures.mirror.Sync(ctx)); err != nil {
+	canNameRobots, formatErr := s.store.Format.HasRelease4Format(ctx)
+	if err := errors.Join(err, formatErr, s.failures.mirror.Sync(ctx)); err != nil {
 		return rollout.Fleet{}, err
 	}
 	failures, err := s.listCandidateFailures(ctx, event)
 	listRobots := func(site string) []rollout.Robot { return describeMembers(site, listMembers(site), event.Reference()) }
 	return rollout.Fleet{
-		ListRobots: listRobots, Failures: failures, GetSiteLabels: s.store.Labels.GetSiteLabels,
+		ListRobots: listRobots, Failures: failures, CanNameRobots: canNameRobots, GetSiteLabels: s.store.Labels.GetSiteLabels,
 		FindRelease3Robot: func(site string) string { return findRelease3Member(listMembers(site)) },
 	}, err
 }

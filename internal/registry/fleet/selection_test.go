@@ -142,6 +142,31 @@ func TestPauseLeavesTheCandidateOnlyToTheCanariesThatPassed(t *testing.T) {
 	require.True(t, f.getRobots()["a"].Tags[0].IsActiveWithdrawn)
 }
 
+func TestPauseOfASiteHoldsBackEachRobotThatDoesNotRunTheCandidate(t *testing.T) {
+	f := newSelectionFleet(t)
+	first, second := f.pushVersion("v1", "").Digest, f.pushVersion("v2", "").Digest
+	f.runCommands("start v2 @depot")
+	record, session := f.resolveTag("depot"), f.openSession(f.robots["a"], 1)
+	for name, activeDigest := range map[string]object.Digest{"a": {}, "b": first} {
+		image := protocol.ImageStatus{Reference: stableTag, Digest: second, Sequence: record.Sequence, ActiveDigest: activeDigest}
+		report := buildReport(protocol.RobotState{Images: []protocol.ImageStatus{image}}, f.robots[name])
+		report.Status[0].Agent.FeatureLevel = protocol.CurrentFeatureLevel
+		session.HandleMessage(report)
+	}
+	f.flushReports()
+
+	for range 2 {
+		f.runCommands("pause")
+		require.Equal(t, []object.Digest{second, first, first}, f.listOwnVersions())
+		require.False(t, f.resolveOwnRecord("a").Withdrawn.HasVersion(second))
+		require.True(t, f.resolveOwnRecord("b").Withdrawn.HasVersion(second))
+		require.Equal(t, protocol.RolloutCounts{RobotCount: 1, ReadyCount: 1, ActiveCount: 1}, f.checkRollout().RolloutCounts)
+	}
+	f.runCommands("resume")
+	require.Equal(t, []object.Digest{second, second, second}, f.listOwnVersions())
+	require.Empty(t, f.resolveOwnRecord("b").Withdrawn)
+}
+
 func TestPinOfARobotToAnEarlierVersionWithdrawsOnlyFromThatRobot(t *testing.T) {
 	f := newSelectionFleet(t)
 	f.runCommands("push v2", "push v3")

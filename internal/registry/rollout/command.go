@@ -32,6 +32,8 @@ type Fleet struct {
 	GetSiteLabels func(site string) protocol.Labels
 	// FindRelease3Robot returns the name of a robot of site that ignores protocol.TagRecord.Robots, or "".
 	FindRelease3Robot func(site string) string
+	// CanNameRobots is false while a node of release 3 may read the tag.
+	CanNameRobots bool
 }
 
 // listRobotsIn returns the robots of a site, or the one with an ID.
@@ -94,12 +96,7 @@ func (c Command) ModifyEvent(event *protocol.TagEvent, state *State, source obje
 	case protocol.RolloutStart, protocol.RolloutExpand:
 		return c.expandRollout(event)
 	case protocol.RolloutPause:
-		rollout.ReachedSites, rollout.ReachedRobots = c.listReachedScopes(*rollout)
-		// A resumption accepts FailedKeys. An operator's pause prints the status, and the registry's shows only its reason.
-		if !rollout.IsPaused && (rollout.PauseReason == "" || c.ShowsFailures) {
-			rollout.FailedKeys = c.Fleet.listFailedKeys(*rollout)
-		}
-		rollout.IsPaused = true
+		c.pauseRollout(rollout)
 	case protocol.RolloutResume:
 		rollout.ReachedSites, rollout.ReachedRobots, rollout.IsPaused, rollout.PauseReason = nil, nil, false, ""
 		return c.acceptFailures(event)
@@ -150,17 +147,6 @@ func (c Command) selectByPercent(rollout protocol.Rollout) []string {
 		}
 	}
 	return selectFirstRanks(others, missingCount, rollout.Candidate)
-}
-
-// listReachedScopes adds nothing to a rollout that is already paused.
-func (c Command) listReachedScopes(rollout protocol.Rollout) (sites, robots []string) {
-	if sites, robots = rollout.Sites, rollout.Robots; rollout.IsPaused {
-		sites, robots = rollout.ReachedSites, rollout.ReachedRobots
-	}
-	isReached := func(robot Robot) bool {
-		return robot.Image.Digest == rollout.Candidate && robot.Image.IsReady()
-	}
-	return c.Fleet.selectScopes(sites, isReached), c.Fleet.selectScopes(robots, isReached)
 }
 
 func (c Command) changePins(event *protocol.TagEvent, source object.Digest) error {

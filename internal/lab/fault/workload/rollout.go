@@ -91,25 +91,35 @@ func (s *Site) recordAction(ctx context.Context, action protocol.RolloutAction, 
 	write.Node = s.getNodeName()
 	if action == protocol.RolloutPause && write.Outcome == history.OutcomeOK {
 		isAnyReady, _ := s.probe.PollReadiness(previousSequence)
-		write = applyPauseOutcome(write, s.name, s.readTagEvent(ctx), isAnyReady || target == s.previous, target.Digest)
+		write = applyPauseOutcome(write, s.name, s.readRolloutStatus(ctx), isAnyReady || target == s.previous, target.Digest)
 	}
 	s.Recorder.RecordOperation(write)
 	return write
 }
 
-// readTagEvent returns the latest event of the followed tag, or the zero value if the request fails.
-func (s *Site) readTagEvent(ctx context.Context) protocol.TagEvent {
+// readRolloutStatus returns the status of the followed tag, or the zero value if the request fails.
+func (s *Site) readRolloutStatus(ctx context.Context) protocol.RolloutStatus {
 	reader := *s.worker // The copy leaves the order in which the writes use the nodes unchanged.
 	status, _ := invokeUntilDefinite(ctx, &reader, protocol.GetRolloutStatus, GetFollowedTag(s.name))
-	return status.Tag
+	return status
 }
 
 // applyPauseOutcome changes pause, which returns site to the tag's version, into a write of candidate with the next sequence
 // if site keeps candidate. That requires that the pause's event lists site, and hasCandidate, which is read from the robots' disks.
 // A registry that lists a site without the candidate therefore violates linearizability.
-func applyPauseOutcome(pause history.Operation, site string, event protocol.TagEvent, hasCandidate bool, candidate object.Digest) history.Operation {
-	if hasCandidate && event.Sequence == pause.Sequence && slices.Contains(event.Rollout.ReachedSites, site) {
+// If the event lists single robots, they keep candidate, and the whole site sees the next sequence.
+func applyPauseOutcome(pause history.Operation, site string, status protocol.RolloutStatus, hasCandidate bool, candidate object.Digest) history.Operation {
+	switch rollout := status.Tag.Rollout; {
+	case !hasCandidate || status.Tag.Sequence != pause.Sequence:
+	case slices.Contains(rollout.ReachedSites, site):
 		pause.Sequence, pause.Digest = pause.Sequence+1, candidate.String()
+	case len(rollout.ReachedRobots) > 0:
+		pause.Sequence, pause.Kept.Digest = pause.Sequence+1, candidate.String()
+		for _, robot := range status.NamedRobots {
+			if slices.Contains(rollout.ReachedRobots, robot.ID) {
+				pause.Kept.Robots = append(pause.Kept.Robots, robot.Name)
+			}
+		}
 	}
 	return pause
 }

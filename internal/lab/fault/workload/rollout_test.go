@@ -41,7 +41,7 @@ func TestPausePermitsExactlyOneResultOfALaterPull(t *testing.T) {
 		event.Sequence = testCase.eventSequence
 		pause := newOperation(history.KindSetTag, 1, 25, version)
 		pause.RolloutAction = string(protocol.RolloutPause)
-		pause = applyPauseOutcome(pause, "site1", event, testCase.hasCandidate, candidate)
+		pause = applyPauseOutcome(pause, "site1", protocol.RolloutStatus{Tag: event}, testCase.hasCandidate, candidate)
 
 		for _, result := range []pullResult{withheld, kept, {24, candidate}, {25, candidate}, {26, version}} {
 			var violations []string
@@ -51,6 +51,32 @@ func TestPausePermitsExactlyOneResultOfALaterPull(t *testing.T) {
 				}
 			}
 			require.Equal(t, result == testCase.expected, len(violations) == 0, "%s: pull of %v: %q", name, result, violations)
+		}
+	}
+}
+
+func TestPauseOfSomeRobotsPermitsExactlyOneDigestOnEach(t *testing.T) {
+	t.Parallel()
+	version, candidate := object.ComputeDigest([]byte("version")), object.ComputeDigest([]byte("candidate"))
+	status := protocol.RolloutStatus{NamedRobots: []protocol.NamedRobot{{ID: "site1/01", Name: "kept"}}}
+	status.Tag.Sequence, status.Tag.Rollout.ReachedRobots = 25, []string{"site1/01"}
+	pause := history.Operation{
+		Kind: history.KindSetTag, Start: time.Unix(1, 0), End: time.Unix(2, 0), Outcome: history.OutcomeOK,
+		Reference: "app:stable", Sequence: 25, Digest: version.String(), RolloutAction: string(protocol.RolloutPause),
+	}
+	pause = applyPauseOutcome(pause, "site1", status, true, candidate)
+
+	for robot, expected := range map[string]object.Digest{"kept": candidate, "other": version} {
+		for _, digest := range []object.Digest{version, candidate} {
+			pull := history.Operation{
+				Kind: history.KindPull, Client: robot, Start: time.Unix(3, 0), End: time.Unix(4, 0), Outcome: history.OutcomeOK,
+				Reference: "app:stable", Sequence: 26, Digest: digest.String(),
+			}
+			for _, verdict := range (history.History{pause, pull}).RunCheckers(0) {
+				if verdict.Checker == history.LinearizableTags || verdict.Checker == history.MonotonicRobots {
+					require.Equal(t, digest == expected, len(verdict.Violations) == 0, "%s: %s on %s", verdict.Checker, digest, robot)
+				}
+			}
 		}
 	}
 }
