@@ -165,8 +165,15 @@ func TestContainerdRefusesCorruptImageUntilRepaired(t *testing.T) {
 			require.Contains(t, string(output), "image is incomplete")
 
 			f.cluster.StartStoppedNodes()
-			f.waitForOutput("", "wisp", "verify")
+			f.waitUntil(func(t *assert.CollectT) {
+				output, err := f.newCommand("wisp", "verify", "--json").Output()
+				require.Error(t, err, "the running container has opened the corrupt file")
+				require.Contains(t, string(output), `"damaged_image_count":0`)
+				require.Contains(t, string(output), "may read a damaged file")
+			})
 			f.startWithSnapshotter().requireVersion(t, "first")
+			require.NoError(t, running.stopContainer())
+			f.waitForOutput("", "wisp", "verify")
 		})
 	}
 }
