@@ -42,8 +42,8 @@ revoke only those keys, which was wrong: a machine that was removed during a rot
 `--keys-from` takes numbers above those of its source, and skips four, for nodes that were added after that copy of the secrets was made. Two uses of one copy take the
 same numbers. If it takes a revoked one, the node keeps its vote, serves only admin tokens and names `cluster replace`. Refusing its vote could end the quorum in the middle of a restore.
 
-Both ends check the number, because a node also sends packs to an address. Connections are pooled by the required number, so none outlives a replacement. etcd's own
-outgoing connections check only the host, so `cluster replace` also removes the Raft member, which protects them until the successor joins. Each node stores the highest numbers beside its log, and needs no quorum to refuse.
+Both ends check the number, because a node also sends packs to an address. Connections are pooled by the required number, so none outlives a replacement. `cluster replace` also removes
+the Raft member, and etcd's outgoing connections [were covered later](bugs/replaced-node-receives-raft-traffic.md). Each node stores the highest numbers beside its log, and needs no quorum to refuse.
 
 ## Robot certificates
 
@@ -99,11 +99,10 @@ A restored registry refuses it until it has a site token.
 ## What remains by choice
 
 - Lease grants are verified with retired and revoked keys, because a lease outlives both. A forged one needs an enrolled robot to present it, and only delays the site.
-- Commands and OCI clients keep no state, so they accept a removed node's certificate at an address that they were given, until a rotation and a new `ca.pem`.
-- Directories from `--keys-from` that no node and no command has used are unknown to the cluster, so a removal does not revoke them until one does.
+- A client without state [accepts a removed node's certificate](bugs/commands-trust-a-removed-node.md) at an address that it was given, until a rotation and a new `ca.pem`.
+- Directories from `--keys-from` that no node and no command has used are unknown to the cluster, so a removal does not revoke them until one does. [Neither a restore nor an upgrade revokes a key](bugs/keys-that-only-a-rotation-ends.md).
 - A node with an empty disk ignores the numbers in its own directory until it has joined, because other nodes may not have started with them.
-- A replaced machine that takes the address of its running successor passes the check of etcd's outgoing connections, until a retirement.
-- A removed machine together with the key of an enrolled robot can revoke tokens and that site's robots, in a cluster that has ever lost writes.
+- A removed machine together with the key of a robot that has had no contact since a loss of writes [can revoke tokens and that site's robots once](bugs/removed-node-revokes-tokens.md).
 - An agent of release 3 that enrolls after a removal accepts the node again from the next key change until the retirement.
 - A leader of release 3 does not have its records signed again. Its upgraded followers refuse those of the removed node, and wait for the next release or the named rotation.
 - Machines that release 3 removed under a reused name have number 0, like their successors, until a rotation or `cluster replace`.

@@ -130,7 +130,7 @@ func newRemoveNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		revocation, err := callRegistry(command, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: node.Name, IsDataLossAccepted: *isLossAccepted})
+		revocation, err := revokeNode(command, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: node.Name, IsDataLossAccepted: *isLossAccepted})
 		if err == nil && node.Role == protocol.RoleEdge {
 			fmt.Fprintf(command.ErrOrStderr(), "removed edge %s. Core nodes refuse it; remove its address from the endpoints of your sites\n", node.Name)
 		} else if err == nil {
@@ -152,13 +152,22 @@ func newReplaceNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		revocation, err := callRegistry(command, protocol.ReplaceNode, request)
+		revocation, err := revokeNode(command, protocol.ReplaceNode, request)
 		if err != nil {
 			return fmt.Errorf("the keys of node %s may not be revoked, so repeat the command before you use its new directory: %w", request.Name, err)
 		}
 		fmt.Fprintf(command.ErrOrStderr(), "replaced node %s. %s\n", request.Name, describeRevocation(revocation))
 		return printResult(command, nil, []any{"Node " + request.Name + ":", directory.ConfigPath(request.Name)})
 	})
+}
+
+// revokeNode calls a route that revokes a node's keys, and records those, so that not even the user's next command trusts that machine.
+func revokeNode[Request any](command *cobra.Command, route protocol.Route[Request, protocol.NodeRevocation], request Request) (protocol.NodeRevocation, error) {
+	revocation, err := callRegistry(command, route, request)
+	if config, _ := loadCommandConfig(command); config.RecordRevokedNodes != nil { // The call has reported any error.
+		config.RecordRevokedNodes(revocation.KeyNumbers)
+	}
+	return revocation, err
 }
 
 // describeRevocation names the rotation unless every robot applies the revocation.

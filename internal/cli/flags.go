@@ -54,10 +54,19 @@ func getDataDirectory(command *cobra.Command) (string, error) {
 
 // loadClientConfig reads --registry, --token-file and --ca-file.
 func loadClientConfig(command *cobra.Command) (client.Config, error) {
-	config, err := loadRegistryConfig(command)
-	config.IsCommand = true
+	config, err := loadCommandConfig(command)
 	if err == nil {
 		config.Token, err = loadToken(command)
+	}
+	return config, err
+}
+
+// loadCommandConfig is loadRegistryConfig for a command without an enrollment, which would tell it of removed nodes.
+func loadCommandConfig(command *cobra.Command) (client.Config, error) {
+	config, err := loadRegistryConfig(command)
+	config.IsCommand = true
+	if revoked := openRevokedNodes(getSetting(command, "ca-file"), config.Endpoints); revoked != nil {
+		config.VerifyNode, config.RecordRevokedNodes = revoked.verifyNode, revoked.recordNumbers
 	}
 	return config, err
 }
@@ -68,7 +77,7 @@ func loadRegistryConfig(command *cobra.Command) (client.Config, error) {
 	if len(endpoints) == 0 {
 		return client.Config{}, errors.New("no registry: set --registry or WISP_REGISTRY")
 	}
-	config := client.Config{Endpoints: endpoints}
+	config := client.Config{Endpoints: endpoints, ProtectsAdminToken: true}
 	if path := getSetting(command, "ca-file"); path != "" {
 		content, err := readTextFile(path)
 		if err == nil {

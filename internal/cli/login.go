@@ -22,11 +22,10 @@ func newLoginCommand() *cobra.Command {
 		Short: "Log in with a browser or an ID token, and print a token of one hour",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			config, err := loadRegistryConfig(command)
+			config, err := loadCommandConfig(command)
 			if err != nil {
 				return err
 			}
-			config.IsCommand = true
 			registry, err := client.New(config)
 			if err != nil {
 				return err

@@ -30,6 +30,9 @@ func newTokenCreateCommand() *cobra.Command {
 			}
 
 			token := protocol.GenerateToken()
+			if request.Scope == protocol.ScopeAdmin {
+				token = protocol.GenerateAdminToken()
+			}
 			request.Hash, request.Scope = protocol.HashToken(token), cmp.Or(request.Scope, protocol.ScopeSite)
 			if _, err := callRegistry(command, protocol.CreateToken, request); err != nil {
 				return err

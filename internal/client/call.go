@@ -32,6 +32,9 @@ func Call[Request, Response any](ctx context.Context, client *Client, route prot
 	if route.HasRequestIDHeader {
 		ctx = protocol.WithOutgoingRequestID(ctx, protocol.GenerateRequestID())
 	}
+	if route.Scope == protocol.ScopeAdmin && client.config.ProtectsAdminToken {
+		client.refuseEdges()
+	}
 	var response Response
 	body := protocol.Marshal(request)
 	err := client.Do(ctx, route.Path,

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 const (
@@ -35,6 +37,11 @@ type Config struct {
 	GetClusterRoots func() (current, all *x509.CertPool)
 	// VerifyNode, unless nil, refuses the valid certificate of a node that was removed.
 	VerifyNode func(*x509.Certificate) error
+	// RecordRevokedNodes, unless nil, receives the revoked key numbers that a core node states in a response.
+	RecordRevokedNodes func(keyNumbers []int)
+	// ProtectsAdminToken keeps an admin token from edges: from the start if protocol.IsAdminToken, and otherwise from the
+	// first Call of a route with protocol.ScopeAdmin.
+	ProtectsAdminToken bool
 	// SelectProxy is as http.Transport.Proxy. Nil selects by HTTPS_PROXY and NO_PROXY.
 	SelectProxy func(*http.Request) (*url.URL, error)
 	// RetryTimeout is how long a call is retried after its first failure. Zero selects 20 seconds.
@@ -97,6 +104,7 @@ func newOrderedClient(config Config) (*Client, error) {
 	}
 
 	client := &Client{config: config, path: dialOptions{config: config}, endpoints: endpointList{lookupHost: net.DefaultResolver.LookupHost}}
+	client.path.refusesEdges = config.ProtectsAdminToken && protocol.IsAdminToken(config.Token)
 	for _, text := range config.Endpoints {
 		parsed, err := parseEndpoint(text, config.SelectProxy)
 		if err != nil {

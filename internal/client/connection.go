@@ -92,7 +92,7 @@ func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 
 	startTime := time.Now()
-	response, err := c.http.RoundTrip(request)
+	response, err := c.sendCheckedRequest(request)
 	if err != nil {
 		return nil, err
 	}

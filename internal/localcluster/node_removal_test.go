@@ -26,7 +26,7 @@ func (c *clusterProcess) removeFirstNode() string {
 	c.Nodes = c.Nodes[1:]
 	c.requireSuccess("cluster", "drain", removed.Name)
 	command := exec.CommandContext(c.t.Context(), testenv.BuildWisp(c.t), "cluster", "remove", removed.Name, "--registry", c.joinEndpoints(), "--ca-file", c.CAFile)
-	command.Env = append(os.Environ(), "WISP_TOKEN="+c.AdminToken)
+	command.Env = append(os.Environ(), "WISP_TOKEN="+c.AdminToken, "XDG_CONFIG_HOME="+c.t.TempDir())
 	output, err := command.CombinedOutput()
 	require.NoError(c.t, err, "%s", output)
 	return string(output)

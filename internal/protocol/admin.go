@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/rand"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -31,6 +32,14 @@ const TokenPrefix = "wisp_"
 
 // GenerateToken returns a token with at least 128 random bits.
 func GenerateToken() string { return TokenPrefix + rand.Text() }
+
+const adminTokenPrefix = TokenPrefix + "admin_"
+
+// GenerateAdminToken is GenerateToken for ScopeAdmin. A client can recognize the result before it has sent it anywhere.
+func GenerateAdminToken() string { return adminTokenPrefix + rand.Text() }
+
+// IsAdminToken reports whether token is a result of GenerateAdminToken. Those of logins and of release 4 are not.
+func IsAdminToken(token string) bool { return strings.HasPrefix(token, adminTokenPrefix) }
 
 // HashToken returns the form in which the registry stores token.
 func HashToken(token string) object.Digest { return object.ComputeDigest([]byte(token)) }

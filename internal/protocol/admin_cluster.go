@@ -54,6 +54,8 @@ type NodeRevocation struct {
 	HasOwnKeyOnly bool `cbor:"1,keyasint,omitempty"`
 	// OutdatedRobot is SITE/NAME of one robot whose agent is not known to apply the revocation of a node, or empty.
 	OutdatedRobot string `cbor:"2,keyasint,omitempty"`
+	// KeyNumbers are those that the request revokes.
+	KeyNumbers []int `cbor:"3,keyasint,omitempty"`
 }
 
 // DrainNodeRequest starts or cancels the copying of a node's packs to other nodes.

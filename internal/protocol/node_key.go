@@ -99,6 +99,9 @@ func ContainsKey(keys []NodeKey, key ed25519.PublicKey) bool {
 // CountChanges returns a number that rises whenever a robot's signing keys change: by a rotation, a retirement or a revocation.
 func (t Trust) CountChanges() int { return t.Number + len(t.RetiredSigningKeys) }
 
+// RevokedNodesHeader in a request asks a core node for the same header with the revoked key numbers, separated by commas.
+const RevokedNodesHeader = "Wisp-Revoked-Nodes"
+
 // RevokedNodes has the NodeKeys of every site's RevocationList. An archive carries it, because it is for no particular site.
 type RevokedNodes struct {
 	Keys []NodeKey `cbor:"1,keyasint"`

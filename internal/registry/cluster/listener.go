@@ -3,6 +3,7 @@ package cluster
 import (
 	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -24,15 +25,20 @@ import (
 // nodeAuthorizer is Member.authorizeForInstance.
 type nodeAuthorizer func(instance *etcdInstance, name string, keyNumber int) error
 
-// listenForRaft serves Raft traffic until the returned function is called. etcd's own listener is not used: it stops
+// listenForRaft serves Raft traffic, and lets etcd dial members, until the returned function is called. etcd's own listener is not used: it stops
 // accepting for good after a temporary error such as EMFILE, and it installs snapshots without verifying them.
 func (i *etcdInstance) listenForRaft(config Config, authorizeNode nodeAuthorizer) (closeListener func(), err error) {
-	tlsConfig, err := buildRaftTLSInfo(config.TLS).ServerConfig()
+	tlsConfig, err := buildListenerTLSInfo(config.TLS).ServerConfig()
 	if err != nil {
 		return nil, err
 	}
 	tlsConfig.NextProtos = nil // Raft uses HTTP/1.1.
 
+	authorize := func(certificate *x509.Certificate) error { return i.authorizeMember(certificate, authorizeNode) }
+	closeIdleConnections, err := authorizeDialedMembers(i.EtcdServer, authorize)
+	if err != nil {
+		return nil, err
+	}
 	listener, err := transport.NewListenerWithOpts(config.ListenAddress, "http", transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
 	if err != nil {
 		return nil, err
@@ -41,26 +47,28 @@ func (i *etcdInstance) listenForRaft(config Config, authorizeNode nodeAuthorizer
 	handler, router := etcdhttp.NewPeerHandler(i.Logger(), i.EtcdServer), http.NewServeMux()
 	router.Handle("/", handler)
 	router.Handle(rafthttp.RaftSnapshotPrefix, verifySnapshots(handler, i.path, config.Logger))
-	server := &http.Server{Handler: i.authorizeMembers(router, authorizeNode), ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug)}
+	server := &http.Server{Handler: authorizeRequests(router, authorize), ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug)}
 
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(tls.NewListener(listener, tlsConfig)) }) // It returns when the server is closed.
-	return func() { _ = server.Close(); serving.Wait() }, nil
+	return func() { _ = server.Close(); serving.Wait(); closeIdleConnections() }, nil
 }
 
 func (i *etcdInstance) hasMember(name string) bool {
 	return i != nil && slices.ContainsFunc(i.Cluster().Members(), func(member *membership.Member) bool { return member.Name == name })
 }
 
-// authorizeMembers accepts the instance's members also before Member has stored it.
-func (i *etcdInstance) authorizeMembers(next http.Handler, authorizeNode nodeAuthorizer) http.Handler {
+// authorizeMember applies to both ends of a Raft connection. It accepts the instance's members also before Member has stored it.
+func (i *etcdInstance) authorizeMember(certificate *x509.Certificate, authorizeNode nodeAuthorizer) error {
+	if protocol.ParseNodeRole(certificate) != protocol.RoleCore {
+		return errors.New("the certificate of an edge gives no access to Raft")
+	}
+	return authorizeNode(i, certificate.Subject.CommonName, protocol.ParseKeyNumber(certificate))
+}
+
+func authorizeRequests(next http.Handler, authorize func(*x509.Certificate) error) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		certificate := request.TLS.PeerCertificates[0]
-		if protocol.ParseNodeRole(certificate) != protocol.RoleCore {
-			http.Error(writer, "the certificate of an edge gives no access to Raft", http.StatusUnauthorized)
-			return
-		}
-		if err := authorizeNode(i, certificate.Subject.CommonName, protocol.ParseKeyNumber(certificate)); err != nil {
+		if err := authorize(request.TLS.PeerCertificates[0]); err != nil {
 			// A Raft member stops for good at status 403, also if this node's list is merely outdated.
 			http.Error(writer, err.Error(), http.StatusUnauthorized)
 			return
@@ -69,7 +77,7 @@ func (i *etcdInstance) authorizeMembers(next http.Handler, authorizeNode nodeAut
 	})
 }
 
-func buildRaftTLSInfo(files TLSFiles) transport.TLSInfo {
+func buildListenerTLSInfo(files TLSFiles) transport.TLSInfo {
 	info := files.toTLSInfo()
 	info.ClientCertAuth, info.MinVersion = true, tls.VersionTLS13
 	return info

@@ -154,6 +154,11 @@ func (n *Node) NewServerTLSConfig() *tls.Config {
 	return config
 }
 
+// AttestResponse returns the value of protocol.AttestationHeader.
+func (n *Node) AttestResponse(response protocol.AttestedResponse) (string, error) {
+	return response.Sign(n.certificate)
+}
+
 // NewClientTLSConfig authenticates this node to other nodes, and accepts only nodes as servers.
 func (n *Node) NewClientTLSConfig() *tls.Config {
 	config := transport.NewTLSConfig(n.certificate)

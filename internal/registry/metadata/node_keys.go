@@ -108,8 +108,29 @@ func (s *NodeStore) GetMaxKeyNumber(ctx context.Context, nodes []Node) (maxNumbe
 	return maxNumber, err
 }
 
+// ListKeyNumbers returns the numbers of all directories that were written for the node name, except protocol.SharedKeyNumber.
+func (s *NodeStore) ListKeyNumbers(ctx context.Context, name string) (numbers []int, err error) {
+	node, nodeErr := s.nodes.Get(ctx, name)
+	if node.Value.KeyNumber != protocol.SharedKeyNumber {
+		numbers = append(numbers, node.Value.KeyNumber)
+	}
+	formerKeys, err := kv.ListValues(ctx, s.formerKeys, "")
+	for _, key := range formerKeys {
+		if key.NodeName == name {
+			numbers = append(numbers, key.Number)
+		}
+	}
+	return numbers, errors.Join(nodeErr, err)
+}
+
 // SyncRevokedKeys makes this node's view of the revoked key numbers include every revocation that completed before the call.
 func (s *NodeStore) SyncRevokedKeys(ctx context.Context) error { return s.formerKeyMirror.Sync(ctx) }
+
+// ListRevokedNumbers returns this node's possibly stale view of the revoked key numbers.
+func (s *NodeStore) ListRevokedNumbers() []int {
+	numbers, _ := s.listRevokedNumbers()
+	return numbers
+}
 
 // listRevokedNumbers returns this node's possibly stale view. revision rises with each revocation.
 func (s *NodeStore) listRevokedNumbers() (numbers []int, revision int64) {

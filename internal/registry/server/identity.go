@@ -110,7 +110,7 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 	if err != nil {
 		return renewal, err
 	}
-	if err := n.recoverRevocationsOfRevokedNodes(ctx, leaf, request.Revocations, isCertified); err != nil {
+	if err := n.recoverRevocationsOfRevokedNodes(ctx, leaf, request.Revocations, isCertified, renewal.CounterFloor); err != nil {
 		return renewal, err
 	}
 

@@ -115,7 +115,7 @@ func (d ClusterDirectory) initializeWithKeys(secrets clusterSecrets, nodes []Nod
 		names = append(names, node.Name)
 	}
 	secrets.Keys.ReplaceNodes(names)
-	adminToken := protocol.GenerateToken()
+	adminToken := protocol.GenerateAdminToken()
 	secrets.AdminTokenHash = protocol.HashToken(adminToken)
 	if err := d.writeFiles(secrets, nodes); err != nil {
 		return err

@@ -94,13 +94,37 @@ func (n *Node) recoverRevocations(ctx context.Context, signedLists []signedList)
 }
 
 // recoverRevocationsOfRevokedNodes applies the lists of removed and replaced nodes, whose writes are those that a forced quorum
-// loses. Such a machine can still sign lists. So only a robot of the list's site can return one, and it can neither revoke
-// a node nor widen the site's access.
-func (n *Node) recoverRevocationsOfRevokedNodes(ctx context.Context, leaf *x509.Certificate, signedLists []signedList, isCertified bool) error {
-	site := leaf.Subject.OrganizationalUnit[0]
-	var lists []protocol.RevocationList
+// loses. Such a machine can still sign lists. So only a robot from before the loss can return one, for its own site and with
+// its first renewal above counterFloor, which is a result of recoverRevocations.
+func (n *Node) recoverRevocationsOfRevokedNodes(ctx context.Context, leaf *x509.Certificate, signedLists []signedList, isCertified bool, counterFloor uint64) error {
+	if counterFloor == 0 {
+		return nil
+	}
+	site, publicKey, robots := leaf.Subject.OrganizationalUnit[0], leaf.RawSubjectPublicKeyInfo, n.Metadata.Robots
+	if hasReturned, err := robots.HasReturnedLists(ctx, publicKey, counterFloor); err != nil || hasReturned {
+		return err
+	}
+	if err := robots.SyncRobots(ctx); err != nil {
+		return err
+	}
+	enrolled, isTrusted := robots.ListRobots(site), isCertified
+	if index := slices.IndexFunc(enrolled, func(robot metadata.Robot) bool { return slices.Equal(robot.PublicKey, publicKey) }); index >= 0 {
+		isTrusted = !enrolled[index].IsRevoked && enrolled[index].PatternsVersion < counterFloor
+	}
+	if !isTrusted {
+		return nil
+	}
+
+	if _, err := robots.RecoverRevocations(ctx, n.selectListsOfRevokedNodes(site, signedLists)); err != nil {
+		return err
+	}
+	return robots.RecordReturnedLists(ctx, publicKey, counterFloor)
+}
+
+// selectListsOfRevokedNodes returns those for site, without what would revoke a node or widen the site's access.
+func (n *Node) selectListsOfRevokedNodes(site string, signedLists []signedList) (lists []protocol.RevocationList) {
+	patterns := n.Metadata.Sites.GetCachedRepositories(protocol.TokenInfo{Site: site})
 	for _, list := range selectValidLists(signedLists, n.Metadata.Trust.GetTrust().WithNodeKeys(n.Metadata.Trust.ListRevokedKeys())) {
-		patterns := n.Metadata.Sites.GetCachedRepositories(protocol.TokenInfo{Site: site})
 		if list.NodeKeys = nil; !patterns.Includes(list.Access.Repositories) {
 			list.Access = protocol.SiteAccess{}
 		}
@@ -108,20 +132,5 @@ func (n *Node) recoverRevocationsOfRevokedNodes(ctx context.Context, leaf *x509.
 			lists = append(lists, list)
 		}
 	}
-	if len(lists) == 0 {
-		return nil
-	}
-
-	if err := n.Metadata.Robots.SyncRobots(ctx); err != nil {
-		return err
-	}
-	robots, isTrusted := n.Metadata.Robots.ListRobots(site), isCertified
-	if index := slices.IndexFunc(robots, func(robot metadata.Robot) bool { return slices.Equal(robot.PublicKey, leaf.RawSubjectPublicKeyInfo) }); index >= 0 {
-		isTrusted = !robots[index].IsRevoked
-	}
-	if !isTrusted {
-		return nil
-	}
-	_, err := n.Metadata.Robots.RecoverRevocations(ctx, lists)
-	return err
+	return lists
 }

@@ -115,7 +115,7 @@ func (n *Node) dispatchToServices(writer http.ResponseWriter, request *http.Requ
 		ctx, endBarrier := n.withReadBarrier(ctx, request)
 		defer endBarrier()
 		handler := func(writer http.ResponseWriter, request *http.Request) {
-			serveUnlessSlow(n.Packs.WatchDisk(), router, writer, request)
+			serveUnlessSlow(n.Packs.WatchDisk(), n.addTrustHeaders(router), writer, request)
 		}
 		serveUnlessSlow(n.member.WatchSpeed(), http.HandlerFunc(handler), writer, request.WithContext(ctx))
 		return nil

@@ -1,0 +1,150 @@
+package server_test
+
+import (
+	"crypto/tls"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/credentials"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+)
+
+// startModifiedEdge serves handler with the certificate of a new edge. handler gets a proxy to the real edge.
+func startModifiedEdge(t *testing.T, cluster *servertest.Cluster, handler func(*credentials.Node, http.Handler) http.Handler) (endpoint string) {
+	edge := cluster.AddEdge("edge1")
+	keys, err := credentials.LoadEdge(filepath.Dir(cluster.Directory.ConfigPath("edge1")))
+	require.NoError(t, err)
+	target, err := url.Parse(edge.Endpoint)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: cluster.Roots}, DisableKeepAlives: true}
+
+	server := httptest.NewUnstartedServer(handler(keys, proxy))
+	server.TLS, server.EnableHTTP2, server.Config.ErrorLog = keys.NewServerTLSConfig(), true, log.New(io.Discard, "", 0)
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func newCommandClient(t *testing.T, cluster *servertest.Cluster, token string, endpoints ...string) *client.Client {
+	registry, err := client.New(client.Config{Endpoints: endpoints, Token: token, Roots: cluster.Roots, ProtectsAdminToken: true, RetryTimeout: -time.Second})
+	require.NoError(t, err)
+	t.Cleanup(registry.Close)
+	return registry
+}
+
+func TestEdgeDoesNotSeeAnAdminToken(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	var requestCount atomic.Int64
+	edge := startModifiedEdge(t, cluster, func(_ *credentials.Node, proxy http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			requestCount.Add(1)
+			proxy.ServeHTTP(writer, request)
+		})
+	})
+	unmarkedToken := cluster.CreateToken(protocol.ScopeAdmin, "")
+
+	_, err := client.Call(t.Context(), newCommandClient(t, cluster, cluster.AdminToken, edge), protocol.ListTags, protocol.ListRequest{})
+	require.ErrorContains(t, err, "must not see an admin token")
+	_, err = client.Call(t.Context(), newCommandClient(t, cluster, unmarkedToken, edge), protocol.ListTokens, protocol.Empty{})
+	require.ErrorContains(t, err, "must not see an admin token")
+	for _, token := range []string{cluster.AdminToken, unmarkedToken} {
+		servertest.CallRoute(t, newCommandClient(t, cluster, token, edge, cluster.Endpoints[0]), protocol.ListTokens, protocol.Empty{})
+	}
+	require.Zero(t, requestCount.Load())
+
+	servertest.CallRoute(t, newCommandClient(t, cluster, cluster.CreateToken(protocol.ScopePush, ""), edge), protocol.ListTags, protocol.ListRequest{})
+}
+
+func TestEdgeCannotReplaceTheKeysThatAClientLearns(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	forged := protocol.Marshal(protocol.Trust{ClusterID: "forged"})
+	var forgery atomic.Value
+	edge := startModifiedEdge(t, cluster, func(keys *credentials.Node, proxy http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			response, nonce := httptest.NewRecorder(), request.Header.Get(protocol.AttestationNonceHeader)
+			if forgery.Load() == "earlier response" {
+				request.Header.Set(protocol.AttestationNonceHeader, "earlier")
+			}
+			proxy.ServeHTTP(response, request)
+			body, attestation := response.Body.Bytes(), response.Header().Get(protocol.AttestationHeader)
+			switch forgery.Load() {
+			case "no attestation":
+				body, attestation = forged, ""
+			case "other body":
+				body = forged
+			case "own attestation":
+				body = forged
+				attestation, _ = keys.AttestResponse(protocol.AttestedResponse{Path: request.URL.Path, Nonce: nonce, Body: body})
+			}
+			writer.Header().Set(protocol.AttestationHeader, attestation)
+			_, _ = writer.Write(body)
+		})
+	})
+	siteToken, pullToken := cluster.CreateToken(protocol.ScopeSite, "depot"), cluster.CreateToken(protocol.ScopePull, "")
+
+	for _, name := range []string{"none", "no attestation", "other body", "own attestation", "earlier response"} {
+		forgery.Store(name)
+		_, trustErr := client.Call(t.Context(), newCommandClient(t, cluster, pullToken, edge), protocol.GetTrust, protocol.Empty{})
+		_, enrollmentErr := client.Call(t.Context(), newCommandClient(t, cluster, siteToken, edge), protocol.Enroll, protocol.EnrollRequest{Robot: "picker"}.Sign(generateKey(t), siteToken))
+		for _, err := range []error{trustErr, enrollmentErr} {
+			if name == "none" {
+				assert.NoError(t, err)
+			} else {
+				assert.ErrorContains(t, err, "refused the registry's keys", name)
+			}
+		}
+	}
+}
+
+func TestReplacedMachineAtItsSuccessorsAddressGetsNoRaftRequest(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 3)
+	old := copyMachine(t, cluster, 2)
+	cluster.StopNode(2)
+	require.NoError(t, replaceNode(t, cluster, "node3"))
+	cluster.DataDirectories[2] += "-successor"
+	cluster.StartStoppedNodes()
+	cluster.StopNode(2)
+
+	var requestCount, closedCount atomic.Int64
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			requestCount.Add(1)
+			writer.Header().Set("Connection", "close")
+			http.NotFound(writer, request)
+		}),
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
+				closedCount.Add(1)
+			}
+		},
+		ErrorLog: log.New(io.Discard, "", 0),
+	}
+	tlsConfig := old.credentials.NewServerTLSConfig()
+	tlsConfig.NextProtos = nil
+	listener, err := tls.Listen("tcp", cluster.Configs[2].RaftListen, tlsConfig)
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+
+	testenv.WaitUntil(t, func() bool { return closedCount.Load() >= 4 })
+	require.Zero(t, requestCount.Load())
+}
