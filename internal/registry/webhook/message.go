@@ -3,13 +3,15 @@ package webhook
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -18,8 +20,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// client follows no redirect, because the signed event would go to a URL that no admin has set.
-var client = &http.Client{Timeout: 15 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+const attemptTimeout = 15 * time.Second
 
 // slackEscaper keeps text from becoming a link or a mention.
 var slackEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
@@ -78,22 +79,47 @@ func sendEvent(ctx context.Context, webhook settings, event protocol.Event, now 
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, webhook.URL, bytes.NewReader(body))
 	if err != nil {
-		return errors.Unwrap(err)
+		return errors.New("the URL is invalid")
+	}
+	if user := request.URL.User; user != nil {
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(standardwebhooks.HeaderWebhookID, event.ID)
 	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
 
-	response, err := client.Do(request)
-	if failure, isFailure := errors.AsType[*url.Error](err); isFailure {
-		return failure.Err
+	// A transport follows no redirect, with which the signed event would go to a URL that no admin has set.
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err != nil {
+		return errors.New(classifyFailure(err))
 	}
 	defer response.Body.Close()
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("the receiver answered with status %d", response.StatusCode)
 	}
 	return nil
+}
+
+// classifyFailure quotes nothing of err, which can have the host, or any part of the response. Either may be the URL's secret.
+func classifyFailure(err error) string {
+	var timeout net.Error
+	var errno syscall.Errno
+	switch {
+	case errors.As(err, new(*net.DNSError)):
+		return "the DNS lookup of the receiver or proxy failed"
+	case errors.As(err, &timeout) && timeout.Timeout():
+		return "the request timed out"
+	case errors.As(err, new(*tls.CertificateVerificationError)):
+		return "the TLS certificate of the receiver or proxy is not trusted for its host"
+	case errors.As(err, &errno):
+		return "the connection failed: " + errno.Error()
+	default:
+		return "the receiver or proxy sent no valid TLS or HTTP response"
+	}
 }
