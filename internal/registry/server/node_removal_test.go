@@ -198,7 +198,7 @@ func TestRemovalRevokesEveryKeyThatTheMachineHasHad(t *testing.T) {
 	require.NoError(t, rotateKeys(t, cluster))
 	directories = append(directories, copyMachine(t, cluster, 3))
 	require.True(t, directories[0].canSign(t, cluster) && directories[1].canSign(t, cluster))
-	require.Equal(t, protocol.NodeRevocation{HasOwnKeyOnly: true}, removeNode(t, cluster, 3))
+	require.Equal(t, protocol.NodeRevocation{HasOwnKeyOnly: true, KeyNumbers: []int{12, 4}}, removeNode(t, cluster, 3))
 	cluster.StopNode(0)
 	useDirectory(t, cluster, moved, 0)
 	cluster.LaunchNodes(0)()
