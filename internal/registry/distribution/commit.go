@@ -98,6 +98,9 @@ func (s *Service) recordDocument(ctx context.Context, pinHolder string, added *d
 	content := object.ComputeInfo(added.content)
 	return s.storeRecord(ctx, getManifestKey(added.digest), []object.Digest{content.Digest}, func(stored *kv.Record[record], _ *kv.Transaction) error {
 		value := &stored.Value
+		if isUntagged := pinHolder != ""; !isUntagged || !stored.Exists() {
+			value.IsComponent = isUntagged && !added.isIndex()
+		}
 		value.Content, value.Parts, value.MediaType = content, []object.Info{content}, added.MediaType
 		value.References = slices.Compact(slices.Sorted(slices.Values(slices.Concat(value.References, childKeys, added.listLinkKeys()))))
 		if !version.IsZero() && !slices.Contains(value.Versions, version) {
@@ -114,7 +117,8 @@ func (s *Service) renewRecords(ctx context.Context, tree *documentTree) error {
 	keys := slices.Concat(tree.children.listKeys(), tree.linkKeys, []string{getManifestKey(tree.document.digest)})
 	_, err := mapRecords(ctx, keys, func(ctx context.Context, key string) (record, error) {
 		if !isLink(key) {
-			return s.rewriteRecord(ctx, key, func(*record) {})
+			_, isChild := tree.children[key]
+			return s.rewriteRecord(ctx, key, func(value *record) { value.IsComponent = value.IsComponent || (isChild && isManifestKey(key)) })
 		}
 		_, err := s.Metadata.KV.Commit(ctx, kv.Transaction{Then: []kv.Operation{s.records.Put(key, record{})}})
 		return record{}, err

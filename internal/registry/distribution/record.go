@@ -64,6 +64,9 @@ type record struct {
 	References []string        `cbor:"9,keyasint,omitempty"`
 	// ExactKey repeats the reference of an export, unless release 1 or 2 generated it and its files may inherit default ACLs.
 	ExactKey string `cbor:"20,keyasint,omitempty"`
+	// IsComponent marks a manifest that an index has listed, or an image that was pushed only by digest, as for an index.
+	// It outlasts that index. A later push with a tag clears it.
+	IsComponent bool `cbor:"110,keyasint,omitempty"`
 
 	// PinCount estimates the unfinished pushes that rely on the record. PinUptime is the cluster's uptime at the
 	// last pin. Release 1 drops it, and reads only PinUnixTime.

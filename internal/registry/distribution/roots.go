@@ -17,10 +17,7 @@ func (s *Service) ListRoots(ctx context.Context) (gc.Roots, error) {
 	if err := errors.Join(uptimeErr, graphErr); err != nil {
 		return gc.Roots{}, err
 	}
-	roots := listContentRoots(graph.values)
-	images, err := s.listRetainedVersions(ctx, graph, uptime)
-	roots.Images = images
-	return roots, err
+	return s.addRetainedVersions(ctx, listContentRoots(graph.values), graph, uptime)
 }
 
 // EstimateRoots implements gc.RootEstimator. It assumes that every conversion succeeds, and needs no further file.
@@ -38,10 +35,7 @@ func (s *Service) EstimateRoots(ctx context.Context, versions []kv.Record[metada
 		}
 		remaining[key] = value
 	}
-	roots := listContentRoots(remaining)
-	images, err := s.listRetainedVersions(ctx, graph, uptime)
-	roots.Images = images
-	return roots, err
+	return s.addRetainedVersions(ctx, listContentRoots(remaining), graph, uptime)
 }
 
 // ListContentRoots implements gc.ContentLister.

@@ -39,5 +39,6 @@ func (r *siteRecord) Expand() {
 
 func (r robotRecord) copySharedFields(source robotRecord) robotRecord {
 	r.State, r.PreviousVersions, r.ReplacedImages, r.Agent = source.State, source.PreviousVersions, source.ReplacedImages, source.Agent
+	r.FallbackImages = source.FallbackImages
 	return r
 }

@@ -113,6 +113,9 @@ func (r siteRecord) inheritPreviousVersions(stored siteRecord, findRecords recor
 			robot.derivePreviousVersions(former)
 			images = append(images, robot.listReplacedImages()...)
 			robot.setReplacedImages(images)
+			if len(robot.FallbackImages) == 0 {
+				robot.deriveFallbackImages(former)
+			}
 			r.Robots[name] = robot
 		}
 	}

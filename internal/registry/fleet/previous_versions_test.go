@@ -68,3 +68,38 @@ func TestRenamedOrMovedRobotKeepsItsPreviousVersion(t *testing.T) {
 		require.ElementsMatch(t, []object.Digest{{1}, {2}, {9}}, f.listProtectedVersions(), "after the first report at %s", site)
 	}
 }
+
+func TestFallbackVersionIsProtected(t *testing.T) {
+	t.Parallel()
+	runs := func(version byte) protocol.ImageStatus { return protocol.ImageStatus{Digest: object.Digest{version}} }
+	checks := func(version byte) protocol.ImageStatus {
+		return protocol.ImageStatus{Digest: object.Digest{version}, IsHealthCheckPending: true}
+	}
+	holds := func(ready, active byte, failure string) protocol.ImageStatus {
+		return protocol.ImageStatus{Digest: object.Digest{ready}, ActiveDigest: object.Digest{active}, HealthFailure: failure}
+	}
+	for name, test := range map[string]struct {
+		reports  []protocol.ImageStatus
+		expected []object.Digest
+	}{
+		"skipped versions":     {[]protocol.ImageStatus{runs(1), holds(2, 1, ""), holds(3, 1, ""), checks(3)}, []object.Digest{{1}, {2}, {3}}},
+		"after a passed check": {[]protocol.ImageStatus{runs(1), holds(2, 1, ""), holds(3, 1, ""), checks(3), runs(3)}, []object.Digest{{1}, {2}, {3}}},
+		"after the next one":   {[]protocol.ImageStatus{runs(1), holds(2, 1, ""), holds(3, 1, ""), runs(3), checks(4), runs(4)}, []object.Digest{{3}, {4}}},
+		"failed version":       {[]protocol.ImageStatus{runs(1), checks(2), holds(2, 1, "failed"), checks(3), runs(3)}, []object.Digest{{1}, {2}, {3}}},
+		"unfinished checks": {
+			[]protocol.ImageStatus{runs(1), checks(2), checks(3), checks(4), checks(5), checks(6), checks(7)}, []object.Digest{{1}, {4}, {5}, {6}, {7}},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFleet(t)
+			robot := f.addRobot("picker")
+			session := f.openSession(robot, 1)
+			for _, image := range test.reports {
+				image.Reference = protocol.Reference{Repository: "app", Tag: "stable"}
+				session.HandleMessage(buildReport(protocol.RobotState{Images: []protocol.ImageStatus{image}}, robot))
+				f.flushReports()
+			}
+			require.ElementsMatch(t, test.expected, f.listProtectedVersions())
+		})
+	}
+}

@@ -79,6 +79,9 @@ type robotRecord struct {
 	Template string `cbor:"11,keyasint,omitempty"`
 	// ReplacedImages assigns PreviousVersions to references. Use listReplacedImages: nodes of release 2 do not update it.
 	ReplacedImages []replacedImage `cbor:"12,keyasint,omitempty"`
+	// FallbackImages has, for each reference, the versions that the robot ran before its active one, oldest first: those to
+	// which it may return if that fails, or else the last. They differ from PreviousVersions if a ready version was skipped.
+	FallbackImages []replacedImage `cbor:"110,keyasint,omitempty"`
 	// UnprovenChainLength is the TrustVersion.ChainLength of the leader that reported the robot, if the registry lacked
 	// some of those key changes. The robots of a LAN relay them to each other.
 	UnprovenChainLength int `cbor:"60,keyasint,omitempty"`
@@ -300,5 +303,6 @@ func (r robotRecord) applyState(state protocol.RobotState, now int64, findLayers
 		next.LayerPullBytes += measureLayerPull(slices.Concat(before, r.PreviousVersions), after, findLayers)
 		next.derivePreviousVersions(r)
 	}
+	next.deriveFallbackImages(r)
 	return next
 }

@@ -93,6 +93,9 @@ func (r robotRecord) addVersions(digests map[object.Digest]bool) {
 	for _, version := range r.PreviousVersions {
 		digests[version.Digest] = true
 	}
+	for _, image := range r.FallbackImages {
+		digests[image.Digest] = true
+	}
 	for _, digest := range r.State.PendingVersions {
 		digests[digest] = true
 	}

@@ -71,7 +71,19 @@ type retentionInput struct {
 	isTagged map[protocol.Reference]bool
 	// isInUse has Roots.Images.
 	isInUse map[object.Digest]bool
-	uptime  time.Duration
+	// dependencies is Roots.Dependencies.
+	dependencies []VersionDependencies
+	uptime       time.Duration
+	// revision is that of all records. Every deletion must commit with conditions.
+	revision   int64
+	conditions []kv.Condition
+}
+
+// expiredVersion is a version that its policy does not keep.
+type expiredVersion struct {
+	versionRecord
+	// newerVersions are those that fill RetentionPolicy.KeepLast.
+	newerVersions []versionRecord
 }
 
 // retentionGroup is a set of versions that share one RetentionPolicy.KeepLast. Artifacts, such as build caches,
@@ -79,15 +91,17 @@ type retentionInput struct {
 type retentionGroup struct {
 	repository string
 	isArtifact bool
+	// includesComponents selects the group of components, which any newer version displaces. They displace no other.
+	includesComponents bool
 }
 
 // selectExpired returns the versions that their repository's policy does not keep, newest first.
-func (r retentionInput) selectExpired() (expired []versionRecord, err error) {
+func (r retentionInput) selectExpired() (expired []expiredVersion, err error) {
 	slices.SortFunc(r.versions, func(left, right versionRecord) int {
 		return cmp.Or(right.Value.CompareCreation(left.Value), cmp.Compare(right.Revision, left.Revision))
 	})
 
-	unusedCounts := map[retentionGroup]uint32{}
+	keptVersions := map[retentionGroup][]versionRecord{}
 	for _, record := range r.versions {
 		reference := record.Value.Reference()
 		policy, found := r.findPolicy(reference.Repository)
@@ -100,14 +114,22 @@ func (r retentionInput) selectExpired() (expired []versionRecord, err error) {
 		}
 
 		// All artifacts have the same empty manifest.
-		group := retentionGroup{reference.Repository, version.Platforms[0].Platform == manifest.ArtifactPlatform && len(version.Platforms) == 1}
+		group := retentionGroup{repository: reference.Repository, isArtifact: version.Platforms[0].Platform == manifest.ArtifactPlatform && len(version.Platforms) == 1}
 		if !group.isArtifact && slices.ContainsFunc(version.Platforms, func(platform manifest.PlatformManifest) bool { return r.isInUse[platform.Manifest] }) {
 			continue
 		}
-		unusedCounts[group]++
-		ageDays := max(r.uptime-record.Value.Creation.Uptime, 0) / day
-		if unusedCounts[group] > policy.KeepLast && int64(ageDays) >= int64(policy.KeepDays) {
-			expired = append(expired, record)
+		groups := []retentionGroup{group, {repository: group.repository, isArtifact: group.isArtifact, includesComponents: true}}
+		if slices.ContainsFunc(r.dependencies, func(dependencies VersionDependencies) bool { return dependencies.IsComponent(reference.Digest) }) {
+			groups = groups[1:]
+		}
+		newerVersions, ageDays := keptVersions[groups[0]], max(r.uptime-record.Value.Creation.Uptime, 0)/day
+		if int64(len(newerVersions)) == int64(policy.KeepLast) && int64(ageDays) >= int64(policy.KeepDays) {
+			expired = append(expired, expiredVersion{record, newerVersions})
+		}
+		for _, group := range groups {
+			if int64(len(keptVersions[group])) < int64(policy.KeepLast) {
+				keptVersions[group] = append(keptVersions[group], record)
+			}
 		}
 	}
 	return expired, nil
@@ -128,8 +150,14 @@ func (r retentionInput) findPolicy(repository string) (protocol.RetentionPolicy,
 	return policy, found
 }
 
+// readRetentionInput reads all records at one revision, except those of an ImageLister, which are at least as recent.
 func (s *Service) readRetentionInput(ctx context.Context) (retentionInput, error) {
-	input := retentionInput{policies: map[string]protocol.RetentionPolicy{}, isTagged: map[protocol.Reference]bool{}, isInUse: map[object.Digest]bool{}}
+	input := retentionInput{policies: map[string]protocol.RetentionPolicy{}, isInUse: map[object.Digest]bool{}}
+	policyChange, err := s.getPolicyChangeTable().Get(ctx, policyChangeKey)
+	if err != nil {
+		return input, err
+	}
+	input.conditions = []kv.Condition{s.getPolicyChangeTable().IfUnchanged(policyChange)}
 	policies, err := s.listPolicies(ctx, protocol.Empty{})
 	if err != nil || len(policies) == 0 {
 		return input, err
@@ -141,22 +169,15 @@ func (s *Service) readRetentionInput(ctx context.Context) (retentionInput, error
 		return input, err
 	}
 
-	// Versions are read first: a tag that the later read misses has changed its version's revision.
+	if input.isTagged, input.revision, err = s.metadata.Tags.ListTaggedVersions(ctx); err != nil {
+		return input, err
+	}
+	ctx = kv.AtRevision(ctx, input.revision)
 	if input.versions, err = s.metadata.Versions.ListVersionsByCreation(ctx, ""); err != nil {
 		return input, err
 	}
-	tags, err := s.metadata.Tags.ListTags(ctx, "")
-	if err != nil {
-		return input, err
-	}
-	for _, tag := range tags {
-		for _, version := range tag.ListVersions() {
-			input.isTagged[version] = true
-		}
-	}
-
-	// Roots are read last: a site starts a download while a tag names its version.
 	roots, err := s.ListProviderRoots(ctx)
+	input.dependencies = roots.Dependencies
 	for _, digest := range roots.Images {
 		input.isInUse[digest] = true
 	}
@@ -164,38 +185,4 @@ func (s *Service) readRetentionInput(ctx context.Context) (retentionInput, error
 		return input, protocol.Errorf(protocol.CodeConflict, "retention cannot tell which versions are in use: %w", roots.ImageOmission)
 	}
 	return input, err
-}
-
-// applyRetention starts again if a policy, or a version that it is about to delete, has changed.
-func (c *collection) applyRetention(ctx context.Context) error {
-	_, err := kv.RetryOnConflict(func() (protocol.Empty, error) {
-		change, err := c.getPolicyChangeTable().Get(ctx, policyChangeKey)
-		if err == nil {
-			err = c.deleteExpiredVersions(ctx, c.getPolicyChangeTable().IfUnchanged(change))
-		}
-		return protocol.Empty{}, err
-	})
-	return err
-}
-
-func (c *collection) deleteExpiredVersions(ctx context.Context, hasSamePolicies kv.Condition) error {
-	input, err := c.readRetentionInput(ctx)
-	if err != nil {
-		return err
-	}
-	expired, err := input.selectExpired()
-	if err == nil && !c.request.IsDryRun {
-		expired, err = DeleteUnchanged(ctx, c.metadata, c.metadata.Versions.Table(), expired, hasSamePolicies)
-	}
-
-	for _, record := range expired {
-		c.report.DeletedVersions = append(c.report.DeletedVersions, record.Value.Reference())
-		if c.request.IsDryRun {
-			c.marker.isExcluded[record.Key] = true
-		}
-	}
-	if len(expired) > 0 {
-		c.saveCheckpoint(ctx)
-	}
-	return err
 }

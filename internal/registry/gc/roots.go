@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
@@ -28,6 +29,19 @@ type Roots struct {
 	CachedObjects []object.Digest
 	// ImageOmission, unless nil, states why Images is incomplete. Retention then deletes nothing.
 	ImageOmission error
+	// Dependencies describe the versions that Images lacks.
+	Dependencies []VersionDependencies
+}
+
+// MaxDeletionConditionCount limits the result of VersionDependencies.ListDeletionConditions.
+const MaxDeletionConditionCount = 32
+
+// VersionDependencies describes versions by the records from which a provider has derived Roots.Images.
+type VersionDependencies interface {
+	// IsComponent reports whether version was pushed as a part of another, such as one platform of an OCI index.
+	IsComponent(version object.Digest) bool
+	// ListDeletionConditions returns conditions that fail once version may be in use. revision is that of the records.
+	ListDeletionConditions(version protocol.Reference, revision int64) []kv.Condition
 }
 
 // RootProvider is a service whose metadata records reference objects. It must commit each new reference on the
@@ -66,7 +80,7 @@ func (ImageLister) ExpireRoots(context.Context) error { return nil }
 
 // ListRoots implements RootProvider.
 func (list ImageLister) ListRoots(ctx context.Context) (Roots, error) {
-	images, err := list(ctx)
+	images, err := list(kv.AtRevision(ctx, 0)) // A site starts a download while a tag names its version, and records it later.
 	if errors.Is(err, metadata.ErrUnsavedReport) {
 		return Roots{Images: images, ImageOmission: err}, nil
 	}
@@ -75,6 +89,13 @@ func (list ImageLister) ListRoots(ctx context.Context) (Roots, error) {
 
 // ListContentRoots implements ContentLister.
 func (ImageLister) ListContentRoots(context.Context) (Roots, error) { return Roots{}, nil }
+
+// DownloadLister is an ImageLister whose images can come into use without a tag, as in a pull by digest.
+type DownloadLister struct {
+	ImageLister
+	// IfUnchangedSince returns a condition that fails if an image may have been added after revision.
+	IfUnchangedSince func(revision int64) kv.Condition
+}
 
 // AddRootProvider must be called before StartScheduler and before any request is served.
 func (s *Service) AddRootProvider(provider RootProvider) { s.providers = append(s.providers, provider) }
@@ -127,6 +148,7 @@ func (s *Service) mergeRoots(listRoots func(RootProvider) (Roots, error)) (all R
 		}
 		all.Images, all.ImageOmission = append(all.Images, roots.Images...), errors.Join(all.ImageOmission, roots.ImageOmission)
 		all.CachedImages = append(all.CachedImages, roots.CachedImages...)
+		all.Dependencies = append(all.Dependencies, roots.Dependencies...)
 		all.Recipes = append(all.Recipes, roots.Recipes...)
 		all.Objects = append(all.Objects, roots.Objects...)
 		all.CachedObjects = append(all.CachedObjects, roots.CachedObjects...)

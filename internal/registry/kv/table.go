@@ -141,6 +141,12 @@ func (t *Table[V]) IfRevision(key string, revision int64) Condition {
 // IfEmpty holds if the table has no record.
 func (t *Table[V]) IfEmpty() Condition { return Condition{key: t.keyPrefix, isPrefix: true} }
 
+// IfNoPutAfter holds if no record whose key starts with prefix was written after revision. It does not detect deletions,
+// and each member reads all those records to evaluate it.
+func (t *Table[V]) IfNoPutAfter(prefix string, revision int64) Condition {
+	return Condition{key: t.keyPrefix + prefix, revision: revision, isPrefix: true, isMaximum: true}
+}
+
 // IfUnchanged holds if record is still current.
 func (t *Table[V]) IfUnchanged(record Record[V]) Condition {
 	return t.IfRevision(record.Key, record.Revision)

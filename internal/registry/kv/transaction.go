@@ -26,6 +26,8 @@ type Condition struct {
 	value string
 	// isPrefix applies the comparison of revision to every key that starts with key.
 	isPrefix bool
+	// isMaximum also accepts earlier revisions.
+	isMaximum bool
 }
 
 func (c Condition) toComparison() clientv3.Cmp {
@@ -33,6 +35,9 @@ func (c Condition) toComparison() clientv3.Cmp {
 		return clientv3.Compare(clientv3.Value(c.key), "=", c.value)
 	}
 	comparison := clientv3.Compare(clientv3.ModRevision(c.key), "=", c.revision)
+	if c.isMaximum {
+		comparison = clientv3.Compare(clientv3.ModRevision(c.key), "<", c.revision+1)
+	}
 	if c.isPrefix {
 		return comparison.WithPrefix()
 	}

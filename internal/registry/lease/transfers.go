@@ -7,6 +7,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // ListPinnedPlans returns, by a linearizable read, the IDs of the plans that sites are downloading.
@@ -18,6 +19,11 @@ func (s *Service) ListPinnedPlans(ctx context.Context) ([]object.Digest, error) 
 // last. A lease does not expire, so it includes those of a site that is paused or off.
 func (s *Service) ListTransferredManifests(ctx context.Context) ([]object.Digest, error) {
 	return s.listTransferFields(ctx, func(transfer protocol.Transfer) object.Digest { return transfer.Manifest })
+}
+
+// IfNoTransferAfter holds if no lease was written after revision.
+func (s *Service) IfNoTransferAfter(revision int64) kv.Condition {
+	return s.table.IfNoPutAfter("", revision)
 }
 
 // listTransferFields returns the distinct nonzero results of getField for the transfers of all leases.

@@ -126,7 +126,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	leaseService.RegisterRoutes(router)
 	access.Register(router, protocol.RemoveRobot, withEmptyResponse(leaseService.RemoveRobot))
 	n.deferStop(fleetService.StartStageController(leaseService.AskSites))
-	n.Collector.AddRootProvider(gc.ImageLister(leaseService.ListTransferredManifests))
+	n.Collector.AddRootProvider(gc.DownloadLister{ImageLister: leaseService.ListTransferredManifests, IfUnchangedSince: leaseService.IfNoTransferAfter})
 
 	plannerService, err := planner.NewService(ctx, planner.Config{
 		NodeName: n.config.Name, Signer: n.credentials.Signer, Metadata: n.Metadata, Packs: n.Packs, SpoolDirectory: n.dataDirectory,
