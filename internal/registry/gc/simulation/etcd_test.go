@@ -39,7 +39,7 @@ func (s *keyValueStore) readRange(operation clientv3.Op) *etcdserverpb.RangeResp
 	response := &etcdserverpb.RangeResponse{Header: &etcdserverpb.ResponseHeader{Revision: s.revision}}
 	start, end := string(operation.KeyBytes()), string(operation.RangeBytes())
 	values := s.values
-	if operation.IsSerializable() {
+	if operation.IsSerializable() || operation.Rev() != 0 {
 		values = s.replayEvents(operation.Rev())
 	}
 	if end == "" {

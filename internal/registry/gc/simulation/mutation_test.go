@@ -27,7 +27,7 @@ var mutations = map[string]struct{ path, original, replacement string }{
 	"chunks are marked":                            {"gc/mark_tree.go", "t.marker.sink.addMark(chunk, t.flag)", "_ = chunk"},
 	"state change compares the revision":           {"packstore/catalog/catalog.go", "transaction.If = append(transaction.If, c.table.IfUnchanged(record))", ""},
 	"registration and repair compare the revision": {"packstore/catalog/catalog.go", "[]kv.Condition{c.table.IfUnchanged(previous)}", "nil"},
-	"retention compares the version revision":      {"gc/roots.go", "transaction.If = append(transaction.If, table.IfUnchanged(record))", ""},
+	"retention compares the version revision":      {"gc/retention_delete.go", "table.IfUnchanged(version.versionRecord)", ""},
 	"write quorum":                                 {"packstore/layout.go", "writeQuorum       = 2", "writeQuorum = 1"},
 	"replicas span zones":                          {"packstore/layout.go", "= node.GetFailureDomain()", "= node.Name"},
 	// The mutant omits deleted versions, because keeping their garbage would fail a schedule before any violation.
