@@ -74,6 +74,9 @@ func (s *RobotStore) EnrollRobot(ctx context.Context, siteToken protocol.TokenIn
 		robot = e.robot
 		return token, err
 	})
+	if err == nil {
+		err = s.takeOverScopes(ctx, robot)
+	}
 	return robot, token, err
 }
 

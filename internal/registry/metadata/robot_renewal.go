@@ -34,7 +34,7 @@ func (r *renewal) isRegistered() bool {
 // ConfirmRobot makes robot and the token of request the only enrollment of its key, and returns that. The token must be
 // enrolled already, unless the cluster has lost writes and isCertified, meaning that a trusted robot CA has certified robot.
 func (s *RobotStore) ConfirmRobot(ctx context.Context, robot Robot, request protocol.RenewalRequest, isCertified bool) (Robot, error) {
-	return kv.RetryOnConflict(func() (Robot, error) {
+	confirmed, err := kv.RetryOnConflict(func() (Robot, error) {
 		r := &renewal{enrollment: enrollment{robot: robot}, request: request}
 		if err := s.loadRenewal(ctx, r, isCertified); err != nil {
 			return Robot{}, err
@@ -44,6 +44,10 @@ func (s *RobotStore) ConfirmRobot(ctx context.Context, robot Robot, request prot
 		}
 		return s.commitRenewal(ctx, r)
 	})
+	if err == nil {
+		err = s.takeOverScopes(ctx, confirmed)
+	}
+	return confirmed, err
 }
 
 func (s *RobotStore) loadRenewal(ctx context.Context, r *renewal, isCertified bool) error {
