@@ -28,6 +28,8 @@ func RunJob[Request, Response any](ctx context.Context, client *Client, route pr
 		status, err := Call(ctx, client, route.Start, protocol.JobRequest[Request]{ID: attempt.poll.ID, Request: request, Checkpoint: checkpoint})
 		if err == nil {
 			status, err = attempt.waitForEnd(ctx, status)
+		} else if ctx.Err() != nil {
+			attempt.releaseJob(ctx) // An unknown node may have started it.
 		}
 		switch {
 		case errors.Is(err, protocol.ErrUnknownRoute):

@@ -43,7 +43,7 @@ type JobPoll struct {
 	// Node and CheckpointNumber are those of the latest JobStatus.
 	Node             string `cbor:"2,keyasint"`
 	CheckpointNumber int    `cbor:"3,keyasint,omitempty"`
-	// IsReleased cancels the job and discards its result.
+	// IsReleased cancels the job and discards its result. Without Node, it does that on every node.
 	IsReleased bool `cbor:"4,keyasint,omitempty"`
 }
 

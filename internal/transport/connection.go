@@ -16,13 +16,18 @@ func GetConnectionLifetime(ctx context.Context) (lifetime context.Context, found
 	return lifetime, found
 }
 
+// WithConnectionLifetime replaces the result of GetConnectionLifetime, for a request that a proxy has forwarded.
+func WithConnectionLifetime(ctx, lifetime context.Context) context.Context {
+	return context.WithValue(ctx, connectionLifetimeKey{}, lifetime)
+}
+
 // connectionTracker maps each open net.Conn to the context.CancelFunc of its lifetime.
 type connectionTracker struct{ cancels sync.Map }
 
 func (t *connectionTracker) startLifetime(ctx context.Context, connection net.Conn) context.Context {
 	lifetime, cancel := context.WithCancel(context.Background())
 	t.cancels.Store(connection, cancel)
-	return context.WithValue(ctx, connectionLifetimeKey{}, lifetime)
+	return WithConnectionLifetime(ctx, lifetime)
 }
 
 func (t *connectionTracker) observeState(connection net.Conn, state http.ConnState) {

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -22,13 +23,14 @@ const quorumTimeout = 1500 * time.Millisecond
 
 // CoreService answers edges on a core node.
 type CoreService struct {
+	Gate    *Gate
 	Nodes   *metadata.NodeStore
 	Tokens  *metadata.TokenStore
 	Leases  *lease.Service
 	Fleet   *fleet.Service
 	Planner *planner.Service
-	// CheckSpeed fails while clients should prefer a faster node, and CheckKey while they must not use this one.
-	CheckSpeed, CheckKey func() error
+	// CheckSpeed fails while clients should prefer a faster node, and CheckKey and CheckStorage while they must not use this one.
+	CheckSpeed, CheckKey, CheckStorage func() error
 	// IsProgressing tells a slow node from one that hangs or is cut off.
 	IsProgressing func() bool
 	// Authorize treats an Authorization header as that of a new request for a route with the given scope.
@@ -38,6 +40,7 @@ type CoreService struct {
 // RegisterRoutes serves the routes with protocol.ScopeEdge.
 func (s CoreService) RegisterRoutes(router *access.Router) {
 	access.Register(router, listNodes, s.answerPoll)
+	access.Register(router, closeConnection, s.Gate.clients.closeConnection)
 	access.Register(router, checkCallers, s.checkCallers)
 	access.Register(router, listDisabledTokens, s.Tokens.ListDisabledTokens)
 	router.Handle(readPart.Pattern(), readPart.Scope, readPart.NewStreamHandler(s.writePart))
@@ -57,7 +60,7 @@ func (s CoreService) RegisterRoutes(router *access.Router) {
 
 // answerPoll fails with protocol.CodeOverloaded if the edge may leave its sessions on this node.
 func (s CoreService) answerPoll(ctx context.Context, _ protocol.Empty) (nodes metadata.Topology, err error) {
-	if err := s.CheckKey(); err != nil {
+	if err := cmp.Or(s.CheckKey(), s.CheckStorage()); err != nil {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "%w", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)

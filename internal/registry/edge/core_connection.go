@@ -32,6 +32,7 @@ const (
 type Gate struct {
 	membership atomic.Pointer[membership]
 	changed    notify.Signal
+	clients    clientConnections
 }
 
 // membership is immutable. A restore or a forced quorum can leave a listed edge with one of revokedKeyNumbers.
@@ -115,7 +116,7 @@ func (g *Gate) serveConnection(server *http.Server, connection *tls.Conn, handle
 		Context: ctx, BaseConfig: &http.Server{MaxHeaderBytes: server.MaxHeaderBytes, ErrorLog: server.ErrorLog},
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			request.RemoteAddr = cmp.Or(request.Header.Get(clientHeader), request.RemoteAddr)
-			handler.ServeHTTP(writer, request)
+			handler.ServeHTTP(writer, g.clients.withClientLifetime(ctx, request))
 		}),
 	})
 }

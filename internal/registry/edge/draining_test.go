@@ -73,12 +73,18 @@ func TestPollTellsASlowNodeFromAHungOne(t *testing.T) {
 	t.Parallel()
 	refusal := protocol.Errorf(protocol.CodeUnavailable, "refusal")
 	for _, test := range []struct {
-		keyErr        error
-		isProgressing bool
-		expected      protocol.Code
-	}{{nil, true, protocol.CodeOverloaded}, {nil, false, protocol.CodeUnavailable}, {refusal, true, protocol.CodeUnavailable}} {
+		keyErr, storageErr error
+		isProgressing      bool
+		expected           protocol.Code
+	}{
+		{nil, nil, true, protocol.CodeOverloaded},
+		{nil, nil, false, protocol.CodeUnavailable},
+		{refusal, nil, true, protocol.CodeUnavailable},
+		{nil, refusal, true, protocol.CodeUnavailable},
+	} {
 		_, err := CoreService{
 			CheckSpeed: func() error { return refusal }, CheckKey: func() error { return test.keyErr }, IsProgressing: func() bool { return test.isProgressing },
+			CheckStorage: func() error { return test.storageErr },
 		}.answerPoll(t.Context(), protocol.Empty{})
 		require.Equal(t, test.expected, protocol.ConvertError(err).Code)
 	}

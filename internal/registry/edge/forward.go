@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"strings"
+	"sync"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -28,6 +29,8 @@ type forwarder struct {
 	meter                        *fleet.Meter
 	proxy                        httputil.ReverseProxy
 	requestSlots, bufferingSlots chan struct{}
+	// connectionIDs maps the lifetime of each connection of a push to its connectionHeader.
+	connectionIDs sync.Map
 }
 
 func newForwarder(cores *coreSet, meter *fleet.Meter) *forwarder {
@@ -36,6 +39,7 @@ func newForwarder(cores *coreSet, meter *fleet.Meter) *forwarder {
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.Out.Header.Set(clientHeader, request.In.RemoteAddr)
 			request.Out.Header.Del(roundTripHeader)
+			f.setConnectionHeader(request.Out)
 		},
 		Transport:    roundTripFunc(f.sendRequest),
 		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) { protocol.WriteError(writer, err) },

@@ -16,6 +16,8 @@ const (
 	processHeader = "Wisp-Edge-Process"
 	// clientHeader is the client's address. It marks a forwarded request, which has only the authority of its token.
 	clientHeader = "Wisp-Edge-Client"
+	// connectionHeader is a random ID of the client's connection. Only the requests of a push have it.
+	connectionHeader = "Wisp-Edge-Connection"
 	// roundTripHeader is that of the client's connection, in microseconds.
 	roundTripHeader = "Wisp-Edge-Round-Trip"
 )
@@ -33,6 +35,8 @@ var (
 	// readPart returns the content of a part. authorizePart fails as readPart would, or returns the patterns that suffice to read it.
 	readPart      = protocol.NewRoute[partRequest, protocol.Stream]("edge/part", protocol.ScopeEdge)
 	authorizePart = protocol.NewRoute[partRequest, protocol.RepositoryPatterns]("edge/part-access", protocol.ScopeEdge)
+	// closeConnection takes a value of connectionHeader.
+	closeConnection = protocol.NewRoute[string, protocol.Empty]("edge/close-connection", protocol.ScopeEdge)
 	// getLeaseSummary takes the key of a lease.
 	getLeaseSummary = protocol.NewRoute[string, lease.Summary]("edge/lease", protocol.ScopeEdge)
 	reportTraffic   = protocol.NewRoute[[]fleet.EdgeTraffic, protocol.Empty]("edge/traffic", protocol.ScopeEdge).WithRequestLimit(4 << 20)

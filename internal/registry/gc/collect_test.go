@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
@@ -21,6 +22,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
 func TestCollectionFreesOnlyUnsharedFiles(t *testing.T) {
@@ -82,18 +84,39 @@ func TestCollectionFinishesInterruptedOneWithNodeDown(t *testing.T) {
 	})
 }
 
-func TestUploadIsKeptUntilItsConnectionCloses(t *testing.T) {
-	f := newFixture(t, 1)
-	image, pusher := f.newImage(1), f.NewClient(f.AdminToken)
+func (f fixture) uploadImage(pusher *client.Client, image gctest.Image) {
 	var body bytes.Buffer
 	encoder, err := zstd.NewWriter(&body)
-	require.NoError(t, err)
-	require.NoError(t, errors.Join(object.WriteStream(t.Context(), encoder, image.Objects, image.Digests...), encoder.Close()))
+	require.NoError(f.t, err)
+	require.NoError(f.t, errors.Join(object.WriteStream(f.t.Context(), encoder, image.Objects, image.Digests...), encoder.Close()))
 	openBody := func() io.Reader { return bytes.NewReader(body.Bytes()) }
-	require.NoError(t, pusher.Do(t.Context(), protocol.UploadObjects.Path, openBody, func(io.Reader) error { return nil }))
+	require.NoError(f.t, pusher.Do(f.t.Context(), protocol.UploadObjects.Path, openBody, func(io.Reader) error { return nil }))
+}
+
+func TestUploadIsKeptUntilItsConnectionCloses(t *testing.T) {
+	f := newFixture(t, 1)
+	pusher := f.NewClient(f.AdminToken)
+	f.uploadImage(pusher, f.newImage(1))
 	require.Zero(t, f.collectGarbage().RemovedPackCount)
 	pusher.Close()
 	testenv.WaitUntil(f.t, func() bool { return f.collectGarbage().RemovedPackCount == 1 })
+}
+
+func TestUploadThroughAnEdgeIsKeptUntilItsOwnConnectionCloses(t *testing.T) {
+	f := newFixture(t, 1)
+	edge, committed := f.AddEdge("edge"), f.newImage(2)
+	pusher, other := edge.NewClient(t, f.AdminToken), edge.NewClient(t, f.AdminToken)
+	f.uploadImage(pusher, f.newImage(1))
+	f.uploadImage(other, committed)
+	servertest.CallRoute(t, other, protocol.CommitVersion,
+		protocol.CommitRequest{RequestID: protocol.GenerateRequestID(), Target: committed.Reference(testRepository), Version: committed.Version})
+	require.Less(t, f.collectGarbage().FreedBytes, int64(fileSize))
+
+	pusher.Close()
+	testenv.WaitUntil(f.t, func() bool {
+		servertest.CallRoute(t, other, protocol.GetTrust, protocol.Empty{}) // The edge's own connection stays open.
+		return f.collectGarbage().FreedBytes >= fileSize
+	})
 }
 
 func TestPushesThatReuseDeletedFilesSurviveTwoCollectors(t *testing.T) {

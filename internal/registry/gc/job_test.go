@@ -14,6 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
 // blockingRoots blocks the first collection that expires it until that is canceled.
@@ -66,6 +67,18 @@ func TestCollectionJobContinuesOnAnotherNode(t *testing.T) {
 	require.NoError(t, protocol.Unmarshal(status.Result, &report))
 	require.Equal(t, []protocol.Reference{expired.Reference(testRepository)}, report.DeletedVersions)
 	require.Equal(t, 1, report.RemovedPackCount)
+}
+
+func TestJobIsReleasedWithoutItsNode(t *testing.T) {
+	f := newFixture(t, 3)
+	f.Nodes[0].Collector.AddRootProvider(&blockingRoots{})
+	status, err := client.Call(t.Context(), f.newNodeClient(0), protocol.CollectionJob.Start, protocol.JobRequest[protocol.CollectionRequest]{ID: "job"})
+	require.NoError(t, err)
+	other := f.newNodeClient(1)
+	testenv.WaitUntil(t, func() bool {
+		servertest.CallRoute(t, other, protocol.PollJob, protocol.JobPoll{ID: "job", IsReleased: true})
+		return servertest.CallRoute(t, other, protocol.PollJob, protocol.JobPoll{ID: "job", Node: status.Node}).State == protocol.JobLost
+	})
 }
 
 // failingRoots fails its first listing.

@@ -3,6 +3,7 @@ package jobs
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -17,6 +18,8 @@ type job struct {
 	idleTimer *time.Timer
 	// initialCheckpoint is that of an earlier attempt, or nil.
 	initialCheckpoint []byte
+	// startCount is the number of start requests that wait for the job or were answered.
+	startCount atomic.Int32
 
 	mutex  sync.Mutex
 	status protocol.JobStatus

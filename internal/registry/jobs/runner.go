@@ -35,18 +35,19 @@ type NodeCaller func(ctx context.Context, nodeName string, send func(ctx context
 
 // Runner holds the jobs of one node. It is safe for concurrent use.
 type Runner struct {
-	nodeName string
-	callNode NodeCaller
-	running  sync.WaitGroup
+	nodeName  string
+	callNode  NodeCaller
+	listNodes func(context.Context) ([]string, error)
+	running   sync.WaitGroup
 
 	mutex sync.Mutex
 	// jobs is keyed by token ID and job ID. It is nil after Close.
 	jobs map[string]map[string]*job
 }
 
-// NewRunner returns a Runner that serves polls on router. The caller must call Close.
-func NewRunner(router *access.Router, nodeName string, callNode NodeCaller) *Runner {
-	r := &Runner{nodeName: nodeName, callNode: callNode, jobs: map[string]map[string]*job{}}
+// NewRunner returns a Runner that serves polls on router. listNodes names the nodes that run jobs. The caller must call Close.
+func NewRunner(router *access.Router, nodeName string, callNode NodeCaller, listNodes func(context.Context) ([]string, error)) *Runner {
+	r := &Runner{nodeName: nodeName, callNode: callNode, listNodes: listNodes, jobs: map[string]map[string]*job{}}
 	access.Register(router, protocol.PollJob, r.pollJob)
 	access.Register(router, forwardRoute, r.pollLocalJob)
 	return r
@@ -73,12 +74,22 @@ func Register[Request, Response any](router *access.Router, runner *Runner, rout
 		if err := access.CheckRequestRepositories(ctx, request.Request); err != nil {
 			return protocol.JobStatus{}, err
 		}
-		started, err := runner.startJob(ctx, request.ID, request.Checkpoint, func(ctx context.Context) (any, error) { return handle(ctx, request.Request) })
-		if err != nil {
-			return protocol.JobStatus{}, err
-		}
-		return started.waitForStatus(ctx, 0), nil
+		return runner.serveStart(ctx, request.ID, request.Checkpoint, func(ctx context.Context) (any, error) { return handle(ctx, request.Request) })
 	})
+}
+
+// serveStart releases the job if all its start requests end before their responses, because no caller then knows its node.
+func (r *Runner) serveStart(ctx context.Context, jobID string, checkpoint []byte, run func(context.Context) (any, error)) (protocol.JobStatus, error) {
+	started, err := r.startJob(ctx, jobID, checkpoint, run)
+	if err != nil {
+		return protocol.JobStatus{}, err
+	}
+	started.startCount.Add(1)
+	status := started.waitForStatus(ctx, 0)
+	if ctx.Err() != nil && started.startCount.Add(-1) == 0 {
+		r.releaseJob(access.GetPrincipal(ctx).TokenID, jobID)
+	}
+	return status, nil
 }
 
 // startJob returns the existing job if a request is repeated.
@@ -125,6 +136,9 @@ func (r *Runner) releaseJob(tokenID, jobID string) {
 
 func (r *Runner) pollJob(ctx context.Context, poll protocol.JobPoll) (status protocol.JobStatus, err error) {
 	request := tokenPoll{TokenID: access.GetPrincipal(ctx).TokenID, Poll: poll}
+	if poll.Node == "" && poll.IsReleased {
+		return newEndStatus(poll, protocol.JobLost), r.releaseOnAllNodes(ctx, poll)
+	}
 	if poll.Node == r.nodeName {
 		return r.pollLocalJob(ctx, request)
 	}
@@ -136,6 +150,19 @@ func (r *Runner) pollJob(ctx context.Context, poll protocol.JobPoll) (status pro
 		return newEndStatus(poll, protocol.JobUnreachable), nil
 	}
 	return status, nil
+}
+
+func (r *Runner) releaseOnAllNodes(ctx context.Context, poll protocol.JobPoll) error {
+	r.releaseJob(access.GetPrincipal(ctx).TokenID, poll.ID) // The list needs a quorum.
+	names, err := r.listNodes(ctx)
+	var running sync.WaitGroup
+	for _, name := range names {
+		running.Go(func() {
+			_, _ = r.pollJob(ctx, protocol.JobPoll{ID: poll.ID, Node: name, IsReleased: true}) // An unreachable node is no error.
+		})
+	}
+	running.Wait()
+	return err
 }
 
 func (r *Runner) pollLocalJob(ctx context.Context, request tokenPoll) (protocol.JobStatus, error) {

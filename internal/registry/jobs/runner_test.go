@@ -14,7 +14,7 @@ import (
 
 func TestJobRunsOnlyWhileItsTokenPollsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		runner := NewRunner(access.NewRouter(nil), "node", nil)
+		runner := NewRunner(access.NewRouter(nil), "node", nil, nil)
 		defer runner.Close()
 		owner, cancelRequest := context.WithCancel(access.WithPrincipal(t.Context(), access.Principal{TokenID: "owner"}))
 		startCount := 0
@@ -47,5 +47,31 @@ func TestJobRunsOnlyWhileItsTokenPollsIt(t *testing.T) {
 		<-started.ended
 		require.Equal(t, protocol.JobLost, pollJob("owner", protocol.JobPoll{}).State)
 		require.Equal(t, 1, startCount)
+	})
+}
+
+func TestJobEndsWithItsLastUnansweredStartRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		runner := NewRunner(access.NewRouter(nil), "node", nil, nil)
+		defer runner.Close()
+		isCanceled := false
+		var cancels []context.CancelFunc
+		for range 2 {
+			ctx, cancel := context.WithCancel(t.Context())
+			cancels = append(cancels, cancel)
+			go func() {
+				_, _ = runner.serveStart(ctx, "id", nil, func(ctx context.Context) (any, error) {
+					<-ctx.Done()
+					isCanceled = true
+					return nil, ctx.Err()
+				})
+			}()
+		}
+		synctest.Wait()
+		for index, cancel := range cancels {
+			cancel()
+			synctest.Wait()
+			require.Equal(t, index == len(cancels)-1, isCanceled)
+		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
@@ -20,4 +21,9 @@ func (n *Node) callJobNode(ctx context.Context, nodeName string, send func(conte
 		}
 		return send(ctx, transport.RequirePeer(n.transport, nodeName), node.Value.Endpoint)
 	})
+}
+
+func (n *Node) listJobNodes(ctx context.Context) ([]string, error) {
+	nodes, err := n.Metadata.Nodes.ListNodes(ctx)
+	return metadata.ListNodeNames(nodes.ListCoreNodes()), err
 }

@@ -60,7 +60,7 @@ func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (
 	n.Packs.RegisterRoutes(router)
 	n.Packs.StartMaintenance()
 	n.Collector = gc.NewService(n.Metadata, n.Packs, n.logger)
-	n.jobs = jobs.NewRunner(router, n.config.Name, n.callJobNode)
+	n.jobs = jobs.NewRunner(router, n.config.Name, n.callJobNode, n.listJobNodes)
 	n.Collector.RegisterRoutes(router, n.jobs)
 	backupService := backup.Service{ClusterID: n.config.ClusterID, Metadata: n.Metadata, Packs: n.Packs, Collector: n.Collector, Logger: n.logger}
 	backupService.RegisterRoutes(router)
@@ -150,7 +150,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	}).RegisterRoutes(router)
 	edge.CoreService{
 		Nodes: n.Metadata.Nodes, Tokens: n.Metadata.Tokens, Leases: leaseService, Fleet: fleetService, Planner: plannerService,
-		CheckSpeed: n.checkSpeed, CheckKey: n.checkOwnKey, IsProgressing: n.member.IsProgressing,
+		Gate: &n.edges, CheckSpeed: n.checkSpeed, CheckKey: n.checkOwnKey, CheckStorage: n.Packs.CheckReadiness, IsProgressing: n.member.IsProgressing,
 		Authorize: func(ctx context.Context, authorization string, scope protocol.Scope) (access.Principal, error) {
 			return authorizeEdgeClient(ctx, router, authorization, scope)
 		},
