@@ -28,6 +28,7 @@ func (f fixture) restoreBackup(directory backup.Backup) backup.Report {
 	report, err := directory.Restore(f.t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{})
 	require.NoError(f.t, err)
 	callRoute(f, protocol.ConfirmTokens, protocol.ConfirmTokensRequest{IDs: []string{protocol.ComputeTokenID(protocol.HashToken(f.token))}})
+	callRoute(f, protocol.ConfirmRestore, protocol.ConfirmRestoreRequest{})
 	return report
 }
 
