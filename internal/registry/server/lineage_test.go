@@ -176,3 +176,16 @@ func TestRemovedPairLearnsOfForcedQuorum(t *testing.T) {
 	}
 	starts.Wait()
 }
+
+func TestLostNodesOfRelease3CanBeReplacedAfterAForcedQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 3)
+	require.NoError(t, cluster.Nodes[0].Metadata.Nodes.UpdateNodes(t.Context(), func(nodes []metadata.Node) ([]metadata.Node, error) {
+		nodes[1].FormatVersion, nodes[2].FormatVersion = metadata.Release3FormatVersion, metadata.Release3FormatVersion
+		return nodes, nil
+	}))
+	stopNodes(cluster, 0, 1, 2)
+	startForced(t, cluster, 0)
+
+	require.NoError(t, replaceNode(t, cluster, "node2"))
+}

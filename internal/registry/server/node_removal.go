@@ -115,7 +115,15 @@ func (n *Node) checkReplacement(ctx context.Context, nodes []metadata.Node, requ
 		return err
 	}
 	for _, node := range nodes {
-		if node.Name != request.Name && node.FormatVersion < metadata.Release4FormatVersion {
+		if node.Name == request.Name || node.FormatVersion >= metadata.Release4FormatVersion {
+			continue
+		}
+		isMember, err := n.member.IsRaftMember(ctx, node.Name)
+		if err != nil {
+			return err
+		}
+		// The nodes that a forced quorum has left out are lost, so none can be upgraded before another is replaced.
+		if isLost := !isMember && n.member.GetEpoch() != 0; !isLost {
 			return protocol.Errorf(protocol.CodeConflict, "node %s runs release 3, which would still accept the replaced machine: upgrade it first", node.Name)
 		}
 	}
