@@ -13,7 +13,7 @@ after the loss of any zone, or of any minority, still has the write. The scenari
 |---|---|---|---|
 | Partial partition | Lost after 11 steps | | Kept |
 | Restarts, without zones | Lost after 11 steps | Kept, 21,130 states | |
-| Two added nodes of one zone start first | Lost after 17 steps | Lost after 19 steps | Kept, 142,058 states |
+| Two added nodes of one zone start first | Lost after 18 steps | Lost after 20 steps | Kept, 11,129 states |
 
 Larger scenarios add elections and a recovery, and keep the write: up to 34.7 million states in 143 s. That for added nodes with both an election and a recovery exceeded 50 million states
 without a violation, and is checked without the election. The removal of a node from the list is not modelled.
@@ -43,3 +43,9 @@ Three nodes need one confirmation, as before. Four or five need two, in parallel
 the node of the same zone used to spare. While one of three nodes is down, an added node stalls writes from its first answer until it has copied the database.
 
 Acknowledged writes are now on a majority, so the recovery's second rule, for the voters in the newest log, could go once no node runs release 4. It is unchanged.
+
+## Checks on real processes
+
+The history check ran 32 `bridge` episodes on five nodes with zones, in four seeds, without a violation. Before, 3 of 10 had one.
+The reproduction of the partial partition now ends with the third zone's node as the leader, and so no longer reaches its trigger. It passed 4 of 4 runs before that handover was added.
+A copy that blocks only the Raft ports keeps the leader in its zone, and passed 6 of 6.

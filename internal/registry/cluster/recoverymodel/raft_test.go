@@ -56,6 +56,8 @@ type model struct {
 	startsAsPair bool
 	// initiallyRemovedCount nodes are not members in the initial state, which shortens a search.
 	initiallyRemovedCount int
+	// writesLast delays the write until the leader has applied maxChangeCount membership entries, which shortens a search.
+	writesLast bool
 	// omitsOldInitiators keeps a trace exact: the copies from which an initiator can start over-approximate its past disks.
 	omitsOldInitiators bool
 	// checksReachability reports a successful recovery of two nodes with one old disk, to show that the model can reach it.
@@ -243,7 +245,7 @@ func (e *expansion) canServe(leader int) bool {
 func (e *expansion) proposeEntries(leader int) {
 	s, view := e.current, &e.summaries[leader]
 	log, isEstablished := &s.nodes[leader].log, s.generations[view.generation].isEstablished
-	if isEstablished && !s.isWritten {
+	if isEstablished && !s.isWritten && (!e.writesLast || s.changeCount == e.maxChangeCount && !view.hasPendingChange) {
 		e.beginStep(leader).log.appendEntry(writeEntry)
 		e.next.isWritten = true
 		e.emitStep("node %[1]d appends the write", leader, 0, 0)

@@ -41,6 +41,8 @@ func buildLossRules(machines layout, rule writeRule) model {
 	return model{layout: machines, writeRule: rule, checksLoss: true, requiresConfirmation: true, isExact: true, rejoinsWithoutLeaderLink: true, countsUnstartedNodes: true}
 }
 
+func delayWrite(m *model) { m.writesLast = true }
+
 func modifyRules(rules model, modify func(*model)) model { modify(&rules); return rules }
 
 var scenarios = []scenario{
@@ -58,9 +60,9 @@ var scenarios = []scenario{
 	{"small-partition-voters-5", [6]int{5, 2, 0, 1, 0, 0}, model{layout: partitionLayout, checksZoneQuorum: true}, false},
 	{"small-restarts-by-voters-5", [6]int{5, 3, 0, 0, 0, 0}, buildLossRules(layout{}, byVoters), true},
 	{"small-restarts-5", [6]int{5, 3, 0, 0, 0, 0}, buildLossRules(layout{}, byMajority), false},
-	{"small-growth-by-voters-5", [6]int{5, 2, 0, 0, 0, 0}, buildLossRules(growthLayout, byVoters), true},
-	{"small-growth-by-majority-5", [6]int{5, 2, 0, 0, 0, 0}, buildLossRules(growthLayout, byMajority), true},
-	{"small-growth-5", [6]int{5, 2, 0, 0, 0, 0}, buildLossRules(growthLayout, byMajorityInTwoZones), false},
+	{"small-growth-by-voters-5", [6]int{5, 2, 0, 0, 0, 0}, modifyRules(buildLossRules(growthLayout, byVoters), delayWrite), true},
+	{"small-growth-by-majority-5", [6]int{5, 2, 0, 0, 0, 0}, modifyRules(buildLossRules(growthLayout, byMajority), delayWrite), true},
+	{"small-growth-5", [6]int{5, 2, 0, 0, 0, 0}, modifyRules(buildLossRules(growthLayout, byMajorityInTwoZones), delayWrite), false},
 	{"small-growth-unstarted-voters-5", [6]int{5, 2, 0, 0, 0, 0}, model{layout: growthLayout, checksZoneQuorum: true, countsUnstartedNodes: true}, true},
 	{"small-growth-voters-5", [6]int{5, 2, 0, 0, 0, 0}, model{layout: growthLayout, checksZoneQuorum: true}, false},
 	{"zones-restarts-5", [6]int{5, 4, 0, 0, 0, 0}, buildLossRules(restartLayout, byMajorityInTwoZones), false},
