@@ -30,7 +30,7 @@ func newRestartPoliciesCommand() *cobra.Command {
 		},
 	}
 	addSubcommand := func(usage string, run func(command *cobra.Command, robot agent.Command, path string) error) {
-		parent.AddCommand(&cobra.Command{Use: usage, Args: cobra.ExactArgs(1), RunE: func(command *cobra.Command, arguments []string) error {
+		parent.AddCommand(&cobra.Command{Use: usage, Hidden: true, Args: cobra.ExactArgs(1), RunE: func(command *cobra.Command, arguments []string) error {
 			dataDirectory, _ := getDataDirectory(command) // It is empty without a setting.
 			return run(command, agent.Command{DataDirectory: cmp.Or(dataDirectory, packagedDataDirectory)}, arguments[0])
 		}})

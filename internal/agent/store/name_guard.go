@@ -1,6 +1,6 @@
 package store
 
-// A container runtime starts whatever its name selects, which can lag behind the store. This file applies the rules of guard.go to such a name.
+// A container runtime starts whatever its name selects, which can lag behind the store. This file applies the rules of start.go and guard.go to such a name.
 
 import (
 	"errors"
@@ -29,7 +29,7 @@ func (s *Store) CheckNamedVersion(reference string, version object.Digest) error
 	switch {
 	case current.isWithdrawn(image):
 		return fmt.Errorf("version %.12s of %s %w", version.Hex(), reference, ErrWithdrawn)
-	case isRejected && version != pointer.Active.Version:
+	case isRejected && version != current.getStartImage(reference).Version:
 		return fmt.Errorf("version %.12s of %s %w", version.Hex(), reference, ErrRejected)
 	}
 	return nil
@@ -44,7 +44,7 @@ func (v *MemberView) CheckActiveVersions(pointers map[string]NamedPointer) error
 		for _, pointer := range pointers {
 			hasName = hasName || pointer.Owner == reference
 		}
-		if isFollowed := len(v.followed) == 0 || slices.Contains(v.followed, reference); hasName && isFollowed && !status.Active.Version.IsZero() {
+		if isFollowed := len(v.followed) == 0 || slices.Contains(v.followed, reference); hasName && isFollowed && !status.StartImage.Version.IsZero() {
 			err = errors.Join(err, v.store.CheckNamedVersion(reference, status.StartImage.Version))
 		}
 	}
