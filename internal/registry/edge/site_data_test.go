@@ -1,6 +1,8 @@
 package edge_test
 
 import (
+	"crypto/ed25519"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -173,4 +175,26 @@ func TestRolloutDoesNotPublishSiteData(t *testing.T) {
 			assert.ErrorContains(t, callForError(t, f.admin, protocol.Resolve, protocol.Reference{Repository: repository, Digest: secret.Digest}), "not found")
 		}
 	}
+}
+
+func TestLimitedTokenLearnsNoOtherSiteOrRepositoryFromARollout(t *testing.T) {
+	f := startFixture(t, 1)
+	f.acquireLease("depot")
+	f.acquireLease("harbor")
+	const repository = "wisp-site/depot/maps"
+	source := protocol.Reference{Repository: repository, Digest: f.pushFiles(repository, []byte("one")).Version}
+	f.pushFiles(repository, []byte("two"))
+	tag := protocol.Reference{Repository: repository, Tag: "current"}
+	servertest.CallRoute(t, f.admin, protocol.ChangeRollout, protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutStart, Tag: tag, Source: source, Percent: 99})
+	require.Equal(t, []string{"depot"}, servertest.CallRoute(t, f.admin, protocol.GetRolloutStatus, tag).Tag.Rollout.Sites)
+
+	shared := protocol.Reference{Repository: "acme/app", Tag: "current"}
+	f.pushFiles(shared.Repository, []byte("three"))
+	siteToken := f.CreateLimitedToken(protocol.CreateTokenRequest{Scope: protocol.ScopeSite, Site: "quarry", Repositories: protocol.RepositoryPatterns{"rival/launch"}})
+	_, key, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	servertest.CallRoute(t, f.NewClient(siteToken), protocol.Enroll, protocol.EnrollRequest{Robot: "crane", FollowedTags: []protocol.Reference{shared}}.Sign(key, siteToken))
+	limited := f.NewClient(f.CreateLimitedToken(protocol.CreateTokenRequest{Scope: protocol.ScopePull, Repositories: protocol.RepositoryPatterns{"acme/*"}}))
+	require.Contains(t, fmt.Sprint(servertest.CallRoute(t, f.admin, protocol.GetRolloutStatus, shared).Behind), "rival/launch")
+	require.NotContains(t, fmt.Sprint(servertest.CallRoute(t, limited, protocol.GetRolloutStatus, shared).Behind), "rival")
 }

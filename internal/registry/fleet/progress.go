@@ -107,7 +107,7 @@ func (t *tagAssessor) assessRobot(robot *protocol.RobotStatus, member member, fo
 		tag := t.getTag(reference)
 		progress := t.assessProgress(robot, robotID, member.record, &tag.TagStatus)
 		if patterns := member.enrollment.Repositories; progress.State == protocol.StateBehind && !patterns.ApplySiteData(protocol.ScopeSite, robot.Site).Allows(reference.Repository) {
-			progress.Reason = "the robot's site allows only the repositories " + patterns.String()
+			progress.Reason = siteAccessReason + patterns.String()
 		}
 		describeAssignment(&progress, robotID, &tag.Event.Rollout)
 		describeStoredFailure(&progress, member, tag)

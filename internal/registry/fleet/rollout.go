@@ -76,6 +76,7 @@ func (s *Service) describeFleetForCommand(ctx context.Context, request protocol.
 	}
 	switch {
 	case selectsByPercent:
+		fleet.Sites = s.selectReadingSites(slices.Clone(fleet.Sites), request.Tag.Repository)
 		return preloadRobots(fleet, fleet.Sites), nil
 	case request.Action == protocol.RolloutRollBack, request.Action == protocol.RolloutPin:
 		return fleet, nil

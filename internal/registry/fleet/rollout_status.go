@@ -29,7 +29,7 @@ func (s *Service) getRolloutStatus(ctx context.Context, reference protocol.Refer
 	for _, robot := range selectBehindRobots(robots, reference) {
 		progress, _ := robot.FindTag(reference)
 		status.Behind = append(status.Behind, protocol.BehindRobot{
-			Name: robot.Name, Site: robot.Site, Reason: cmp.Or(progress.WithheldFailure, progress.Reason, progress.InactiveReason),
+			Name: robot.Name, Site: robot.Site, Reason: hideOtherRepositories(ctx, &robot, cmp.Or(progress.WithheldFailure, progress.Reason, progress.InactiveReason)),
 			IsReady: progress.IsCounted && progress.State == protocol.StateReady,
 		})
 	}

@@ -41,6 +41,7 @@ func (s *Service) readSoak(ctx context.Context, tag protocol.Reference) (snapsho
 	uncounted := maps.Clone(assessed.failures)
 	for index := range robots {
 		if progress, _ := robots[index].FindTag(tag); progress.IsCounted {
+			progress.Reason = hideOtherRepositories(ctx, &robots[index], progress.Reason)
 			snapshot.Robots = append(snapshot.Robots, describeSoakRobot(&robots[index], progress))
 			delete(uncounted, progress.FailedKeyID)
 		}
