@@ -144,7 +144,7 @@ type ImageHealth struct {
 	// HealthyDuration is the time from the first to the latest of an uninterrupted series of passed checks, by the robot's monotonic
 	// clock. It restarts with the agent, with an activation, and with each failed or overdue check.
 	HealthyDuration time.Duration `cbor:"4,keyasint,omitempty"`
-	// IsFailing reports that the latest check has failed, or that the next one is overdue.
+	// IsFailing reports that the latest check has failed, or that the running one is overdue.
 	IsFailing bool `cbor:"5,keyasint,omitempty"`
 }
 

@@ -6,8 +6,9 @@
 
 **Cause.** The robot published a sum of past healthy time, which changed only when a check ended.
 
-**Fix.** A timer marks the result as failing once the next one is 5 s late, and a gap of two intervals restarts the healthy time. Both limits grow by four times the shortest passed checks,
+**Fix.** A timer withdraws the result once the next one is 5 s late, and a gap of two intervals restarts the healthy time. Both limits grow by four times the shortest passed checks,
 so that a check which is always slow can prove a soak. The registry already waits a soak and an interval, so the confirmed time lies after the soak's start.
+A late check counts as failing only while it runs; otherwise a few robots with another reference's hung hook would stop a stage at any `--min-active-percent`.
 An age in the answer was considered, but leaders and nodes of release 4 would ignore it.
 The first version took the usual duration from earlier checks only; the model showed that one hung first check then widened the limit for the next.
 

@@ -9,7 +9,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// healthPublisher publishes the results of the repeated checks. It marks an overdue one as failing from a timer, because the
+// healthPublisher publishes the results of the repeated checks. It marks an overdue one from a timer, because the
 // supervisor is then waiting for a check or a hook. It is safe for concurrent use.
 type healthPublisher struct {
 	mutex     sync.Mutex
@@ -22,6 +22,7 @@ type expiringHealth struct {
 	protocol.ImageHealth
 	// expiryTime is zero before the first check.
 	expiryTime time.Time
+	isRunning  bool
 }
 
 func (s *Supervisor) publishHealth() {
@@ -31,7 +32,7 @@ func (s *Supervisor) publishHealth() {
 	var results []expiringHealth
 	roundDuration := s.sumCheckDurations()
 	for _, name := range slices.Sorted(maps.Keys(s.monitors)) {
-		result := expiringHealth{ImageHealth: s.monitors[name].ImageHealth}
+		result := expiringHealth{ImageHealth: s.monitors[name].ImageHealth, isRunning: s.monitors[name].isRunning}
 		if s.monitors[name].hasPassed {
 			result.expiryTime = s.monitors[name].computeExpiryTime(roundDuration)
 		}
@@ -57,10 +58,14 @@ func (p *healthPublisher) publishLocked(publish func([]protocol.ImageHealth)) {
 	var health []protocol.ImageHealth
 	var delays []time.Duration
 	for _, result := range p.results {
-		if delay := time.Until(result.expiryTime); delay > 0 {
+		switch delay := time.Until(result.expiryTime); {
+		case result.expiryTime.IsZero():
+		case delay > 0:
 			delays = append(delays, delay)
-		} else if !result.expiryTime.IsZero() {
+		case result.isRunning:
 			result.IsFailing = true
+		default: // Other work delays the check. That proves no soak, but must not stop a stage as a failure does.
+			result.HealthyDuration = 0
 		}
 		health = append(health, result.ImageHealth)
 	}

@@ -18,6 +18,8 @@ type monitor struct {
 	firstCheckTime, lastCheckTime time.Time
 	// hasPassed is set by the first success. Until then the application may still be starting, as after a boot.
 	hasPassed bool
+	// isRunning is set during a check.
+	isRunning bool
 	// shortestCheckDuration is that of the passed checks, or zero.
 	shortestCheckDuration time.Duration
 	// failureCount counts the failures since HealthyDuration last reached checkRules.recoveryDuration.

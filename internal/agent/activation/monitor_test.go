@@ -28,6 +28,7 @@ func newMonitoredImage(interval time.Duration) *monitoredImage {
 
 func (m *monitoredImage) finishCheck(startTime time.Time, isPassed bool, soak time.Duration) (hasFailed bool) {
 	defer m.publishHealth()
+	m.monitors[followedTag].isRunning = false
 	rules := checkRules{Options: Options{HealthFailureCount: 3}, roundDuration: m.sumCheckDurations(), recoveryDuration: soak}
 	return m.monitors[followedTag].recordCheck(checkResult{startTime, time.Since(startTime), isPassed}, rules)
 }
@@ -52,9 +53,12 @@ func TestPublishedHealthProvesOnlyAnUninterruptedSoak(t *testing.T) {
 					outcome = math.MaxInt
 				}
 				isPassed, hangs, isSkipped := outcome > 1, outcome == 1 || outcome == 2, outcome == 3
+				image.monitors[followedTag].isRunning = !isSkipped
+				image.publishHealth()
 				if time.Sleep(time.Millisecond); hangs || isSkipped {
 					time.Sleep(hangDuration / 2)
 					require.False(t, image.provesSoak(soak), "seed %d", seed)
+					require.Equal(t, hangs || image.monitors[followedTag].IsFailing, image.published.Load().IsFailing, "seed %d", seed)
 					time.Sleep(hangDuration / 2)
 					recoveryTime = time.Now()
 				}

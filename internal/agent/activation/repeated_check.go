@@ -91,6 +91,9 @@ func (s *Supervisor) repeatHealthCheck(ctx context.Context, current *monitor, st
 	defer cancel()
 	go s.cancelOnNewSelection(checkContext, cancel, statuses)
 
+	current.isRunning = true
+	defer func() { current.isRunning = false }()
+	s.publishHealth()
 	startTime := time.Now()
 	failure := s.runCheck(checkContext, status.Active, &lastLineWriter{})
 	result := checkResult{startTime: startTime, duration: time.Since(startTime), isPassed: failure == nil}
