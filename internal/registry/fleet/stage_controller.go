@@ -126,11 +126,12 @@ func (s *Service) stepSoak(ctx context.Context, tag protocol.Reference, sleep fu
 	}
 
 	stopRenewals := s.startAskRenewals(ctx, stored.Key, revision, record)
-	if assessment, err = s.confirmSoak(ctx, after); err == nil && assessment.IsMet() {
+	if assessment, err = s.confirmSoak(ctx, after); err == nil && assessment.IsMet() && ctx.Err() == nil {
 		err = s.advanceStage(ctx, after.event)
 	}
-	if revision = stopRenewals(); err == nil && assessment.IsMet() {
-		return true, nil
+	// A write can succeed although its context has ended. A node that stops leaves the question to another, and stores no refusal.
+	if revision = stopRenewals(); ctx.Err() != nil || (err == nil && assessment.IsMet()) {
+		return true, ctx.Err()
 	}
 	record.IsAsking, record.Refusal = false, describeRefusal(assessment, err)
 	record.Elapsed = max(plan.GetDuration()-assessment.MissingDuration, 0)
