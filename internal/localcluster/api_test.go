@@ -175,5 +175,5 @@ func TestChatMessageNamesAFailedRobotAsText(t *testing.T) {
 
 	var message struct{ Text string }
 	require.NoError(t, json.Unmarshal([]byte(receive().body), &message))
-	require.Regexp(t, `(?s)^app:stable: 1 robot has failed\..*picker at depot: .*&lt;!channel&gt;`, message.Text)
+	require.Regexp(t, `(?s)^app:stable: 1 robot has failed with [0-9a-f]{12}\..*picker at depot: .*&lt;!channel&gt;`, message.Text)
 }
