@@ -140,6 +140,28 @@ func TestRestoreIntoNodesOfAnUnsupportedReleaseIsRefused(t *testing.T) {
 	})
 }
 
+func TestLaterSnapshotIsRefusedBeforeAnyWrite(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startReleaseCluster(t, testenv.BuildRelease4(t), 1), t.TempDir()
+	node, previous, emptyDirectory := cluster.Nodes[0], cluster.executable, filepath.Join(t.TempDir(), "data")
+	cluster.stopNode(node)
+	require.NoError(t, os.CopyFS(emptyDirectory, os.DirFS(node.DataDirectory)))
+	cluster.startNode(node)
+	cluster.upgradeNode(node)
+	cluster.executable = ""
+	cluster.pushFile("one", "app:stable")
+	cluster.requireSuccess("backup", "create", directory)
+
+	cluster.stopNode(node)
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	require.NoError(t, os.Rename(emptyDirectory, node.DataDirectory))
+	node.Command[0] = previous
+	cluster.startNode(node)
+	cluster.waitUntilHealthy()
+	cluster.requireFailure("select an earlier snapshot", "backup", "restore", directory)
+	cluster.pushFile("two", "app:stable")
+}
+
 func TestNodeOfRelease2RefusesUpgradedDataBeforeAnyWrite(t *testing.T) {
 	t.Parallel()
 	cluster := startReleaseCluster(t, testenv.BuildRelease3(t), 1)

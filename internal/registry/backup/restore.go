@@ -59,7 +59,7 @@ func (b Backup) Restore(ctx context.Context, config client.Config, options Resto
 	if err := checkKeys(ctx, registry, content, options.AcceptsOutdatedKeys); err != nil {
 		return Report{}, err
 	}
-	if err := requireSupportedNodes(ctx, registry); err != nil {
+	if err := requireSupportedNodes(ctx, registry, metadata.GetSnapshotFormatVersion(content.Records)); err != nil {
 		return Report{}, err
 	}
 
@@ -68,8 +68,8 @@ func (b Backup) Restore(ctx context.Context, config client.Config, options Resto
 	return Report{Snapshot: loaded.Snapshot, Damage: damage}, err
 }
 
-// requireSupportedNodes refuses nodes that would release the snapshot before its confirmation.
-func requireSupportedNodes(ctx context.Context, registry *client.Client) error {
+// requireSupportedNodes refuses nodes that would release the snapshot before its confirmation, or cannot read its formatVersion.
+func requireSupportedNodes(ctx context.Context, registry *client.Client, formatVersion int) error {
 	status, err := client.Call(ctx, registry, protocol.GetClusterStatus, protocol.Empty{})
 	if err != nil {
 		return err
@@ -80,6 +80,8 @@ func requireSupportedNodes(ctx context.Context, registry *client.Client) error {
 			return fmt.Errorf("node %s: %w", node.Name, protocol.ErrUnsupportedNode)
 		case node.State == protocol.NodeVoter && node.FormatVersion < metadata.Release4FormatVersion:
 			return fmt.Errorf(`node %s runs release 3, which does not wait for "wisp backup confirm": upgrade all nodes first`, node.Name)
+		case node.State == protocol.NodeVoter && node.FormatVersion < formatVersion:
+			return fmt.Errorf("the snapshot has format version %d, and node %s reads only %d: upgrade all nodes, or select an earlier snapshot", formatVersion, node.Name, node.FormatVersion)
 		}
 	}
 	return nil

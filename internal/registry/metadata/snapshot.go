@@ -12,9 +12,14 @@ import (
 
 const formatVersionRecordKey = "format/" + formatVersionKey
 
+// GetSnapshotFormatVersion returns the format version that the nodes of a restore need, or 0.
+func GetSnapshotFormatVersion(records []protocol.MetadataRecord) int {
+	return kv.FindValue[int](records, formatVersionRecordKey)
+}
+
 // CheckRestorable fails with protocol.CodeInvalid if this release cannot restore records.
 func CheckRestorable(records []protocol.MetadataRecord) error {
-	if version := kv.FindValue[int](records, formatVersionRecordKey); version > FormatVersion {
+	if version := GetSnapshotFormatVersion(records); version > FormatVersion {
 		return protocol.Errorf(protocol.CodeInvalid, "the snapshot needs a later release: expected format version %d, actual format version %d", FormatVersion, version)
 	}
 	for _, record := range records {
