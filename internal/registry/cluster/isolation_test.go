@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -18,12 +19,18 @@ func TestLargeDatabaseSurvivesACrashWhileANodeIsDown(t *testing.T) {
 	c := startTestCluster(t, 3, excludeQuickly)
 	c.waitUntilEqual()
 	instances := []*etcdInstance{c.members[0].instance.Load(), c.members[1].instance.Load()}
-	transaction := instances[0].Backend().BatchTx()
-	transaction.LockOutsideApply()
-	transaction.UnsafeCreateBucket(schema.Test)
-	transaction.UnsafePut(schema.Test, []byte("padding"), make([]byte, maxExclusionBytes))
-	transaction.Unlock()
-	instances[0].Backend().ForceCommit()
+	// One commit of all the padding would hang the member, and the others would rightly continue without it.
+	const paddingSize = 1 << 20
+	for index := range maxExclusionBytes / paddingSize {
+		transaction := instances[0].Backend().BatchTx()
+		transaction.LockOutsideApply()
+		transaction.UnsafeCreateBucket(schema.Test)
+		transaction.UnsafePut(schema.Test, fmt.Append(nil, "padding", index), make([]byte, paddingSize))
+		transaction.Unlock()
+		instances[0].Backend().ForceCommit()
+		c.waitUntilEqual()
+	}
+	require.Greater(t, instances[0].Backend().SizeInUse(), int64(maxExclusionBytes))
 	c.stopMembers(2)
 	c.waitForPair()
 	for index, instance := range instances {

@@ -138,6 +138,15 @@ func TestOnlyRepeatedDeathsOfNodesLowerAJobsTier(t *testing.T) {
 	}
 }
 
+func TestRestartedNodeCountsItsOwnLostAttempt(t *testing.T) {
+	t.Parallel()
+	survivor, _ := startAttemptsElsewhere(t, 1)
+	restarted := newBoundedService(survivor.attempts.store, "node0", map[string]string{})
+	lostCount, err := restarted.attempts.countLost(t.Context(), object.Digest{})
+	require.NoError(t, err)
+	require.Equal(t, 1, lostCount)
+}
+
 func TestKnownIssueTwoCrashesDuringOneJobCacheACheaperEncoding(t *testing.T) {
 	t.Parallel()
 	survivor, killNode := startAttemptsElsewhere(t, 2)
