@@ -133,9 +133,12 @@ func (s CoreService) writePart(ctx context.Context, request partRequest, output 
 	part, err := s.Planner.OpenPart(ctx, request.Part)
 	// After the first write, the edge could not tell an expired plan from a failed connection.
 	var blocks net.Buffers
-	for index := int64(0); err == nil && index*delivery.BlockSize < part.Size; index++ {
-		blocks = append(blocks, nil)
-		blocks[index], err = part.ReadBlock(ctx, index)
+	for index := max(request.BlockIndex, 0); err == nil && index <= (part.Size-1)/delivery.BlockSize; index++ {
+		var block []byte
+		block, err = part.ReadBlock(ctx, index)
+		if blocks = append(blocks, block); request.BlockIndex > 0 {
+			break
+		}
 	}
 	if err == nil {
 		_, err = blocks.WriteTo(output)

@@ -33,6 +33,28 @@ func readPartBlocks(input io.Reader, expected object.Digest) (blocks partBlocks,
 	return blocks, nil
 }
 
+// findBlock returns the block of input that has the digest expected. A core node of release 4 sends the whole part.
+func findBlock(input io.Reader, expected object.Digest) ([]byte, error) {
+	for input = io.LimitReader(input, recipe.MaxEncodedSize); ; {
+		block, err := io.ReadAll(io.LimitReader(input, delivery.BlockSize))
+		switch {
+		case err != nil:
+			return nil, err
+		case len(block) == 0:
+			return nil, fmt.Errorf("read part: no block has the digest %s", expected)
+		case object.ComputeDigest(block) == expected:
+			return block, nil
+		}
+	}
+}
+
+// partSource fetches the verified content of one part.
+type partSource struct {
+	fetchPart func() (partBlocks, error)
+	// fetchBlock takes an index above zero.
+	fetchBlock func(index int64, digest object.Digest) ([]byte, error)
+}
+
 // partLayout lets the cache find and verify single blocks of a part.
 type partLayout struct {
 	size         int64

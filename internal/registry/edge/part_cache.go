@@ -74,11 +74,11 @@ func openPartCache(directory string, capacityBytes int64, logger *slog.Logger) (
 	return c, nil
 }
 
-// openPart calls fetch, which returns verified content, unless the part is cached or another caller is fetching it.
-// Reading a block calls it again if the cache has since lost that block.
-func (c *partCache) openPart(ctx context.Context, digest object.Digest, fetch func() (partBlocks, error)) (delivery.Part, error) {
+// openPart fetches the part unless it is cached or another caller is fetching it. A block that the cache has lost since is
+// fetched alone, except the first: a download that starts there restores the part's file.
+func (c *partCache) openPart(ctx context.Context, digest object.Digest, source partSource) (delivery.Part, error) {
 	loadWhole := func(ctx context.Context) (wholePart, error) {
-		return shareLoad(ctx, &c.loads, digest.Hex(), func() (wholePart, error) { return c.readOrFetchPart(digest, fetch) })
+		return shareLoad(ctx, &c.loads, digest.Hex(), func() (wholePart, error) { return c.readOrFetchPart(digest, source.fetchPart) })
 	}
 	layout, found := c.layouts.Get(digest)
 	if !found {
@@ -94,7 +94,16 @@ func (c *partCache) openPart(ctx context.Context, digest object.Digest, fetch fu
 		if entry, found := c.memory.findEntry(layout.blockDigests[index]); found {
 			return entry.content, nil
 		}
-		block, err := shareLoad(ctx, &c.loads, fmt.Sprint(digest, "/", index), func() ([]byte, error) { return c.readBlock(digest, layout, index), nil })
+		block, err := shareLoad(ctx, &c.loads, fmt.Sprint(digest, "/", index), func() (block []byte, err error) {
+			if block = c.readBlock(digest, layout, index); block == nil && index > 0 {
+				block, err = source.fetchBlock(index, layout.blockDigests[index])
+				fetchedBytesCounter.Add(float64(len(block)))
+			}
+			if block != nil {
+				c.memory.addEntry(layout.blockDigests[index], partEntry{size: int64(len(block)), content: block})
+			}
+			return block, err
+		})
 		if block != nil || err != nil {
 			return block, err
 		}
@@ -126,7 +135,7 @@ func shareLoad[Value any](ctx context.Context, loads *singleflight.Group, key st
 	}
 }
 
-// readBlock returns nil unless the part's file has the block intact.
+// readBlock returns nil unless the part's file has the block intact. It deletes a damaged file.
 func (c *partCache) readBlock(digest object.Digest, layout partLayout, index int64) []byte {
 	file, err := os.Open(c.getPath(digest))
 	if err != nil {
@@ -135,9 +144,9 @@ func (c *partCache) readBlock(digest object.Digest, layout partLayout, index int
 	defer file.Close()
 	block := make([]byte, min(delivery.BlockSize, layout.size-index*delivery.BlockSize))
 	if _, err := file.ReadAt(block, index*delivery.BlockSize); err != nil || object.ComputeDigest(block) != layout.blockDigests[index] {
+		c.removeFiles(digest)
 		return nil
 	}
-	c.memory.addEntry(layout.blockDigests[index], partEntry{size: int64(len(block)), content: block})
 	return block
 }
 

@@ -29,12 +29,18 @@ func openTestCache(t *testing.T, directory string, partCount int64) *partCache {
 
 // loadPart joins the blocks of a part.
 func (c *partCache) loadPart(ctx context.Context, digest object.Digest, fetch func() ([]byte, error)) (content []byte, err error) {
-	part, err := c.openPart(ctx, digest, func() (partBlocks, error) {
-		content, err := fetch()
-		if err != nil {
-			return nil, err
-		}
-		return readPartBlocks(bytes.NewReader(content), digest)
+	part, err := c.openPart(ctx, digest, partSource{
+		fetchPart: func() (partBlocks, error) {
+			content, err := fetch()
+			if err != nil {
+				return nil, err
+			}
+			return readPartBlocks(bytes.NewReader(content), digest)
+		},
+		fetchBlock: func(_ int64, digest object.Digest) ([]byte, error) {
+			content, _ := fetch()
+			return findBlock(bytes.NewReader(content), digest)
+		},
 	})
 	for index := int64(0); err == nil && int64(len(content)) < part.Size; index++ {
 		var block []byte
@@ -127,4 +133,28 @@ func TestEvictedBlocksAreReadFromTheFileAndVerified(t *testing.T) {
 		require.NoError(t, os.WriteFile(cache.getPath(object.ComputeDigest(content)), damaged, 0o600))
 		require.True(t, loadTestPart(t, cache, content))
 	}
+}
+
+func TestCacheWithoutSpaceFetchesSingleBlocks(t *testing.T) {
+	const blockCount = 4
+	cache, content := openTestCache(t, t.TempDir(), 0), testenv.GenerateContent(1, blockCount*delivery.BlockSize)
+	cache.memory = newPartIndex(0)
+	digest, fetchedCount := object.ComputeDigest(content), 0
+	part, err := cache.openPart(t.Context(), digest, partSource{
+		fetchPart: func() (partBlocks, error) {
+			fetchedCount += blockCount
+			return readPartBlocks(bytes.NewReader(content), digest)
+		},
+		fetchBlock: func(index int64, digest object.Digest) ([]byte, error) {
+			fetchedCount++
+			return findBlock(bytes.NewReader(content[index*delivery.BlockSize:]), digest)
+		},
+	})
+	require.NoError(t, err)
+	for index := int64(1); index < blockCount; index++ {
+		block, err := part.ReadBlock(t.Context(), index)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(content[index*delivery.BlockSize:][:delivery.BlockSize], block))
+	}
+	require.Equal(t, 2*blockCount-1, fetchedCount)
 }

@@ -73,4 +73,6 @@ type checkResult struct {
 type partRequest struct {
 	Authorization string               `cbor:"1,keyasint"`
 	Part          protocol.PartRequest `cbor:"2,keyasint"`
+	// BlockIndex, unless zero, selects one block for readPart. Release 4 ignores it.
+	BlockIndex int64 `cbor:"3,keyasint,omitempty"`
 }

@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -99,11 +100,20 @@ func (s *segmentSource) openPart(ctx context.Context, part protocol.PartRequest)
 			return delivery.Part{}, err
 		}
 	}
-	return s.parts.openPart(ctx, part.Part, func() (partBlocks, error) { return s.fetchPart(request) })
+	return s.parts.openPart(ctx, part.Part, partSource{
+		fetchPart: func() (partBlocks, error) {
+			return fetchContent(s, request, func(body io.Reader) (partBlocks, error) { return readPartBlocks(body, part.Part) })
+		},
+		fetchBlock: func(index int64, digest object.Digest) ([]byte, error) {
+			request := request
+			request.BlockIndex = index
+			return fetchContent(s, request, func(body io.Reader) ([]byte, error) { return findBlock(body, digest) })
+		},
+	})
 }
 
-// fetchPart outlasts the request that needs it, because others may wait for it. All edges ask the same core node for a part.
-func (s *segmentSource) fetchPart(request partRequest) (blocks partBlocks, err error) {
+// fetchContent outlasts the request that needs it, because others may wait for it. All edges ask the same core node for a part.
+func fetchContent[Content any](s *segmentSource, request partRequest, readContent func(io.Reader) (Content, error)) (content Content, err error) {
 	ctx, cancel := context.WithTimeout(s.lifetime, fetchTimeout)
 	defer cancel()
 	err = s.cores.tryUpstreams(ctx, request.Part.Part.Hex(), func(core *upstream) error {
@@ -114,10 +124,10 @@ func (s *segmentSource) fetchPart(request partRequest) (blocks partBlocks, err e
 			return err
 		}
 		defer body.Close()
-		if blocks, err = readPartBlocks(body, request.Part.Part); err != nil {
+		if content, err = readContent(body); err != nil {
 			return fmt.Errorf("node %s: %w", core.node.Name, err)
 		}
 		return nil
 	})
-	return blocks, err
+	return content, err
 }
