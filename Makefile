@@ -23,10 +23,11 @@ COMPUTE_PACKAGES = /internal/(delta(/.*)?|bundle|recipe|manifest|ociimage/layerr
 
 # The fault campaigns check promises that have time limits, so they run after the packages that saturate the processors.
 # The slow package packaging starts first. flock runs one serial package at a time, while the others are linked.
+# A serial package runs at most 12 tests at once, because each has up to five nodes that share its process and its disk.
 test:
 	go test -race -timeout 40m $$(go list ./... | grep -E '$(COMPUTE_PACKAGES)')
 	go test -race -p 4 -timeout 40m $$(go list ./packaging ./... | grep -Ev '/internal/lab/fault$$|$(SERIAL_PACKAGES)|$(COMPUTE_PACKAGES)')
-	go test -race -exec 'flock --close $(CURDIR)/Makefile' -timeout 40m $$(go list ./... | grep -E '$(SERIAL_PACKAGES)')
+	go test -race -parallel 12 -exec 'flock --close $(CURDIR)/Makefile' -timeout 40m $$(go list ./... | grep -E '$(SERIAL_PACKAGES)')
 	go test -race -timeout 40m ./internal/lab/fault
 
 # Decoders must give the same output on both architectures. This needs qemu-user-static.
