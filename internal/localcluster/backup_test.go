@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -159,9 +160,16 @@ func TestBackupIsConsistentDuringCollection(t *testing.T) {
 	stop()
 
 	cluster.replaceCluster(server.ClusterDirectory(filepath.Join(root, "config")))
-	stop = cluster.repeatConcurrently(collectGarbage)
+	stop = cluster.repeatConcurrently(func(round int) error {
+		if err := collectGarbage(round); err != nil && !strings.Contains(err.Error(), protocol.RestoreHoldReason) {
+			return err
+		}
+		return nil
+	})
 	cluster.requireSuccess("backup", "restore", directory, "--snapshot", strconv.Itoa(snapshotCount-1))
+	cluster.requireSuccess("backup", "confirm")
 	stop()
+	cluster.requireSuccess("gc")
 	cluster.requireSuccess("fsck")
 	cluster.requireSuccess("pull", "app:build", "--data-dir", t.TempDir())
 }
