@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -11,8 +12,10 @@ const (
 	// MaxRobotImageCount limits the tags that a robot follows, and the images that a report lists for it.
 	MaxRobotImageCount = 64
 	// maxListLength limits the images that Truncate selects from.
-	maxListLength   = 1024
-	maxReasonLength = 400
+	maxListLength = 1024
+	// maxOmittedVersionCount limits RobotState.OmittedVersions.
+	maxOmittedVersionCount = 1024
+	maxReasonLength        = 400
 )
 
 // ImageStatus is one ready image of a robot.
@@ -75,6 +78,33 @@ type RobotState struct {
 	DamagedImages []ImageStatus `cbor:"9,keyasint,omitempty" json:"damaged_images,omitempty"`
 	// OmittedImageCount is the number of images that Truncate has dropped from Images and DamagedImages.
 	OmittedImageCount int `cbor:"10,keyasint,omitempty" json:"omitted_image_count,omitempty"`
+	// OmittedVersions has the distinct ready and active versions of those images, for retention.
+	OmittedVersions []object.Digest `cbor:"11,keyasint,omitempty" json:"-"`
+}
+
+// HasAllVersions reports whether s names the versions of all images, also of the omitted ones.
+func (s RobotState) HasAllVersions() bool { return len(s.OmittedVersions) < maxOmittedVersionCount }
+
+// addOmittedVersions adds the versions of images that s does not list.
+func (s *RobotState) addOmittedVersions(images []ImageStatus) {
+	if s.OmittedImageCount == 0 {
+		s.OmittedVersions = nil
+		return
+	}
+	isOmitted := map[object.Digest]bool{}
+	for _, image := range images {
+		isOmitted[image.Digest], isOmitted[image.ActiveDigest] = true, true
+	}
+	for _, image := range s.ListHeldImages() {
+		delete(isOmitted, image.Digest)
+		delete(isOmitted, image.ActiveDigest)
+	}
+	for _, version := range s.OmittedVersions {
+		isOmitted[version] = true
+	}
+	delete(isOmitted, object.Digest{})
+	versions := slices.SortedFunc(maps.Keys(isOmitted), object.Digest.Compare)
+	s.OmittedVersions = slices.Clone(versions[:min(len(versions), maxOmittedVersionCount)])
 }
 
 // ListHeldImages returns every reported image of which the robot has files, complete or not.
@@ -113,6 +143,7 @@ func (s *RobotState) SetFollowedTags(tags []Reference) {
 
 // Truncate returns s within the limits of a report. Images of followed tags are dropped last.
 func (s RobotState) Truncate() RobotState {
+	heldImages := s.ListHeldImages()
 	s.OmittedImageCount = max(s.OmittedImageCount, 0) + max(len(s.Images)-MaxRobotImageCount, 0) + max(len(s.DamagedImages)-MaxRobotImageCount, 0)
 	s.DamagedImages = slices.Clone(s.DamagedImages[:min(len(s.DamagedImages), MaxRobotImageCount)])
 	for index, image := range s.DamagedImages {
@@ -130,6 +161,7 @@ func (s RobotState) Truncate() RobotState {
 		s.Images = slices.Clone(s.Images[:MaxRobotImageCount])
 	}
 	s.SetFollowedTags(followed)
+	s.addOmittedVersions(heldImages)
 
 	for index, image := range s.Images {
 		s.Images[index].HealthFailure = TruncateText(image.HealthFailure, maxReasonLength)

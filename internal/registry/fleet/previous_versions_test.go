@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // tagVersions maps tags of one repository to versions. A robot awaits a tag whose version is 0.
@@ -101,5 +103,27 @@ func TestFallbackVersionIsProtected(t *testing.T) {
 			}
 			require.ElementsMatch(t, test.expected, f.listProtectedVersions())
 		})
+	}
+}
+
+func TestVersionsOfOmittedImagesAreProtected(t *testing.T) {
+	t.Parallel()
+	for imageCount, expectedErr := range map[int]error{protocol.MaxRobotImageCount + 2: nil, 600: metadata.ErrUnsavedReport} {
+		f := newTestFleet(t)
+		robot := f.addRobot("picker")
+		var state protocol.RobotState
+		var expected []object.Digest
+		for index := range imageCount {
+			ready, active := object.ComputeDigest(fmt.Append(nil, "ready", index)), object.ComputeDigest(fmt.Append(nil, "active", index))
+			reference := protocol.Reference{Repository: "maps", Tag: fmt.Sprint(index)}
+			state.Images = append(state.Images, protocol.ImageStatus{Reference: reference, Digest: ready, ActiveDigest: active})
+			expected = append(expected, ready, active)
+		}
+		f.openSession(robot, 1).HandleMessage(buildReport(state.Truncate(), robot)) // The leader and the registry both truncate.
+		f.flushReports()
+		actual, err := f.ListReportedVersions(t.Context())
+		if require.ErrorIs(t, err, expectedErr); expectedErr == nil {
+			require.ElementsMatch(t, expected, actual)
+		}
 	}
 }

@@ -36,7 +36,7 @@ func (s *Service) ListSiteVersions(ctx context.Context, isExcluded map[string]bo
 
 // ListReportedVersions returns every version that a robot of the fleet holds, runs or installs, and the previous ones,
 // which a rollback needs. It includes offline robots, and excludes revoked and removed ones. If the record of a
-// site lacks a robot's latest report, it returns the other versions and metadata.ErrUnsavedReport.
+// site lacks a robot's latest report, or that lacks versions, it returns the other versions and metadata.ErrUnsavedReport.
 func (s *Service) ListReportedVersions(ctx context.Context) ([]object.Digest, error) {
 	err := errors.Join(s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
 	digests, unreportedKeys := map[object.Digest]bool{}, map[protocol.KeyID]bool{}
@@ -46,7 +46,7 @@ func (s *Service) ListReportedVersions(ctx context.Context) ([]object.Digest, er
 			if member.record.addVersions(digests); !member.record.IsReported {
 				unreportedKeys[member.enrollment.KeyID] = true
 			}
-			if err == nil && slices.Contains(unsavedRobots, member.enrollment.Name) {
+			if err == nil && (slices.Contains(unsavedRobots, member.enrollment.Name) || !member.record.State.HasAllVersions()) {
 				err = fmt.Errorf("%w: %s/%s; split the site, or remove references from its robots", metadata.ErrUnsavedReport, site, member.enrollment.Name)
 			}
 		}
@@ -96,7 +96,7 @@ func (r robotRecord) addVersions(digests map[object.Digest]bool) {
 	for _, image := range r.FallbackImages {
 		digests[image.Digest] = true
 	}
-	for _, digest := range r.State.PendingVersions {
+	for _, digest := range slices.Concat(r.State.PendingVersions, r.State.OmittedVersions) {
 		digests[digest] = true
 	}
 }

@@ -3,4 +3,4 @@ package metadata
 import "errors"
 
 // ErrUnsavedReport means that the versions which a robot holds are unknown.
-var ErrUnsavedReport = errors.New("the status of a robot exceeds its site's record")
+var ErrUnsavedReport = errors.New("the status of a robot exceeds a report or its site's record")
