@@ -33,6 +33,7 @@ A confirming node now also waits until its log on disk has the entry, because et
 
 - **Voters without a write quorum counted as hung**, by reading: their read probe would fail, a hung node gives no reports, and no node could join them. The probe now needs only one other node.
 - **`force-quorum` refused** such voters, because they have a Raft quorum. It now proceeds if neither the command nor any of them reaches a write quorum.
+- **Added nodes counted before they had joined** ([the bug](bugs/added-node-stops-serving-registry.md)).
 - **A forced generation** is exempt until its voters have once been a write quorum. A joining node takes that from its source's report.
 - **A node with an outdated list** could wait for a removed node, and needs a confirmed read to get the new list. One node that has itself had a write quorum for the revision now suffices.
   The first version asked each node only once, and so missed that answer; `TestMemberWithAnOutdatedNodeListReadsWhatAnotherHasConfirmed` showed it.
@@ -40,7 +41,7 @@ A confirming node now also waits until its log on disk has the entry, because et
 ## Cost
 
 Three nodes need one confirmation, as before. Four or five need two, in parallel, and seven need three. If zones are regions, the first answer after a write takes one round trip to another region, which
-the node of the same zone used to spare. While one of three nodes is down, an added node stalls writes from its first answer until it has copied the database.
+the node of the same zone used to spare.
 
 Acknowledged writes are now on a majority, so the recovery's second rule, for the voters in the newest log, could go once no node runs release 4. It is unchanged.
 

@@ -1,9 +1,13 @@
 package cluster
 
 import (
+	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 )
@@ -48,6 +52,35 @@ func (t *promotionTimer) isExpired(instance *etcdInstance, states []memberState,
 	}
 	t.expiryCount++
 	return true
+}
+
+// establishmentTimer measures for how long a member has led a generation that is not established, with the same voters.
+type establishmentTimer struct {
+	instance   *etcdInstance
+	term       uint64
+	voterCount int
+	startTime  time.Time
+}
+
+// rotateLeadership hands a generation that gains no voter to another of its voters. Only the leader's links decide which
+// learners catch up, and the node with the newest log may reach no majority.
+func (t *establishmentTimer) rotateLeadership(ctx context.Context, instance *etcdInstance) {
+	if !instance.hasLeader() || instance.isEstablished.Load() || instance.Leader() != instance.MemberID() {
+		return
+	}
+	successorIDs := slices.DeleteFunc(instance.listVoterIDs(), func(id types.ID) bool { return id == instance.MemberID() })
+	if current := (establishmentTimer{instance, instance.Term(), len(successorIDs), t.startTime}); current != *t {
+		*t = current
+		t.startTime = time.Now()
+	}
+	if len(successorIDs) == 0 || time.Since(t.startTime) < stallTimeout/2 {
+		return
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	_ = instance.MoveLeader(ctx, uint64(instance.MemberID()), uint64(successorIDs[rand.N(len(successorIDs))])) // It is repeated.
+	t.startTime = time.Now()
 }
 
 // abandonGeneration lets another node start the next generation from its copy. Nothing was acknowledged in this one.

@@ -108,3 +108,27 @@ func TestLeaderYieldsToANodeThatKeepsReachingMoreNodes(t *testing.T) {
 	require.Empty(t, findSuccessors(withSlowNode, withSlowNode, withSlowNode))
 	require.Empty(t, findSuccessors(withNodeDown, withNodeDown, withNodeDown))
 }
+
+func TestLeaderOfAGenerationWithoutAMajorityHandsOver(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.waitUntilEqual()
+	c.stopBackgroundTasks()
+	var leader *etcdInstance
+	require.Eventually(t, func() bool {
+		for _, member := range c.members {
+			if member.IsLeader() {
+				leader = member.instance.Load()
+			}
+		}
+		return leader != nil
+	}, testTimeout, stepInterval)
+
+	leader.isEstablished.Store(false)
+	var timer establishmentTimer
+	require.Eventually(t, func() bool {
+		timer.rotateLeadership(t.Context(), leader)
+		timer.startTime = timer.startTime.Add(-stallTimeout)
+		return leader.hasLeader() && leader.Leader() != leader.MemberID()
+	}, testTimeout, stepInterval)
+}

@@ -63,6 +63,7 @@ type stallTimers struct {
 	withoutLeader    leaderTimer
 	withoutQuorum    stallTimer
 	withoutPromotion promotionTimer
+	withoutMajority  establishmentTimer
 	// silentNames have not answered in the last step.
 	silentNames []string
 }
@@ -106,6 +107,7 @@ func (m *Member) advanceMembership(ctx context.Context, timers *stallTimers) err
 		}
 		return m.excludeSilentNode(ctx)
 	}
+	timers.withoutMajority.rotateLeadership(ctx, instance)
 	states, err := m.queryStatesAndCheckForcedQuorum(ctx, &timers.silentNames)
 	if err != nil {
 		return err

@@ -2,7 +2,7 @@ package cluster
 
 // A quorum of the voters can be a minority of the nodes, or lie in one zone: a node that rejoins has no vote until it has
 // copied the database. So Raft's commit does not make a write safe. A member answers from a state only once a write quorum
-// has it: a majority of the started nodes, voters or learners, in two zones if there are zones (see confirmation.go).
+// has it: a majority of the nodes that have ever joined, voters or learners, in two zones if there are zones (see confirmation.go).
 //
 // Both nodes of a pair are a write quorum. Only a forced generation is exempt, until its voters have once been one.
 
@@ -15,9 +15,19 @@ import (
 
 // isWriteQuorum reports whether names has a majority of nodes, in two zones unless nodes has only one.
 func isWriteQuorum(nodes []metadata.Node, names []string) bool {
+	nodes = omitJoiningNodes(nodes)
 	listed := selectNodes(nodes, names)
 	zoneCount := len(metadata.Topology(nodes).GroupByFailureDomain())
 	return len(listed) > len(nodes)/2 && len(listed.GroupByFailureDomain()) >= min(2, zoneCount)
+}
+
+// omitJoiningNodes drops the added nodes that have never had the metadata. A node of release 4 stays marked as one, so it
+// returns all nodes if no other remains.
+func omitJoiningNodes(nodes []metadata.Node) []metadata.Node {
+	if joined := slices.DeleteFunc(slices.Clone(nodes), func(node metadata.Node) bool { return node.IsJoining }); len(joined) > 0 {
+		return joined
+	}
+	return nodes
 }
 
 func selectNodes(nodes []metadata.Node, names []string) metadata.Topology {
@@ -26,6 +36,7 @@ func selectNodes(nodes []metadata.Node, names []string) metadata.Topology {
 
 // isEveryCommitSafe reports whether each quorum of voterNames is a write quorum of nodes.
 func isEveryCommitSafe(nodes []metadata.Node, voterNames []string) bool {
+	nodes = omitJoiningNodes(nodes)
 	quorumSize := len(voterNames)/2 + 1
 	for _, zoneVoters := range selectNodes(nodes, voterNames).GroupByFailureDomain() {
 		if len(zoneVoters) >= quorumSize && len(nodes) > 1 {

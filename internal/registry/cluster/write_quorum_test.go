@@ -131,3 +131,23 @@ func TestCommitIsSafeOnlyIfEachQuorumOfTheVotersIsAWriteQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestAddedNodesCountOnlyOnceTheyHaveJoined(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.waitUntilEqual()
+	nodes := c.members[0].ListNodes()
+	for _, name := range []string{"d", "e", "f", "g"} {
+		nodes = append(nodes, metadata.Node{Name: name, Endpoint: "http://" + findRaftAddress(t), RaftAddress: findRaftAddress(t), IsJoining: true})
+	}
+	for _, member := range c.members {
+		member.SetNodes(nodes)
+	}
+	c.stopMembers(2)
+	c.execute(0, clientv3.OpPut("key", "value"))
+	require.Equal(t, map[string]string{"key": "value"}, c.readAll(1))
+
+	nodes[3].IsJoining = false
+	require.False(t, isWriteQuorum(nodes, []string{"a", "b", "e"}))
+	require.True(t, isWriteQuorum(nodes, []string{"a", "b", "d"}))
+}

@@ -35,6 +35,8 @@ type Node struct {
 	Zone string `cbor:"8,keyasint,omitempty"`
 	// Role is interpreted by Topology.
 	Role protocol.NodeRole `cbor:"9,keyasint,omitempty"`
+	// IsJoining follows IsUnstarted until the node has the metadata and records its address. Until then, no write waits for it.
+	IsJoining bool `cbor:"20,keyasint,omitempty"`
 }
 
 // FindNode returns the node with the given name.

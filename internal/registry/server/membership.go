@@ -96,7 +96,7 @@ func (n *Node) recordStartedNodes(ctx context.Context) {
 			}
 			_ = n.Metadata.Nodes.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) { // The next call repeats it.
 				if index := slices.Index(nodes, added); index >= 0 && metadata.Topology(nodes).CheckFirstStart(added) == nil {
-					nodes[index].IsUnstarted = false
+					nodes[index].IsUnstarted, nodes[index].IsJoining = false, true
 				}
 				return nodes, nil
 			})
