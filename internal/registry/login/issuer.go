@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -40,7 +41,9 @@ type issuerSet struct {
 }
 
 func newIssuerSet() *issuerSet {
-	return &issuerSet{transport: &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxResponseSize}}
+	shared := transport.NewExternalTransport()
+	shared.MaxResponseHeaderBytes = maxResponseSize
+	return &issuerSet{transport: shared}
 }
 
 // getIssuer takes the issuer of a rule.

@@ -18,9 +18,12 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const attemptTimeout = 15 * time.Second
+
+var receiverTransport = transport.NewExternalTransport()
 
 // slackEscaper keeps text from becoming a link or a mention.
 var slackEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
@@ -95,7 +98,7 @@ func sendEvent(ctx context.Context, webhook settings, event protocol.Event, now 
 	request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
 
 	// A transport follows no redirect, with which the signed event would go to a URL that no admin has set.
-	response, err := http.DefaultTransport.RoundTrip(request)
+	response, err := receiverTransport.RoundTrip(request)
 	if err != nil {
 		return errors.New(classifyFailure(err))
 	}
