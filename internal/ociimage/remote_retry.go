@@ -2,11 +2,12 @@ package ociimage
 
 import (
 	"errors"
+	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/google/go-containerregistry/pkg/v1/remote"
@@ -30,7 +31,7 @@ var (
 // retryingTransport obeys Retry-After, which the registry client ignores.
 type retryingTransport struct {
 	inner http.RoundTripper
-	// answeringOrigins has each scheme and host that has answered. A refused connection to another is a wrong address.
+	// answeringOrigins has each scheme and host that has answered. A network failure of another is a wrong address.
 	answeringOrigins sync.Map
 }
 
@@ -39,7 +40,7 @@ func (t *retryingTransport) RoundTrip(request *http.Request) (*http.Response, er
 	for delay := minRemoteRetryDelay; ; delay = min(2*delay, maxRemoteRetryDelay) {
 		response, err := t.inner.RoundTrip(request)
 		_, hasAnswered := t.answeringOrigins.Load(origin)
-		isOutage, currentDelay := hasAnswered && errors.Is(err, syscall.ECONNREFUSED), delay
+		isOutage, currentDelay := hasAnswered && isNetworkFailure(err), delay
 		if err == nil {
 			t.answeringOrigins.Store(origin, nil)
 			isOutage, currentDelay = slices.Contains(outageStatuses, response.StatusCode), max(delay, parseRetryAfter(response.Header.Get("Retry-After")))
@@ -56,6 +57,12 @@ func (t *retryingTransport) RoundTrip(request *http.Request) (*http.Response, er
 			return nil, err
 		}
 	}
+}
+
+// isNetworkFailure includes the end of a connection that a proxy without a backend has accepted.
+func isNetworkFailure(err error) bool {
+	_, isNetworkError := errors.AsType[net.Error](err)
+	return isNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // parseRetryAfter takes seconds or a date. Its result is not positive for any other value.

@@ -1,8 +1,12 @@
 package ociimage
 
 import (
+	"crypto/tls"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -90,4 +94,40 @@ func TestRemoteSourceRenewsATokenThatIsRefusedWithoutAChallenge(t *testing.T) {
 	requiresToken.Store(true)
 	require.Equal(t, expected, importVersion(t, Importer{}, location))
 	require.EqualValues(t, 2, tokenCount.Load())
+}
+
+// restartingTransport answers its first request, fails with err for 40 s, and then answers again.
+type restartingTransport struct {
+	endTime time.Time
+	err     error
+}
+
+func (f *restartingTransport) RoundTrip(*http.Request) (*http.Response, error) {
+	if f.endTime.IsZero() {
+		f.endTime = time.Now().Add(40 * time.Second)
+	} else if time.Now().Before(f.endTime) {
+		return nil, f.err
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+func TestRemoteRequestsOutlastARestartBehindAProxy(t *testing.T) {
+	t.Parallel()
+	for failure, isRepeated := range map[error]bool{
+		io.EOF: true, io.ErrUnexpectedEOF: true, &net.OpError{Err: syscall.ECONNRESET}: true, &net.OpError{Err: syscall.EHOSTUNREACH}: true,
+		os.ErrDeadlineExceeded: true, &tls.CertificateVerificationError{Err: io.ErrNoProgress}: false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			retrying := &retryingTransport{inner: &restartingTransport{err: failure}}
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://localhost/v2/", nil)
+			require.NoError(t, err)
+			for range 2 {
+				var response *http.Response
+				if response, err = retrying.RoundTrip(request); err == nil {
+					response.Body.Close()
+				}
+			}
+			require.Equal(t, isRepeated, err == nil, failure)
+		})
+	}
 }
