@@ -32,7 +32,9 @@ func (r *restorer) restoreObjects(ctx context.Context, content protocol.Metadata
 		damage, err = r.source.directory.findDamage(ctx, content, uploadIntactObjects)
 	}
 	if err == nil {
-		_, err = durable.ReadUncached(r.source.directory.getPath(indexFileName))
+		if _, err = durable.ReadUncached(r.source.directory.getPath(indexFileName)); err != nil {
+			_, err = durable.ReadUncached(r.source.directory.getPath(indexCopyFileName))
+		}
 	}
 	return damage, err
 }
