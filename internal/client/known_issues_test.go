@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// simulateTrial returns the times at which a large download changes its transport within 10 minutes. It starts on UDP.
+func simulateTrial(getBytesPerSecond func(elapsed time.Duration, isUDP bool) float64) (switchTimes []time.Duration) {
+	var trial transportTrial
+	startTime := time.Now()
+	sample := trialSample{byteCount: protocol.SegmentSize, remainingBytes: 1e9, isUDP: true}
+	for elapsed := time.Duration(0); elapsed < 10*time.Minute; {
+		elapsed += time.Duration(protocol.SegmentSize / getBytesPerSecond(elapsed, sample.isUDP) * float64(time.Second))
+		sample.time = startTime.Add(elapsed)
+		if decision := trial.addSegment(sample); decision != keepTransport {
+			switchTimes, sample.isUDP = append(switchTimes, elapsed), decision == switchToUDP
+		}
+	}
+	return switchTimes
+}
+
+func TestKnownIssueDownloadStaysOnUDPThatIsThrottledTo16Kilobits(t *testing.T) {
+	t.Parallel()
+	movesToTCP := func(udpBytesPerSecond float64) bool {
+		return len(simulateTrial(func(_ time.Duration, isUDP bool) float64 {
+			return map[bool]float64{true: udpBytesPerSecond, false: 600e3}[isUDP]
+		})) == 1
+	}
+	require.True(t, movesToTCP(500e3/8))
+	testenv.ExpectFailure(t, movesToTCP(16e3/8), "the download has not tried TCP within 10 minutes")
+}
+
+func TestKnownIssueShortOverloadOfANodeKeepsADownloadOnTCP(t *testing.T) {
+	t.Parallel()
+	listSwitchTimes := func(overloadDuration time.Duration) []time.Duration {
+		return simulateTrial(func(elapsed time.Duration, _ bool) float64 {
+			return map[bool]float64{true: 32e3, false: 600e3}[elapsed < overloadDuration]
+		})
+	}
+	require.Empty(t, listSwitchTimes(0))
+	switchTimes := listSwitchTimes(30 * time.Second)
+	testenv.ExpectFailure(t, len(switchTimes)%2 == 0, "both transports are equally fast, but the download stays on TCP after", switchTimes)
+}
+
+func TestKnownIssueCommandKeepsDialingTheFormerAddressOfAName(t *testing.T) {
+	t.Parallel()
+	const formerAddress, currentAddress = "127.0.0.2", "127.0.0.3"
+	var dialedAddress string
+	synctest.Test(t, func(t *testing.T) {
+		moveTime := time.Now().Add(time.Second)
+		list := endpointList{endpoints: []*endpoint{{address: "moved.invalid:443", needsLookup: true}}, lookupHost: func(context.Context, string) ([]string, error) {
+			return []string{map[bool]string{true: formerAddress, false: currentAddress}[time.Now().Before(moveTime)]}, nil
+		}}
+		for deadline := moveTime.Add(defaultRetryTimeout); time.Now().Before(deadline) && dialedAddress != currentAddress; time.Sleep(time.Second) {
+			targets, err := list.listTargets(t.Context())
+			require.NoError(t, err)
+			targets[0].recordFailure()
+			dialedAddress = strings.TrimSuffix(targets[0].socketAddress, ":443")
+		}
+	})
+	testenv.ExpectFailure(t, dialedAddress == currentAddress, "the last dial before the retry timeout goes to", dialedAddress)
+}
+
+// callFaultyNode passes a client of two nodes to call. The first node that gets a request of pattern answers with faulty. It returns the
+// first error of three clients, because on an overloaded machine the watchdog can move one of them to the healthy node.
+func callFaultyNode(t *testing.T, pattern string, faulty, healthy http.Handler, call func(*Client) error) error {
+	for range 3 {
+		var faultyHost atomic.Pointer[string]
+		routes := http.NewServeMux()
+		routes.Handle(protocol.Ping.Pattern(), protocol.Ping.NewHandler(func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil }))
+		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			faultyHost.CompareAndSwap(nil, new(request.Host))
+			map[bool]http.Handler{true: faulty, false: healthy}[request.Host == *faultyHost.Load()].ServeHTTP(writer, request)
+		})
+		server := startServer(t, routes, "127.0.0.1:0")
+		client := newTestClient(t, server, server.URL, "https://"+startRelay(t, server.Listener.Addr().String()).address)
+		client.config.RetryTimeout = time.Second
+		if err := call(client); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestKnownIssueFailedJobRestartsOnTheSameNode(t *testing.T) {
+	t.Parallel()
+	newHandler := func(status protocol.JobStatus) http.Handler {
+		return echoJob.Start.NewHandler(func(context.Context, protocol.JobRequest[string]) (protocol.JobStatus, error) { return status, nil })
+	}
+	faulty := newHandler(protocol.JobStatus{State: protocol.JobFailed, Failure: &protocol.Error{Code: protocol.CodeUnavailable, Message: "the pack index has failed"}})
+	healthy := newHandler(protocol.JobStatus{State: protocol.JobSucceeded, Result: protocol.Marshal("text")})
+	err := callFaultyNode(t, echoJob.Start.Pattern(), faulty, healthy, func(client *Client) error {
+		_, err := RunJob(t.Context(), client, echoJob, "text", ignoreProgress)
+		return err
+	})
+	testenv.ExpectFailure(t, err == nil, err)
+}
+
+// An edge that receives no large packets from the core nodes resets each large response after its headers.
+func TestKnownIssueCallStaysOnANodeThatResetsEveryResponse(t *testing.T) {
+	t.Parallel()
+	faulty := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_ = http.NewResponseController(writer).Flush() // The call fails in either case.
+		panic(http.ErrAbortHandler)
+	})
+	err := callFaultyNode(t, echoRoute.Pattern(), faulty, echoHandler, func(client *Client) error {
+		_, err := Call(t.Context(), client, echoRoute, "text")
+		return err
+	})
+	testenv.ExpectFailure(t, err == nil, err)
+}
