@@ -29,7 +29,7 @@ type MetadataStatus struct {
 	StallDuration time.Duration `cbor:"10,keyasint,omitempty" json:"-"`
 	// ConfirmedRevision is one that the node knows a majority of the nodes to have, in two zones. Releases 3 and 4 report 0.
 	ConfirmedRevision int64 `cbor:"11,keyasint,omitempty" json:"-"`
-	// ReachedCount is how many nodes, including itself, have answered the node's last comparison. Releases 3 and 4 report 0.
+	// ReachedCount is how many nodes, including itself, have answered the node's last comparison and lack no Raft connection to it. Releases 3 and 4 report 0.
 	ReachedCount int `cbor:"12,keyasint,omitempty" json:"-"`
 }
 

@@ -50,9 +50,7 @@ func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (stat
 	}
 	status.CommitDuration, status.HasRecentSlowCommit = instance.disk.getCommitDuration(), instance.disk.hasRecentSlowCommit()
 	status.QuorumRoundTrip = time.Duration(m.quorumRoundTrip.Load())
-	if names := instance.reachedNames.Load(); names != nil {
-		status.ReachedCount = len(*names)
-	}
+	status.ReachedCount = int(instance.linkedCount.Load())
 
 	if request.IsScrub {
 		if err := m.scrubUnlessHung(ctx, instance); errors.Is(err, ErrStalled) {
@@ -154,7 +152,9 @@ func (m *Member) runComparisons(ctx context.Context) {
 		statuses, roundTrip := m.compareMetadata(queryContext, false)
 		cancel()
 		if instance != nil && len(statuses) > 0 {
-			instance.reachedNames.Store(new(slices.Collect(maps.Keys(statuses))))
+			names := slices.Collect(maps.Keys(statuses))
+			instance.reachedNames.Store(&names)
+			instance.linkedCount.Store(int64(instance.countLinkedNodes(names)))
 		}
 		m.quorumRoundTrip.Store(int64(min(roundTrip, previousRoundTrip))) // One late answer does not count.
 		previousRoundTrip = roundTrip

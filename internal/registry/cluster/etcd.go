@@ -55,6 +55,8 @@ type etcdInstance struct {
 	isForcedMinority, lacksWriteQuorum atomic.Bool
 	// reachedNames are the nodes that have answered the last comparison, including this one. It is nil before the first.
 	reachedNames atomic.Pointer[[]string]
+	// linkedCount is the result of countLinkedNodes for them.
+	linkedCount atomic.Int64
 
 	checksums     *checksum.Tracker
 	scrubRequests chan struct{}

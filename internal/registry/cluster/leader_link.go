@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -66,6 +67,17 @@ func (i *etcdInstance) getLeaderRaftAddress() string {
 	return ""
 }
 
+// countLinkedNodes returns the number of names, without the other members to which the instance has no Raft connection.
+func (i *etcdInstance) countLinkedNodes(names []string) int {
+	count := len(names)
+	for _, member := range i.Cluster().Members() {
+		if member.ID != i.MemberID() && slices.Contains(names, member.Name) && i.getTransport().ActiveSince(member.ID).IsZero() {
+			count--
+		}
+	}
+	return count
+}
+
 // connectivityCounts has, for each node, in how many consecutive comparisons it has reached more nodes than this one.
 type connectivityCounts map[string]int
 
@@ -77,7 +89,7 @@ func (c *connectivityCounts) listBetterConnectedNodes(statuses map[string]protoc
 	*c = connectivityCounts{}
 	for name, status := range statuses {
 		isSlow := max(status.CommitDuration, status.QuorumRoundTrip) >= slowCommitDuration || !isResponsive(status)
-		if name == selfName || isSlow || status.ReachedCount <= len(statuses) {
+		if name == selfName || isSlow || status.ReachedCount <= statuses[selfName].ReachedCount {
 			continue
 		}
 		if (*c)[name] = previous[name] + 1; (*c)[name] >= minComparisonCount {

@@ -93,7 +93,7 @@ func TestLeaderYieldsToANodeThatKeepsReachingMoreNodes(t *testing.T) {
 	type statusMap = map[string]protocol.MetadataStatus
 	complete := protocol.MetadataStatus{Checksum: "0", ReachedCount: 3}
 	slow := protocol.MetadataStatus{Checksum: "0", ReachedCount: 3, CommitDuration: slowCommitDuration}
-	partitioned, healed := statusMap{"a": {}, "c": complete}, statusMap{"a": {}, "b": complete, "c": complete}
+	partitioned, healed := statusMap{"a": {ReachedCount: 2}, "c": complete}, statusMap{"a": complete, "b": complete, "c": complete}
 	findSuccessors := func(comparisons ...statusMap) (names []string) {
 		var counts connectivityCounts
 		for _, statuses := range comparisons {
@@ -104,7 +104,9 @@ func TestLeaderYieldsToANodeThatKeepsReachingMoreNodes(t *testing.T) {
 
 	require.Equal(t, []string{"c"}, findSuccessors(partitioned, partitioned, partitioned))
 	require.Empty(t, findSuccessors(partitioned, partitioned, healed, partitioned, partitioned))
-	withSlowNode, withNodeDown := statusMap{"a": {}, "c": slow}, statusMap{"a": {}, "c": {Checksum: "0", ReachedCount: 2}}
+	withoutRaftLink := statusMap{"a": {ReachedCount: 2}, "b": {Checksum: "0", ReachedCount: 2}, "c": complete}
+	require.Equal(t, []string{"c"}, findSuccessors(withoutRaftLink, withoutRaftLink, withoutRaftLink))
+	withSlowNode, withNodeDown := statusMap{"a": {ReachedCount: 2}, "c": slow}, statusMap{"a": {ReachedCount: 2}, "c": {Checksum: "0", ReachedCount: 2}}
 	require.Empty(t, findSuccessors(withSlowNode, withSlowNode, withSlowNode))
 	require.Empty(t, findSuccessors(withNodeDown, withNodeDown, withNodeDown))
 }
