@@ -54,6 +54,8 @@ type TagRecord struct {
 	// Robots, unless nil, describes single robots of the site: see ApplyOverride. The other fields describe all other robots,
 	// so an agent of release 3 is right to ignore it. It is never stored in the registry.
 	Robots *RobotOverrides `cbor:"60,keyasint,omitempty" json:"-"`
+	// IsTagVersion marks a record with Site whose Version is the tag's own. Releases 3 and 4 omit it. It is never stored in the registry.
+	IsTagVersion bool `cbor:"61,keyasint,omitempty" json:"-"`
 }
 
 // GetEventSequence returns the sequence of the change that produced r, which is comparable between sites.

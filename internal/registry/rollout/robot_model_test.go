@@ -83,6 +83,7 @@ func (m *tagModel) checkRobotRecords(previous protocol.TagEvent, versionCount in
 			"unselected version":    key != 3 || received.Version == actual.Version,
 			"sequence":              actual.Sequence == expected.Sequence && actual.Sequence > previous.GetLastSequence(),
 			"site of an override":   !hasOverride || (actual.Site == site && actual.Sequence > m.event.Sequence),
+			"tag's own version":     received.IsTagVersion == (received.Site != "" && received.Version == m.event.Version),
 			"retry sequence":        actual.RetrySequence == expected.RetrySequence,
 			"rollback sequence":     actual.RollbackSequence >= robot.cancelSequence,
 			"own version is usable": !actual.Withdrawn.HasVersion(actual.Version),

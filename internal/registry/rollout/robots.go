@@ -102,6 +102,7 @@ func BuildSiteRecord(event protocol.TagEvent, site string, getContent func(proto
 	if record.Site == "" {
 		record.Recipient = site
 	}
+	record.IsTagVersion = record.Site != "" && record.Version == event.Version
 	state, hasLog := event.SiteRecords.(*State)
 	if !hasLog {
 		return record, nil
