@@ -119,6 +119,7 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 	}
 	supervisor := activation.Supervisor{Options: config.Activation, Store: d.robot.store, Followed: config.Followed, Logger: config.Logger}
 	supervisor.PublishHealth, supervisor.PublishImages = d.robot.coordinator.PublishHealth, d.robot.updater.PublishImages
+	supervisor.ListDamagedInstances = instances.ListDamagedInstances
 	supervisor.RefreshTag = func(ctx context.Context, tag protocol.Reference) error {
 		_, err := d.robot.coordinator.Resolve(ctx, tag)
 		return err

@@ -12,5 +12,5 @@ Two kinds cannot hold the inode, and are omitted: the snapshotter's mount withou
 
 **Cost.** A container that never opened the file is restarted too. The access verifier sees only the store, so a file that it quarantines marks no other container.
 
-**Test.** `TestMountWithACorruptFileIsReportedAndRestartedOnce`, and the others in `rootfs/damage_test.go`.
+**Test.** `TestMountWithACorruptFileIsReportedUntilItEnds`, and the others in `rootfs/damage_test.go`.
 `TestContainerdRefusesCorruptImageUntilRepaired` expected `wisp verify` to succeed beside such a container. It now expects the failure, and success once that container has ended.

@@ -9,6 +9,6 @@
 **Fix.** The stored record lists the held versions that only a rollout or pin has named. When the site or the key changes, they and the former site's withdrawals become former versions: one may stay active,
 but is never confirmed or activated until a record names it. That needs nothing from the registry, and also covers pins.
 
-**Cost.** A moved robot that holds only such versions has no fallback. A record does not show whether it is a site's for a pin of the site or of another robot, so both count.
+**Cost.** A moved robot that holds only such versions has no fallback. The first version also counted [another robot's pin](other-robots-pin-removes-fallback.md).
 
 **Test.** `TestRobotDoesNotReturnToAVersionOfItsFormerSiteOrKey`, `TestMovedRobotReturnsToAVersionThatTheTagHasNamed`.

@@ -10,6 +10,6 @@
 names use the image that the symlink names. Switching the symlink with the state was rejected: it would precede `on_ready`, and still leave a gap for a crash.
 The first version made a newer map wait for the whole health check of a broken one, which a script showed. That check now copies in the background, and ends when the copy is ready.
 
-**Cost.** A copy takes its space before the window opens. Without the agent, `wisp pull` and `wisp activate` no longer change what such a reference starts. A first image starts before it has files.
+**Cost.** A copy takes its space before the window opens. Without the agent, `wisp pull` and `wisp activate` no longer change what such a reference starts. The first version left out [a first image](wiped-robot-mixes-image-and-directory.md).
 
 **Test.** `TestStartsGetTheVersionThatTheSymlinkNames`, `TestImageBecomesActiveOnlyWithItsFiles`, `TestNewerFilesEndARunningHealthCheck`.

@@ -13,6 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/permit"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/base/notify"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -59,6 +60,7 @@ type Store interface {
 	ConfigureActivation(isManual bool, checkedReferences []string) error
 	SetActivationCheck(isRequired bool) error
 	SetDeferralReason(reference, reason string) error
+	SetUnpreparedManifest(reference string, root object.Digest) error
 	SetPermit(permit store.Permit)
 	ListReferences() (map[string]store.ReferenceStatus, error)
 	TryLockExclusive() (*store.ExclusiveLock, error)
@@ -71,6 +73,7 @@ type Store interface {
 	SetWaitReason(step store.Activation, reason string) error
 	BeginStep(ctx context.Context, step store.Activation) error
 	RestartSteps(step store.Activation) error
+	MarkRestartRequested(damaged store.DamagedInstance) error
 	FinishStep(step store.Activation, failure error) error
 	FinishRepeatedCheck(step store.Activation, failure error, isRecordTrusted bool) error
 	AddSoakedDuration(step store.Activation, duration time.Duration) error
@@ -90,6 +93,9 @@ type Supervisor struct {
 	// RefreshTag stores the registry's present record of a tag. It is required for a rollout with stages.
 	RefreshTag func(context.Context, protocol.Reference) error
 
+	// ListDamagedInstances, unless nil, returns the mounts and containers that the activation hook should replace.
+	ListDamagedInstances func(context.Context) []store.DamagedInstance
+
 	// PublishHealth, unless nil, receives the results of the repeated health checks whenever they change.
 	PublishHealth func([]protocol.ImageHealth)
 	// PublishImages, unless nil, shows the site at once that a health check has changed the store.
@@ -103,6 +109,8 @@ type Supervisor struct {
 	// storeResult, unless nil, writes a result that the disk has refused. No step begins until it succeeds.
 	storeResult func() error
 	retries     map[string]retry
+	// copyFailureTime is that of the latest failure that recordCopyResult has stored.
+	copyFailureTime time.Time
 	// lock, unless nil, is kept from a change of the active image until its hook has ended.
 	lock *store.ExclusiveLock
 	// lockRequest, unless nil, is the result of requestLock.
@@ -167,7 +175,7 @@ func (s *Supervisor) advanceAll(ctx context.Context) (hasAdvanced bool, err erro
 
 	s.maintainSlot(ctx, statuses)
 	s.removeUnusedVerifications(statuses)
-	for _, step := range s.listSteps(statuses) {
+	for _, step := range append(s.listSteps(statuses), s.listInstanceReplacements(ctx, statuses)...) {
 		stepErr := step(ctx)
 		if stepErr == nil || errors.Is(stepErr, store.ErrStepObsolete) {
 			return true, err

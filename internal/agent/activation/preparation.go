@@ -50,12 +50,29 @@ func (s *Supervisor) prepareSelectedFiles(ctx context.Context, image store.Image
 	if prepareFiles == nil { // A read-only disk has kept an earlier configuration.
 		return nil
 	}
-	if err := s.runPreparation(func() error { return prepareFiles(ctx, image) }, func() {
+	err := s.runPreparation(func() error { return prepareFiles(ctx, image) }, func() {
 		_ = s.Store.SetDeferralReason(image.Reference, fmt.Sprintf("%v: %v", store.ErrUnprepared, errSlowCopy)) // It is only shown.
-	}); err != nil {
+	})
+	if ctx.Err() == nil {
+		s.recordCopyResult(image, err)
+	}
+	if err != nil {
 		return fmt.Errorf("%w: %w", store.ErrUnprepared, err)
 	}
 	return nil
+}
+
+// recordCopyResult lets the store select the fallback in place of a ready image whose copy fails. If both copies fail, the selection
+// alternates every maxRetryDelay. The next copy repeats a failed write.
+func (s *Supervisor) recordCopyResult(image store.Image, failure error) {
+	statuses, _ := s.Store.ListReferences()
+	switch stored := statuses[image.Reference].UnpreparedManifest; {
+	case failure == nil && stored == image.Manifest:
+		_ = s.Store.SetUnpreparedManifest(image.Reference, object.Digest{})
+	case failure != nil && stored != image.Manifest && (stored.IsZero() || time.Since(s.copyFailureTime) >= maxRetryDelay):
+		s.copyFailureTime = time.Now()
+		_ = s.Store.SetUnpreparedManifest(image.Reference, image.Manifest)
+	}
 }
 
 // backgroundCopy is a call of Actions.PrepareFiles for image. result is nil unless one is running.

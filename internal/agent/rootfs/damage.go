@@ -2,12 +2,15 @@ package rootfs
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -24,11 +27,25 @@ func (i *instance) createFlag(name string) error {
 // ListDamagedInstances returns the mounts and containers that existed when a file or layer of their image was found to be damaged.
 func (m *Manager) ListDamagedInstances(ctx context.Context) ([]store.DamagedInstance, error) {
 	damaged, err := m.store.ListDamagedInstances(ctx)
-	if len(damaged) > 0 && requireRoot() == nil {
+	if requireRoot() != nil {
+		damaged = slices.DeleteFunc(damaged, func(candidate store.DamagedInstance) bool { return hasInstanceEnded(candidate.Path) })
+	} else if len(damaged) > 0 {
 		m.removeStaleInstances()
 		damaged, err = m.store.ListDamagedInstances(ctx)
 	}
 	return slices.DeleteFunc(damaged, func(candidate store.DamagedInstance) bool { return isIdleLowerLayer(candidate.Path) }), err
+}
+
+// hasInstanceEnded is for a process without root, which can neither open nor remove directory. It reports whether no process locks
+// or has mounted that instance, and is false if /proc hides other users' processes.
+func hasInstanceEnded(directory string) bool {
+	var stat unix.Stat_t
+	locks, err := os.ReadFile("/proc/locks")
+	if errors.Join(err, unix.Stat(directory, &stat), unix.Access("/proc/1/mountinfo", unix.R_OK)) != nil {
+		return false
+	}
+	isLocked := strings.Contains(string(locks), fmt.Sprintf(":%d ", stat.Ino)) // On btrfs, the device differs from that of stat.
+	return !isLocked && !isInMountTables("/proc/[0-9]*/mountinfo", directory)
 }
 
 // DescribeInstance returns the name of damaged in the mount table and in runc.

@@ -1,8 +1,12 @@
 package rootfs_test
 
 import (
+	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,7 +35,7 @@ func (f *fixture) countDamagedInstances(t *testing.T) int {
 	return len(damaged)
 }
 
-func TestMountWithACorruptFileIsReportedAndRestartedOnce(t *testing.T) {
+func TestMountWithACorruptFileIsReportedUntilItEnds(t *testing.T) {
 	t.Parallel()
 	image := storetest.NewImage("file")
 	f := newFixture(t, image)
@@ -39,27 +43,55 @@ func TestMountWithACorruptFileIsReportedAndRestartedOnce(t *testing.T) {
 	mountPoint := f.mountImage(t, rootfs.MountOptions{})
 	monitor, err := runtimes.NewInstanceMonitor(f.dataDirectory)
 	require.NoError(t, err)
-	requireActivationNumber := func(expected uint64) {
+	requireReport := func() {
 		t.Helper()
 		require.ErrorContains(t, monitor.CheckInstances(t.Context()), "may read a damaged file")
 		require.Contains(t, monitor.ListFailures(t.Context()), reference)
+		require.Len(t, monitor.ListDamagedInstances(t.Context()), 1)
 		statuses, err := f.store.ListReferences()
 		require.NoError(t, err)
-		require.Equal(t, expected, statuses[reference].Number)
+		require.EqualValues(t, 1, statuses[reference].Number, "only the supervisor restarts the steps")
 	}
 
 	f.quarantineFile(t, "unrelated")
 	require.NoError(t, monitor.CheckInstances(t.Context()))
 	f.quarantineFile(t, "file")
-	requireActivationNumber(1)
+	requireReport()
 	image.MakeReady(t, f.store, reference, 1)
 	require.Equal(t, "file", readText(t, f.mountImage(t, rootfs.MountOptions{}), "file"))
-	requireActivationNumber(2)
-	requireActivationNumber(2)
+	requireReport()
 
 	f.removeMount(t, mountPoint)
 	testenv.WaitUntil(t, func() bool { return monitor.CheckInstances(t.Context()) == nil })
 	require.Empty(t, monitor.ListFailures(t.Context()))
+}
+
+func TestUnprivilegedUserReportsADamagedMountOnlyUntilItEnds(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	const userID = 65534
+	image := storetest.NewImage("file")
+	f := newFixture(t, image)
+	directory := filepath.Dir(f.dataDirectory)
+	require.NoError(t, exec.Command("cp", testenv.BuildWisp(t), directory).Run())
+	require.NoError(t, filepath.WalkDir(filepath.Dir(directory), func(path string, _ fs.DirEntry, _ error) error {
+		return os.Lchown(path, userID, userID)
+	}))
+	isReported := func() bool {
+		command := exec.Command(filepath.Join(directory, "wisp"), "verify", "--data-dir", f.dataDirectory)
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: userID, Gid: userID}}
+		output, _ := command.CombinedOutput() // The output states the result.
+		return strings.Contains(string(output), "may read a damaged file")
+	}
+
+	mountPoint := f.mountImage(t, rootfs.MountOptions{})
+	f.quarantineFile(t, "file")
+	image.MakeReady(t, f.store, reference, 1)
+	require.Equal(t, 1, f.countDamagedInstances(t))
+	require.True(t, isReported())
+	require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) // Unlike removeMount, it leaves the instance.
+	require.NoError(t, os.Remove(mountPoint))
+	testenv.WaitUntil(t, func() bool { return !isReported() })
 }
 
 func TestMountAboveADamagedLayerIsReported(t *testing.T) {

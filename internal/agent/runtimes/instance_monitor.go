@@ -56,8 +56,15 @@ func (m *InstanceMonitor) ListFailures(context.Context) map[string]string {
 	return nil
 }
 
-// CheckInstances fails if an instance is damaged. Once the active image of such an instance is repaired, it makes the activation
-// hook run again, one time, which should replace the instance.
+// ListDamagedInstances reads them anew, unless the latest CheckInstances has found none. That also reports any error.
+func (m *InstanceMonitor) ListDamagedInstances(ctx context.Context) (instances []store.DamagedInstance) {
+	if m.failures.Load() != nil {
+		instances, _ = m.manager.ListDamagedInstances(ctx)
+	}
+	return instances
+}
+
+// CheckInstances fails if an instance is damaged.
 func (m *InstanceMonitor) CheckInstances(ctx context.Context) error {
 	instances, err := m.manager.ListDamagedInstances(ctx)
 	if len(instances) == 0 {
@@ -69,7 +76,7 @@ func (m *InstanceMonitor) CheckInstances(ctx context.Context) error {
 	statuses, listErr := m.store.ListCheckedReferences(ctx)
 	err = errors.Join(err, listErr)
 
-	failures, isRestarted := map[string]string{}, map[string]bool{}
+	failures := map[string]string{}
 	for _, instance := range instances {
 		failure := fmt.Errorf("the container or mount %s may read a damaged file: create it again", rootfs.DescribeInstance(instance))
 		err = errors.Join(err, failure)
@@ -77,17 +84,6 @@ func (m *InstanceMonitor) CheckInstances(ctx context.Context) error {
 			if hasManifest(status, instance.Manifest) {
 				failures[reference] = failure.Error()
 			}
-			if instance.IsRestartRequested || status.Active.Manifest != instance.Manifest || status.ActiveRefusal != nil {
-				continue
-			}
-			var restartErr error
-			if !isRestarted[reference] {
-				restartErr = m.store.RestartSteps(status.Activation)
-			}
-			if isRestarted[reference] = restartErr == nil; restartErr == nil {
-				restartErr = m.store.MarkRestartRequested(instance)
-			}
-			err = errors.Join(err, restartErr)
 		}
 	}
 	m.failures.Store(&failures)

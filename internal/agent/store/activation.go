@@ -56,6 +56,8 @@ type Activation struct {
 	WaitReason string `json:"wait_reason,omitempty"`
 	// DeferralReason is the condition of checkRestart that another image, or the hook of Active, last lacked.
 	DeferralReason string `json:"deferral_reason,omitempty"`
+	// UnpreparedManifest is that of the latest selected image whose copy for a published directory has failed, or zero.
+	UnpreparedManifest object.Digest `json:"unprepared_manifest,omitzero"`
 	// HookExemption is that of the change to Active, until its hook has succeeded.
 	HookExemption Exemption `json:"hook_exemption,omitempty"`
 	// IsOnTrial is set from the start of the first step of Active until PhaseHealthy.

@@ -3,8 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -14,6 +16,7 @@ import (
 // A reference with a published directory changes in two writes: that of the state, and the rename of the directory's symlink.
 // The change of its active image waits for the copy of the files: see Conditions.Files. Between the writes, which a crash or
 // "wisp activate" can separate for long, starts use the image that the symlink names. So they never get files of two versions.
+// A first image is active at once, and its starts are refused until the symlink names it.
 
 // ErrUnprepared starts the DeferralReason of an image whose files are not in their directory.
 var ErrUnprepared = errors.New("the agent has not yet copied the files to their directory")
@@ -49,7 +52,15 @@ func (s *Store) ListPublishedDirectories() (map[string]PublishedDirectory, error
 	return current.Directories, nil
 }
 
-// restoreDirectories undoes a write by a command of an earlier release, which drops them.
+// SetUnpreparedManifest stores Activation.UnpreparedManifest.
+func (s *Store) SetUnpreparedManifest(reference string, root object.Digest) error {
+	return s.updatePointer(reference, func(_ *state, p *Pointer) error {
+		p.UnpreparedManifest = root
+		return nil
+	})
+}
+
+// restoreDirectories applies a SetPublishedDirectories that the disk has refused.
 func (s *Store) restoreDirectories(current *state) {
 	if directories := s.directories.Load(); directories != nil {
 		current.Directories = *directories
@@ -64,7 +75,10 @@ func (s *state) readPublishedImages() {
 		if p.Phase != PhaseApplying {
 			continue
 		}
-		target, _ := os.Readlink(directory.LinkPath) // Without files, there is no other version to mix with.
+		target, isVisible := directory.readLink()
+		if !isVisible {
+			continue
+		}
 		candidates := []Image{p.Active, p.Current, p.Previous, p.Fallback}
 		for _, record := range s.Manifests {
 			candidates = append(candidates, Image{Reference: reference, Version: record.Version, Manifest: record.Manifest})
@@ -72,11 +86,20 @@ func (s *state) readPublishedImages() {
 		isPublished := func(image Image) bool { return strings.Contains(target, directory.FormatCopyID(image.Manifest)) }
 		if index := slices.IndexFunc(candidates, isPublished); index > 0 {
 			s.publishedImages[reference] = candidates[index]
+		} else if index < 0 {
+			s.publishedImages[reference] = Image{}
 		}
 	}
 }
 
-// getStartImage returns the image that a start of reference gets.
+// readLink returns "" if there is no symlink. isVisible is false for a process that lacks the directory, as in another mount namespace.
+func (d PublishedDirectory) readLink() (target string, isVisible bool) {
+	target, err := os.Readlink(d.LinkPath)
+	_, directoryErr := os.Stat(filepath.Dir(d.LinkPath))
+	return target, directoryErr == nil && !errors.Is(err, fs.ErrPermission)
+}
+
+// getStartImage returns the image that a start of reference gets, or zero if it is refused.
 func (s *state) getStartImage(reference string) Image {
 	if published, found := s.publishedImages[reference]; found {
 		return published

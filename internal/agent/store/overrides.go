@@ -12,12 +12,11 @@ import (
 // hasOverride reports whether r.Version may be other than the tag's own.
 func (r TagRecord) hasOverride() bool {
 	_, signed := decodeTagRecord(r.Signed)
-	return signed.Site != "" || signed.Version != r.Version && !signed.Version.IsZero()
+	return (signed.Site != "" && !signed.IsTagVersion) || (signed.Version != r.Version && !signed.Version.IsZero())
 }
 
-// setOverrideVersions sets that field and FormerVersions of next, which is about to replace the record of reference.
-func (s *state) setOverrideVersions(reference string, next *TagRecord) {
-	stored, held := s.Tags[reference], s.listHeldVersions(reference)
+// setOverrideVersions sets that field and FormerVersions of next, which replaces stored. held is from listHeldVersions.
+func setOverrideVersions(next *TagRecord, stored TagRecord, held []object.Digest) {
 	if stored.OverrideVersions == nil && stored.hasOverride() {
 		stored.OverrideVersions = []object.Digest{stored.Version}
 	}

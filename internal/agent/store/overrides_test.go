@@ -1,11 +1,14 @@
 package store
 
 import (
+	"encoding/json"
 	"errors"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -115,4 +118,68 @@ func TestHookThatHasNotBegunKeepsNoRestartSlot(t *testing.T) {
 	require.False(t, status.IsRestarting())
 	status.AttemptCount = 1
 	require.True(t, status.IsRestarting())
+}
+
+func TestPinOfAnotherRobotLeavesAMovedRobotItsFallback(t *testing.T) {
+	t.Parallel()
+	r := newScriptedRobot(t)
+	r.receiveRecord(1, protocol.TagRecord{Site: "lab", IsTagVersion: true})
+	r.finishSteps(nil)
+	r.site = "depot"
+	r.receiveRecord(2, protocol.TagRecord{})
+	require.Equal(t, object.Digest{1}, r.finishSteps(errors.New("unhealthy")).Active.Version)
+}
+
+// rewriteAsRelease4 stores the state, drops the fields that release 4 lacks, applies modify to the rest, and reads the result.
+func (r *scriptedRobot) rewriteAsRelease4(modify func()) {
+	s := &Store{directory: r.TempDir()}
+	require.NoError(r, s.readStateCopies().writeState(r.state))
+	path := s.getPath(stateFiles[0])
+	r.state = &state{}
+	content, err := os.ReadFile(path)
+	require.NoError(r, err)
+	require.NoError(r, json.Unmarshal(content, r.state))
+
+	dropFields := func() {
+		record := r.state.Tags[modelReference]
+		record.OverrideVersions, record.FormerVersions = nil, nil
+		r.state.Tags[modelReference], r.state.IsExtended, r.state.IsManualForEarlierReleases = record, false, false
+	}
+	dropFields()
+	modify()
+	dropFields()
+	r.state.Generation++
+	require.NoError(r, durable.WriteJSON(path, r.state, sharedFileMode))
+	r.state, err = s.readState()
+	require.NoError(r, err)
+}
+
+func TestCommandOfRelease4RestoresNoFormerVersion(t *testing.T) {
+	t.Parallel()
+	writes := map[string]func(*scriptedRobot){
+		"before the move": func(r *scriptedRobot) {
+			r.receiveRecord(4, protocol.TagRecord{Site: "lab"})
+			r.rewriteAsRelease4(func() {})
+			r.site = "depot"
+			r.receiveRecord(3, protocol.TagRecord{})
+		},
+		"after the move": func(r *scriptedRobot) {
+			r.site = "depot"
+			r.state.IsActivationManual = true // It stands for the update lock.
+			r.receiveRecord(3, protocol.TagRecord{})
+			r.state.IsActivationManual = false
+			r.rewriteAsRelease4(r.activateSelected)
+		},
+	}
+	for name, write := range writes {
+		t.Run(name, func(t *testing.T) {
+			r := newScriptedRobot(t)
+			r.receiveRecord(1, protocol.TagRecord{})
+			r.finishSteps(nil)
+			r.receiveRecord(2, protocol.TagRecord{Site: "lab"})
+			r.finishSteps(nil)
+			write(r)
+			require.Equal(t, object.Digest{1}, r.finishSteps(errors.New("unhealthy")).Active.Version)
+		})
+	}
 }

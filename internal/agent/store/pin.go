@@ -139,7 +139,9 @@ func (s *Store) listPinnedManifests(records []manifestRecord) (roots []object.Di
 
 	if current, err := s.readState(); err == nil { // Without a state, no reference starts.
 		for _, image := range current.publishedImages {
-			roots = append(roots, image.Manifest)
+			if !image.Manifest.IsZero() {
+				roots = append(roots, image.Manifest)
+			}
 		}
 	}
 	instanceRoots, err := s.ListInstanceManifests() // An instance is created under a pin, so it is listed second.

@@ -10,6 +10,7 @@ import (
 type ReferenceStatus struct {
 	Pointer
 	// StartImage is the one that starts get. It is Active, unless a published directory still has the files of another.
+	// It is zero while that directory has no files of a held image.
 	StartImage Image
 	// IsStartImageUsable means that StartImage is eligible and has not failed.
 	IsStartImageUsable bool
@@ -17,6 +18,8 @@ type ReferenceStatus struct {
 	Selected Image
 	// ChangeConditions are those of the change to Selected, and StepConditions those of the step that is due for Active.
 	ChangeConditions, StepConditions Conditions
+	// HookConditions are the StepConditions that RestartSteps would cause.
+	HookConditions Conditions
 	// CurrentRefusal and ActiveRefusal, unless nil, state why no hook runs for that image. They are from checkEligibility.
 	CurrentRefusal, ActiveRefusal error
 	// UnsignedImages are those of Current, Active, Fallback and StartImage that must not start, because they lack a required signature.
@@ -40,6 +43,11 @@ type ReferenceStatus struct {
 func (r ReferenceStatus) NeedsStep() bool {
 	isDue := r.Phase == PhaseApplying || r.Phase == PhaseChecking
 	return isDue && r.findRejection(r.Active) == "" && r.ActiveRefusal == nil
+}
+
+// CanRepeatHook reports whether the activation hook may run again for the active image, and no run of it is due anyway.
+func (r ReferenceStatus) CanRepeatHook() bool {
+	return r.Phase != PhaseApplying && r.Selected == r.Active && r.findRejection(r.Active) == "" && r.ActiveRefusal == nil
 }
 
 // IsUnsigned reports whether image is one of UnsignedImages.
@@ -91,6 +99,7 @@ func (s *state) describeReference(reference string) ReferenceStatus {
 	status.IsStartImageUsable = s.isUsableFallback(&p, status.StartImage)
 	status.ChangeConditions = s.listChangeConditions(status.Selected, s.selectExemption(p, status.Selected))
 	status.StepConditions = s.listConditions(reference, p.getStepExemption())
+	status.HookConditions = s.listConditions(reference, p.HookExemption)
 	status.IsDamaged = !s.isComplete(p.Current) || !s.isComplete(p.Active)
 	status.IsSoaking = s.isSoaking(p.Active)
 	status.SoakDuration, status.StageSoakDuration = s.getSoakDurations(reference)

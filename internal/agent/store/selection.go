@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 // This file selects and changes the active image of a reference. It performs no I/O.
@@ -30,6 +32,9 @@ func (s *state) selectActive(p Pointer) Image {
 	needsFallback := isRejected || hasBlockedStep || (isAutomatic && isWithdrawn)
 	if fallback, found := s.selectFallback(p); found && needsFallback {
 		candidates = append(candidates, fallback)
+		if p.UnpreparedManifest == p.Current.Manifest { // The copy may never succeed, or need the space of the active image's.
+			slices.Reverse(candidates)
+		}
 	}
 	if isAutomatic && isWithdrawn { // Even a rejected image is preferable.
 		candidates = append(candidates, p.Current)
@@ -75,7 +80,7 @@ func (s *state) setActive(p *Pointer, image Image, present preconditions) error 
 	if err := s.checkRestart(image, s.listChangeConditions(image, exemption), present); err != nil {
 		return err
 	}
-	p.HookExemption, p.DeferralReason, p.IsOnTrial = exemption, "", false
+	p.HookExemption, p.DeferralReason, p.IsOnTrial, p.UnpreparedManifest = exemption, "", false, object.Digest{}
 	if p.Fallback == (Image{}) && p.findRejection(p.Active) == "" && s.isChecked(image.Reference) {
 		p.Fallback = p.Active
 	}

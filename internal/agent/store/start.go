@@ -31,6 +31,9 @@ func (i Image) FormatContentReference() string {
 func (s *state) resolveImage(reference string) (Image, error) {
 	if _, found := s.Pointers[reference]; found {
 		image := s.getStartImage(reference)
+		if image == (Image{}) {
+			return image, fmt.Errorf("%s cannot start: %w", reference, ErrUnprepared)
+		}
 		return image, s.checkActiveStart(image)
 	}
 	_, digest, _ := strings.Cut(reference, "@")

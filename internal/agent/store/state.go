@@ -48,8 +48,12 @@ type state struct {
 	Publishers       publisherPolicy `json:"publishers,omitzero"`
 	// Directories is the argument of the last SetPublishedDirectories.
 	Directories map[string]PublishedDirectory `json:"directories,omitempty"`
+	// IsExtended is false after a write by release 3 or 4. It and IsManualForEarlierReleases are described in state_extension.go.
+	IsExtended                 bool `json:"is_extended,omitempty"`
+	IsManualForEarlierReleases bool `json:"is_manual_for_earlier_releases,omitempty"`
 
-	// publishedImages has, by reference, the image that a directory still shows in place of the active one. Only readState sets it.
+	// publishedImages has, by reference, the image that a directory still shows in place of the active one. That image is zero
+	// if the directory has no files of a held image. Only readState sets it.
 	publishedImages map[string]Image
 }
 

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -93,6 +94,8 @@ func readStateCopy(path string, other stateCopy) stateCopy {
 		result.state = other.state
 	} else if result.state, err = decodeState(result.content); err != nil {
 		result.err = fmt.Errorf("read %s: %w", path, err)
+	} else {
+		result.state.restoreExtension(filepath.Dir(path))
 	}
 	return result
 }
@@ -165,6 +168,7 @@ func (s *Store) repairState() error {
 
 func (s *Store) rebuildState(copies stateCopies, cause error) error {
 	rebuilt := newState()
+	rebuilt.restoreExtension(s.directory)
 	for shard := 0; shard < shardCount && !rebuilt.HasUnreferencedContent; shard++ {
 		names, err := s.listNames(formatShardPath(shard))
 		rebuilt.HasUnreferencedContent = len(names) > 0 || err != nil
@@ -184,7 +188,7 @@ func (s *Store) rebuildState(copies stateCopies, cause error) error {
 // writeState requires the state lock. It succeeds once one copy is durable.
 func (c stateCopies) writeState(updated *state) error {
 	updated.FormatVersion, updated.Generation = formatVersion, updated.Generation+1
-	content, err := durable.EncodeJSON(updated)
+	content, err := durable.EncodeJSON(updated.writeExtension(filepath.Dir(c[0].path)))
 	if err != nil {
 		return err
 	}

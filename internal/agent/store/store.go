@@ -126,15 +126,17 @@ func OpenWithoutState(dataDirectory string) (*Store, error) {
 	return newStore(dataDirectory)
 }
 
-// RemoveAll deletes all but the update lock, which a container may have mounted. No other process may be using the store.
+// RemoveAll deletes all but the update lock, which a container may have mounted, and the locations of the published directories,
+// whose files remain. No other process may be using the store.
 func (s *Store) RemoveAll() error {
 	if err := s.UnsealObjects(); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(s.directory)
 	err = errors.Join(err, s.RemoveMemoryMarkers())
+	hasDirectories := len(readExtension(s.directory).Directories) > 0
 	for _, entry := range entries {
-		if entry.Name() != updateLockFile {
+		if entry.Name() != updateLockFile && (entry.Name() != extensionFile || !hasDirectories) {
 			err = errors.Join(err, os.RemoveAll(s.getPath(entry.Name())))
 		}
 	}

@@ -55,7 +55,7 @@ func (s *Store) RecordTag(reference string, record TagRecord) (TagRecord, error)
 
 func (s *state) setTag(reference string, record TagRecord) {
 	s.setUnlistedWithdrawals(reference, &record)
-	s.setOverrideVersions(reference, &record)
+	setOverrideVersions(&record, s.Tags[reference], s.listHeldVersions(reference))
 	s.storeTag(reference, record)
 }
 

@@ -1,0 +1,91 @@
+package datadirectory_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
+)
+
+func (f *fixture) getDataDirectory() string {
+	return filepath.Dir(filepath.Dir(f.store.LayerDirectory()))
+}
+
+func TestFirstImageStartsOnlyWithItsFiles(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	first := storetest.NewImage("first").MakeReady(t, f.store, f.Reference.String(), 1)
+	_, err := f.store.ResolveImage(first.Reference)
+	require.ErrorIs(t, err, store.ErrUnprepared)
+
+	require.NoError(t, f.Publish(t.Context(), f.store, first))
+	_, err = f.store.ResolveImage(first.Reference)
+	require.NoError(t, err)
+}
+
+func TestImageDoesNotStartBesideTheFilesOfALostVersion(t *testing.T) {
+	t.Parallel()
+	losses := map[string]func(*fixture) error{
+		"wipe": func(f *fixture) error { return f.store.RemoveAll() },
+		"state": func(f *fixture) error {
+			directory := store.GetDirectory(f.getDataDirectory())
+			require.NoError(f.t, os.Remove(filepath.Join(directory, "state.json")))
+			return os.Remove(filepath.Join(directory, "state-copy.json"))
+		},
+	}
+	for name, loseVersion := range losses {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, t.TempDir())
+			f.publishMap("first")
+			err := loseVersion(f)
+			require.NoError(t, err)
+			f.store, err = store.Open(f.getDataDirectory())
+			require.NoError(t, err)
+
+			second := f.storeMap("second")
+			_, err = f.store.ResolveImage(second.Reference)
+			require.ErrorIs(t, err, store.ErrUnprepared)
+			require.NoError(t, f.Publish(t.Context(), f.store, second))
+			actual, err := f.store.ResolveImage(second.Reference)
+			require.NoError(t, err)
+			require.Equal(t, second, actual)
+		})
+	}
+}
+
+// runBesideAWaitingImage runs a command of binary while an image lacks its files, and reports whether that image is still inactive.
+func runBesideAWaitingImage(t *testing.T, binary string, buildArguments func(reference string) []string) bool {
+	f := newFixture(t, t.TempDir())
+	f.publishMap("first")
+	reference := f.Reference.String()
+	second := storetest.NewImage("second").MakeReady(t, f.store, reference, 2)
+	output, err := exec.Command(binary, append([]string{"--data-dir", f.getDataDirectory()}, buildArguments(reference)...)...).CombinedOutput()
+	require.NoError(t, err, string(output))
+
+	reopened, err := store.OpenExisting(f.getDataDirectory())
+	require.NoError(t, err)
+	statuses, err := reopened.ListReferences()
+	require.NoError(t, err)
+	require.Equal(t, second, statuses[reference].Selected)
+	require.NotEqual(t, second, statuses[reference].StartImage)
+	return statuses[reference].Active != second // The starts of an earlier release use Active.
+}
+
+func TestLockOfAnEarlierReleaseActivatesNoImageWithoutItsFiles(t *testing.T) {
+	t.Parallel()
+	for _, binary := range []string{testenv.BuildRelease3(t), testenv.BuildRelease4(t)} {
+		require.True(t, runBesideAWaitingImage(t, binary, func(string) []string { return []string{"lock", "--", "true"} }), binary)
+	}
+}
+
+func TestKnownIssueActivateOfRelease4StartsAnImageWithoutItsFiles(t *testing.T) {
+	t.Parallel()
+	isInactive := runBesideAWaitingImage(t, testenv.BuildRelease4(t), func(reference string) []string { return []string{"activate", reference} })
+	testenv.ExpectFailure(t, isInactive, "starts of release 4 get the image before its files")
+}

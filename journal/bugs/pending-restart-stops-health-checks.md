@@ -1,0 +1,13 @@
+# A hook that waited for the window stopped the health checks
+
+**Found by.** An independent model's test.
+
+**How it showed.** A mounted file was repaired outside the activation window. No health check ran until the window opened, even after the mount had ended.
+
+**Cause.** The [monitor of damaged instances](container-keeps-corrupt-file-after-repair.md) restarted the steps at once. Checks are repeated only in the healthy phase, and the restart erased stored failures.
+
+**Fix.** The monitor only reports. The supervisor restarts the steps once it has the window, the activation check, the update lock and a slot. No request is stored, so none outlasts its instance.
+
+**Cost.** The activation check runs once more. By reading, the importer for Docker and podman still restarts the steps at once for a container with a damaged copy, as in release 4.
+
+**Test.** `TestDamagedInstanceRestartsTheStepsOnlyOnceTheHookMayRun`. It also takes over the count of hook runs from `TestMountWithACorruptFileIsReportedUntilItEnds`.
