@@ -1,0 +1,95 @@
+package activation
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// addActivationCheck returns a function that sets the result of the check, which fails at first.
+func (r *testRobot) addActivationCheck() (setDocked func(bool)) {
+	path, options := filepath.Join(r.directory, "docked"), r.supervisor.Options
+	options.ActivationCheck = "test -e " + path
+	r.startSupervisor(options)
+	return func(isDocked bool) {
+		require.NoError(r, os.RemoveAll(path))
+		if isDocked {
+			require.NoError(r, os.WriteFile(path, nil, 0o600))
+		}
+	}
+}
+
+// expectUncheckedImage runs all possible steps, after which starts should use healthy.
+func (r *testRobot) expectUncheckedImage(healthy store.Image) {
+	r.Helper()
+	status := r.runSteps(20)
+	testenv.ExpectFailure(r, status.StartImage == healthy, "starts use the broken image, which waits because", status.DeferralReason)
+}
+
+func TestKnownIssueInterruptedHookLeavesAnUncheckedImageActive(t *testing.T) {
+	t.Parallel()
+	r := newTestRobot(t)
+	setDocked, healthy := r.addActivationCheck(), r.releaseImage("healthy")
+	r.requireRunning(healthy)
+
+	broken := r.releaseImage("broken")
+	r.setFault("check", broken, "fail")
+	endReboots := r.setFault("activate", broken, "reboot")
+	setDocked(true)
+	for stepCount := 0; r.rebootCount == 0; stepCount++ {
+		require.Less(t, stepCount, 20)
+		r.runSteps(1)
+	}
+	endReboots()
+	setDocked(false)
+	r.expectUncheckedImage(healthy)
+}
+
+func TestKnownIssueSelfUpdateLeavesAnUncheckedImageActive(t *testing.T) {
+	t.Parallel()
+	r, agentTag := newTestRobot(t), protocol.Reference{Repository: "agent", Tag: "stable"}
+	setDocked, healthy := r.addActivationCheck(), r.releaseImage("healthy")
+	storetest.NewImage("old agent").MakeReady(t, r.store, agentTag.String(), 1)
+	hasRestarted := false
+	r.supervisor.Followed = append([]protocol.Reference{agentTag}, r.supervisor.Followed...)
+	r.supervisor.StepFuncs = map[string]StepFunc{agentTag.String(): func(_ context.Context, step store.Activation) (failure, err error) {
+		if hasRestarted = step.Active.Sequence == 2; hasRestarted {
+			setDocked(false) // The robot leaves during the trial of the new agent.
+		}
+		return nil, nil
+	}}
+	require.NoError(t, r.supervisor.ConfigureStore())
+	r.requireRunning(healthy)
+
+	storetest.NewImage("new agent").MakeReady(t, r.store, agentTag.String(), 2)
+	r.setFault("check", r.releaseImage("broken"), "fail")
+	r.requireRunning(healthy)
+	setDocked(true)
+	r.runSteps(20)
+	require.True(t, hasRestarted)
+	r.expectUncheckedImage(healthy)
+}
+
+func TestKnownIssueRebuiltStateLacksTheActivationCheck(t *testing.T) {
+	t.Parallel()
+	r := newTestRobot(t)
+	r.addActivationCheck()
+	r.requireRunning(r.releaseImage("first"))
+
+	require.EqualValues(t, 2, testenv.CorruptFiles(t, filepath.Join(store.GetDirectory(r.directory), "state*.json")))
+	_, err := r.store.RepairLocally(t.Context())
+	require.NoError(t, err)
+	first := r.releaseImage("first")
+	r.requireRunning(first)
+
+	r.releaseImage("second")
+	testenv.ExpectFailure(t, r.getStatus().Active == first, "the update is active although the activation check fails")
+}

@@ -1,0 +1,40 @@
+package datadirectory_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
+)
+
+func TestKnownIssueCorruptFilesStayPublishedOnAReadOnlyDisk(t *testing.T) {
+	t.Parallel()
+	const content = "the map of the first floor"
+	filesystem := testenv.CreateLoopFilesystem(t, "8M")
+	f := newFixture(t, filesystem.MountPoint+"/maps")
+	f.publishMap(content)
+	path := filepath.Join(f.Path, "current/floor/map")
+	testenv.CorruptFiles(t, path)
+	filesystem.MakeReadOnly()
+
+	f.RequestVerification()
+	require.Error(t, f.Maintain(t.Context(), f.store, time.Now()))
+	require.Contains(t, f.ListFailures(t.Context())[f.Reference.String()], "damaged")
+	actual, err := os.ReadFile(path)
+	testenv.ExpectFailure(t, err != nil || string(actual) == content, "an application reads the corrupt file")
+}
+
+func TestKnownIssueFirstImageStartsBeforeItsFilesArePublished(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	storetest.NewImage("first").MakeReady(t, f.store, f.Reference.String(), 1)
+	require.NoFileExists(t, filepath.Join(f.Path, "current/first"))
+
+	_, err := f.store.ResolveImage(f.Reference.String())
+	testenv.ExpectFailure(t, err != nil, "the image starts without its files")
+}

@@ -1,0 +1,23 @@
+package metadata_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+func TestKnownIssueSignatureAddedToABuildAfterItsPromotionReachesNoRobot(t *testing.T) {
+	t.Parallel()
+	store, build, promoted := newUpgradedStore(t), getVersionReference("one"), protocol.Reference{Repository: "production", Tag: "stable"}
+	commitVersion(t, store, "one", "")
+	_, err := store.Tags.SetTag(t.Context(), protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: build, Target: promoted})
+	require.NoError(t, err)
+
+	_, refusal := addSignature(t, store, build, promoted.Repository)
+	resolution, err := store.Tags.Resolve(t.Context(), protocol.Reference{Repository: promoted.Repository, Digest: build.Digest})
+	require.NoError(t, err)
+	testenv.ExpectFailure(t, refusal != nil || len(resolution.Signatures) == 1, "the signature is accepted, but the promoted version has none")
+}
