@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
@@ -27,14 +26,4 @@ func TestKnownIssueCorruptFilesStayPublishedOnAReadOnlyDisk(t *testing.T) {
 	require.Contains(t, f.ListFailures(t.Context())[f.Reference.String()], "damaged")
 	actual, err := os.ReadFile(path)
 	testenv.ExpectFailure(t, err != nil || string(actual) == content, "an application reads the corrupt file")
-}
-
-func TestKnownIssueFirstImageStartsBeforeItsFilesArePublished(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, t.TempDir())
-	storetest.NewImage("first").MakeReady(t, f.store, f.Reference.String(), 1)
-	require.NoFileExists(t, filepath.Join(f.Path, "current/first"))
-
-	_, err := f.store.ResolveImage(f.Reference.String())
-	testenv.ExpectFailure(t, err != nil, "the image starts without its files")
 }
