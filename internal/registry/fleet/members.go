@@ -91,9 +91,9 @@ func (m member) getID(site string) string {
 	return m.enrollment.GetID()
 }
 
-// getImage returns the reported image of tag, or zero.
+// getImage returns the latest reported image of tag, or zero.
 func (m member) getImage(tag protocol.Reference) protocol.ImageStatus {
-	if index, found := m.record.State.FindImage(tag); found && !m.record.IsOutdated {
+	if index, found := m.record.State.FindImage(tag); found {
 		return m.record.State.Images[index]
 	}
 	return protocol.ImageStatus{}

@@ -128,7 +128,7 @@ func describeMembers(site string, members []member, tag protocol.Reference) []ro
 	for _, robot := range members {
 		robots = append(robots, rollout.Robot{
 			ID: robot.getID(site), Name: robot.enrollment.Name,
-			FollowsTag: slices.Contains(robot.listFollowedTags(members), tag), Image: robot.getImage(tag),
+			FollowsTag: slices.Contains(robot.listFollowedTags(members), tag), Image: robot.getImage(tag), IsOutdated: robot.record.IsOutdated,
 		})
 	}
 	return robots

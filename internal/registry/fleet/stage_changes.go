@@ -7,12 +7,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
+
+var errLostWrites = protocol.Errorf(protocol.CodeConflict, "the registry has lost writes, as in a restore, which may include a pause or a rollback")
 
 // changeWrapper surrounds applyCommand, which applies a request to event. It may be called several times.
 type changeWrapper func(event *protocol.TagEvent, applyCommand func() error) error
@@ -70,7 +74,7 @@ func (s *Service) authorizeStagePlan(ctx context.Context, tag protocol.Reference
 		return nil, err
 	}
 	if counterFloor != plan.CounterFloor {
-		return nil, protocol.Errorf(protocol.CodeConflict, "the registry has lost writes, as in a restore, which may include a pause or a rollback")
+		return nil, errLostWrites
 	}
 	principal, err := s.store.Tokens.GetPrincipal(ctx, plan.TokenID, plan.Identity)
 	if err == nil {
@@ -111,21 +115,44 @@ func (s *Service) findAdvancingRollout(ctx context.Context, tag protocol.Referen
 	return event, err == nil, err
 }
 
-// PauseRestoredStages returns once no stage of a restored snapshot runs. The controller pauses them too, but a moment later.
+// PauseRestoredStages returns once no stage of a restored snapshot runs, and their pauses follow the present reports.
+// The controller pauses them too, but possibly before the robots have reported. Call it only before the confirmation.
 func (s *Service) PauseRestoredStages(ctx context.Context) error {
 	if err := s.store.Tags.SyncTags(ctx); err != nil {
 		return err
 	}
-	for _, tag := range s.store.Tags.ListTagsWithRunningStages() {
-		_, _, err := s.findAdvancingRollout(ctx, tag)
+	for _, tag := range slices.Concat(s.store.Tags.ListTagsWithRunningStages(), s.store.Tags.ListTagsWithPausedStages()) {
+		err := s.updateRestoredPause(ctx, tag)
 		for errors.Is(err, errRolloutChanged) {
-			_, _, err = s.findAdvancingRollout(ctx, tag)
+			err = s.updateRestoredPause(ctx, tag)
 		}
 		if err != nil {
 			return fmt.Errorf("pause the stages of %s: %w", tag, err)
 		}
 	}
 	return nil
+}
+
+// updateRestoredPause decides anew which robots keep the candidate. None has received the earlier decision.
+func (s *Service) updateRestoredPause(ctx context.Context, tag protocol.Reference) error {
+	checked, _, err := s.findAdvancingRollout(ctx, tag)
+	if err != nil || !checked.Rollout.IsPaused || !strings.Contains(checked.Rollout.PauseReason, errLostWrites.Error()) {
+		return err
+	}
+	fleet, err := s.describeFleet(ctx, checked)
+	if err != nil {
+		return err
+	}
+
+	updated := rollout.Command{Fleet: preloadRobots(fleet, checked.Rollout.ListSelectedSites())}.RecomputePause(checked.Rollout)
+	if slices.Equal(updated.ReachedSites, checked.Rollout.ReachedSites) && slices.Equal(updated.ReachedRobots, checked.Rollout.ReachedRobots) {
+		return nil
+	}
+	request := protocol.RolloutChange{Action: protocol.RolloutPause}
+	return s.changeCheckedRollout(metadata.WithAudit(ctx), checked, request, func(event *protocol.TagEvent, _ func() error) error {
+		event.Rollout = updated
+		return nil
+	})
 }
 
 // changeCheckedRollout makes a change that was decided for checked, and fails with errRolloutChanged if that is outdated.

@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -228,5 +229,34 @@ func TestStartRefusesAnInvalidPlan(t *testing.T) {
 		plan := protocol.StagePlan{Stages: []string{"percent=5"}, FailurePolicy: protocol.PauseOnFailure, SoakPolicy: protocol.SoakPolicy{MinActivePercent: 100}}
 		modify(&plan)
 		require.ErrorContains(t, f.changeWithNewToken(protocol.RolloutChange{Action: protocol.RolloutStart, Source: f.pushVersion("v2", ""), StagePlan: &plan}), expected)
+	}
+}
+
+func TestPauseAfterARestoreLeavesTheCandidateToTheRobotsThatRunIt(t *testing.T) {
+	for _, isInSnapshot := range []bool{true, false} {
+		t.Run(fmt.Sprint("in_snapshot=", isInSnapshot), func(t *testing.T) {
+			f := startStages(t, 3600, protocol.PauseOnFailure, "site=lab", "percent=100")
+			running := f.resolveTag("lab")
+			if isInSnapshot {
+				f.reportVersion("lab", "")
+			}
+			require.NoError(t, f.store.Counters.RaiseCounterFloor(t.Context(), running.Sequence+1))
+			require.True(t, f.stepWithoutDelay().Tag.Rollout.IsPaused)
+			require.Equal(t, isInSnapshot, f.resolveTag("lab").Version == running.Version)
+
+			image := protocol.ImageStatus{Reference: stableTag, Digest: running.Version, Sequence: running.Sequence}
+			f.openSession(f.robots["lab"], 100).HandleMessage(buildReport(protocol.RobotState{Images: []protocol.ImageStatus{image}}, f.robots["lab"]))
+			f.flushReports()
+			require.NoError(t, f.PauseRestoredStages(t.Context()))
+			paused := f.resolveTag("lab")
+			require.Equal(t, running.Version, paused.Version)
+			require.False(t, paused.Withdrawn.HasVersion(running.Version))
+			require.Equal(t, running.RetrySequence, paused.RetrySequence)
+			require.NotEqual(t, running.Version, f.resolveTag("depot").Version)
+			require.True(t, f.checkRollout().Tag.Rollout.IsPaused)
+
+			require.NoError(t, f.PauseRestoredStages(t.Context()))
+			require.Equal(t, paused.Sequence, f.resolveTag("lab").Sequence)
+		})
 	}
 }

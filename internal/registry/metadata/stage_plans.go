@@ -58,3 +58,13 @@ func (s *TokenStore) GetPrincipal(ctx context.Context, tokenID string, identity 
 	patterns, err := s.store.Sites.GetRepositories(ctx, info)
 	return access.Principal{Scope: info.Scope, TokenID: info.ID, IsSuspended: info.IsSuspended, Repositories: patterns}, err
 }
+
+// ListTagsWithPausedStages scans all tags of this node's possibly stale state.
+func (s *TagStore) ListTagsWithPausedStages() (tags []protocol.Reference) {
+	for _, record := range s.tagMirror.List() {
+		if event := record.Value.Event; record.Value.isLive() && event.StagePlan.IsRunning() && event.Rollout.IsPaused {
+			tags = append(tags, event.Reference())
+		}
+	}
+	return tags
+}

@@ -17,6 +17,8 @@ type Robot struct {
 	FollowsTag bool
 	// Image is the latest reported image of the tag, or zero.
 	Image protocol.ImageStatus
+	// IsOutdated reports that later reports may have been lost, as in a restore.
+	IsOutdated bool
 	// Labels include those of the site. Labels and IsOffline are set only for a protocol.Selection.
 	Labels    protocol.Labels
 	IsOffline bool
@@ -184,7 +186,7 @@ func (c Command) CheckSitesAreCurrent(event protocol.TagEvent) error {
 	for _, site := range c.Sites {
 		var reported []object.Digest
 		for _, robot := range c.Fleet.listRobotsIn(site) {
-			if !robot.Image.Digest.IsZero() {
+			if !robot.Image.Digest.IsZero() && !robot.IsOutdated {
 				reported = append(reported, robot.Image.Digest)
 			}
 		}

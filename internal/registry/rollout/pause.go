@@ -7,7 +7,7 @@ import (
 )
 
 // pauseRollout leaves the candidate only to the robots that run it. It gives the candidate to no further robot of a rollout
-// that is already paused.
+// that is already paused. An outdated report counts, because the pause would otherwise roll its robot back.
 func (c Command) pauseRollout(rollout *protocol.Rollout) {
 	sites, robots := rollout.Sites, rollout.Robots
 	if rollout.IsPaused {
@@ -43,4 +43,11 @@ func (c Command) pauseRollout(rollout *protocol.Rollout) {
 		rollout.FailedKeys = c.Fleet.listFailedKeys(*rollout)
 	}
 	rollout.IsPaused = true
+}
+
+// RecomputePause returns paused, which has a PauseReason, as if it were paused only now. It may give the candidate to further robots.
+func (c Command) RecomputePause(paused protocol.Rollout) protocol.Rollout {
+	paused.IsPaused = false
+	c.pauseRollout(&paused)
+	return paused
 }
