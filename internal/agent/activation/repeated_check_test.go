@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -141,6 +143,40 @@ func TestSlowRepeatedCheckGivesWayToAnotherVersion(t *testing.T) {
 	r.releaseImage("next")
 	<-ended
 	require.Empty(t, r.getStatus().Rejections)
+}
+
+// newSoakingRobotWithCamera returns a robot on which a first image of the further reference camera awaits its steps.
+func newSoakingRobotWithCamera(t *testing.T) (r *testRobot, camera protocol.Reference) {
+	r, _, _ = newSoakingRobot(t)
+	camera = protocol.Reference{Repository: "camera", Tag: "stable"}
+	r.supervisor.Followed = append(r.supervisor.Followed, camera)
+	r.supervisor.ActivationHook, r.supervisor.HealthCheck = "true", "true"
+	require.NoError(t, r.supervisor.ConfigureStore())
+	storetest.NewImage("camera").MakeReady(r, r.store, camera.String(), 1)
+	return r, camera
+}
+
+func TestKnownIssueStepOfAnotherReferenceSuspendsTheRepeatedCheck(t *testing.T) {
+	r, _ := newSoakingRobotWithCamera(t)
+	r.supervisor.HealthInterval = time.Nanosecond
+	r.supervisor.HealthCheck = fmt.Sprintf(`case $WISP_REFERENCE in camera*) sleep 3;; *) echo >>%s/passed;; esac`, r.directory)
+	r.runSteps(10)
+	testenv.ExpectFailure(t, r.readFile("passed") != "", "the application had no check during the camera's first one")
+}
+
+func TestHungCheckDoesNotDelayThatOfAnotherReference(t *testing.T) {
+	r, camera := newSoakingRobotWithCamera(t)
+	r.runSteps(10)
+
+	// The camera's check ends only after two checks of the application.
+	r.supervisor.HealthInterval = time.Nanosecond
+	r.supervisor.HealthCheck = fmt.Sprintf(`cd %s; touch passed; case $WISP_REFERENCE in
+camera*) until [ $(wc -l <passed) -ge 2 ]; do sleep 0.1; done;;
+*) echo >>passed;;
+esac`, r.directory)
+	r.supervisor.repeatHealthChecks(t.Context())
+	require.False(t, r.supervisor.monitors[camera.String()].IsFailing)
+	require.GreaterOrEqual(t, len(r.readFile("passed")), 2)
 }
 
 func TestCrashLoopDuringASoakRevertsTheRobot(t *testing.T) {
