@@ -149,7 +149,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	r.coordinator, err = coordinator.New(coordinator.Config{
 		Transfers: r.transfers,
 		Mesh:      r.mesh, Registry: r.registry, Store: imageStore, Trust: trust, HolderTimeout: config.HolderTimeout, Logger: config.Logger,
-		TrustStore: r.trustStore, SiteRegistry: r.siteRegistry, RobotKey: r.key, SelfUpdate: config.SelfUpdate,
+		TrustStore: r.trustStore, SiteRegistry: r.siteRegistry, RobotKey: r.key, MinSequences: r.enrollment.MinSequences, SelfUpdate: config.SelfUpdate,
 		Site: r.enrollment.Site, IsIsolated: config.IsIsolated, FormerNames: r.enrollment.FormerNames, UnmeteredInterfaces: config.UnmeteredInterfaces,
 	})
 	if err != nil {

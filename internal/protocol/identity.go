@@ -156,6 +156,9 @@ type Enrollment struct {
 	HasStoredMachine bool `cbor:"9,keyasint,omitempty"`
 	// HasSiteData reports that the registry has site data, so that no site may read all that another holds.
 	HasSiteData bool `cbor:"100,keyasint,omitempty"`
+	// MinSequences has, by reference, the present sequence of each tag whose pin or selection the robot has taken over from a
+	// replaced store. The site's earlier records name only the former key.
+	MinSequences map[string]uint64 `cbor:"120,keyasint,omitempty"`
 	// IsKeyOfOtherMachine replaces all other fields if the request's hardware IDs contradict those that are stored for its key.
 	// The registry has changed nothing, and the sender needs a new key.
 	IsKeyOfOtherMachine bool `cbor:"13,keyasint,omitempty"`

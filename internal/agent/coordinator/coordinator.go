@@ -49,8 +49,9 @@ type Config struct {
 	RobotKey protocol.RobotKey
 	// SiteRegistry has the token of an enrolled robot if Registry has another one, and is nil otherwise.
 	SiteRegistry *client.Client
-	// FormerNames is as in protocol.Enrollment.
-	FormerNames []string
+	// FormerNames and MinSequences are as in protocol.Enrollment.
+	FormerNames  []string
+	MinSequences map[string]uint64
 	// IsIsolated is as in protocol.LeaseRequest.
 	IsIsolated bool
 	// UnmeteredInterfaces are the patterns of client.Client.SelectInterfaces. They need Mesh.
@@ -80,7 +81,7 @@ type Coordinator struct {
 	// recordMutex guards failedResets: the writes of loadTags that have failed, by tag.
 	recordMutex  sync.Mutex
 	failedResets map[string]func() error
-	// minSequences has the latest change of each tag that the robot saw at its previous site. It is constant after New.
+	// minSequences has the latest change of each tag that the robot saw at its previous site, or Config.MinSequences. It is constant after New.
 	minSequences map[protocol.Reference]uint64
 	// Only openSession uses requests.
 	requests requestHistory

@@ -62,6 +62,22 @@ func TestTagsOnlyMoveForwardAcrossRestarts(t *testing.T) {
 	require.Empty(t, otherCluster.Snapshot().Tags)
 }
 
+func TestWipedRobotIgnoresRelayedRecordsThatPrecedeItsTakeover(t *testing.T) {
+	t.Parallel()
+	signer, trust := newSigner(t)
+	imageStore, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	c, err := New(Config{
+		Transfers: transfer.Open(transfer.Config{Directory: t.TempDir()}), Store: imageStore, Trust: trust, Logger: slog.New(slog.DiscardHandler),
+		MinSequences: map[string]uint64{testTag.String(): 6},
+	})
+	require.NoError(t, err)
+	c.queueTags(signResolution(signer, 5))
+	require.Empty(t, c.receivedTags)
+	c.queueTags(signResolution(signer, 6))
+	require.Equal(t, uint64(6), c.receivedTags[testTag].Sequence)
+}
+
 func TestRecordsApplyOnlyToTheirSite(t *testing.T) {
 	t.Parallel()
 	signer, trust := newSigner(t)

@@ -15,6 +15,11 @@ func (c *Coordinator) loadTags() (map[protocol.Reference]Release, error) {
 		return nil, err
 	}
 
+	for name, minSequence := range c.config.MinSequences {
+		if reference, err := protocol.ParseReference(name); err == nil {
+			c.minSequences[reference] = minSequence
+		}
+	}
 	tags := map[protocol.Reference]Release{}
 	for name, stored := range records {
 		release, err := c.decodeStoredRecord(name, stored.Signed)
@@ -24,7 +29,7 @@ func (c *Coordinator) loadTags() (map[protocol.Reference]Release, error) {
 			c.resetStoredTag(name, func() error { return c.config.Store.ResetTag(name) })
 		case storedSite != "" && storedSite != c.config.Site:
 			minSequence := release.Record.GetEventSequence()
-			c.minSequences[release.Reference] = minSequence
+			c.minSequences[release.Reference] = max(c.minSequences[release.Reference], minSequence)
 			// The sequence of an override may name another version at this site.
 			c.resetStoredTag(name, func() error { return c.config.Store.ClearSequencesAbove(name, minSequence) })
 		default:

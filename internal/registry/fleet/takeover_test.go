@@ -40,6 +40,27 @@ func TestWipedRobotKeepsItsPinAndExpiry(t *testing.T) {
 	require.Empty(t, event.Rollout.Pins)
 }
 
+func TestMinSequenceOfAWipedRobotExcludesTheRecordsOfItsFormerKey(t *testing.T) {
+	f := newSelectionFleet(t)
+	robots := []protocol.RobotRequest{{Site: "depot", Robot: "a"}}
+	require.NoError(t, f.tryChange(protocol.RolloutChange{Action: protocol.RolloutPin, Source: f.pushVersion("fix", ""), Robots: robots}))
+	earlier := f.resolveTag("depot")
+	f.addRobot("a")
+	f.addRobot("b")
+
+	require.NoError(t, f.store.Robots.SyncRobots(t.Context()))
+	for _, robot := range f.store.Robots.ListRobots("depot") {
+		actual, err := f.store.Tags.ListMinSequences(t.Context(), robot)
+		require.NoError(t, err)
+		if robot.Name != "a" {
+			require.Empty(t, actual)
+			continue
+		}
+		require.Greater(t, actual[stableTag.String()], earlier.Sequence)
+		require.LessOrEqual(t, actual[stableTag.String()], f.resolveTag("depot").Sequence)
+	}
+}
+
 func TestWipedCanaryStaysSelected(t *testing.T) {
 	f := newSelectionFleet(t)
 	first, candidate := f.pushVersion("v1", "").Digest, f.pushVersion("v2", "")

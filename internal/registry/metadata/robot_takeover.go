@@ -33,6 +33,30 @@ func (s *RobotStore) takeOverScopes(ctx context.Context, robot Robot) error {
 	return nil
 }
 
+// ListMinSequences returns protocol.Enrollment.MinSequences for robot, whose enrollment has succeeded.
+func (s *TagStore) ListMinSequences(ctx context.Context, robot Robot) (map[string]uint64, error) {
+	if robot.StoreGeneration == 0 {
+		return nil, nil
+	}
+	if err := s.SyncTags(ctx); err != nil {
+		return nil, err
+	}
+	sequences := map[string]uint64{}
+	for _, tag := range s.tagMirror.List() {
+		if !tag.Value.isLive() || !tag.Value.hasOverrides() {
+			continue
+		}
+		event, err := s.loadOverrides(ctx, tag.Value)
+		if err != nil && !protocol.HasCode(err, protocol.CodeNotFound) {
+			return nil, err
+		}
+		if !event.Rollout.Pins[robot.GetID()].IsZero() || slices.Contains(event.Rollout.Robots, robot.GetID()) {
+			sequences[event.Reference().String()] = event.Sequence
+		}
+	}
+	return sequences, nil
+}
+
 // moveRobotScope changes each tag that pins or selects formerID.
 func (s *TagStore) moveRobotScope(ctx context.Context, formerID string, robot Robot) error {
 	for _, tag := range s.tagMirror.List() {

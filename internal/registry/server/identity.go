@@ -61,6 +61,9 @@ func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) 
 		}
 	}
 
+	if enrollment.MinSequences, err = n.Metadata.Tags.ListMinSequences(ctx, robot); err != nil {
+		return enrollment, err
+	}
 	enrollment.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, robot.Repositories, robot.PatternsVersion, publicKey)
 	return enrollment, err
 }
