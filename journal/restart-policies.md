@@ -22,9 +22,9 @@ The resumption uses Docker's API. It runs in the unit's command, not through the
 
 ## Cost
 
-- After a boot, such containers start only once the images have been read, and `docker.service` is not active before. Other containers start at once. Not measured at 12 GB.
+- After a boot, such containers start only once the images have been read, and `docker.service` is not active before. Containers that do not depend on them start at once. Not measured at 12 GB.
 - A container of a damaged, unsigned, withdrawn or failed version stays down until it is replaced. With podman, so do all other containers of its unit.
-- Without the data disk, no container of a `localhost/` image is resumed.
+- Without the data disk, no container of a `localhost/` image is resumed. Their dependents wait too.
 - If no policy can be written even with the reserve, Docker does not start.
 - It relies on the format of two of Docker's files, and was tested only with Docker 20.10. A robot that only updates itself, or has no systemd, lacks the drop-ins.
 

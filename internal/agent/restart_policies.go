@@ -13,24 +13,55 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/dockerimport"
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/base/durable"
 )
 
-// listEngineDirectories returns those of the recorded and the configured directory in which the engine name may have imports.
+// defaultDockerSocketPath is for an engine whose socket is no longer recorded.
+const defaultDockerSocketPath = "/run/docker.sock"
+
+func (c Command) isEngineDisabled(name string) bool {
+	_, err := os.Stat(filepath.Join(c.DataDirectory, name, importerDisabledFile))
+	return err == nil
+}
+
+// listKnownDirectories returns the recorded and the configured directory of the engine name.
+func (c Command) listKnownDirectories(name, configuredDirectory string) []string {
+	directories := slices.Compact([]string{dockerimport.ReadEngineDirectory(filepath.Join(c.DataDirectory, name)), configuredDirectory})
+	return slices.DeleteFunc(directories, func(directory string) bool { return directory == "" })
+}
+
+// listEngineDirectories returns those of listKnownDirectories in which the engine name may have imports.
 func (c Command) listEngineDirectories(name, configuredDirectory string) []string {
-	importerDirectory := filepath.Join(c.DataDirectory, name)
-	if _, err := os.Stat(filepath.Join(importerDirectory, importerDisabledFile)); err == nil {
-		return nil
-	}
-	directories := slices.Compact([]string{dockerimport.ReadEngineDirectory(importerDirectory), configuredDirectory})
-	return slices.DeleteFunc(directories, func(directory string) bool {
-		return directory == "" || (!mayUseEngine(c.DataDirectory, name) && !dockerimport.HasImports(directory))
+	return slices.DeleteFunc(c.listKnownDirectories(name, configuredDirectory), func(directory string) bool {
+		return c.isEngineDisabled(name) || (!mayUseEngine(c.DataDirectory, name) && !dockerimport.HasImports(directory))
 	})
 }
 
 // SuspendRestartPolicies must precede Docker's start. configuredDirectory is Docker's data-root.
-func (c Command) SuspendRestartPolicies(configuredDirectory string) (err error) {
+// If the agent no longer uses Docker, it restores the policies instead.
+func (c Command) SuspendRestartPolicies(ctx context.Context, configuredDirectory string) (err error) {
+	if c.isEngineDisabled("docker") {
+		if err := c.restoreRestartPolicies(ctx, configuredDirectory, ""); err != nil { // Docker must start all the same.
+			slog.Warn("restore the restart policies", "error", err)
+		}
+		return nil
+	}
 	for _, directory := range c.listEngineDirectories("docker", configuredDirectory) {
 		err = errors.Join(err, dockerimport.SuspendRestartPolicies(filepath.Join(c.DataDirectory, "docker"), directory))
+	}
+	return err
+}
+
+// RestoreRestartPolicies must precede the removal of the drop-ins. Docker may be running.
+func (c Command) RestoreRestartPolicies(ctx context.Context, configuredDirectory string) error {
+	config := dockerimport.Config{SocketPath: defaultDockerSocketPath}
+	_ = durable.ReadJSON(filepath.Join(c.DataDirectory, "docker", importerConfigFile), &config) // The data disk may be absent.
+	return c.restoreRestartPolicies(ctx, configuredDirectory, config.SocketPath)
+}
+
+func (c Command) restoreRestartPolicies(ctx context.Context, configuredDirectory, socketPath string) (err error) {
+	for _, directory := range c.listKnownDirectories("docker", configuredDirectory) {
+		err = errors.Join(err, dockerimport.RestoreRestartPolicies(ctx, directory, socketPath))
 	}
 	return err
 }
@@ -46,7 +77,12 @@ func (c Command) ResumeRestartPolicies(ctx context.Context, configuredDirectory 
 
 // CheckRestartedContainers fails if podman's restart policies would start an import that must not start.
 func (c Command) CheckRestartedContainers(ctx context.Context, configuredDirectory string) error {
-	if len(c.listEngineDirectories("podman", configuredDirectory)) == 0 {
+	hasContainers := func(directory string) bool {
+		return dockerimport.MayHaveImportedContainers(filepath.Join(c.DataDirectory, "podman"), directory)
+	}
+	// Release 4 does not record podman's directory, which may differ from configuredDirectory.
+	isDirectoryUnknown := mayUseEngine(c.DataDirectory, "podman") && dockerimport.ReadEngineDirectory(filepath.Join(c.DataDirectory, "podman")) == ""
+	if !isDirectoryUnknown && !slices.ContainsFunc(c.listEngineDirectories("podman", configuredDirectory), hasContainers) {
 		return nil
 	}
 	return c.checkContainers(ctx, "podman", (*dockerimport.Importer).CheckRestartedContainers)

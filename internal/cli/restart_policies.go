@@ -18,7 +18,7 @@ const (
 
 func init() { registerCommand(newRestartPoliciesCommand) }
 
-// newRestartPoliciesCommand is for the package's drop-ins of docker.service and podman-restart.service.
+// newRestartPoliciesCommand is for the package's prerm, and for its drop-ins of docker.service and podman-restart.service.
 func newRestartPoliciesCommand() *cobra.Command {
 	parent := &cobra.Command{
 		Use:    "restart-policies",
@@ -35,8 +35,11 @@ func newRestartPoliciesCommand() *cobra.Command {
 			return run(command, agent.Command{DataDirectory: cmp.Or(dataDirectory, packagedDataDirectory)}, arguments[0])
 		}})
 	}
-	addSubcommand("suspend DAEMON_JSON", func(_ *cobra.Command, robot agent.Command, path string) error {
-		return robot.SuspendRestartPolicies(readDockerDirectory(path))
+	addSubcommand("suspend DAEMON_JSON", func(command *cobra.Command, robot agent.Command, path string) error {
+		return robot.SuspendRestartPolicies(command.Context(), readDockerDirectory(path))
+	})
+	addSubcommand("restore DAEMON_JSON", func(command *cobra.Command, robot agent.Command, path string) error {
+		return robot.RestoreRestartPolicies(command.Context(), readDockerDirectory(path))
 	})
 	addSubcommand("resume DAEMON_JSON", func(command *cobra.Command, robot agent.Command, path string) error {
 		return robot.ResumeRestartPolicies(command.Context(), readDockerDirectory(path))

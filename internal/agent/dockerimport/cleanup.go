@@ -27,6 +27,17 @@ func (i *Importer) removeObsoleteImages(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if len(i.state.Load().listUnrecordedImages(imageIDs)) > 0 {
+		i.recordFindings(func(current *state) { current.addUnknownImages(imageIDs) })
+	}
+
+	for _, members := range i.state.Load().listLaggingReleases(pointers, imageIDs) { // Their members stay until all tags move.
+		for _, record := range members {
+			pointer := pointers[record.Reference]
+			pointer.DisplacedImages = append(pointer.DisplacedImages, store.Image{Manifest: record.getManifest()})
+			pointers[record.Reference] = pointer
+		}
+	}
 
 	// An image stays until its reference's tag has left it. Otherwise it would lose its only other name.
 	var requiredIDs []string
@@ -104,6 +115,7 @@ func (i *Importer) forgetRemovedImages(ctx context.Context, references []string)
 		maps.DeleteFunc(current.Images, func(root object.Digest, _ imageRecord) bool { return !i.isImported(root, imageIDs) })
 		maps.DeleteFunc(current.CorruptImages, func(imageID, _ string) bool { return imageIDs[imageID] == "" })
 		maps.DeleteFunc(current.ReplacedImages, func(imageID string, _ imageRecord) bool { return imageIDs[imageID] == "" })
+		current.UnknownImages = slices.DeleteFunc(slices.Clone(current.UnknownImages), func(imageID string) bool { return imageIDs[imageID] == "" })
 		isUsed := map[object.Digest]bool{}
 		for _, record := range current.Images {
 			for _, layer := range record.Layers {

@@ -222,6 +222,7 @@ func (i *Importer) recordImage(ctx context.Context, image store.Image, tree laye
 			replaced.MountID = object.Digest{}
 			current.ReplacedImages[replaced.ID] = replaced
 		}
+		current.addUnknownImages(imageIDs)
 	})
 	if err != nil {
 		return err

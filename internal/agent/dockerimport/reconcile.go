@@ -67,7 +67,8 @@ func (i *Importer) Reconcile(ctx context.Context) error {
 
 	_ = i.registerOwners(ctx, pointers, failureMap{}) // It precedes the long imports. The second call reports a failure.
 	err := errors.Join(listErr, i.verifyAfterRejections(ctx), i.importAll(ctx, pointers, failures), i.registerOwners(ctx, pointers, failures), i.retryRepairedImages(ctx))
-	i.markSuspendedInexactImages()
+	i.recordMissingVersions(ctx)
+	i.markIrreparableImages()
 	err = errors.Join(err, i.verifyRetainedImages(ctx, listImages(pointers)), i.removeCorruptTags(ctx), i.checkCorruptImageUses(ctx, pointers, failures))
 	err = errors.Join(err, i.resumeContainers(ctx, pointers, failures))
 	i.failures.Store(&failures)

@@ -7,7 +7,6 @@ package dockerimport
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,141 +18,7 @@ import (
 	"strings"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
-	"github.com/wisp-registry/wisp/internal/base/durable"
 )
-
-const (
-	// engineDirectoryFile, in Config.Directory, has the path of the engine's directory.
-	engineDirectoryFile = "engine-directory"
-	// importMarkerFile, in the engine's directory, shows that it has imports even while the data directory is absent.
-	importMarkerFile = "wisp-imports"
-	// suspensionFile, in a container's directory, has its suspension. Docker deletes it with the container.
-	suspensionFile = "wisp-restart-policy.json"
-)
-
-type restartPolicy struct {
-	Name              string
-	MaximumRetryCount int
-}
-
-func (p restartPolicy) isNone() bool { return p.Name == "" || p.Name == "no" }
-
-// suspension is what Docker would have done with a container.
-type suspension struct {
-	ImageID    string        `json:"image_id"`
-	Policy     restartPolicy `json:"policy"`
-	NeedsStart bool          `json:"needs_start"`
-}
-
-// storedContainer is part of Docker's config.v2.json.
-type storedContainer struct {
-	Image  string
-	Config struct{ Image string }
-	State  struct {
-		Running  bool
-		ExitCode int
-	}
-	RestartCount                                 int
-	HasBeenStartedBefore, HasBeenManuallyStopped bool
-}
-
-// needsStart repeats Docker's rule for its own start, at which a container that was running has failed.
-func (c storedContainer) needsStart(policy restartPolicy) bool {
-	switch policy.Name {
-	case "unless-stopped":
-		return c.HasBeenStartedBefore && !c.HasBeenManuallyStopped
-	case "on-failure":
-		hasRetries := policy.MaximumRetryCount == 0 || c.RestartCount < policy.MaximumRetryCount
-		return c.HasBeenStartedBefore && hasRetries && (c.State.Running || c.State.ExitCode != 0)
-	default:
-		return c.HasBeenStartedBefore
-	}
-}
-
-// recordEngineDirectory is for SuspendRestartPolicies, which otherwise has only the configured directory.
-func (i *Importer) recordEngineDirectory(directory string) {
-	if previous := i.engineDirectory.Swap(&directory); previous != nil && *previous == directory {
-		return
-	}
-	_ = os.WriteFile(filepath.Join(directory, importMarkerFile), nil, 0o600)
-	if ReadEngineDirectory(i.config.Directory) != directory {
-		_ = durable.WriteFile(filepath.Join(i.config.Directory, engineDirectoryFile), []byte(directory), 0o600)
-	}
-}
-
-// ReadEngineDirectory returns the engine's directory as an Importer with importerDirectory has last seen it, or "".
-func ReadEngineDirectory(importerDirectory string) string {
-	content, _ := os.ReadFile(filepath.Join(importerDirectory, engineDirectoryFile))
-	return string(content)
-}
-
-// HasImports reports whether an Importer has used the engine with engineDirectory.
-func HasImports(engineDirectory string) bool {
-	_, err := os.Stat(filepath.Join(engineDirectory, importMarkerFile))
-	return err == nil
-}
-
-// SuspendRestartPolicies keeps the Docker with engineDirectory, which must not be running, from starting a container of an import.
-// If importerDirectory has no records, every image below namePrefix counts as one.
-func SuspendRestartPolicies(importerDirectory, engineDirectory string) (err error) {
-	records, _ := readState(importerDirectory) // It returns an empty state after an error.
-	lacksRecords := len(records.Images) == 0 && HasImports(engineDirectory)
-	paths, _ := filepath.Glob(filepath.Join(engineDirectory, "containers/*/config.v2.json"))
-	for _, path := range paths {
-		var container storedContainer
-		if readPlainJSON(path, &container) != nil { // Docker omits that container too.
-			continue
-		}
-		if _, isImport := records.findRecord(container.Image); !isImport && (!lacksRecords || !strings.HasPrefix(container.Config.Image, namePrefix)) {
-			continue
-		}
-		suspendErr := suspendRestartPolicy(filepath.Dir(path), container)
-		for index := 0; suspendErr != nil && index < reserveFileCount; index++ {
-			storage{DockerRootDir: engineDirectory}.releaseReserve()
-			suspendErr = suspendRestartPolicy(filepath.Dir(path), container)
-		}
-		err = errors.Join(err, suspendErr)
-	}
-	return err
-}
-
-func readPlainJSON(path string, value any) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(content, value)
-}
-
-// suspendRestartPolicy stores the policy before it removes it. It leaves a suspension that has not ended.
-func suspendRestartPolicy(directory string, container storedContainer) error {
-	path, hostConfig := filepath.Join(directory, "hostconfig.json"), map[string]json.RawMessage{}
-	var policy restartPolicy
-	if readPlainJSON(path, &hostConfig) != nil || json.Unmarshal(hostConfig["RestartPolicy"], &policy) != nil || policy.isNone() {
-		return nil //nolint:nilerr // Docker finds no policy either.
-	}
-
-	var previous suspension
-	_ = readPlainJSON(filepath.Join(directory, suspensionFile), &previous) // It exists if a resumption was interrupted before the start.
-	content, err := json.Marshal(suspension{ImageID: container.Image, Policy: policy, NeedsStart: previous.NeedsStart || container.needsStart(policy)})
-	if err == nil {
-		err = durable.WriteFile(filepath.Join(directory, suspensionFile), content, 0o600)
-	}
-	if err == nil {
-		hostConfig["RestartPolicy"] = json.RawMessage(`{"Name":"no","MaximumRetryCount":0}`)
-		content, err = json.Marshal(hostConfig)
-	}
-	if err == nil {
-		err = durable.WriteFile(path, content, 0o644)
-	}
-	return err
-}
-
-// ListSuspensions returns one path for each container in engineDirectory whose restart policy is suspended.
-func ListSuspensions(engineDirectory string) []string {
-	paths, _ := filepath.Glob(filepath.Join(engineDirectory, "containers/*", suspensionFile)) // It fails only for a malformed pattern.
-	return paths
-}
 
 // ResumeRestartPolicies ends the suspension of each container whose image passes checkContainerImage, and starts it if Docker would have.
 // It changes no record and no tag, so an agent may be running.
@@ -171,16 +36,9 @@ func (i *Importer) CheckRestartedContainers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	containers, err := i.engine.listAllContainers(ctx)
+	containers, err := i.engine.listRestartedContainers(ctx)
 	for _, container := range containers {
-		var details struct {
-			HostConfig struct{ RestartPolicy restartPolicy }
-		}
-		containerErr := i.engine.callEndpoint(ctx, http.MethodGet, "/containers/"+container.ID+"/json", &details)
-		if name := details.HostConfig.RestartPolicy.Name; name == "always" || name == "unless-stopped" {
-			_, containerErr = i.checkContainerImage(ctx, container.ImageID, pointers)
-		}
-		if containerErr != nil {
+		if _, containerErr := i.checkContainerImage(ctx, container.ImageID, pointers); containerErr != nil {
 			err = errors.Join(err, fmt.Errorf("the container %.12s must not start: %w", container.ID, containerErr))
 		}
 	}
@@ -198,6 +56,7 @@ func (i *Importer) prepareContainerChecks(ctx context.Context) (map[string]store
 		return nil, err
 	}
 	pointers, _ := i.images.ListPointers(ctx) // The record of an omitted image has its version.
+	i.state.Store(i.state.Load().copyWith(func(current *state) { current.addVersions(i.findMissingVersions(ctx)) }))
 	reader := location.newStackReader()
 	for _, container := range containers {
 		record, found := i.state.Load().findRecord(container.ImageID)
@@ -232,7 +91,7 @@ func (i *Importer) checkContainerImage(ctx context.Context, imageID string, poin
 	record, found := i.state.Load().findRecord(imageID)
 	if !found {
 		imageIDs, err := i.engine.listTags(ctx)
-		if hasHoldingTag(imageIDs, imageID) {
+		if hasHoldingTag(imageIDs, imageID) || slices.Contains(i.state.Load().UnknownImages, imageID) {
 			err = errors.New("the record of its image is lost")
 		}
 		return "", err
@@ -248,19 +107,30 @@ func (i *Importer) checkContainerImage(ctx context.Context, imageID string, poin
 	if record.Condition != conditionIntact || slices.Contains(i.listUnsafeImageIDs(listImages(pointers)), imageID) {
 		return pointer.Owner, errors.New("the copy of its image is unverified or damaged")
 	}
-	// An unknown version, as of an old import of release 4, passes unless a signature is required.
-	return pointer.Owner, i.config.Store.CheckNamedVersion(pointer.Owner, record.selectVersion(pointer))
+	version := record.selectVersion(pointer)
+	err := i.config.Store.CheckNamedVersion(pointer.Owner, version)
+	if version.IsZero() && errors.Is(err, store.ErrUnsigned) { // Without a required signature, it passes.
+		err = errors.New("the version of its image is unknown, so its signature cannot be checked: create the container again")
+	}
+	return pointer.Owner, err
 }
 
-// markSuspendedInexactImages lists each repaired inexact image of a suspended container as corrupt, so that the activation hook replaces it.
-func (i *Importer) markSuspendedInexactImages() {
+// markIrreparableImages lists the image of a suspended container as corrupt if it is a repaired inexact one, or if its record is lost.
+// The activation hook then replaces the container.
+func (i *Importer) markIrreparableImages() {
 	i.importMutex.Lock()
 	defer i.importMutex.Unlock()
 	for _, path := range i.listSuspensions() {
 		var suspended suspension
 		_ = readPlainJSON(path, &suspended) // resumeContainers reports it.
-		if record := i.state.Load().ReplacedImages[suspended.ImageID]; record.Condition == conditionInexact && i.state.Load().CorruptImages[record.ID] == "" {
-			i.recordFindings(func(current *state) { current.CorruptImages[record.ID] = record.Reference })
+		previous, reference := i.state.Load(), ""
+		if record := previous.ReplacedImages[suspended.ImageID]; record.Condition == conditionInexact {
+			reference = record.Reference
+		} else if slices.Contains(previous.UnknownImages, suspended.ImageID) {
+			reference = strings.TrimPrefix(suspended.ImageName, namePrefix)
+		}
+		if reference != "" && previous.CorruptImages[suspended.ImageID] == "" {
+			i.recordFindings(func(current *state) { current.CorruptImages[suspended.ImageID] = reference })
 		}
 	}
 }
@@ -272,33 +142,49 @@ func (i *Importer) listSuspensions() []string {
 	return nil
 }
 
-// resumeContainers adds each container that stays suspended to failures.
+// resumeContainers resumes each container after its dependencies. It adds each that stays suspended to failures.
 func (i *Importer) resumeContainers(ctx context.Context, pointers map[string]store.NamedPointer, failures failureMap) (err error) {
-	for _, path := range i.listSuspensions() {
+	isVisited := map[string]bool{}
+	var visitContainer func(containerID string)
+	visitContainer = func(containerID string) {
+		if isVisited[containerID] {
+			return
+		}
+		isVisited[containerID] = true
+		engineDirectory := *i.engineDirectory.Load()
+		path := getSuspensionPath(engineDirectory, containerID)
 		var suspended suspension
 		var owner string
 		containerErr := readPlainJSON(path, &suspended)
+		for _, dependencyID := range suspended.Dependencies {
+			visitContainer(dependencyID)
+		}
 		if containerErr == nil {
 			owner, containerErr = i.checkContainerImage(ctx, suspended.ImageID, pointers)
 		}
-		containerID := filepath.Base(filepath.Dir(path))
+		if dependencyID := suspended.findSuspendedDependency(engineDirectory); containerErr == nil && dependencyID != "" {
+			containerErr = fmt.Errorf("it depends on the container %.12s", dependencyID)
+		}
 		if containerErr == nil {
 			containerErr = i.resumeContainer(ctx, containerID, suspended, path)
 		}
 		if _, statErr := os.Stat(path); containerErr == nil || errors.Is(statErr, fs.ErrNotExist) { // Another process may have resumed or removed it.
-			continue
+			return
 		}
 		containerErr = fmt.Errorf("the restart policy of the container %.12s is suspended: %w", containerID, containerErr)
 		if err = errors.Join(err, containerErr); owner != "" {
 			_ = failures.addFailure(owner, containerErr)
 		}
 	}
+	for _, path := range i.listSuspensions() {
+		visitContainer(filepath.Base(filepath.Dir(path)))
+	}
 	return err
 }
 
 // resumeContainer tries the start once, as Docker does.
 func (i *Importer) resumeContainer(ctx context.Context, containerID string, suspended suspension, path string) error {
-	if err := i.engine.postJSON(ctx, "/containers/"+containerID+"/update", map[string]any{"RestartPolicy": suspended.Policy}); err != nil {
+	if err := i.engine.updateRestartPolicy(ctx, containerID, suspended.Policy); err != nil {
 		return err
 	}
 	if suspended.NeedsStart {
@@ -308,6 +194,5 @@ func (i *Importer) resumeContainer(ctx context.Context, containerID string, susp
 			i.config.Logger.Warn("cannot start a container with a restart policy", "container", containerID, "error", err)
 		}
 	}
-	// Docker renames the file with the policy into this directory without a sync.
-	return errors.Join(durable.SyncDirectory(filepath.Dir(path)), os.Remove(path), durable.SyncDirectory(filepath.Dir(path)))
+	return removeSuspension(path)
 }

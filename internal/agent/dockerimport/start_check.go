@@ -37,8 +37,9 @@ func (i *Importer) VerifyBeforeStart(ctx context.Context) error {
 	return nil
 }
 
-// checkNames succeeds if each active image has its names in the engine, and each name selects an import that is intact, has been verified
-// since the engine's filesystem was mounted, and is allowed by the store. isLagging reports names that select one earlier version.
+// checkNames succeeds if each active image, or the earlier release that still has its tags, has its names in the engine, and each name
+// selects an import that is intact, has been verified since the engine's filesystem was mounted, and is allowed by the store.
+// isLagging reports names that select one earlier version.
 func (i *Importer) checkNames(ctx context.Context) (isLagging bool, err error) {
 	if i.getMountID().IsZero() {
 		if _, err := i.locateStorage(ctx); err != nil {
@@ -54,6 +55,16 @@ func (i *Importer) checkNames(ctx context.Context) (isLagging bool, err error) {
 	current, unsafeIDs := i.state.Load(), i.listUnsafeImageIDs(listImages(pointers))
 	err, versions := i.images.CheckActiveVersions(pointers), map[string]object.Digest{}
 	unexpectedNames := slices.Concat(current.listOwnNames(pointers, imageIDs), i.listFollowedNames(imageIDs))
+	laggingReleases := current.listLaggingReleases(pointers, imageIDs)
+	for _, members := range laggingReleases { // The active release may lack some of them.
+		for _, name := range slices.Sorted(maps.Keys(members)) {
+			if record := members[name]; imageIDs[name] == "" {
+				err = errors.Join(err, fmt.Errorf("%s must not start: the tag is absent", name))
+			} else if record.ID == imageIDs[name] && record.Condition == conditionIntact && !slices.Contains(unsafeIDs, record.ID) {
+				unexpectedNames = slices.DeleteFunc(unexpectedNames, func(other string) bool { return other == name })
+			}
+		}
+	}
 	for _, reference := range slices.Sorted(maps.Keys(pointers)) {
 		name, pointer := formatName(reference), pointers[reference]
 		if pointer.Active.Manifest.IsZero() && !hasActiveImage(pointers, pointer.Owner) {
@@ -64,6 +75,8 @@ func (i *Importer) checkNames(ctx context.Context) (isLagging bool, err error) {
 		var nameErr error
 		switch isActive := record.getManifest() == pointer.Active.Manifest; {
 		case imageIDs[name] == "" && !needsName(pointers, pointer):
+			continue
+		case imageIDs[name] == "" && laggingReleases[pointer.Owner] != nil:
 			continue
 		case imageIDs[name] == "":
 			nameErr = errors.New("the tag is absent")
@@ -92,6 +105,26 @@ func (i *Importer) checkNames(ctx context.Context) (isLagging bool, err error) {
 		err = errors.Join(err, fmt.Errorf("%s must not start: the store has no signed, active image with that name", name))
 	}
 	return isLagging, err
+}
+
+// listLaggingReleases returns, for each owner of which a tag selects a version other than the active one, the imports of that version by tag.
+// checkNames requires those tags instead of the active version's, and checks that version.
+func (s *state) listLaggingReleases(pointers map[string]store.NamedPointer, imageIDs map[string]string) map[string]map[string]imageRecord {
+	releases := map[string]map[string]imageRecord{}
+	for reference, pointer := range pointers {
+		record, found := s.findRecord(imageIDs[formatName(reference)])
+		if !found || pointer.IsVersionName || pointer.Active.Manifest.IsZero() || record.getManifest() == pointer.Active.Manifest {
+			continue
+		}
+		members := map[string]imageRecord{}
+		for _, other := range s.Images {
+			if other.Version == record.Version && store.IsNameOf(other.Reference, pointer.Owner) {
+				members[formatName(other.Reference)] = other
+			}
+		}
+		releases[pointer.Owner] = members
+	}
+	return releases
 }
 
 // hasActiveImage reports whether a name other than a version name starts an image of owner.

@@ -27,6 +27,8 @@ type state struct {
 	Images map[object.Digest]imageRecord `json:"images"`
 	// ReplacedImages has, by image ID, the earlier imports of a manifest that the engine still has, as for a container.
 	ReplacedImages map[string]imageRecord `json:"replaced_images,omitempty"`
+	// UnknownImages has the IDs of the imports whose records were lost, while the engine has them. They cannot be verified.
+	UnknownImages []string `json:"unknown_images,omitempty"`
 	// RetainedMountID is that of the engine's filesystem at the latest complete verifyRetainedImages.
 	RetainedMountID object.Digest `json:"retained_mount_id,omitzero"`
 	// UnfinishedLayers is the stack of an import that may have left its top layer in the engine, without an image.
@@ -58,7 +60,7 @@ func newState() *state {
 }
 
 func (s *state) countRecords() int {
-	return len(s.Images) + len(s.ReplacedImages) + len(s.DamagedPaths) + len(s.CorruptImages)
+	return len(s.Images) + len(s.ReplacedImages) + len(s.UnknownImages) + len(s.DamagedPaths) + len(s.CorruptImages)
 }
 
 // copyWith returns a copy of s after modify, which may change its maps, but not the elements of a slice.

@@ -1,6 +1,7 @@
 package runtimes_test
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -8,20 +9,49 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/base/durable"
+	"github.com/wisp-registry/wisp/internal/publisher"
+	"github.com/wisp-registry/wisp/internal/publisher/publishertest"
 )
 
 const unitDirectory = "../../../packaging/root/lib/systemd/system/"
 
 // createRestartedContainer starts a container with a restart policy.
-func (e *engine) createRestartedContainer(name, policy, image string) {
+func (e *engine) createRestartedContainer(name, policy, image string, flags ...string) {
 	prefix := slices.DeleteFunc(slices.Clone(e.prefixes[e.name+" run"]), func(argument string) bool { return argument == "--rm" })
-	e.runProgram(prefix[0], append(prefix[1:], "--detach", "--name", name, "--restart", policy, "--stop-signal", "KILL", image, "/bin/busybox", "sleep", "600")...)
+	e.runProgram(prefix[0], append(slices.Concat(prefix[1:], flags), "--detach", "--name", name, "--restart", policy, "--stop-signal", "KILL", image, "/bin/busybox", "sleep", "600")...)
 }
 
 // runUnitCommand runs a command of the package's drop-in for unit, with path as its last argument.
 func (e *engine) runUnitCommand(t *testing.T, unit string, index int, path string) error {
 	arguments := listUnitCommands(t, unitDirectory+unit+".service.d/wisp-restart-policies.conf", "/usr/bin/wisp ")[index]
 	return e.newCommand("wisp", append(arguments[:len(arguments)-1], path)...).Run()
+}
+
+// importForeignImage creates localhost/foreign without the importer.
+func (e *engine) importForeignImage() {
+	e.runProgram("sh", "-c", "mkdir -p foreign/bin && cp build/busybox foreign/bin && tar -C foreign -cf foreign.tar .")
+	e.runProgram(e.name, "import", "foreign.tar", "localhost/foreign")
+}
+
+// startConfiguredDocker returns a Docker with an import, and with the files that the drop-in's commands read.
+func startConfiguredDocker(t *testing.T) *engine {
+	e := newFixture(t).startEngine("docker")
+	e.recordEngineConfig()
+	e.writeFile("configured.json", `{"data-root": "`+e.directory+`/docker"}`)
+	require.NoError(t, e.importImage(e.newImporter(e.socketPath), newBusyboxImage(t, storetest.NewImage(), "first"), reference))
+	return e
+}
+
+// restartDocker includes the drop-in's first command.
+func (e *engine) restartDocker(t *testing.T) {
+	e.stopDaemon()
+	require.NoError(t, e.runUnitCommand(t, "docker", 0, "configured.json"))
+	*e = *e.startEngine("docker")
+}
+
+func (e *engine) listRunningContainers() []string {
+	return strings.Fields(e.runProgram(e.name, "ps", "--format", "{{.Names}}"))
 }
 
 func TestDockerRestartsOnlyTheContainersOfVerifiedImports(t *testing.T) {
@@ -32,8 +62,7 @@ func TestDockerRestartsOnlyTheContainersOfVerifiedImports(t *testing.T) {
 	importer := e.newImporter(e.socketPath)
 	require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "first"), reference))
 	require.NoError(t, e.importImage(importer, newDamageableImage(t, "other", "1 m/s"), "other:stable"))
-	e.runProgram("sh", "-c", "mkdir -p foreign/bin && cp build/busybox foreign/bin && tar -C foreign -cf foreign.tar .")
-	e.runProgram("docker", "import", "foreign.tar", "localhost/foreign")
+	e.importForeignImage()
 	for name, image := range map[string]string{"intact": containerdName, "damaged": "localhost/other:stable", "foreign": "localhost/foreign"} {
 		e.createRestartedContainer(name, "always", image)
 	}
@@ -79,6 +108,112 @@ func TestPodmanUnitFailsForAContainerOfADamagedImport(t *testing.T) {
 	flipByte(t, e.findLayerFile("a/limit"))
 	e.newImporterAfterBoot(e.socketPath)
 	require.Error(t, check())
+	e.runProgram("podman", "rm", "app")
+	require.NoError(t, check())
+}
+
+func TestContainersAreResumedAfterTheirDependencies(t *testing.T) {
+	t.Parallel()
+	e := startConfiguredDocker(t)
+	e.importForeignImage()
+	e.createRestartedContainer("first", "always", containerdName)
+	e.createRestartedContainer("second", "always", "localhost/foreign", "--pid", "container:first")
+	e.createRestartedContainer("third", "always", "localhost/foreign", "--pid", "container:second")
+	e.createRestartedContainer("fourth", "always", containerdName, "--pid", "container:third")
+
+	e.restartDocker(t)
+	require.NoError(t, e.runUnitCommand(t, "docker", 1, "configured.json"))
+	require.ElementsMatch(t, []string{"first", "second", "third", "fourth"}, e.listRunningContainers())
+}
+
+func TestContainerOfALostRecordStaysSuspended(t *testing.T) {
+	t.Parallel()
+	e := startConfiguredDocker(t)
+	e.createRestartedContainer("app", "always", containerdName)
+	require.NoError(t, os.RemoveAll(e.directory+"/data/docker"))
+	e.recordEngineConfig()
+	require.NoError(t, e.newImporter(e.socketPath).Reconcile(t.Context()))
+
+	e.restartDocker(t)
+	importer := e.newImporter(e.socketPath)
+	require.ErrorContains(t, importer.Reconcile(t.Context()), "the record of its image is lost")
+	require.Empty(t, e.listRunningContainers())
+	require.Contains(t, importer.ListFailures(t.Context()), reference)
+
+	e.runProgram("docker", "rm", "app")
+	require.NoError(t, importer.Reconcile(t.Context()))
+}
+
+func TestSuspensionEndsOnceDockerGetsNoImports(t *testing.T) {
+	t.Parallel()
+	e := startConfiguredDocker(t)
+	e.createRestartedContainer("app", "always", containerdName)
+	restore := func() { e.runProgram("wisp", "restart-policies", "restore", "configured.json") }
+	readPolicy := func() string {
+		return e.runProgram("docker", "inspect", "--format", "{{.HostConfig.RestartPolicy.Name}}", "app")
+	}
+
+	e.restartDocker(t)
+	require.Equal(t, "no", readPolicy())
+	restore()
+	require.Equal(t, "always", readPolicy(), "while Docker runs")
+	require.NoFileExists(t, e.directory+"/docker/wisp-imports")
+
+	e.restartDocker(t)
+	e.stopDaemon()
+	restore()
+	e = e.startEngine("docker")
+	require.Equal(t, "always", readPolicy(), "while Docker is stopped")
+
+	e.restartDocker(t)
+	require.Equal(t, "no", readPolicy())
+	e.writeFile("data/docker/disabled", "")
+	e.restartDocker(t)
+	require.Equal(t, []string{"app"}, e.listRunningContainers(), "without docker_address")
+}
+
+func TestContainerOfASignedImportOfRelease4IsResumed(t *testing.T) {
+	t.Parallel()
+	e := startConfiguredDocker(t)
+	e.createRestartedContainer("app", "always", containerdName)
+	signer := publishertest.NewSigner(t)
+	for index, version := range []string{"second", "third"} {
+		newBusyboxImage(t, storetest.NewImage(), version).MakeReady(t, e.store, reference, uint64(index+2))
+	}
+	require.NoError(t, e.newImporter(e.socketPath).Reconcile(t.Context()))
+
+	statePath := e.directory + "/data/docker/state.json"
+	var state map[string]any
+	require.NoError(t, durable.ReadJSON(statePath, &state))
+	require.NoError(t, e.store.SetPublisherKeys([]publisher.Key{signer.Key}))
+	for _, value := range state["images"].(map[string]any) {
+		record := value.(map[string]any)
+		statement := publisher.Statement{Repository: strings.Split(reference, ":")[0]}
+		require.NoError(t, statement.Version.UnmarshalText([]byte(record["version"].(string))))
+		require.NoError(t, e.store.RecordSignature(statement, []publisher.Signature{signer.SignStatement(statement)}))
+		delete(record, "version")
+	}
+	require.NoError(t, durable.WriteJSON(statePath, state, 0o600))
+
+	e.restartDocker(t)
+	require.NoError(t, e.runUnitCommand(t, "docker", 1, "configured.json"))
+	require.Equal(t, []string{"app"}, e.listRunningContainers())
+}
+
+func TestPodmanUnitPassesIfItStartsNoImport(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startEngine("podman")
+	check := func() error { return e.runUnitCommand(t, "podman-restart", 0, e.directory+"/podman") }
+	e.recordEngineConfig()
+	require.NoError(t, e.importImage(e.newImporter(e.socketPath), newDamageableImage(t, "first", "1 m/s"), reference))
+	e.createRestartedContainer("app", "unless-stopped", containerdName)
+	e.runProgram("podman", "stop", "app")
+	flipByte(t, e.findLayerFile("a/limit"))
+	e.newImporterAfterBoot(e.socketPath)
+	require.NoError(t, check())
+
+	e.stopDaemon()
+	require.Error(t, check(), "the container's policy is unknown without the socket")
 	e.runProgram("podman", "rm", "app")
 	require.NoError(t, check())
 }

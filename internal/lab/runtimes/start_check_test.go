@@ -97,3 +97,23 @@ func TestSnapshotOfAnotherStorageDriverIsVerified(t *testing.T) {
 	e.requireIntactImage()
 	require.Empty(t, e.runProgram("docker", "ps", "--all", "--quiet"))
 }
+
+func TestCheckBeforeAStartAcceptsAnEarlierReleaseWithOtherMembers(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startEngine("docker")
+	importer := e.newImporter(e.socketPath)
+	e.createRelease("1", "arm", "removed")
+	e.runProgram("wisp", "pull", "stack:stable")
+	require.NoError(t, importer.VerifyBeforeStart(t.Context()))
+
+	e.createRelease("2", "arm", "added")
+	e.runProgram("wisp", "pull", "stack:stable")
+	lock, err := e.store.LockUpdates()
+	require.NoError(t, err)
+	defer lock.Close()
+	require.NoError(t, importer.VerifyBeforeStart(t.Context()))
+	require.Equal(t, "1", e.runProgram("docker run", "--pull=never", "localhost/stack/arm:stable", "/bin/busybox", "cat", "/version"))
+
+	e.runProgram("docker", "rmi", "localhost/stack/removed:stable")
+	require.ErrorContains(t, importer.VerifyBeforeStart(t.Context()), "removed:stable must not start: the tag is absent")
+}
