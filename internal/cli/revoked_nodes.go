@@ -2,6 +2,7 @@ package cli
 
 import (
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,8 +15,8 @@ import (
 
 // revokedNodes remembers, for the commands of one user, the key numbers that a registry has revoked. It is safe for concurrent use.
 type revokedNodes struct {
-	// directories have an empty file for each number. Each belongs to one CA file and one endpoint, because the cluster of a
-	// restore drill has the same CA, and its own revocations.
+	// directories have an empty file for each number. Each belongs to one CA and one endpoint, because the cluster of a
+	// restore drill has the same CA, and its own revocations. A rotation adds a CA to the file, and keeps the earlier ones.
 	directories []string
 	isRecorded  sync.Map
 }
@@ -23,14 +24,16 @@ type revokedNodes struct {
 // openRevokedNodes returns nil without a configuration directory, or without a CA file, because no other CA certifies nodes.
 func openRevokedNodes(caPath string, endpoints []string) *revokedNodes {
 	root, rootErr := os.UserConfigDir()
-	authorities, caErr := os.ReadFile(caPath)
+	authorities, caErr := readTextFile(caPath)
 	if rootErr != nil || caErr != nil {
 		return nil
 	}
 	revoked := &revokedNodes{}
-	for _, endpoint := range endpoints {
-		name := object.ComputeDigest(fmt.Appendf(nil, "%s %s", endpoint, authorities)).Hex()[:32]
-		revoked.directories = append(revoked.directories, filepath.Join(root, "wisp", "revoked-nodes", name))
+	for authority, rest := pem.Decode(authorities); authority != nil; authority, rest = pem.Decode(rest) {
+		for _, endpoint := range endpoints {
+			name := object.ComputeDigest(fmt.Appendf(nil, "%s %s", endpoint, authority.Bytes)).Hex()[:32]
+			revoked.directories = append(revoked.directories, filepath.Join(root, "wisp", "revoked-nodes", name))
+		}
 	}
 	return revoked
 }

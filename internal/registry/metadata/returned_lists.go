@@ -25,3 +25,15 @@ func (s *RobotStore) RecordReturnedLists(ctx context.Context, publicKey []byte, 
 	_, err := s.getReturnedListTable().Update(ctx, object.ComputeDigest(publicKey).Hex(), func(previous uint64) uint64 { return max(previous, counterFloor) })
 	return err
 }
+
+// prepareReturnedLists adds the write of RecordReturnedLists for a new key, which holds nothing that the cluster has lost so far.
+func (s *RobotStore) prepareReturnedLists(ctx context.Context, e *enrollment) error {
+	if e.previous.Exists() {
+		return nil
+	}
+	counterFloor, err := s.store.Counters.GetCounterFloor(ctx)
+	if counterFloor > 0 {
+		e.transaction.Then = append(e.transaction.Then, s.getReturnedListTable().Put(object.ComputeDigest(e.robot.PublicKey).Hex(), counterFloor))
+	}
+	return err
+}

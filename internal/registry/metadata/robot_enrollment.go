@@ -62,6 +62,10 @@ func (s *RobotStore) EnrollRobot(ctx context.Context, siteToken protocol.TokenIn
 			return "", err
 		}
 
+		if err := s.prepareReturnedLists(ctx, e); err != nil {
+			return "", err
+		}
+
 		token := s.deriveRobotToken(e.robot, request.TokenSeed)
 		if e.token, err = s.getRobotToken(ctx, &e.transaction, e.robot, protocol.HashToken(token)); err != nil {
 			return "", err

@@ -109,7 +109,7 @@ func (n *Node) recoverRevocationsOfRevokedNodes(ctx context.Context, leaf *x509.
 	}
 	enrolled, isTrusted := robots.ListRobots(site), isCertified
 	if index := slices.IndexFunc(enrolled, func(robot metadata.Robot) bool { return slices.Equal(robot.PublicKey, publicKey) }); index >= 0 {
-		isTrusted = !enrolled[index].IsRevoked && enrolled[index].PatternsVersion < counterFloor
+		isTrusted = !enrolled[index].IsRevoked
 	}
 	if !isTrusted {
 		return nil

@@ -23,6 +23,21 @@ func loseWritesOfLastNode(t *testing.T, cluster *servertest.Cluster) machine {
 	return removed
 }
 
+func TestRobotThatEnrollsAgainReturnsTheListOfARemovedNode(t *testing.T) {
+	t.Parallel()
+	cluster, key, request := servertest.Start(t, 4), generateKey(t), protocol.EnrollRequest{Robot: "robot"}
+	newEnroller(t, cluster, "depot").enrollRobot(key, request)
+	removed, token := loseWritesOfLastNode(t, cluster), cluster.CreateToken(protocol.ScopePush, "")
+	tokenID, err := hex.DecodeString(protocol.ComputeTokenID(protocol.HashToken(token)))
+	require.NoError(t, err)
+	list := protocol.RevocationList{Site: "depot", TokenIDs: [][protocol.TokenIDLength / 2]byte{[protocol.TokenIDLength / 2]byte(tokenID)}}
+
+	request.Robot = "renamed"
+	enrollment := newEnroller(t, cluster, "depot").enrollRobot(key, request)
+	require.NoError(t, renewIdentity(t, cluster, key, enrollment, protocol.Sign(removed.credentials.Signer, list)))
+	require.ErrorContains(t, checkToken(t, cluster, token), "is revoked")
+}
+
 func TestOnlyAnEnrolledRobotReturnsTheListOfARemovedNode(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 4)
