@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -275,6 +276,11 @@ func TestStagesOfSiteDataAdvanceWithALimitedPushToken(t *testing.T) {
 	cluster.pushMap("first", "depot", pushToken)
 	robot.waitForMap("first")
 	next := cluster.runTagCommand("push", writeMapSource(t, "second"), "maps:next", "--site", "depot", pushToken)
+	// A stage selects among the robots that have reported the tag.
+	require.Eventually(t, func() bool {
+		status, err := cluster.runWisp("fleet", "status")
+		return err == nil && regexp.MustCompile(`picker +wisp-site/depot/maps:current`).MatchString(status)
+	}, waitTimeout, pollInterval)
 
 	cluster.requireSuccess("rollout", "start", "wisp-site/depot/maps:next", "wisp-site/depot/maps:current",
 		"--stage", "robots-per-site=1", "--stage", "percent=100", "--soak", "1s", pushToken)
