@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/base/durable"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/publisher"
 	"github.com/wisp-registry/wisp/internal/publisher/publishertest"
 )
@@ -172,8 +174,8 @@ func TestSuspensionEndsOnceDockerGetsNoImports(t *testing.T) {
 	require.Equal(t, []string{"app"}, e.listRunningContainers(), "without docker_address")
 }
 
-func TestContainerOfASignedImportOfRelease4IsResumed(t *testing.T) {
-	t.Parallel()
+// prepareSignedImportsOfRelease4 returns a Docker with a container of the first of three signed versions, whose records lack those versions.
+func prepareSignedImportsOfRelease4(t *testing.T) *engine {
 	e := startConfiguredDocker(t)
 	e.createRestartedContainer("app", "always", containerdName)
 	signer := publishertest.NewSigner(t)
@@ -194,7 +196,22 @@ func TestContainerOfASignedImportOfRelease4IsResumed(t *testing.T) {
 		delete(record, "version")
 	}
 	require.NoError(t, durable.WriteJSON(statePath, state, 0o600))
+	return e
+}
 
+func TestKnownIssueContainerOfACollectedImportOfRelease4StaysSuspended(t *testing.T) {
+	t.Parallel()
+	e := prepareSignedImportsOfRelease4(t)
+	_, err := e.store.Collect(t.Context(), store.CollectOptions{EvictsAll: true})
+	require.NoError(t, err)
+	e.restartDocker(t)
+	err = e.runUnitCommand(t, "docker", 1, "configured.json")
+	testenv.ExpectFailure(t, len(e.listRunningContainers()) == 1, err)
+}
+
+func TestContainerOfASignedImportOfRelease4IsResumed(t *testing.T) {
+	t.Parallel()
+	e := prepareSignedImportsOfRelease4(t)
 	e.restartDocker(t)
 	require.NoError(t, e.runUnitCommand(t, "docker", 1, "configured.json"))
 	require.Equal(t, []string{"app"}, e.listRunningContainers())
@@ -213,7 +230,22 @@ func TestPodmanUnitPassesIfItStartsNoImport(t *testing.T) {
 	require.NoError(t, check())
 
 	e.stopDaemon()
-	require.Error(t, check(), "the container's policy is unknown without the socket")
 	e.runProgram("podman", "rm", "app")
 	require.NoError(t, check())
+}
+
+func TestKnownIssuePodmanUnitNeedsTheSocketForAContainerWithoutAPolicy(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startEngine("podman")
+	check := func() error { return e.runUnitCommand(t, "podman-restart", 0, e.directory+"/podman") }
+	e.recordEngineConfig()
+	require.NoError(t, e.importImage(e.newImporter(e.socketPath), newBusyboxImage(t, storetest.NewImage(), "first"), reference))
+	e.runProgram("podman", "create", "--name", "app", "--restart", "always", containerdName, "/bin/busybox")
+	e.stopDaemon()
+	require.Error(t, check(), "the unit would start an unverified import")
+
+	e.runProgram("podman", "rm", "app")
+	e.runProgram("podman", "create", containerdName, "/bin/busybox")
+	err := check()
+	testenv.ExpectFailure(t, err == nil, err)
 }
