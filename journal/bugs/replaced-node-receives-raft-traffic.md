@@ -23,3 +23,6 @@ etcd adds a fourth. The check runs for each request, because an idle connection 
 **Cost.** A starting member's first dials fail, and are repeated after 100 ms. If an upgrade of etcd renames a field, no cluster starts, which every cluster test shows.
 
 **Test.** `TestReplacedMachineAtItsSuccessorsAddressGetsNoRaftRequest`.
+
+**Regression.** The probe of the leader's Raft port used etcd's TLS settings, which now refuse every server, so a member without a leader never rejoined. `TestVoterWithoutALeaderRejoinsOnlyIfItReachesTheLeader` showed it.
+The probe now has the listener's settings.

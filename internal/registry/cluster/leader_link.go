@@ -45,7 +45,7 @@ func (m *Member) isMemberDefective(ctx context.Context, source memberState, time
 func (m *Member) probeRaftPort(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
 	defer cancel()
-	tlsConfig, err := buildRaftTLSInfo(m.config.TLS).ClientConfig()
+	tlsConfig, err := buildListenerTLSInfo(m.config.TLS).ClientConfig() // The probe sends nothing, so any node may answer.
 	if err != nil {
 		return err
 	}
