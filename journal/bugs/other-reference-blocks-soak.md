@@ -6,13 +6,10 @@
 
 **Cause.** The repeated checks ran one at a time, so each timeout left a gap between the application's checks, and a gap restarts the soak.
 
-**Fix.** The repeated checks of different references run concurrently, and a passing one is repeated while another hangs. Results are still recorded by the supervisor's goroutine,
-and no check overlaps a hook. Each reference extends a round only once; otherwise two overlapping checks could delay the steps forever.
-Tolerating the gap was rejected, because the image may have been down in it.
+**Failed fix.** Running the repeated checks of different references concurrently closed the gap, but a shared check collided with itself: see concurrent-checks-revert-good-build.
+Tolerating the gap was rejected, because the image may have been down in it. Untried: start a second check only once the first has outlasted its usual duration.
 
-**Still open.** A step of another reference, that is its hook or its first check, still suspends all repeated checks. One that is slow and recurs within each soak blocks the stage.
+**Still open.** A step of another reference, that is its hook or its first check, also suspends all repeated checks. One that is slow and recurs within each soak blocks the stage.
 Steps share the update lock, the restart slot and the pending write, and the manual promises no check during a hook.
 
-**Cost.** A `health_check` that several references share must tolerate concurrent runs.
-
-**Test.** `TestHungCheckDoesNotDelayThatOfAnotherReference` and `TestKnownIssueStepOfAnotherReferenceSuspendsTheRepeatedCheck`.
+**Test.** `TestKnownIssueStepOfAnotherReferenceSuspendsTheRepeatedCheck`.

@@ -40,7 +40,7 @@ type checkResult struct {
 // checkRules has the limits that apply to one result.
 type checkRules struct {
 	Options
-	// roundDuration is how long the checks of all references usually take, before this result. One may wait for the others.
+	// roundDuration is how long the checks of all references usually take, before this result. They run one at a time.
 	roundDuration time.Duration
 	// recoveryDuration is the uninterrupted healthy time that ends a series of failures. With zero, each passed check does.
 	recoveryDuration time.Duration

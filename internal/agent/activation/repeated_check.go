@@ -31,15 +31,7 @@ func (o Options) ValidateRepetition() error {
 	return nil
 }
 
-// finishedCheck is the outcome of a repeated check of status.Active.
-type finishedCheck struct {
-	checkResult
-	status  store.ReferenceStatus
-	failure error
-}
-
-// repeatHealthChecks runs the checks that are due, concurrently, and returns once none runs. Run calls it only while no
-// step can proceed, so no check overlaps a hook.
+// repeatHealthChecks runs the checks that are due. Run calls it only while no step can proceed, so no check overlaps a hook.
 func (s *Supervisor) repeatHealthChecks(ctx context.Context) {
 	if !s.hasHealthCheck() || s.storeResult != nil {
 		return
@@ -48,66 +40,14 @@ func (s *Supervisor) repeatHealthChecks(ctx context.Context) {
 	if err != nil {
 		return // advanceAll reports it.
 	}
+
 	s.updateMonitors(statuses)
-	checkContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go s.cancelOnNewSelection(checkContext, cancel, statuses)
-
-	results, hasFinished := make(chan finishedCheck), map[string]bool{}
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	s.startDueChecks(ctx, checkContext, hasFinished, results)
-	for s.publishHealth(); s.isCheckRunning(nil); s.publishHealth() {
-		select {
-		case result := <-results:
-			name := result.status.Active.Reference
-			if hasFinished[name], s.monitors[name].isRunning = true, false; checkContext.Err() == nil {
-				s.recordRepeatedCheck(ctx, checkContext, s.monitors[name], result)
-			}
-		case <-ticker.C:
-			if s.isCheckRunning(hasFinished) { // Each reference extends the call only once, so that steps are not delayed forever.
-				s.startDueChecks(ctx, checkContext, hasFinished, results)
-			}
-		}
-	}
-}
-
-// isCheckRunning reports whether the check of a reference runs that isIgnored lacks.
-func (s *Supervisor) isCheckRunning(isIgnored map[string]bool) bool {
+	s.publishHealth()
 	for name, current := range s.monitors {
-		if current.isRunning && !isIgnored[name] {
-			return true
+		if time.Since(current.lastCheckTime) >= current.Interval && s.storeResult == nil {
+			s.repeatHealthCheck(ctx, current, statuses[name], statuses)
+			s.publishHealth()
 		}
-	}
-	return false
-}
-
-// startDueChecks sends one value to results for each monitor that it marks as running. It repeats no failed check of
-// hasFinished, which could hang again after the others have ended.
-func (s *Supervisor) startDueChecks(ctx, checkContext context.Context, hasFinished map[string]bool, results chan<- finishedCheck) {
-	statuses, err := s.Store.ListReferences()
-	if err != nil || s.storeResult != nil || checkContext.Err() != nil {
-		return
-	}
-	for name, current := range s.monitors {
-		status := statuses[name]
-		isDue := !current.isRunning && time.Since(current.lastCheckTime) >= current.Interval && (!hasFinished[name] || !current.IsFailing)
-		if !isDue || status.Number != current.activationNumber || !status.NeedsRepeatedCheck() {
-			continue
-		}
-		if s.verifyImage(ctx, status.Active) != nil || s.Store.CheckActivation(ctx, status.Active) != nil { // A check may start the image.
-			continue
-		}
-		current.isRunning = true
-		go func() {
-			startTime := time.Now()
-			failure := s.runCheck(checkContext, status.Active, &lastLineWriter{})
-			result := checkResult{startTime: startTime, duration: time.Since(startTime), isPassed: failure == nil}
-			if failure != nil {
-				waitWhileShuttingDown(ctx)
-			}
-			results <- finishedCheck{checkResult: result, status: status, failure: failure}
-		}()
 	}
 }
 
@@ -143,8 +83,26 @@ func (s *Supervisor) recordFirstPass(step store.Activation) {
 	s.passedActivations[step.Active.Reference] = step.Number
 }
 
-func (s *Supervisor) recordRepeatedCheck(ctx, checkContext context.Context, current *monitor, finished finishedCheck) {
-	result, status, failure := finished.checkResult, finished.status, finished.failure
+func (s *Supervisor) repeatHealthCheck(ctx context.Context, current *monitor, status store.ReferenceStatus, statuses map[string]store.ReferenceStatus) {
+	if s.verifyImage(ctx, status.Active) != nil || s.Store.CheckActivation(ctx, status.Active) != nil { // A check may start the image.
+		return
+	}
+	checkContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go s.cancelOnNewSelection(checkContext, cancel, statuses)
+
+	current.isRunning = true
+	defer func() { current.isRunning = false }()
+	s.publishHealth()
+	startTime := time.Now()
+	failure := s.runCheck(checkContext, status.Active, &lastLineWriter{})
+	result := checkResult{startTime: startTime, duration: time.Since(startTime), isPassed: failure == nil}
+	if failure != nil {
+		waitWhileShuttingDown(ctx)
+	}
+	if checkContext.Err() != nil {
+		return
+	}
 	if failure != nil && !current.IsFailing {
 		s.Logger.Warn("a repeated health check has failed", "reference", current.Reference, "error", failure)
 	}
@@ -164,8 +122,6 @@ func (s *Supervisor) recordRepeatedCheck(ctx, checkContext context.Context, curr
 	}
 	isRecordTrusted := !status.IsSoakDoubtful() || current.isSoakConfirmed
 	switch {
-	case s.storeResult != nil: // The result of another reference awaits its write. The next check stores this one.
-		return
 	case hasFailed && !isStoredAsFailed, needsConfirmation && current.isSoakConfirmed:
 		s.Logger.Error("image failed after it had passed its health check", "reference", current.Reference, "digest", current.Version, "error", failure)
 	case failure == nil && isStoredAsFailed && current.failureCount == 0:

@@ -146,37 +146,32 @@ func TestSlowRepeatedCheckGivesWayToAnotherVersion(t *testing.T) {
 }
 
 // newSoakingRobotWithCamera returns a robot on which a first image of the further reference camera awaits its steps.
-func newSoakingRobotWithCamera(t *testing.T) (r *testRobot, camera protocol.Reference) {
-	r, _, _ = newSoakingRobot(t)
-	camera = protocol.Reference{Repository: "camera", Tag: "stable"}
+func newSoakingRobotWithCamera(t *testing.T) *testRobot {
+	r, _, _ := newSoakingRobot(t)
+	camera := protocol.Reference{Repository: "camera", Tag: "stable"}
 	r.supervisor.Followed = append(r.supervisor.Followed, camera)
 	r.supervisor.ActivationHook, r.supervisor.HealthCheck = "true", "true"
 	require.NoError(t, r.supervisor.ConfigureStore())
 	storetest.NewImage("camera").MakeReady(r, r.store, camera.String(), 1)
-	return r, camera
+	return r
 }
 
 func TestKnownIssueStepOfAnotherReferenceSuspendsTheRepeatedCheck(t *testing.T) {
-	r, _ := newSoakingRobotWithCamera(t)
+	r := newSoakingRobotWithCamera(t)
 	r.supervisor.HealthInterval = time.Nanosecond
 	r.supervisor.HealthCheck = fmt.Sprintf(`case $WISP_REFERENCE in camera*) sleep 3;; *) echo >>%s/passed;; esac`, r.directory)
 	r.runSteps(10)
 	testenv.ExpectFailure(t, r.readFile("passed") != "", "the application had no check during the camera's first one")
 }
 
-func TestHungCheckDoesNotDelayThatOfAnotherReference(t *testing.T) {
-	r, camera := newSoakingRobotWithCamera(t)
+func TestRepeatedChecksOfTwoReferencesDoNotOverlap(t *testing.T) {
+	r := newSoakingRobotWithCamera(t)
 	r.runSteps(10)
 
-	// The camera's check ends only after two checks of the application.
 	r.supervisor.HealthInterval = time.Nanosecond
-	r.supervisor.HealthCheck = fmt.Sprintf(`cd %s; touch passed; case $WISP_REFERENCE in
-camera*) until [ $(wc -l <passed) -ge 2 ]; do sleep 0.1; done;;
-*) echo >>passed;;
-esac`, r.directory)
+	r.supervisor.HealthCheck = fmt.Sprintf(`cd %s; mkdir lock && sleep 0.3 && rmdir lock && echo >>passed`, r.directory)
 	r.supervisor.repeatHealthChecks(t.Context())
-	require.False(t, r.supervisor.monitors[camera.String()].IsFailing)
-	require.GreaterOrEqual(t, len(r.readFile("passed")), 2)
+	require.Equal(t, "\n\n", r.readFile("passed"))
 }
 
 func TestCrashLoopDuringASoakRevertsTheRobot(t *testing.T) {
