@@ -10,6 +10,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/agent/updater"
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
@@ -27,6 +28,23 @@ func TestFirstImageStartsOnlyWithItsFiles(t *testing.T) {
 	require.NoError(t, f.Publish(t.Context(), f.store, first))
 	_, err = f.store.ResolveImage(first.Reference)
 	require.NoError(t, err)
+}
+
+func TestFirstImageWithoutItsFilesFailsTheStartCheckAndHidesNoWait(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	first := storetest.NewImage("first").MakeReady(t, f.store, f.Reference.String(), 1)
+	second := storetest.NewImage("second").MakeReady(t, f.store, f.Reference.String(), 2)
+	view := store.NewMemberView(f.store, nil)
+	pointers, err := view.ListPointers(t.Context())
+	require.NoError(t, err)
+	require.ErrorIs(t, view.CheckActiveVersions(pointers), store.ErrUnprepared)
+
+	statuses, err := f.store.ListReferences()
+	require.NoError(t, err)
+	image, err := updater.DescribeImage(f.store, second, statuses[second.Reference])
+	require.NoError(t, err)
+	require.Equal(t, first.Version, image.Status.ActiveDigest)
 }
 
 func TestImageDoesNotStartBesideTheFilesOfALostVersion(t *testing.T) {

@@ -44,7 +44,12 @@ func (v *MemberView) CheckActiveVersions(pointers map[string]NamedPointer) error
 		for _, pointer := range pointers {
 			hasName = hasName || pointer.Owner == reference
 		}
-		if isFollowed := len(v.followed) == 0 || slices.Contains(v.followed, reference); hasName && isFollowed && !status.StartImage.Version.IsZero() {
+		if isFollowed := len(v.followed) == 0 || slices.Contains(v.followed, reference); !hasName || !isFollowed || status.Active.Version.IsZero() {
+			continue
+		}
+		if status.StartImage.Version.IsZero() {
+			err = errors.Join(err, fmt.Errorf("%s cannot start: %w", reference, ErrUnprepared))
+		} else {
 			err = errors.Join(err, v.store.CheckNamedVersion(reference, status.StartImage.Version))
 		}
 	}

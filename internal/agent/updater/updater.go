@@ -3,6 +3,7 @@
 package updater
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -225,7 +226,8 @@ func ListImages(ctx context.Context, imageStore *store.Store) (images []site.Ima
 func DescribeImage(imageStore *store.Store, ready store.Image, pointer store.ReferenceStatus) (site.Image, error) {
 	image, err := convertImage(ready)
 	status := &image.Status
-	if started := pointer.StartImage; started.Version != pointer.Current.Version || started.Manifest != pointer.Current.Manifest {
+	// A zero ActiveDigest would mean that the ready image is active, so a refused start reports Active.
+	if started := cmp.Or(pointer.StartImage, pointer.Active); started.Version != pointer.Current.Version || started.Manifest != pointer.Current.Manifest {
 		status.ActiveDigest = started.Version
 	}
 	status.IsHealthCheckPending, status.HealthFailure = pointer.IsHealthCheckPending, pointer.HealthFailure
