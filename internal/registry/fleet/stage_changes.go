@@ -144,6 +144,14 @@ func (s *Service) updateRestoredPause(ctx context.Context, tag protocol.Referenc
 		return err
 	}
 
+	isWithdrawn, err := s.store.Tags.HasLostWithdrawal(ctx, tag, checked.Rollout.Candidate)
+	if err != nil {
+		return err
+	}
+	if isWithdrawn { // The snapshot's reports precede a rollback.
+		fleet = clearOutdatedImages(fleet)
+	}
+
 	updated := rollout.Command{Fleet: preloadRobots(fleet, checked.Rollout.ListSelectedSites())}.RecomputePause(checked.Rollout)
 	if slices.Equal(updated.ReachedSites, checked.Rollout.ReachedSites) && slices.Equal(updated.ReachedRobots, checked.Rollout.ReachedRobots) {
 		return nil
@@ -153,6 +161,21 @@ func (s *Service) updateRestoredPause(ctx context.Context, tag protocol.Referenc
 		event.Rollout = updated
 		return nil
 	})
+}
+
+// clearOutdatedImages returns fleet without the images of outdated reports.
+func clearOutdatedImages(fleet rollout.Fleet) rollout.Fleet {
+	listRobots := fleet.ListRobots
+	fleet.ListRobots = func(site string) []rollout.Robot {
+		robots := slices.Clone(listRobots(site))
+		for index, robot := range robots {
+			if robot.IsOutdated {
+				robots[index].Image = protocol.ImageStatus{}
+			}
+		}
+		return robots
+	}
+	return fleet
 }
 
 // changeCheckedRollout makes a change that was decided for checked, and fails with errRolloutChanged if that is outdated.

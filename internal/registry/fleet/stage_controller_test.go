@@ -260,3 +260,18 @@ func TestPauseAfterARestoreLeavesTheCandidateToTheRobotsThatRunIt(t *testing.T) 
 		})
 	}
 }
+
+func TestPauseAfterARestoreGivesNoRolledBackCandidateToAnOfflineRobot(t *testing.T) {
+	f := startStages(t, 3600, protocol.PauseOnFailure, "site=lab", "percent=100")
+	running := f.resolveTag("lab")
+	f.reportVersion("lab", "")
+	require.NoError(t, f.store.Counters.RaiseCounterFloor(t.Context(), running.Sequence+2))
+	require.True(t, f.stepWithoutDelay().Tag.Rollout.IsPaused)
+	require.Equal(t, running.Version, f.resolveTag("lab").Version)
+
+	lost := f.resolveTag("depot")
+	lost.Sequence, lost.Withdrawn = running.Sequence+1, protocol.FormatVersionPrefix(running.Version)
+	require.NoError(t, f.store.Tags.RecoverWithdrawals(t.Context(), lost))
+	require.NoError(t, f.PauseRestoredStages(t.Context()))
+	require.Equal(t, lost.Version, f.resolveTag("lab").Version)
+}

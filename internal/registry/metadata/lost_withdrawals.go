@@ -6,6 +6,7 @@ package metadata
 import (
 	"context"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
@@ -61,4 +62,10 @@ func (s *TagStore) selectLostWithdrawals(ctx context.Context, record protocol.Ta
 		return lost.RemoveVersions(event.SiteRecords.ListWithdrawals(record.Site).Versions), nil
 	}
 	return lost, nil
+}
+
+// HasLostWithdrawal reports whether a robot has returned a withdrawal of version that the registry had lost.
+func (s *TagStore) HasLostWithdrawal(ctx context.Context, tag protocol.Reference, version object.Digest) (bool, error) {
+	lost, err := s.lostWithdrawals.Get(ctx, tag.String())
+	return lost.Value.HasVersion(version), err
 }
