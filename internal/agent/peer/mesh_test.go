@@ -18,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/peer/peertest"
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
@@ -114,6 +115,7 @@ func TestNamesakeOfAMemberJoinsAfterItsRename(t *testing.T) {
 	var subscriptionCount atomic.Int32
 	config.IsDuplicate = func() bool { subscriptionCount.Add(1); return false }
 	config.StaticPeers = leader.Addresses()
+	config.ListenAddress = servertest.FindFreeAddress(t) // Another socket could take an ephemeral port before the restart.
 	namesake, stop := peertest.Start(t, config)
 	peertest.WaitForMembers(t, 1, namesake)
 	testenv.WaitUntil(t, func() bool { return subscriptionCount.Load() > 0 })

@@ -247,6 +247,10 @@ func TestReadyImageStartsInEngineAndRollsBack(t *testing.T) {
 		e.pushBuild("broken")
 		e.runProgram("wisp", "pull", reference)
 		e.waitForOutput("second", e.name+" run", containerdName, "busybox cat /version")
+		testenv.WaitUntil(t, func() bool { // The rollback's health check would outlive the agent, and write during the cleanup.
+			statuses, err := e.store.ListReferences()
+			return err == nil && !statuses[reference].NeedsStep()
+		})
 	})
 }
 
