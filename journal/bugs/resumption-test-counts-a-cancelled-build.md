@@ -11,6 +11,6 @@ The highest had the slowest switch of the five runs whose logs were read, 80 ms.
 
 **Fix.** The workload and its timing are unchanged. The test reads from the robot's disk which segments of each file it has stored at the kill, and has two limits instead of one:
 the kill wastes at most 1 MiB, counted from the start of the cancelled build, and the restarted agent downloads only what is missing or corrupt.
-The second has 0.22 MB to spare in each of 18 runs at a load average above 100, so it is stricter than the old limit, which had 0.09 to 0.78 MB.
+The second has 0.22 MB to spare in each of 18 runs at a load average above 100. The old limit had 0.09 to 0.81 MB, and 0.27 MB at the median.
 
 **Not changed:** the leader could stop crediting a build as soon as it accepts its successor. That would save the switch's duration, 20 kB on an uplink of 2 Mbit/s, but needs a timeout for robots that do not switch.
