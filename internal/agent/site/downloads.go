@@ -345,6 +345,8 @@ func (l *leader) findStall(d *download) Stall {
 		stall = d.stall
 	case d.planCount > maxExpiredPlanCount && d.searchCount == 0 && !l.isDue(d.nextJobTime):
 		stall.Reason = fmt.Sprintf("%d plans have not completed %s@%s", d.planCount, d.target.Repository, d.target.Version)
+	case l.describeBaseWait(d) != "":
+		stall.Reason, stall.IsHold = l.describeBaseWait(d), true
 	case l.isWaitingForHolders(d) && !d.progress.withheld.IsEmpty():
 		stall.Reason = l.describeWait(d.progress)
 	case d.isAdmitted() && (l.isWaitingForHolders(d) || d.progress.listMissing().IsEmpty()):

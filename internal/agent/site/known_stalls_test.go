@@ -9,7 +9,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/base/testenv"
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -44,36 +43,4 @@ func TestKnownIssueReviewOfAResumedPlanWithholdsCreditsWithoutALimit(t *testing.
 	}
 	require.True(t, hasCredit || hasReview)
 	testenv.ExpectFailure(t, hasCredit, "the uplink is idle for", m.now)
-}
-
-func TestKnownIssueLeaderThatCopiesBasesSlowlyStallsItsSite(t *testing.T) {
-	t.Parallel()
-	const maxStallDuration = 10 * time.Minute
-	base, members := object.Digest{0xba}, []site.Member{newRequester("a"), newRequester("b", testTarget), newRequester("c", testTarget)}
-	members[1].Manifests, members[2].Manifests = []object.Digest{base}, []object.Digest{base}
-	m := newTestLeader(nil, members...)
-	state := site.PlanState{Plan: testPlan.describe(), PartSizes: testPlan.listPartSizes(), Copies: map[string]site.Copy{"a": {Present: testPlan.convertContent(content{})}}}
-	state.Plan.Bases = []object.Digest{base}
-
-	hasProgressed, isCopying := false, false
-	for now := time.Duration(0); now < maxStallDuration && !hasProgressed; now += time.Second {
-		decision := m.stepAt(now)
-		if decision.Update.ID != 0 {
-			m.HandleTransfersSaved(decision.Update.ID)
-		}
-		hasProgressed = decision.Lease.Role != site.RoleLeader || len(listOperations[site.Credit](decision)) > 0
-		for _, action := range decision.Actions {
-			switch action.Operation.(type) {
-			case site.CreatePlan:
-				m.Plans[state.Plan.ID] = state
-				m.HandleResult(now, site.Result{ID: action.ID, Plan: state.Plan.ID})
-			case site.OpenPlan: // It copies the bases, which only the followers hold and need.
-				isCopying = true
-			default:
-				m.HandleResult(now, site.Result{ID: action.ID})
-			}
-		}
-	}
-	require.True(t, hasProgressed || isCopying)
-	testenv.ExpectFailure(t, hasProgressed, "the leader keeps the lease and downloads nothing for", m.now)
 }

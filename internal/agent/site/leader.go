@@ -150,6 +150,7 @@ func (l *leader) step(input Input) {
 	l.updateOffer()
 	l.proposeRecords()
 	l.issueCredits()
+	l.measureBaseWaits()
 	l.publishDownloads()
 	l.distributePlans()
 }

@@ -25,6 +25,8 @@ type currentPlan struct {
 	planID object.Digest
 	// isOpen and hasInputs report that an OpenPlan and a DecodeInputs have succeeded.
 	isOpen, hasInputs bool
+	// baseWaitTime, unless zero, is since when the download has waited for the copy of the plan's bases.
+	baseWaitTime time.Duration
 	// inlineBytes is how much came with the plan.
 	inlineBytes int64
 	// pushedSegmentCount is Result.PushedSegmentCount.

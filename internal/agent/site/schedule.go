@@ -18,6 +18,8 @@ type demand struct {
 	remainingBytes int64
 	// isInput marks segments that another download waits for.
 	isInput bool
+	// hasBases reports that this robot has the bases of the plan, or that bundles may arrive while it copies them.
+	hasBases bool
 }
 
 // listDemands returns what the downloads need, with the fewest remaining bytes first. The segments that another
@@ -29,9 +31,10 @@ func (l *leader) listDemands() (demands []demand) {
 			continue
 		}
 
+		hasBases := d.isOpen || l.mayDownloadDuringCopy(d)
 		addDemand := func(segments protocol.SegmentSet, isInput bool) {
 			if !segments.Intersection(p.listRequestable()).IsEmpty() {
-				demands = append(demands, demand{d, segments, estimateBytes(p.state, segments.Intersection(p.listMissing())), isInput})
+				demands = append(demands, demand{d, segments, estimateBytes(p.state, segments.Intersection(p.listMissing())), isInput, hasBases})
 			}
 		}
 		addDemand(l.listRequiredSegments(d), true)
@@ -82,7 +85,7 @@ func (l *leader) issueCredits() {
 		if l.bypassedBytes > WindowSize {
 			next, next.remainingBytes = oldest, 0
 		}
-		allowedBytes := l.limitUnrecordedBytes(next.download, freeBytes)
+		allowedBytes := limitBytesDuringCopy(next, l.limitUnrecordedBytes(next.download, freeBytes))
 		byteCount := l.issueCredit(next, allowedBytes, totalBytes, unrequestedBytes)
 		if byteCount == 0 && allowedBytes == freeBytes {
 			return
@@ -129,7 +132,7 @@ func (next demand) allowsPart(index int) bool {
 		return d.isOpen || (d.hasJob && !d.isReviewing)
 	default:
 		isCheckingInputs := d.lacksInputs() && d.hasJob && !d.isReviewing && !d.progress.hasBundleCredit
-		return d.isOpen && d.isAdmitted() && !isCheckingInputs
+		return next.hasBases && d.isAdmitted() && !isCheckingInputs
 	}
 }
 

@@ -17,6 +17,8 @@ type robot struct {
 	*process
 	disk
 	faultEndTime time.Duration
+	// baseCopyDuration is what remains of the time that the robot needs, as leader, to copy the base image from its peers.
+	baseCopyDuration time.Duration
 	faultState
 	delayState
 }
@@ -38,6 +40,8 @@ type process struct {
 	// isRequesting reports a running lease request, and session is nil unless one was granted.
 	isRequesting bool
 	session      *session
+	// baseCopies has the OpenPlan actions that wait for baseCopyDuration.
+	baseCopies []site.Action
 }
 
 type contact struct {
@@ -67,6 +71,7 @@ func (s *simulation) stepRobot(r *robot) {
 		r.synced = r.stored
 	}
 	s.installImages(r)
+	s.continueBaseCopies(r)
 
 	input := site.Input{View: s.buildView(r), RoundTrip: s.measuredRoundTrip, PathBytes: s.pathBytes}
 	if r.machine.IsLeader() {
@@ -342,7 +347,9 @@ func (s *simulation) performAction(r *robot, action site.Action) {
 	case site.DecodeInputs:
 		s.decodeInputs(r, decodePlan(operation.Plan), result)
 	case site.OpenPlan:
-		s.openPlan(r, decodePlan(operation.Plan), result)
+		if !s.startBaseCopy(r, action) {
+			s.openPlan(r, decodePlan(operation.Plan), result)
+		}
 	case site.FetchDescriptor:
 		s.callWithEpoch(r, result, operation.Epoch, 0, func(*site.Result) { r.describedParts[decodePlan(operation.Plan)] |= 1 << operation.Index })
 	case site.Credit:

@@ -145,7 +145,7 @@ type Stall struct {
 	Reason   string        `cbor:"2,keyasint"`
 	// IsPermanent reports that a retry is not expected to succeed.
 	IsPermanent bool `cbor:"3,keyasint,omitempty"`
-	// IsHold reports that the site's uplink policy postpones the download.
+	// IsHold reports that the site's uplink policy, or the leader's copy of the bases, postpones the download. Another version would wait too.
 	IsHold bool `cbor:"4,keyasint,omitempty"`
 	// IsOutage reports that the registry does not answer, which stalls any other version too.
 	IsOutage bool `cbor:"10,keyasint,omitempty"`

@@ -82,12 +82,13 @@ func (d *download) openPlan(ctx context.Context, planID object.Digest) error {
 
 	// A robot that holds the base images need not wait for the recipe.
 	lacksBase := slices.ContainsFunc(plan.ListImageBases(), func(base object.Digest) bool { return base != plan.Manifest && !self.HasManifest(base) })
-	if lacksBase || plan.Mode == protocol.PlanManifestOnly {
-		if err := d.obtainBases(ctx, current); err != nil {
-			return markUnusable(err)
-		}
+	// The first check of the space precedes the copy, during which bundles arrive.
+	if err := d.ensureSegmentSpace(ctx, current); err != nil || (!lacksBase && plan.Mode != protocol.PlanManifestOnly) {
+		return err
 	}
-
+	if err := d.obtainBases(ctx, current); err != nil {
+		return markUnusable(err)
+	}
 	return d.ensureSegmentSpace(ctx, current)
 }
 

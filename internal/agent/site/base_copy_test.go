@@ -1,0 +1,126 @@
+package site_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// startBaseCopy postpones an OpenPlan if r lacks the base image and has yet to copy it.
+func (s *simulation) startBaseCopy(r *robot, action site.Action) (isStarted bool) {
+	opened := decodePlan(action.Operation.(site.OpenPlan).Plan)
+	if isStarted = r.baseCopyDuration > 0 && !slices.Contains(r.ready, opened.base) && slices.Contains(r.plans, opened); isStarted {
+		r.baseCopies = append(r.baseCopies, action)
+	}
+	return isStarted
+}
+
+// continueBaseCopies performs one tick of the copies of r. As in the agent, the machine ignores the results of cancelled ones.
+func (s *simulation) continueBaseCopies(r *robot) {
+	if len(r.baseCopies) == 0 {
+		return
+	}
+	if r.baseCopyDuration -= tickDuration; r.baseCopyDuration > 0 {
+		return
+	}
+	for _, action := range r.baseCopies {
+		s.openPlan(r, decodePlan(action.Operation.(site.OpenPlan).Plan), site.Result{ID: action.ID})
+	}
+	r.baseCopies = nil
+}
+
+// removeInitialImage gives r another image instead, which keeps its rank in the election.
+func (r *robot) removeInitialImage(copyDuration time.Duration) {
+	files := newContent(images[smallImage].files)
+	r.disk, r.baseCopyDuration = disk{ready: []int{smallImage}, stored: files, synced: files}, copyDuration
+}
+
+// startDownloadWithoutBases returns a site whose first robot leads, and needs copyDuration for the bases of firstImage.
+func startDownloadWithoutBases(seed uint64, copyDuration time.Duration) *simulation {
+	s := newSimulation(seed, 3, site.DefaultHolderTimeout)
+	s.robots[0].removeInitialImage(copyDuration)
+	s.advanceBy(15 * time.Second)
+	s.releaseTimes[firstImage] = s.now
+	return s
+}
+
+func TestSimulatedLeaderDownloadsOneWindowWhileItCopiesBases(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s := startDownloadWithoutBases(seed, 40*time.Second)
+		s.advanceBy(10 * time.Second)
+		require.Equal(t, windowSegments, s.crossed.countSegments(), "seed %d", seed)
+		require.Empty(t, s.robots[1].published.StallReason, "seed %d", seed)
+
+		s.advanceBy(25 * time.Second)
+		require.Equal(t, windowSegments, s.crossed.countSegments(), "seed %d", seed)
+		require.Contains(t, s.robots[1].published.StallReason, "site leader robot-0 is copying", "seed %d", seed)
+
+		s.advanceUntilReady(t, s.robots...)
+		require.Zero(t, s.repeatedCount, "seed %d", seed)
+		require.EqualValues(t, 1, s.registry.record.Epoch, "seed %d", seed)
+	}
+}
+
+func TestSimulatedLeaderThatCopiesBasesSlowlyYields(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s := startDownloadWithoutBases(seed, time.Hour)
+		require.Less(t, s.advanceUntilReady(t, s.robots[1:]...), 100*time.Second, "seed %d", seed)
+		require.Zero(t, s.repeatedCount, "seed %d", seed)
+	}
+}
+
+// The copies are no longer than an idle uplink may last, so the limits of the other schedules apply.
+func TestSimulatedFaultsDuringCopiesOfBasesCostOneWindowEach(t *testing.T) {
+	t.Parallel()
+	runSchedules(t, func(seed uint64) error {
+		s := newRandomSimulation(seed, site.DefaultHolderTimeout)
+		for _, r := range s.robots[:s.random.IntN(len(s.robots))] {
+			r.removeInitialImage(s.drawDuration(maxIdleDuration / 2))
+		}
+		return s.runSchedule()
+	})
+}
+
+// startBaseCopyAtLeader returns the leader "a" after it has begun to open testPlan, whose base only holder has.
+func startBaseCopyAtLeader(t *testing.T, holder site.Member) (*testMachine, site.Decision) {
+	t.Helper()
+	described := testPlan.describe()
+	holder.Name, holder.Manifests = "b", described.Bases
+	m := newTestLeader(nil, newRequester("a", testTarget), holder)
+	decision := m.stepAt(0)
+	m.Plans[described.ID] = site.PlanState{
+		Plan: described, PartSizes: testPlan.listPartSizes(), Copies: map[string]site.Copy{"a": {Present: protocol.NewPartSet(0, 1)}},
+	}
+	decision = m.finishAction(t, decision, site.Result{Plan: described.ID})
+	require.Len(t, listOperations[site.OpenPlan](decision), 1)
+	return m, decision
+}
+
+func TestLeaderDownloadsDuringItsCopyOnlyIfTheHolderOfTheBasesStays(t *testing.T) {
+	t.Parallel()
+	_, decision := startBaseCopyAtLeader(t, site.Member{})
+	require.Positive(t, countCreditedBytes(decision))
+
+	for _, holder := range []site.Member{{IsTransient: true}, {IsSuspect: true}, {IsDistrusted: true}, {ReadFailure: "the disk fails"}} {
+		_, decision := startBaseCopyAtLeader(t, holder)
+		require.Zero(t, countCreditedBytes(decision), fmt.Sprintf("%+v", holder))
+	}
+}
+
+func TestReviewInterruptsTheCopyOfBases(t *testing.T) {
+	t.Parallel()
+	m, _ := startBaseCopyAtLeader(t, site.Member{})
+	m.View[1].Manifests = append(slices.Clone(m.View[1].Manifests), object.Digest{0xaa})
+	decision := m.stepAt(time.Second)
+	require.Len(t, listOperations[site.ReviewPlan](decision), 1)
+	require.Len(t, listOperations[site.OpenPlan](m.finishAction(t, decision, site.Result{})), 1)
+}
