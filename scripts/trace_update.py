@@ -2,6 +2,7 @@
 """Shows where the time of an update goes, across the push, the nodes and the robots of one machine.
 
 build OUTPUT       builds a wisp binary with timers, through an overlay. Its processes append to the file $TRACE_FILE.
+                   If $TRACE_PROFILES is set, each robot writes a CPU profile of its last installation beside that file.
 phases TRACE_FILE  prints, for the last push, each phase's first start, when 50%, 90% and all of its calls had ended, and their total time.
 usage TRACE_FILE   prints what each process did from the start of that push until it had finished its part.
 calls TRACE_FILE   prints every call.
@@ -59,7 +60,7 @@ PHASES = {
 TRACER_PACKAGE = "github.com/wisp-registry/wisp/internal/base/updatetrace"
 TRACER_SOURCE = """package updatetrace
 
-import ("fmt"; "os"; "path/filepath"; "strings"; "syscall"; "time")
+import ("fmt"; "os"; "path/filepath"; "runtime/pprof"; "strings"; "syscall"; "time")
 
 var output, _ = os.OpenFile(os.Getenv("TRACE_FILE"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 var process = filepath.Base(os.Getenv("WISP_DATA_DIR"))
@@ -70,6 +71,11 @@ func writeRecord(name string, start time.Time, details ...any) {
 
 func Start(name string, details ...any) func() {
     start := time.Now()
+    if name == "install" && os.Getenv("TRACE_PROFILES") != "" {
+        profile, _ := os.Create(output.Name() + "." + process + ".pprof")
+        pprof.StartCPUProfile(profile)
+        return func() { writeRecord(name, start, details...); pprof.StopCPUProfile() }
+    }
     return func() { writeRecord(name, start, details...) }
 }
 
