@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/base/telemetry"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 )
@@ -113,6 +114,7 @@ func newRegistryServeCommand() *cobra.Command {
 	configPath, installLogger := addNodeConfigFlag(command), addLogFlags(command, slog.LevelInfo)
 	markerDirectories := command.Flags().StringArray("marker-dir", nil, "directory outside the data disk that records the first start "+
 		"(repeatable; default $WISP_MARKER_DIRS, or else both that of --config and ~/.local/state/wisp)")
+	debugSocketPath := command.Flags().String("debug-socket", "", "`PATH` of a Unix socket at which to serve Go's profiles and the process's counters")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		logger, loggerErr := installLogger()
 		dataDirectory, directoryErr := getDataDirectory(command)
@@ -121,6 +123,13 @@ func newRegistryServeCommand() *cobra.Command {
 			return err
 		}
 		config.MarkerDirectories = append(*markerDirectories, filepath.SplitList(os.Getenv("WISP_MARKER_DIRS"))...)
+		if *debugSocketPath != "" {
+			debugServer, err := telemetry.ServeDebugSocket(*debugSocketPath)
+			if err != nil {
+				return err
+			}
+			defer debugServer.Close()
+		}
 		return runNode(command.Context(), config, dataDirectory, logger)
 	}
 	return command

@@ -13,17 +13,18 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/base/treediff"
 	"github.com/wisp-registry/wisp/internal/lab/link"
+	"github.com/wisp-registry/wisp/internal/lab/monitor"
 	"github.com/wisp-registry/wisp/internal/lab/scenario"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
 )
 
-const defaultGatewayPort = 7460
+const defaultGatewayPort, defaultMonitorPort = 7460, 7462
 
 func init() { registerCommand(newFleetCommand) }
 
 func newFleetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "fleet", Short: "Run shaped sites on many machines against a running registry"}
-	command.AddCommand(newGatewayCommand(), newControllerCommand(), newShardCommand(), newFleetReportCommand(), newTreeDigestCommand())
+	command.AddCommand(newGatewayCommand(), newMonitorCommand(), newControllerCommand(), newShardCommand(), newFleetReportCommand(), newTreeDigestCommand())
 	return command
 }
 
@@ -95,6 +96,22 @@ func newGatewayCommand() *cobra.Command {
 	}
 }
 
+func newMonitorCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "monitor IP:PORT DEBUG_SOCKET",
+		Short: "Give the controller the counters and profiles of the registry node on this machine",
+		Long:  "Reads the socket of \"wisp registry serve --debug-socket\". Accepts requests without authentication, so use it only on a private test network.",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			listener, err := net.Listen("tcp4", arguments[0])
+			if err != nil {
+				return err
+			}
+			return monitor.Serve(command.Context(), listener, arguments[1])
+		},
+	}
+}
+
 func newControllerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "controller FLEET_FILE OCI_LAYOUT",
@@ -103,7 +120,10 @@ func newControllerCommand() *cobra.Command {
 	}
 	var controllerOptions scenario.ControllerOptions
 	command.Flags().StringVar(&controllerOptions.ReportPath, "report", "", "JSON file that is replaced with the results after every step")
-	markFlagsRequired(command, "report")
+	command.Flags().StringVar(&controllerOptions.ProfileDirectory, "profile-dir", "", "directory for the CPU profiles, heap profiles and counters of each step and node")
+	markFlagsRequired(command, "report", "profile-dir")
+	command.Flags().Uint16Var(&controllerOptions.MonitorPort, "monitor-port", defaultMonitorPort, "port of the monitor on each registry machine")
+	command.Flags().StringVar(&controllerOptions.BeforeStepCommand, "before-step", "", "shell command that runs just before step $WISP_LAB_STEP pushes or moves the tags")
 	command.Flags().StringVar(&controllerOptions.KillCommand, "kill-node", "", "shell command that kills one registry node, or the node, edge or zone in $WISP_LAB_TARGET")
 	command.Flags().StringVar(&controllerOptions.RestartCommand, "restart-node", "", "shell command that restarts those nodes in the background")
 	return configureFleetCommand(command, func(fleet *scenario.Fleet, options scenario.FleetOptions) error {

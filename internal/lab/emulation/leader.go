@@ -50,7 +50,7 @@ func newLeader(ctx context.Context, config Config) (l leader, err error) {
 		return l, err
 	}
 	l.updater, err = updater.New(ctx, updater.Config{
-		Coordinator: l.coordinator, Registry: l.registry, Objects: updater.NewObjects(imageStore), Transfers: l.transfers,
+		Coordinator: l.coordinator, Registry: l.registry, Objects: updater.NewObjects(imageStore), Transfers: l.transfers, Trust: self.Trust, Site: self.Site, Platform: platform,
 		PendingDirectory: config.Directory, Followed: []protocol.Reference{config.FollowedTag}, Logger: config.Logger,
 	})
 	return l, err

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"syscall"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 const (
 	barrierPath            = "/v1/barrier"
+	presencePath           = "/v1/presence/"
 	maxShardMessageSize    = 64 << 20
 	controllerDialInterval = 500 * time.Millisecond
 )
@@ -49,6 +51,29 @@ type barrier struct {
 	shardCount int
 	arrivals   chan barrierArrival
 	waiting    map[int]barrierArrival
+	// departures receives the index of the first shard whose presence request has ended.
+	departures chan string
+}
+
+func newBarrier(shardCount int) barrier {
+	return barrier{shardCount: shardCount, arrivals: make(chan barrierArrival), departures: make(chan string, 1)}
+}
+
+func (b *barrier) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST "+barrierPath, b.serveArrival)
+	mux.HandleFunc("GET "+presencePath+"{shard}", b.servePresence)
+	return mux
+}
+
+// servePresence holds a request that lasts as long as its shard. TCP's keepalives end that of a machine without power.
+func (b *barrier) servePresence(writer http.ResponseWriter, request *http.Request) {
+	_ = http.NewResponseController(writer).Flush() // A failure ends the request's context.
+	<-request.Context().Done()
+	select {
+	case b.departures <- request.PathValue("shard"):
+	default:
+	}
 }
 
 type barrierArrival struct {
@@ -56,7 +81,7 @@ type barrierArrival struct {
 	response chan []tagMove
 }
 
-func (b *barrier) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+func (b *barrier) serveArrival(writer http.ResponseWriter, request *http.Request) {
 	arrival := barrierArrival{response: make(chan []tagMove, 1)}
 	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxShardMessageSize)).Decode(&arrival.message); err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
@@ -90,6 +115,8 @@ func (b *barrier) waitForShards(ctx context.Context) ([]shardMessage, error) {
 			}
 			b.waiting[message.Shard] = arrival
 			messages = append(messages, message)
+		case shard := <-b.departures:
+			return messages, fmt.Errorf("shard %s has exited, or lost its connection", shard)
 		case <-ctx.Done():
 			return messages, fmt.Errorf("%d of %d shards reported: %w", len(messages), b.shardCount, context.Cause(ctx))
 		}
@@ -124,12 +151,20 @@ func postMessage(ctx context.Context, address string, message shardMessage) (mov
 	return moves, nil
 }
 
-// postFirstMessage is postMessage for a controller that may not be listening yet.
-func postFirstMessage(ctx context.Context, address string, message shardMessage) error {
+// announcePresence waits until the controller at address listens. The controller fails the run if it needs the shard after
+// ctx has ended, the result has been closed or this process has exited.
+func announcePresence(ctx context.Context, address string, shard int) (io.Closer, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprint("http://", address, presencePath, shard), nil)
+	if err != nil {
+		return nil, err
+	}
 	for {
-		_, err := postMessage(ctx, address, message)
+		response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+		if err == nil {
+			return response.Body, nil
+		}
 		if !errors.Is(err, syscall.ECONNREFUSED) || notify.Sleep(ctx, controllerDialInterval) != nil {
-			return err
+			return nil, fmt.Errorf("connect to the controller: %w", err)
 		}
 	}
 }

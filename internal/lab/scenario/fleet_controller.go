@@ -32,6 +32,12 @@ type ControllerOptions struct {
 	KillCommand, RestartCommand string
 	// ReportPath is the JSON file that is replaced after every step and after a failure.
 	ReportPath string
+	// ProfileDirectory receives stepNUMBER/NODE, the directory of each monitor.Target.
+	ProfileDirectory string
+	// MonitorPort is where monitor.Serve listens on the machine of each node.
+	MonitorPort uint16
+	// BeforeStepCommand, unless empty, is a shell command that runs after a step's staging, when all shards are waiting for it.
+	BeforeStepCommand string
 }
 
 // controller pushes the images, moves the tags and merges the results of the shards.
@@ -55,12 +61,10 @@ func RunController(ctx context.Context, fleet *Fleet, options FleetOptions, list
 			testbed:       &testbed.Testbed{Admin: options.Registry.NewAdminClient(options.Executable)},
 			pushedDigests: map[string]string{},
 		},
-		barrier: barrier{shardCount: options.ShardCount, arrivals: make(chan barrierArrival)},
+		barrier: newBarrier(options.ShardCount),
 		fleet:   fleet, registry: options.Registry, ControllerOptions: controllerOptions,
 	}
-	mux := http.NewServeMux()
-	mux.Handle("POST "+barrierPath, &c.barrier)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
+	server := &http.Server{Handler: c.newHandler(), ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(listener) }() // If it fails, waitForShards times out.
 	report := &FleetReport{Version: reportVersion}
 	if err := c.runSteps(ctx, report); err != nil {
@@ -167,15 +171,21 @@ func (c *controller) runFleetStep(ctx context.Context, step FleetStep, report *F
 	if _, err := c.waitForShards(ctx); err != nil {
 		return err
 	}
-	clientConfig, err := c.registry.LoadClientConfig()
+	stepNumber := len(report.Steps) + 1
+	if err := runShellCommand(ctx, c.BeforeStepCommand, fmt.Sprint("WISP_LAB_STEP=", stepNumber)); err != nil {
+		return err
+	}
+	finishRecordings, err := c.startRecordings(ctx, filepath.Join(c.ProfileDirectory, fmt.Sprint("step", stepNumber)))
 	if err != nil {
 		return err
 	}
-	clientConfig.Endpoints = slices.Concat(c.registry.Endpoints, c.registry.EdgeEndpoints)
-	initialCounters := scrapeNodes(ctx, clientConfig, nil)
 	moves, err := c.moveTags(ctx, step)
 	if err != nil {
 		return err
+	}
+	moveTime := time.Now()
+	if len(moves) > 0 {
+		moveTime = moveTime.Add(-moves[0].Age)
 	}
 	c.releaseShards(moves)
 	c.Logger.Info("waiting for the results")
@@ -186,8 +196,9 @@ func (c *controller) runFleetStep(ctx context.Context, step FleetStep, report *F
 		return err
 	})
 	result := mergeResults(cmp.Or(step.Name, step.buildStep().formatName()), messages)
-	result.IdleSeconds, result.ControllerHost = step.Seconds, host
-	result.Nodes, result.StatusSeconds = scrapeNodes(ctx, clientConfig, initialCounters), stopProbe()
+	result.IdleSeconds, result.ControllerHost, result.MoveTime, result.StatusSeconds = step.Seconds, host, moveTime.UTC(), stopProbe()
+	var recordingErr error
+	result.Nodes, recordingErr = finishRecordings(moveTime)
 	if err == nil && step.Action != actionIdle {
 		result.MoveSeconds = moves[0].Age.Seconds()
 		expectedDigest, _ := c.treeDigests.Load(step.Tag)
@@ -198,7 +209,7 @@ func (c *controller) runFleetStep(ctx context.Context, step FleetStep, report *F
 	}
 	report.Steps = append(report.Steps, result)
 	c.Logger.Info("finished a step", "name", result.Name, "verified_robots", result.VerifiedRobotCount, "summary", fmt.Sprintf("%+v", result.Summary))
-	if err := errors.Join(err, c.writeReport(report)); err != nil || !slices.ContainsFunc(step.Faults, isNodeFault) {
+	if err := errors.Join(err, recordingErr, c.writeReport(report)); err != nil || !slices.ContainsFunc(step.Faults, isNodeFault) {
 		return err
 	}
 	if err := step.runFaultCommand(ctx, c.RestartCommand); err != nil {
@@ -256,8 +267,13 @@ func (c *controller) waitForResults(ctx context.Context, step FleetStep) ([]shar
 
 func (s FleetStep) runFaultCommand(ctx context.Context, script string) error {
 	fault, _ := s.findNodeFault()
+	return runShellCommand(ctx, script, "WISP_LAB_TARGET="+fault.formatTarget())
+}
+
+// runShellCommand adds variable, which has the form NAME=VALUE, to the environment of script.
+func runShellCommand(ctx context.Context, script, variable string) error {
 	command := exec.CommandContext(ctx, "sh", "-c", script)
-	command.Env, command.Stderr = append(os.Environ(), "WISP_LAB_TARGET="+fault.formatTarget()), os.Stderr
+	command.Env, command.Stderr = append(os.Environ(), variable), os.Stderr
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("run %q: %w", script, err)
 	}

@@ -5,10 +5,10 @@ import (
 	"math"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
+	"github.com/wisp-registry/wisp/internal/lab/monitor"
 )
 
 // saturationPercent is the CPU use from which a second counts as saturated.
@@ -51,13 +51,8 @@ func measureHost(ctx context.Context, function func() error) (result HostResult,
 	return result, err
 }
 
-// readCPUSeconds returns the sums over all cores since the machine started.
+// readCPUSeconds counts steal time as busy.
 func readCPUSeconds() (busy, idle float64, err error) {
-	filesystem, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0, 0, err
-	}
-	stat, err := filesystem.Stat()
-	cpu := stat.CPUTotal
-	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal, cpu.Idle + cpu.Iowait, err
+	busy, steal, idle, err := monitor.ReadCPUSeconds()
+	return busy + steal, idle, err
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -18,6 +19,9 @@ import (
 
 // floorFactor is the multiple of a site's floor from which FleetSummary.ExcessSeconds counts.
 const floorFactor = 1.25
+
+// minTCPDownloadBytes exceeds what sessions and handshakes need. A site counts as on TCP above that and a quarter of its bytes.
+const minTCPDownloadBytes = 64 << 10
 
 // FleetReport is the merged result of all shards.
 type FleetReport struct {
@@ -38,8 +42,10 @@ type FleetStepResult struct {
 	// Hosts is keyed by shard index.
 	Hosts          map[int]HostResult `json:"hosts"`
 	ControllerHost HostResult         `json:"controller_host"`
-	// Nodes has the registry nodes that answered after the step, by endpoint.
+	// Nodes has the core nodes and edges, by names such as core1 and edge2, which follow the order of their endpoints.
 	Nodes map[string]NodeResult `json:"nodes"`
+	// MoveTime is when the commands that move the tags started, or when an idle step did.
+	MoveTime time.Time `json:"move_time"`
 	// MoveSeconds is the duration of the commands that moved the tags. The times of robots include it.
 	MoveSeconds float64 `json:"move_seconds"`
 	// StatusSeconds has the duration of each "wisp fleet status" during the step.
@@ -165,9 +171,17 @@ func (r *FleetReport) WriteTable(w io.Writer) error {
 			s.PayloadBytes.formatValues(0), s.IPBytes.formatValues(0), s.IPToPayloadRatio.formatValues(3), s.AddedDelayMilliseconds.formatValues(0),
 			s.SaturatedSeconds.formatValues(0))
 	}
-	fmt.Fprintln(table, "\nSTEP\tAGENTS READY, S\tRECONNECT, S\tSTATUS, S\tNODE CPU, S\tCORES PER GBIT/S\tTRANSACTIONS\tDATABASE, MB\tRSS, MIB")
+	fmt.Fprintln(table, "\nSTEP\tAGENTS READY, S\tRECONNECT, S\tSTATUS, S\tRECONNECTED SITES\tSITES ON TCP")
 	for _, step := range r.Steps {
-		step.writeRegistryRow(table)
+		step.writeSiteRow(table)
+	}
+	fmt.Fprintln(table, "\n"+nodeHeader)
+	for _, step := range r.Steps {
+		step.writeNodeRow(table)
+	}
+	fmt.Fprintln(table, "\n"+timelineHeader)
+	for _, step := range r.Steps {
+		step.writeTimelineRows(table)
 	}
 	fmt.Fprintln(table, "\nSTEP\tTAGS MOVED, S\tFIRST MESSAGE, S\t10% SENT, S\t98% SENT, S\tREADY, S")
 	for _, step := range r.Steps {
@@ -182,22 +196,19 @@ func (r *FleetReport) WriteTable(w io.Writer) error {
 	return table.Flush()
 }
 
-func (s FleetStepResult) writeRegistryRow(w io.Writer) {
+func (s FleetStepResult) writeSiteRow(w io.Writer) {
 	var agentSeconds, reconnectSeconds []float64
-	var gigabits float64
+	tcpSiteCount := 0
 	for _, site := range s.Sites {
-		gigabits += 8e-9 * float64(site.Down.PayloadBytes)
+		if site.Down.IPBytes-site.Down.DatagramBytes > max(minTCPDownloadBytes, site.Down.IPBytes/4) {
+			tcpSiteCount++
+		}
 		if !site.IsEmulated {
 			agentSeconds = append(agentSeconds, site.ReadySeconds...)
 		} else if site.ReconnectSeconds > 0 {
 			reconnectSeconds = append(reconnectSeconds, site.ReconnectSeconds)
 		}
 	}
-	var total NodeResult
-	for _, node := range s.Nodes {
-		total.CPUSeconds, total.TransactionCount = total.CPUSeconds+node.CPUSeconds, max(total.TransactionCount, node.TransactionCount)
-		total.DatabaseBytes, total.ResidentBytes = max(total.DatabaseBytes, node.DatabaseBytes), max(total.ResidentBytes, node.ResidentBytes)
-	}
-	fmt.Fprintf(w, "%q\t%s\t%s\t%s\t%.0f\t%.2f\t%.0f\t%.0f\t%.0f\n", s.Name, NewDistribution(agentSeconds).formatValues(1), NewDistribution(reconnectSeconds).formatValues(1),
-		NewDistribution(slices.Clone(s.StatusSeconds)).formatValues(1), total.CPUSeconds, total.CPUSeconds/gigabits, total.TransactionCount, total.DatabaseBytes/1e6, total.ResidentBytes/(1<<20))
+	fmt.Fprintf(w, "%q\t%s\t%s\t%s\t%d\t%d\n", s.Name, NewDistribution(agentSeconds).formatValues(1), NewDistribution(reconnectSeconds).formatValues(1),
+		NewDistribution(slices.Clone(s.StatusSeconds)).formatValues(1), len(reconnectSeconds), tcpSiteCount)
 }

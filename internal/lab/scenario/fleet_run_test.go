@@ -18,6 +18,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/lab/link"
+	"github.com/wisp-registry/wisp/internal/lab/monitor"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
 )
 
@@ -25,6 +26,7 @@ const (
 	// executableVariable passes the wisp binary to the copy of the test that runs in its own namespaces.
 	executableVariable = "FLEET_TEST_EXECUTABLE"
 	registryIP         = "192.0.2.1"
+	monitorPort        = 7462
 )
 
 func TestFleetRunsThroughAGateway(t *testing.T) {
@@ -58,7 +60,8 @@ func TestFleetRunsThroughAGateway(t *testing.T) {
 	}
 
 	reportPath := filepath.Join(t.TempDir(), "report.json")
-	report, err := RunController(t.Context(), fleet, options, listener, ControllerOptions{ReportPath: reportPath})
+	profileDirectory := t.TempDir()
+	report, err := RunController(t.Context(), fleet, options, listener, ControllerOptions{ReportPath: reportPath, ProfileDirectory: profileDirectory, MonitorPort: monitorPort})
 
 	require.NoError(t, err)
 	require.NoError(t, shards.Wait())
@@ -72,13 +75,21 @@ func TestFleetRunsThroughAGateway(t *testing.T) {
 	require.Equal(t, fleet.RobotCount, update.VerifiedRobotCount)
 	require.Len(t, update.Sites, fleet.SiteCount)
 	require.Len(t, update.Faults, 2)
-	require.Greater(t, update.Nodes[options.Registry.Endpoints[0]].SegmentBytes, float64(fleet.SiteCount)*float64(fleet.Steps[0].ChangeBytes))
+	require.Greater(t, update.Nodes["core1"].Usage[usageSegmentBytes], float64(fleet.SiteCount)*float64(fleet.Steps[0].ChangeBytes))
+	for _, key := range []string{usageCPU, usagePuts, usagePutBytes, usageEndedSessions} {
+		require.Positive(t, update.Nodes["core1"].Usage[key], key)
+	}
+	for _, pattern := range []string{"cpu-*.pprof", "heap-*.pprof"} {
+		paths, err := filepath.Glob(filepath.Join(profileDirectory, "step1", "core1", pattern))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths, pattern)
+	}
 	for _, site := range update.Sites {
 		require.Greater(t, site.Down.PayloadBytes, fleet.Steps[0].ChangeBytes)
 	}
 }
 
-// startRemoteRegistry starts one node and its gateway in this process's network namespace, which must be new.
+// startRemoteRegistry starts one node, its gateway and its monitor in this process's network namespace, which must be new.
 func startRemoteRegistry(t *testing.T, executable string) testbed.RemoteRegistry {
 	loopback := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}
 	require.NoError(t, netlink.LinkSetUp(loopback))
@@ -88,13 +99,17 @@ func startRemoteRegistry(t *testing.T, executable string) testbed.RemoteRegistry
 	gateway, err := net.Listen("tcp", fmt.Sprint(registryIP, ":", registry.GatewayPort))
 	require.NoError(t, err)
 	go func() { _ = link.ServeGateway(t.Context(), gateway) }() // The shards report its failure.
+	monitorListener, err := net.Listen("tcp", fmt.Sprint(registryIP, ":", monitorPort))
+	require.NoError(t, err)
+	socketPath := filepath.Join(directory, "debug")
+	go func() { _ = monitor.Serve(t.Context(), monitorListener, socketPath) }() // The controller reports its failure.
 
 	_, err = testbed.NewLocalClient(executable).RunCommand(t.Context(), "registry", "init", "--output-dir", directory, "--node", "node="+registryIP+":7443")
 	require.NoError(t, err)
 	token, err := os.ReadFile(filepath.Join(directory, "admin-token"))
 	require.NoError(t, err)
 	registry.AdminToken = strings.TrimSpace(string(token))
-	node := exec.CommandContext(t.Context(), executable, "registry", "serve", "--config", filepath.Join(directory, "node", "config.toml"), "--data-dir", t.TempDir())
+	node := exec.CommandContext(t.Context(), executable, "registry", "serve", "--config", filepath.Join(directory, "node", "config.toml"), "--data-dir", t.TempDir(), "--debug-socket", socketPath)
 	require.NoError(t, node.Start())
 	t.Cleanup(func() { _ = node.Wait() }) // The end of the test kills it.
 	return registry

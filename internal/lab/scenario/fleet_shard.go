@@ -64,6 +64,12 @@ func RunShard(ctx context.Context, fleet *Fleet, options FleetOptions, index int
 		runner: runner{Options: options.Options, scenario: &Scenario{StepTimeoutSeconds: fleet.StepTimeoutSeconds}, maxIdleWait: maxFleetIdleWait},
 		fleet:  fleet, options: options, message: shardMessage{Shard: index, ShardCount: options.ShardCount},
 	}
+	presence, err := announcePresence(ctx, options.ControllerAddress, index)
+	if err != nil {
+		return err
+	}
+	defer presence.Close()
+
 	config := testbed.Config{Executable: s.Executable, Directory: s.Directory, Seed: fleet.Seed + uint64(index)}
 	if s.testbed, err = testbed.Attach(ctx, config, options.Registry); err == nil {
 		defer func() { err = errors.Join(err, s.testbed.Close(), s.disks.unmountAll()) }()
@@ -114,7 +120,7 @@ func (s *shard) selectSites() {
 func (s *shard) startDrawnSites(ctx context.Context) error {
 	ctx, cancel := s.withStepTimeout(ctx)
 	defer cancel()
-	if err := postFirstMessage(ctx, s.options.ControllerAddress, s.message); err != nil {
+	if _, err := s.waitAtBarrier(ctx); err != nil {
 		return err
 	}
 	s.selectSites()

@@ -1,8 +1,10 @@
 package testbed
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"io"
 	"net/http"
 
 	"github.com/prometheus/common/expfmt"
@@ -11,7 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 )
 
-// ScrapeMetrics returns the counters and gauges of the node at endpoint by name, each summed over its labels.
+// ScrapeMetrics returns the metrics of the node at endpoint, as ParseMetrics does.
 func ScrapeMetrics(ctx context.Context, config client.Config, endpoint string) (map[string]float64, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/metrics", nil)
 	if err != nil {
@@ -23,13 +25,34 @@ func ScrapeMetrics(ctx context.Context, config client.Config, endpoint string) (
 		return nil, err
 	}
 	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, err
+	}
+	return ParseMetrics(content)
+}
 
+// ParseMetrics returns the counters and gauges in content by name, each summed over its labels. A histogram yields
+// NAME_count and NAME_sum, each followed by a space and the label "route" if it has one.
+func ParseMetrics(content []byte) (map[string]float64, error) {
 	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(content))
 	sums := map[string]float64{}
 	for name, family := range families {
 		for _, metric := range family.GetMetric() {
-			sums[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			histogram := metric.GetHistogram()
+			if histogram == nil {
+				sums[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+				continue
+			}
+			var suffix string
+			for _, label := range metric.GetLabel() {
+				if label.GetName() == "route" {
+					suffix = " " + label.GetValue()
+				}
+			}
+			sums[name+"_count"+suffix] += float64(histogram.GetSampleCount())
+			sums[name+"_sum"+suffix] += histogram.GetSampleSum()
 		}
 	}
 	return sums, err
