@@ -51,7 +51,7 @@ type Trust struct {
 // Sign signs record.
 func Sign[Record Signable](signer Signer, record Record) Signed[Record] {
 	signed := Signed[Record]{Payload: Marshal(record)}
-	signed.Signature = ed25519.Sign(signer.Key, signed.buildMessage(signer.ClusterID))
+	signed.Signature = signMessage(signer.Key, signed.buildMessage(signer.ClusterID))
 	return signed
 }
 

@@ -2,15 +2,24 @@ package edge
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
 )
 
-// roundTimeout applies to a core node that answers its polls but not a check.
-const roundTimeout = 10 * time.Second
+const (
+	// roundTimeout applies to a core node that answers its polls but not a check.
+	roundTimeout = 10 * time.Second
+	// maxRoundCount rounds of one kind run at once. At 100 ms each, they carry 80,000 credits a second.
+	maxRoundCount = 16
+	// The start of a round that is not full is followed by a pause of roundDelayPerCheck for each check, up to maxRoundDelay. An
+	// idle edge then delays no check, and a busy one causes at most 100 linearizable reads a second.
+	roundDelayPerCheck, maxRoundDelay = time.Millisecond, 10 * time.Millisecond
+)
 
 // credential is the Authorization header of a request, which a datagram channel keeps.
 type credential struct {
@@ -24,13 +33,15 @@ type credentialKey struct{}
 // getCredential takes the context of a request of Service.ServeHTTP.
 func getCredential(ctx context.Context) *credential { return ctx.Value(credentialKey{}).(*credential) }
 
-// checkQueue sends checks to a core node in rounds, one at a time. A check joins only a round that starts after its
+// checkQueue sends checks to core nodes in concurrent rounds. A check joins only a round that starts after its
 // arrival, and no result is reused, so an edge that is paused or cut off serves no later credit of a former leader.
 // lease/edge_model_test.go has the model. It is safe for concurrent use.
 type checkQueue struct {
-	cores   *coreSet
-	sender  *lease.Sender
-	pending chan pendingCheck
+	sender *lease.Sender
+	// sendRound returns one result for each check.
+	sendRound func(context.Context, []check) ([]checkResult, error)
+	// pending has the new checks, and deferred those that need a write. They have separate rounds.
+	pending, deferred chan pendingCheck
 }
 
 type pendingCheck struct {
@@ -45,16 +56,29 @@ type checkOutcome struct {
 	sentLog *lease.SentLog
 }
 
-func newCheckQueue(cores *coreSet, sender *lease.Sender) *checkQueue {
-	return &checkQueue{cores: cores, sender: sender, pending: make(chan pendingCheck, maxChecksPerRound)}
+func newCheckQueue(sendRound func(context.Context, []check) ([]checkResult, error), sender *lease.Sender) *checkQueue {
+	return &checkQueue{sendRound: sendRound, sender: sender, pending: make(chan pendingCheck, maxChecksPerRound), deferred: make(chan pendingCheck, maxChecksPerRound)}
 }
 
 // runCheck returns the result of request for the holder of current, or the refusal as an error.
 func (q *checkQueue) runCheck(ctx context.Context, current *credential, request check) (checkOutcome, error) {
-	request.Authorization = current.authorization
-	startTime, pending := time.Now(), pendingCheck{check: request, outcome: make(chan checkOutcome, 1)}
+	request.Authorization, request.IsDeferrable = current.authorization, request.IsCredit
+	startTime := time.Now()
+	outcome, err := waitForOutcome(ctx, q.pending, request)
+	if err == nil && outcome.IsDeferred {
+		request.IsDeferrable = false
+		outcome, err = waitForOutcome(ctx, q.deferred, request)
+	}
+	if err == nil {
+		current.checkTime.Store(&startTime)
+	}
+	return outcome, err
+}
+
+func waitForOutcome(ctx context.Context, queue chan<- pendingCheck, request check) (checkOutcome, error) {
+	pending := pendingCheck{check: request, outcome: make(chan checkOutcome, 1)}
 	select {
-	case q.pending <- pending:
+	case queue <- pending:
 	case <-ctx.Done():
 		return checkOutcome{}, context.Cause(ctx)
 	}
@@ -64,22 +88,38 @@ func (q *checkQueue) runCheck(ctx context.Context, current *credential, request 
 		if outcome.Refusal != nil {
 			return checkOutcome{}, outcome.Refusal
 		}
-		current.checkTime.Store(&startTime)
 		return outcome, nil
 	case <-ctx.Done():
 		return checkOutcome{}, context.Cause(ctx)
 	}
 }
 
+// runRounds returns when ctx and all rounds have ended.
 func (q *checkQueue) runRounds(ctx context.Context) {
-	for {
+	var running sync.WaitGroup
+	running.Go(func() { q.serveQueue(ctx, q.deferred) })
+	q.serveQueue(ctx, q.pending)
+	running.Wait()
+}
+
+func (q *checkQueue) serveQueue(ctx context.Context, queue <-chan pendingCheck) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for slots := make(chan struct{}, maxRoundCount); ; {
+		slots <- struct{}{} // Every round ends with ctx.
 		select {
-		case first := <-q.pending:
+		case first := <-queue:
 			round := []pendingCheck{first}
-			for len(q.pending) > 0 && len(round) < maxChecksPerRound {
-				round = append(round, <-q.pending)
+			for len(queue) > 0 && len(round) < maxChecksPerRound {
+				round = append(round, <-queue)
 			}
-			q.runRound(ctx, round)
+			running.Go(func() {
+				q.runRound(ctx, round)
+				<-slots
+			})
+			if len(round) < maxChecksPerRound {
+				_ = notify.Sleep(ctx, min(time.Duration(len(round))*roundDelayPerCheck, maxRoundDelay)) // The next iteration returns if ctx has ended.
+			}
 		case <-ctx.Done():
 			return
 		}
@@ -94,10 +134,7 @@ func (q *checkQueue) runRound(ctx context.Context, round []pendingCheck) {
 	for index, pending := range round {
 		checks[index] = pending.check
 	}
-	results, err := callCore(ctx, q.cores, q.cores.config.NodeName, checkCallers, checks)
-	if err == nil && len(results) != len(checks) {
-		err = protocol.Errorf(protocol.CodeInternal, "expected %d results of checks, actual count %d", len(checks), len(results))
-	}
+	results, err := q.sendRound(ctx, checks)
 
 	for index, pending := range round {
 		var outcome checkOutcome
@@ -108,4 +145,19 @@ func (q *checkQueue) runRound(ctx context.Context, round []pendingCheck) {
 		}
 		pending.outcome <- outcome
 	}
+}
+
+// sendRound prefers the node with the fewest running rounds, so one that is paused or cut off delays few checks until it counts as failed.
+func (s *coreSet) sendRound(ctx context.Context, checks []check) (results []checkResult, err error) {
+	ranked := s.rankUpstreamsByLoad(s.config.NodeName, func(core *upstream) int64 { return core.roundCount.Load() })
+	err = s.tryRankedUpstreams(ctx, ranked, func(core *upstream) (err error) {
+		core.roundCount.Add(1)
+		defer core.roundCount.Add(-1)
+		results, err = callUpstream(ctx, core, checkCallers, checks)
+		return err
+	})
+	if err == nil && len(results) != len(checks) {
+		err = protocol.Errorf(protocol.CodeInternal, "expected %d results of checks, actual count %d", len(checks), len(results))
+	}
+	return results, err
 }

@@ -88,18 +88,32 @@ func (s CoreService) withClient(ctx context.Context, authorization string, scope
 	return access.WithPrincipal(ctx, client), err
 }
 
-// checkCallers runs the checks concurrently, so that they share reads and writes. Without a quorum it fails as a whole,
-// and the edge asks another core node.
+// checkCallers makes one linearizable read, after which a check needs only this node's memory. The checks that need a write
+// run concurrently, so that they share it. Without a quorum it fails as a whole, and the edge asks another core node.
 func (s CoreService) checkCallers(ctx context.Context, checks []check) ([]checkResult, error) {
 	if len(checks) > maxChecksPerRound {
 		return nil, protocol.Errorf(protocol.CodeInvalid, "%d checks exceed the limit of %d", len(checks), maxChecksPerRound)
 	}
-	results, failures := make([]checkResult, len(checks)), make([]error, len(checks))
-	var running sync.WaitGroup
-	for index, current := range checks {
-		running.Go(func() { results[index], failures[index] = s.checkCaller(ctx, current) })
+	ctx, err := s.Tokens.PinRevision(ctx)
+	if err != nil {
+		return nil, err
 	}
-	running.Wait()
+	results, failures := make([]checkResult, len(checks)), make([]error, len(checks))
+	var writes sync.WaitGroup
+	defer writes.Wait()
+	for index, current := range checks {
+		result, recordSender, err := s.checkCaller(ctx, current)
+		switch results[index], failures[index] = result, err; {
+		case errors.Is(err, kv.ErrUnavailable): // Each further check could wait as long.
+			return nil, err
+		case recordSender == nil:
+		case current.IsDeferrable:
+			results[index] = checkResult{IsDeferred: true}
+		default:
+			writes.Go(func() { failures[index] = recordSender() })
+		}
+	}
+	writes.Wait()
 
 	for index, err := range failures {
 		if errors.Is(err, kv.ErrUnavailable) {
@@ -112,17 +126,21 @@ func (s CoreService) checkCallers(ctx context.Context, checks []check) ([]checkR
 	return results, nil
 }
 
-func (s CoreService) checkCaller(ctx context.Context, current check) (checkResult, error) {
-	ctx, err := s.withClient(ctx, current.Authorization, current.Scope)
-	client := access.GetPrincipal(ctx)
-	result := checkResult{Scope: client.Scope, Site: client.Site, Robot: client.Robot, Repositories: client.Repositories, TokenID: client.TokenID}
+// checkCaller returns recordSender if result is valid only after that function has succeeded.
+func (s CoreService) checkCaller(ctx context.Context, current check) (result checkResult, recordSender func() error, err error) {
+	clientContext, err := s.withClient(ctx, current.Authorization, current.Scope)
+	client := access.GetPrincipal(clientContext)
+	result = checkResult{Scope: client.Scope, Site: client.Site, Robot: client.Robot, Repositories: client.Repositories, TokenID: client.TokenID}
 	if err != nil || !current.IsCredit {
-		return result, err
+		return result, nil, err
 	}
 
-	result.LeaseKey, err = s.Leases.BeginEdgeRead(ctx, current.Epoch)
-	result.BitsPerSecond = s.Fleet.GetUplinkPolicy(client.Site).BitsPerSecond
-	return result, err
+	key, isSenderRecorded, err := s.Leases.CheckEdgeRead(clientContext, current.Epoch)
+	result.LeaseKey, result.BitsPerSecond = key, s.Fleet.GetUplinkPolicy(client.Site).BitsPerSecond
+	if err != nil || isSenderRecorded {
+		return result, nil, err
+	}
+	return result, func() error { return s.Leases.RecordSender(clientContext, key, current.Epoch) }, nil
 }
 
 func (s CoreService) writePart(ctx context.Context, request partRequest, output *protocol.ResponseStream) error {

@@ -111,6 +111,8 @@ func (g *Gate) serveConnection(server *http.Server, connection *tls.Conn, handle
 	settings := &http2.Server{
 		MaxConcurrentStreams: maxStreamCount, MaxReadFrameSize: maxFrameSize, ReadIdleTimeout: pingInterval, PingTimeout: pingTimeout,
 		MaxUploadBufferPerStream: streamWindow, MaxUploadBufferPerConnection: maxStreamCount * streamWindow,
+		// The default scheduler visits every idle session for each frame.
+		NewWriteScheduler: http2.NewRandomWriteScheduler,
 	}
 	settings.ServeConn(connection, &http2.ServeConnOpts{
 		Context: ctx, BaseConfig: &http.Server{MaxHeaderBytes: server.MaxHeaderBytes, ErrorLog: server.ErrorLog},

@@ -181,20 +181,26 @@ func (s *coreSet) checkHealth() error {
 }
 
 // rankUpstreams returns the nodes that have not failed: the healthy ones first, in the rendezvous order of key.
-func (s *coreSet) rankUpstreams(key string) (ranked []*upstream) {
+func (s *coreSet) rankUpstreams(key string) []*upstream {
+	return s.rankUpstreamsByLoad(key, func(*upstream) int64 { return 0 })
+}
+
+// rankUpstreamsByLoad is rankUpstreams, except that the lower result of getLoad precedes among nodes in the same state.
+func (s *coreSet) rankUpstreamsByLoad(key string, getLoad func(*upstream) int64) (ranked []*upstream) {
 	type candidate struct {
 		core  *upstream
 		state upstreamState
+		load  int64
 		rank  object.Digest
 	}
 	var candidates []candidate
 	for _, core := range s.listUpstreams() {
 		if state := core.getHealth().state; state != upstreamFailed {
-			candidates = append(candidates, candidate{core, state, object.ComputeDigest([]byte(core.node.Name + "/" + key))})
+			candidates = append(candidates, candidate{core, state, getLoad(core), object.ComputeDigest([]byte(core.node.Name + "/" + key))})
 		}
 	}
 	slices.SortFunc(candidates, func(left, right candidate) int {
-		return cmp.Or(cmp.Compare(left.state, right.state), left.rank.Compare(right.rank))
+		return cmp.Or(cmp.Compare(left.state, right.state), cmp.Compare(left.load, right.load), left.rank.Compare(right.rank))
 	})
 	for _, current := range candidates {
 		ranked = append(ranked, current.core)
@@ -205,8 +211,12 @@ func (s *coreSet) rankUpstreams(key string) (ranked []*upstream) {
 // tryUpstreams calls attempt for one node after another, until one succeeds or refuses for a reason that all would have.
 // Every error is a *protocol.Error.
 func (s *coreSet) tryUpstreams(ctx context.Context, key string, attempt func(*upstream) error) error {
+	return s.tryRankedUpstreams(ctx, s.rankUpstreams(key), attempt)
+}
+
+func (s *coreSet) tryRankedUpstreams(ctx context.Context, ranked []*upstream, attempt func(*upstream) error) error {
 	var lastErr error
-	for _, core := range s.rankUpstreams(key) {
+	for _, core := range ranked {
 		lastErr = attempt(core)
 		_, isRefusal := errors.AsType[*protocol.Error](lastErr)
 		if lastErr == nil || (isRefusal && !protocol.HasCode(lastErr, protocol.CodeUnavailable)) {

@@ -65,11 +65,11 @@ func Start(config Config) (*Service, error) {
 		return callCore(ctx, s.cores, config.NodeName, getLeaseSummary, key)
 	})
 	s.cores = startCoreSet(ctx, config, sender.GetProcessID())
-	s.checks, s.traffic = newCheckQueue(s.cores, sender), &trafficReporter{cores: s.cores}
+	s.checks, s.traffic = newCheckQueue(s.cores.sendRound, sender), &trafficReporter{cores: s.cores}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.checks.runRounds(ctx) })
 	revocations := newRevocationWatcher(s.checks)
-	tasks.Go(func() { revocations.runPolls(ctx) })
+	tasks.Go(func() { revocations.runPolls(ctx, s.cores) })
 	tasks.Go(func() { s.traffic.runReports(ctx) })
 
 	pingTLS := transport.NewTLSConfig()

@@ -36,8 +36,7 @@ func newRevocationWatcher(checks *checkQueue) *revocationWatcher {
 	return &revocationWatcher{checks: checks, streams: map[*watchedStream]struct{}{}}
 }
 
-func (w *revocationWatcher) runPolls(ctx context.Context) {
-	cores := w.checks.cores
+func (w *revocationWatcher) runPolls(ctx context.Context, cores *coreSet) {
 	for revision := int64(0); notify.Sleep(ctx, pollInterval) == nil; {
 		pollContext, cancel := context.WithTimeout(ctx, roundTimeout)
 		if disabled, err := callCore(pollContext, cores, cores.config.NodeName, listDisabledTokens, revision); err == nil {

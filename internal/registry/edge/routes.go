@@ -42,9 +42,6 @@ var (
 	reportTraffic   = protocol.NewRoute[[]fleet.EdgeTraffic, protocol.Empty]("edge/traffic", protocol.ScopeEdge).WithRequestLimit(4 << 20)
 )
 
-// CheckPath is that of the route whose reads may share one round trip to the Raft leader.
-var CheckPath = checkCallers.Path
-
 // check asks whether a client's request may proceed.
 type check struct {
 	// Authorization is the client's header.
@@ -54,6 +51,8 @@ type check struct {
 	// IsCredit also checks the lease at Epoch and the site's policy, and records the edge as a sender.
 	IsCredit bool   `cbor:"3,keyasint,omitempty"`
 	Epoch    uint64 `cbor:"4,keyasint,omitempty"`
+	// IsDeferrable allows a result with IsDeferred. Release 4 ignores it.
+	IsDeferrable bool `cbor:"5,keyasint,omitempty"`
 }
 
 // checkResult has either a Refusal, or the fields of the caller's access.Principal.
@@ -67,6 +66,8 @@ type checkResult struct {
 	// LeaseKey is set for the credit of a robot. BitsPerSecond is then that of the site's protocol.UplinkPolicy.
 	LeaseKey      string `cbor:"6,keyasint,omitempty"`
 	BitsPerSecond int64  `cbor:"7,keyasint,omitempty"`
+	// IsDeferred replaces all other fields if the credit needs a write, which would delay the whole round.
+	IsDeferred bool `cbor:"9,keyasint,omitempty"`
 }
 
 // partRequest has a client's header, so that an edge can read only what one of its clients may.

@@ -63,6 +63,8 @@ type upstream struct {
 	// readTime is the time.Duration from creationTime to the latest arrival of data.
 	creationTime time.Time
 	readTime     atomic.Int64
+	// roundCount is the number of running rounds of checks.
+	roundCount atomic.Int64
 
 	mutex  sync.Mutex
 	health upstreamHealth

@@ -128,6 +128,9 @@ func (m *Mirror[V]) Observe(observe func(Record[V])) {
 
 // Sync returns once the mirror includes every write completed before the call. Frequent calls share reads.
 func (m *Mirror[V]) Sync(ctx context.Context) error {
+	if revision := GetPinnedRevision(ctx); revision != 0 {
+		return m.WaitForRevision(ctx, revision)
+	}
 	if m.table.store.HasPassedBarrier(ctx) {
 		return m.waitForCurrentRevision(ctx)
 	}

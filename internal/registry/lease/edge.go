@@ -17,21 +17,21 @@ type silenceRequest struct {
 	ProbeDuration time.Duration `cbor:"2,keyasint"`
 }
 
-// BeginEdgeRead is BeginRead for a caller whose segments an edge sends. That edge keeps the SentLog, under the returned key.
-// The key is empty for a caller without a lease.
-func (s *Service) BeginEdgeRead(ctx context.Context, epoch uint64) (key string, err error) {
+// CheckEdgeRead is CheckEpoch for a caller whose segments an edge sends. That edge keeps the SentLog, under the returned key,
+// which is empty for a caller without a lease. It makes no write: unless isSenderRecorded, the edge may send only after RecordSender.
+func (s *Service) CheckEdgeRead(ctx context.Context, epoch uint64) (key string, isSenderRecorded bool, err error) {
 	caller := access.GetPrincipal(ctx)
 	if caller.Scope != protocol.ScopeSite {
-		return "", nil
+		return "", true, nil
 	}
 	if err := s.checkHolder(ctx, caller, epoch); err != nil {
-		return "", err
+		return "", false, err
 	}
 	if err := s.checkPolicy(caller, epoch); err != nil {
-		return "", err
+		return "", false, err
 	}
 	key = s.findLeaseKey(caller, epoch)
-	return key, s.recordSender(ctx, key, epoch)
+	return key, s.isSenderRecorded(caller, key, epoch), nil
 }
 
 // GetSummary describes the lease with the given key, by this node's possibly stale state.

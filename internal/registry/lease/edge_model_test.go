@@ -30,6 +30,8 @@ const (
 	mutationIdentifySenderByName
 	mutationPruneDuringCheck
 	mutationIgnoreSilentSender
+	mutationListChecksBeforeSummary
+	mutationServeDeferredCredit
 )
 
 type creditStage uint8
@@ -37,6 +39,8 @@ type creditStage uint8
 const (
 	creditUnissued creditStage = iota
 	creditArrived
+	// creditStarted is in a round. Any number of rounds run at once.
+	creditStarted
 	// creditRead follows the core node's linearizable read, creditAnswered its record of the sender.
 	creditRead
 	creditAnswered
@@ -57,7 +61,19 @@ type modelEdge struct {
 	restartCount uint8
 	isClosed     bool
 	sentSegments uint8
+	pruning      pruningStage
+	// awaitedCredits has a bit for each credit whose running check the pruning waits for.
+	awaitedCredits uint8
 }
+
+type pruningStage uint8
+
+const (
+	pruningIdle pruningStage = iota
+	// pruningHalfPrepared follows the first of two steps: reading the lease's Summary, and listing the running checks.
+	pruningHalfPrepared
+	pruningPrepared
+)
 
 type takeoverStage uint8
 
@@ -95,13 +111,14 @@ func (s *fencingState) endCredits(edgeIndex uint8, firstStage creditStage) {
 	}
 }
 
-func (s *fencingState) hasRunningCheck(edgeIndex uint8) bool {
-	for _, credit := range s.credits {
-		if credit.edgeIndex == edgeIndex && (credit.stage == creditRead || credit.stage == creditAnswered) {
-			return true
+// listRunningChecks returns a bit for each credit that is in a round of the edge.
+func (s *fencingState) listRunningChecks(edgeIndex uint8) (creditBits uint8) {
+	for index, credit := range s.credits {
+		if credit.edgeIndex == edgeIndex && credit.stage >= creditStarted && credit.stage <= creditAnswered {
+			creditBits |= 1 << index
 		}
 	}
-	return false
+	return creditBits
 }
 
 type fencingModel struct {
@@ -133,6 +150,9 @@ func (m fencingModel) VisitSuccessors(state *fencingState, visit func(recoverymo
 	step := func(format string, argument uint8, change func(*fencingState)) {
 		next := *state
 		change(&next)
+		for index := range uint8(modelEdgeCount) {
+			next.edges[index].awaitedCredits &= next.listRunningChecks(index)
+		}
 		visit(recoverymodel.Step{Format: format, Arguments: [6]int{int(argument)}}, &next)
 	}
 	for index := range uint8(modelCreditCount) {
@@ -165,12 +185,19 @@ func (m fencingModel) visitCreditSteps(state *fencingState, index uint8, step st
 			})
 		}
 	case creditArrived:
+		advance("the edge starts a check of credit %[1]d", false, nil)
+	case creditStarted:
 		advance("a core node reads the lease for credit %[1]d", isTakenOver && m.mutation != mutationReuseEarlierCheck, func(next *fencingState) {
 			if isRecorded || m.mutation == mutationSkipSenderRecord {
 				next.credits[index].stage = creditAnswered
 			}
 		})
 	case creditRead:
+		step("the core node defers credit %[1]d", index, func(next *fencingState) {
+			if next.credits[index].stage = creditArrived; m.mutation == mutationServeDeferredCredit {
+				next.credits[index].stage = creditAnswered
+			}
+		})
 		advance("the core node records the sender of credit %[1]d", isTakenOver, func(next *fencingState) {
 			next.senders |= state.getProcessBit(credit.edgeIndex)
 		})
@@ -214,11 +241,27 @@ func (m fencingModel) visitEdgeSteps(state *fencingState, index uint8, step step
 		})
 	}
 
-	if state.takeover == takeoverCommitted && (!state.hasRunningCheck(index) || m.mutation == mutationPruneDuringCheck) {
+	m.visitPruningSteps(state, index, step)
+}
+
+func (m fencingModel) visitPruningSteps(state *fencingState, index uint8, step stepFunc) {
+	switch edge := state.edges[index]; {
+	case state.edges[modelEdgeCount-1-index].pruning != pruningIdle: // Two prunings share no state, so their steps commute.
+	case edge.pruning == pruningPrepared:
+		if edge.awaitedCredits != 0 && m.mutation != mutationPruneDuringCheck {
+			return
+		}
 		step("edge %[1]d prunes the log", index, func(next *fencingState) {
 			next.edges[index] = modelEdge{restartCount: edge.restartCount}
 			next.endCredits(index, creditAllowed) // They keep the pruned log, which is closed.
 		})
+	case (edge.pruning == pruningIdle) == (m.mutation == mutationListChecksBeforeSummary):
+		step("edge %[1]d lists its running checks", index, func(next *fencingState) {
+			next.edges[index].pruning++
+			next.edges[index].awaitedCredits = state.listRunningChecks(index)
+		})
+	case state.takeover == takeoverCommitted:
+		step("edge %[1]d reads the later epoch", index, func(next *fencingState) { next.edges[index].pruning++ })
 	}
 }
 
@@ -256,9 +299,11 @@ func TestFencingThroughEdges(t *testing.T) {
 		"a restarted edge answers for its name":  {mutationIdentifySenderByName, violationUnreported},
 		"a closed log is pruned during a check":  {mutationPruneDuringCheck, violationUnreported},
 		"a silent sender counts as sending none": {mutationIgnoreSilentSender, violationUnreported},
+		"checks are listed before the summary":   {mutationListChecksBeforeSummary, violationUnreported},
+		"a deferred credit is served":            {mutationServeDeferredCredit, violationUnreported},
 	} {
 		t.Run(name, func(t *testing.T) {
-			result := recoverymodel.Check(fencingModel{mutation: test.mutation, seed: maphash.MakeSeed()}, fencingState{senders: 1}, 19)
+			result := recoverymodel.Check(fencingModel{mutation: test.mutation, seed: maphash.MakeSeed()}, fencingState{senders: 1}, 21)
 			t.Logf("%d states; trace: %v", result.StateCount, result.Trace)
 			require.Equal(t, test.expectedViolation, result.Violation)
 			require.Equal(t, test.expectedViolation == "", result.IsComplete)

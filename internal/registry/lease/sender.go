@@ -27,7 +27,8 @@ type Sender struct {
 	// downloads maps a robotID to the *downloadActivity of its recent requests to this process.
 	downloads sync.Map
 
-	pruningLock sync.RWMutex
+	// suspensions is the set of the channels that the running results of SuspendPruning close.
+	suspensions sync.Map
 	sentMutex   sync.Mutex
 	sentLogs    map[leaseEpoch]*SentLog
 }
@@ -48,11 +49,27 @@ func (s *Sender) RegisterRoutes(router *access.Router) {
 	})
 }
 
-// SuspendPruning keeps every log until resume is called. An edge holds it from the start of a check until its calls of
+// SuspendPruning keeps the logs of the epochs that are current until resume is called. An edge holds it from the start of a check until its calls of
 // GetSentLog: a delayed result would otherwise open a new log for an epoch that was closed meanwhile.
 func (s *Sender) SuspendPruning() (resume func()) {
-	s.pruningLock.RLock()
-	return s.pruningLock.RUnlock
+	resumed := make(chan struct{})
+	s.suspensions.Store(resumed, true)
+	return func() {
+		s.suspensions.Delete(resumed)
+		close(resumed)
+	}
+}
+
+// waitForSuspensions waits for those that began before the call, and delays no later one. A check that begins after a
+// Summary was read cannot succeed for an earlier epoch.
+func (s *Sender) waitForSuspensions() {
+	var running []chan struct{}
+	for resumed := range s.suspensions.Range {
+		running = append(running, resumed.(chan struct{}))
+	}
+	for _, resumed := range running {
+		<-resumed
+	}
 }
 
 // GetSentLog returns the log of one epoch of the lease with the given key.
@@ -79,8 +96,7 @@ func (s *Sender) pruneSentLog(id leaseEpoch, log *SentLog) {
 		time.AfterFunc(sentLogIdleTimeout, func() { s.pruneSentLog(id, log) })
 		return
 	}
-	s.pruningLock.Lock()
-	defer s.pruningLock.Unlock()
+	s.waitForSuspensions()
 	s.sentMutex.Lock()
 	defer s.sentMutex.Unlock()
 	log.mutex.Lock()

@@ -52,7 +52,7 @@ func (s *Service) BeginRead(ctx context.Context, epoch uint64) (*SentLog, error)
 		return nil, err
 	}
 	key := s.findLeaseKey(caller, epoch)
-	return s.sender.GetSentLog(key, epoch), s.recordSender(ctx, key, epoch)
+	return s.sender.GetSentLog(key, epoch), s.RecordSender(ctx, key, epoch)
 }
 
 // findLeaseKey returns the key of the lease that caller holds at epoch, if it holds one.
@@ -60,17 +60,21 @@ func (s *Service) findLeaseKey(caller access.Principal, epoch uint64) string {
 	return getLeaseKey(caller, !s.mirror.Get(getLeaseKey(caller, false)).Value.IsHeldBy(caller.Robot, epoch))
 }
 
-// recordSender adds the process that holds the connection of the caller of ctx to the senders of its lease at epoch.
-func (s *Service) recordSender(ctx context.Context, key string, epoch uint64) error {
+func (s *Service) isSenderRecorded(caller access.Principal, key string, epoch uint64) bool {
+	record := s.mirror.Get(key).Value
+	return record.IsHeldBy(caller.Robot, epoch) && slices.Contains(record.Senders, s.getSendingProcess(caller))
+}
+
+// RecordSender adds the process that holds the connection of the caller of ctx to the senders of its lease at epoch.
+func (s *Service) RecordSender(ctx context.Context, key string, epoch uint64) error {
 	caller := access.GetPrincipal(ctx)
-	process := s.getSendingProcess(caller)
-	if record := s.mirror.Get(key).Value; record.IsHeldBy(caller.Robot, epoch) && slices.Contains(record.Senders, process) {
+	if s.isSenderRecorded(caller, key, epoch) {
 		return nil
 	}
 
 	record, err := s.updater.Update(ctx, key, func(current Record) Record {
 		if current.IsHeldBy(caller.Robot, epoch) {
-			return current.AddSender(process).AddEdge(caller.Edge.Name)
+			return current.AddSender(s.getSendingProcess(caller)).AddEdge(caller.Edge.Name)
 		}
 		return current
 	})

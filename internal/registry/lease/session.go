@@ -67,10 +67,14 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	if first.Version == 0 {
 		return protocol.Errorf(protocol.CodeInvalid, "%s", protocol.UnsupportedAgentReason)
 	}
-	if err := s.admitLeader(ctx, caller.Site, *first.Lease); err != nil {
+	pinnedContext, err := s.mirror.PinRevision(ctx)
+	if err != nil {
 		return err
 	}
-	if err := s.config.Fleet.CheckProcessNonce(ctx, caller, *first.Lease); err != nil {
+	if err := s.admitLeader(pinnedContext, caller.Site, *first.Lease); err != nil {
+		return err
+	}
+	if err := s.config.Fleet.CheckProcessNonce(pinnedContext, caller, *first.Lease); err != nil {
 		return err
 	}
 	if err := s.mirror.Get(getLeaseKey(caller, first.Lease.IsIsolated)).Value.checkRequestOrder(caller.Robot, *first.Lease); err != nil {
@@ -93,7 +97,7 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	} else {
 		s.config.Fleet.ReportRefusal(caller, *first.Lease)
 	}
-	if err := s.config.Fleet.SyncUplinkSettings(ctx); err != nil {
+	if err := s.config.Fleet.SyncUplinkSettings(pinnedContext); err != nil {
 		return err
 	}
 	trust := s.config.Metadata.Trust.GetTrustUpdate(caller.Site)

@@ -31,8 +31,8 @@ func (s *session) watchTag(ctx context.Context, watch protocol.TagWatch) {
 func (s *session) newTagCheck(ctx context.Context, watch protocol.TagWatch, checkHold func(context.Context) error) notify.Check {
 	known, _ := watch.Known.DecodeUnverified() // Without a valid record, the site receives the current one.
 
-	return s.service.config.Metadata.Tags.NewTagCheck(watch.Reference, s.caller.Site, func(resolution protocol.Resolution) error {
-		if err := checkHold(ctx); err != nil {
+	return s.service.config.Metadata.Tags.NewTagCheck(watch.Reference, s.caller.Site, func(pinnedContext context.Context, resolution protocol.Resolution) error {
+		if err := checkHold(pinnedContext); err != nil {
 			return err // The leader's next session waits for the confirmation.
 		}
 		current, err := resolution.Record.DecodeUnverified()
@@ -40,7 +40,10 @@ func (s *session) newTagCheck(ctx context.Context, watch protocol.TagWatch, chec
 			return err
 		}
 		if current.Sequence > known.Sequence {
-			return s.sendRelease(ctx, current, resolution)
+			if err := s.service.config.Fleet.SyncUplinkSettings(pinnedContext); err != nil {
+				return err
+			}
+			return s.sendRelease(ctx, current, resolution) // The planner reads what other nodes write for its request.
 		}
 		if conflict := current.CheckFollows(known); conflict != nil {
 			return s.handleLostWrites(ctx, watch.Known, protocol.TagConflict{Reference: watch.Reference, Sequence: known.Sequence, Reason: conflict.Error()})

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -59,7 +60,7 @@ func (s *BackupStore) ConfirmRestore(ctx context.Context, request protocol.Confi
 
 // IsHeld reports whether a restore awaits its confirmation. The result is as current as the latest AuthenticateToken.
 func (s *BackupStore) IsHeld(ctx context.Context) (bool, error) {
-	err := s.restoreMirror.WaitForRevision(ctx, s.store.Tokens.tokenMirror.Revision())
+	err := s.restoreMirror.WaitForRevision(ctx, s.store.Tokens.getAuthenticationRevision(ctx))
 	return s.IsHeldInCache(), err
 }
 
@@ -100,7 +101,7 @@ func (s *BackupStore) NewHoldCheck() (checkHold func(context.Context) error) {
 		return nil
 	}
 	return func(ctx context.Context) error {
-		if err := s.restoreMirror.WaitForRevision(ctx, s.store.Tags.tagMirror.Revision()); err != nil {
+		if err := s.restoreMirror.WaitForRevision(ctx, cmp.Or(kv.GetPinnedRevision(ctx), s.store.Tags.tagMirror.Revision())); err != nil {
 			return err
 		}
 		if s.getCachedHold() != initial {

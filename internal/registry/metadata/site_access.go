@@ -41,7 +41,8 @@ func (s *SiteStore) GetRepositories(ctx context.Context, token protocol.TokenInf
 	if isUnlimited := token.Site == "" && token.Scope != protocol.ScopePull && len(token.Repositories) == 0; isUnlimited {
 		return token.Repositories, nil
 	}
-	err := s.accessMirror.WaitForRevision(ctx, s.store.Tokens.tokenMirror.Revision())
+	tokens := s.store.Tokens // The token may be newer than a pinned revision.
+	err := s.accessMirror.WaitForRevision(ctx, max(tokens.getAuthenticationRevision(ctx), tokens.tokenMirror.Get(token.ID).Revision))
 	return s.getEffectiveRepositories(token), err
 }
 

@@ -150,16 +150,17 @@ func (s *TagStore) IsCachedRecord(record protocol.TagRecord) bool {
 
 // NewTagCheck returns a check that calls report with the tag's resolution for site, once the tag exists, and then whenever its
 // sequence increases; it may skip intermediate sequences. It opens no etcd watch of its own. It fails
-// when report fails, or the node loses quorum and would therefore miss updates.
-func (s *TagStore) NewTagCheck(reference protocol.Reference, site string, report func(protocol.Resolution) error) notify.Check {
+// when report fails, or the node loses quorum and would therefore miss updates. The context of report has a revision that
+// kv.Mirror.PinRevision has read after the tag's change, so all sites that one move wakes share their reads.
+func (s *TagStore) NewTagCheck(reference protocol.Reference, site string, report func(context.Context, protocol.Resolution) error) notify.Check {
 	s.startQuorumChecks.Do(func() { s.db.StartTask(s.checkQuorum) })
 	var reportedSequence uint64
 	initialLossCount, isSynced := s.quorumLossCount.Load(), false
 
-	return func(ctx context.Context, watcher *notify.Watcher) error {
+	return func(ctx context.Context, watcher *notify.Watcher) (err error) {
 		watcher.Subscribe(&s.quorumLost)
 		if !isSynced {
-			if err := s.tagMirror.Sync(ctx); err != nil {
+			if ctx, err = s.tagMirror.PinRevision(ctx); err != nil {
 				return err
 			}
 			isSynced = true
@@ -167,16 +168,21 @@ func (s *TagStore) NewTagCheck(reference protocol.Reference, site string, report
 		if s.quorumLossCount.Load() != initialLossCount {
 			return fmt.Errorf("watch tag %s: %w", reference, kv.ErrUnavailable)
 		}
-		state := s.tagMirror.WatchRecord(watcher, reference.String()).Value
-		if !state.isLive() || state.Event.Sequence <= reportedSequence {
+		record := s.tagMirror.WatchRecord(watcher, reference.String())
+		if !record.Value.isLive() || record.Value.Event.Sequence <= reportedSequence {
 			return nil
 		}
-		reportedSequence = state.Event.Sequence
-		return s.reportResolution(ctx, state, site, report)
+		if kv.GetPinnedRevision(ctx) < record.Revision {
+			if ctx, err = s.tagMirror.PinRevision(ctx); err != nil {
+				return err
+			}
+		}
+		reportedSequence = record.Value.Event.Sequence
+		return s.reportResolution(ctx, record.Value, site, report)
 	}
 }
 
-func (s *TagStore) reportResolution(ctx context.Context, stored tagState, site string, report func(protocol.Resolution) error) error {
+func (s *TagStore) reportResolution(ctx context.Context, stored tagState, site string, report func(context.Context, protocol.Resolution) error) error {
 	state, err := s.loadTag(ctx, stored)
 	if err != nil {
 		return err
@@ -187,7 +193,7 @@ func (s *TagStore) reportResolution(ctx context.Context, stored tagState, site s
 	} else if err != nil {
 		return err
 	}
-	return report(resolution)
+	return report(ctx, resolution)
 }
 
 // checkQuorum ends all tag watches whenever this node cannot confirm that it receives every change.

@@ -184,7 +184,7 @@ func TestWatchTagReportsWritesOfOtherNodes(t *testing.T) {
 	var watch errgroup.Group
 	watch.Go(func() error {
 		defer close(versions)
-		return notify.RunWatcher(ctx, watcher.Tags.NewTagCheck(stableTag, "", func(resolution protocol.Resolution) error {
+		return notify.RunWatcher(ctx, watcher.Tags.NewTagCheck(stableTag, "", func(_ context.Context, resolution protocol.Resolution) error {
 			versions <- string(resolution.Version)
 			return nil
 		}))
