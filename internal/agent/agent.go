@@ -190,7 +190,7 @@ func (r *robot) connectDirectly(ctx context.Context, config Config) (err error) 
 	if err != nil || stored.Enrollment.Trust.ClusterID != r.enrollment.Trust.ClusterID {
 		return err
 	}
-	r.enrollment.Site, config.Registry.Token = stored.Enrollment.Site, stored.Enrollment.Token
+	r.enrollment.Site, config.Registry.Token, config.Registry.ProtectsAdminToken = stored.Enrollment.Site, stored.Enrollment.Token, false
 	r.key = stored.getRobotKey()
 	r.siteRegistry, err = client.New(config.Registry)
 	return err
@@ -205,7 +205,7 @@ func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Obj
 	}
 	r.trustStore = newTrustStore(config, enrolled)
 	config.Registry = r.trustStore.config.Registry
-	config.Registry.Token = r.enrollment.Token
+	config.Registry.Token, config.Registry.ProtectsAdminToken = r.enrollment.Token, false
 	if r.registry, err = client.New(config.Registry); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/login"
 )
 
 func init() { registerCommand(newLoginCommand) }
@@ -26,19 +27,23 @@ func newLoginCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			hasIDToken := command.Flags().Changed("id-token-file")
+			if hasIDToken {
+				if request.IDToken, err = readWordFile("--id-token-file", idTokenPath); err != nil {
+					return err
+				}
+			}
+			config.LoginIssuer = new(login.ReadIssuer(request.IDToken))
 			registry, err := client.New(config)
 			if err != nil {
 				return err
 			}
 			defer registry.Close()
 
-			if command.Flags().Changed("id-token-file") {
-				request.IDToken, err = readWordFile("--id-token-file", idTokenPath)
-			} else {
-				request.Code, err = browser.requestCode(command, registry, request.Rule)
-			}
-			if err != nil {
-				return err
+			if !hasIDToken {
+				if request.Code, err = browser.requestCode(command, registry, request.Rule); err != nil {
+					return err
+				}
 			}
 			return exchangeLogin(command, registry, request)
 		},

@@ -32,9 +32,6 @@ func Call[Request, Response any](ctx context.Context, client *Client, route prot
 	if route.HasRequestIDHeader {
 		ctx = protocol.WithOutgoingRequestID(ctx, protocol.GenerateRequestID())
 	}
-	if route.Scope == protocol.ScopeAdmin && client.config.ProtectsAdminToken {
-		client.refuseEdges()
-	}
 	var response Response
 	body := protocol.Marshal(request)
 	err := client.Do(ctx, route.Path,
@@ -98,6 +95,12 @@ func (c *Client) retryCall(ctx context.Context, attempt func(*connection) error)
 		}
 		if time.Now().After(deadline) || c.isUnreachable() {
 			return c.describeFailure(err, lastRefusal)
+		}
+		if c.hasFoundOnlyEdges(err) {
+			if c.config.edgeGuard.hasExhaustedDials() {
+				return err
+			}
+			continue // No node has failed, so a delay would not help.
 		}
 		delay := delays.NextBackOff()
 		if refusal, found := findRefusal(err); found && refusal.RetryAfter > 0 {

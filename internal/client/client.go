@@ -14,8 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 const (
@@ -39,9 +37,11 @@ type Config struct {
 	VerifyNode func(*x509.Certificate) error
 	// RecordRevokedNodes, unless nil, receives the revoked key numbers that a core node states in a response.
 	RecordRevokedNodes func(keyNumbers []int)
-	// ProtectsAdminToken keeps an admin token from edges: from the start if protocol.IsAdminToken, and otherwise from the
-	// first Call of a route with protocol.ScopeAdmin.
+	// ProtectsAdminToken keeps Token from edges unless a core node attests that it is no admin token.
 	ProtectsAdminToken bool
+	// LoginIssuer, unless nil, applies that protection to a login instead, whose ID token or code an edge could exchange
+	// itself. It is as protocol.CredentialQuery.Issuer.
+	LoginIssuer *string
 	// SelectProxy is as http.Transport.Proxy. Nil selects by HTTPS_PROXY and NO_PROXY.
 	SelectProxy func(*http.Request) (*url.URL, error)
 	// RetryTimeout is how long a call is retried after its first failure. Zero selects 20 seconds.
@@ -51,6 +51,9 @@ type Config struct {
 	IsCommand bool
 	// PrepareSocket, unless nil, receives the descriptor of each new socket before any option is set.
 	PrepareSocket func(descriptor int) error
+
+	// edgeGuard is set by New. It may be nil.
+	edgeGuard *edgeGuard
 }
 
 // Client is safe for concurrent use. It connects on the first call.
@@ -98,13 +101,12 @@ func newOrderedClient(config Config) (*Client, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("no registry endpoint is configured")
 	}
-	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
+	config.RetryTimeout, config.edgeGuard = cmp.Or(config.RetryTimeout, defaultRetryTimeout), newEdgeGuard(config)
 	if config.SelectProxy == nil {
 		config.SelectProxy = http.ProxyFromEnvironment
 	}
 
 	client := &Client{config: config, path: dialOptions{config: config}, endpoints: endpointList{lookupHost: net.DefaultResolver.LookupHost}}
-	client.path.refusesEdges = config.ProtectsAdminToken && protocol.IsAdminToken(config.Token)
 	for _, text := range config.Endpoints {
 		parsed, err := parseEndpoint(text, config.SelectProxy)
 		if err != nil {

@@ -41,8 +41,6 @@ type dialOptions struct {
 	isStandby bool
 	// interfaceName, unless empty, is the unmetered interface to which sockets are bound.
 	interfaceName string
-	// refusesEdges is set for an admin token.
-	refusesEdges bool
 }
 
 // dialedSocket is a TCP connection to a target, before its TLS handshake.
@@ -106,14 +104,16 @@ func (o dialOptions) runHandshake(ctx context.Context, dialed dialedSocket) (*co
 	dialed.tlsState = &tlsState
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{TLSHandshakeDone: func(state tls.ConnectionState, _ error) { tlsState = state }})
 	httpConnection, err := o.newTransport(dialed).NewClientConn(ctx, "https", dialed.target.address)
-	if err == nil && o.refusesEdges && isEdgeConnection(&tlsState) {
-		err = errEdgeRefused
-	}
 	if err != nil {
 		dialed.abortSocket()
 		return nil, fmt.Errorf("connect to %s: %w", dialed.target, cmp.Or(context.Cause(ctx), err))
 	}
-	return newConnection(o, dialed, httpConnection, time.Since(startTime)), nil
+	established := newConnection(o, dialed, httpConnection, time.Since(startTime))
+	if err := o.config.edgeGuard.checkConnection(ctx, established); err != nil {
+		established.close(err)
+		return nil, fmt.Errorf("connect to %s: %w", dialed.target, err)
+	}
+	return established, nil
 }
 
 // newTransport returns a transport whose only connection is dialed.

@@ -127,8 +127,12 @@ func (h *hedgedDial) recordOverdueTargets(winner target) {
 	}
 }
 
-// selectDialError prefers an untrusted certificate, and then a node that accepted the connection.
+// selectDialError prefers an untrusted certificate, and then a node that accepted the connection. It returns
+// errEdgeRefused only if there is no other error.
 func selectDialError(previous, latest error) error {
+	if previous != nil && errors.Is(latest, errEdgeRefused) {
+		return previous
+	}
 	if latest == nil || isPermanent(previous) || (errors.Is(previous, errNoResponse) && !isPermanent(latest)) {
 		return previous
 	}

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/tls"
-	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -15,25 +14,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// errEdgeRefused is not permanent, because a core node may be about to return, or be behind the same load balancer.
-var errEdgeRefused = errors.New("the node is an edge, which must not see an admin token: use the address of a core node")
-
 func isEdgeConnection(state *tls.ConnectionState) bool {
 	return len(state.PeerCertificates) > 0 && protocol.ParseNodeRole(state.PeerCertificates[0]) == protocol.RoleEdge
-}
-
-// refuseEdges makes all later requests go to core nodes.
-func (c *Client) refuseEdges() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.path.refusesEdges {
-		return
-	}
-	c.path.refusesEdges = true
-	c.cancelDialLocked()
-	if c.current != nil && isEdgeConnection(c.current.tlsState) {
-		c.closeLocked(errEdgeRefused)
-	}
 }
 
 // sendCheckedRequest accepts the registry's keys from an edge only with an attestation, and revocations of nodes not at all.

@@ -115,6 +115,25 @@ func TestJobsOfOneIdentityShareOwnershipAndTheLayerCacheThroughAnEdge(t *testing
 	first.requireFailure("OIDC rule ci was deleted or narrowed", "tag", "list")
 }
 
+func TestLoginThatCouldGetAnAdminTokenAvoidsEdges(t *testing.T) {
+	t.Parallel()
+	cluster, jobIssuer, adminIssuer := startCluster(t, t.TempDir(), "--nodes", "1", "--edges", "1"), logintest.Start(t), logintest.Start(t)
+	cluster.waitUntilHealthy()
+	cluster.requireSuccess(listJobRuleArguments(jobIssuer)...)
+	cluster.requireSuccess("oidc", "set", "operators", "--issuer", adminIssuer.Issuer(), "--audience", "wisp", "--claim", "repository_id=42", "--scope", "admin")
+	idTokenPath := writeTemporaryFile(t, adminIssuer.SignIDToken(nil))
+
+	const refusal = "use the address of a core node"
+	throughEdge := cluster.logInJob(jobIssuer.SignIDToken(nil))
+	throughEdge.requireSuccess("tag", "list")
+	throughEdge.requireFailure(refusal, "login", "--id-token-file", idTokenPath)
+	throughEdge.requireFailure(refusal, "login", "--no-browser")
+
+	throughEdge.AdminToken = strings.TrimSpace(cluster.requireSuccess("login", "--id-token-file", idTokenPath))
+	throughEdge.requireFailure(refusal, "tag", "list")
+	throughEdge.requireFailure(refusal, "backup", "create", t.TempDir())
+}
+
 func TestPushAndRolloutWaitRenewTheirTokens(t *testing.T) {
 	f := startSoakFleet(t, "1")
 	issuer, source := logintest.Start(t), startSourceRegistry(t)

@@ -25,7 +25,28 @@ var (
 	CreateToken = NewRoute[CreateTokenRequest, TokenInfo]("tokens/create", ScopeAdmin).WithRequestIDHeader()
 	ListTokens  = NewRoute[Empty, []TokenInfo]("tokens/list", ScopeAdmin)
 	RevokeToken = NewRoute[RevokeTokenRequest, Empty]("tokens/revoke", ScopeAdmin).WithRequestIDHeader()
+	// ClassifyCredential tells a client whether an edge may see its credential, without revealing that.
+	ClassifyCredential = NewRoute[CredentialQuery, CredentialClass]("tokens/classify", ScopePublic)
 )
+
+// CredentialQuery describes a token by its Hash or, without one, a login.
+type CredentialQuery struct {
+	Hash object.Digest `cbor:"1,keyasint,omitzero"`
+	// Issuer is that of the login's ID token, or empty for any issuer.
+	Issuer string `cbor:"2,keyasint,omitempty"`
+}
+
+// CredentialClass repeats its Query, which an attestation does not cover otherwise.
+type CredentialClass struct {
+	Query CredentialQuery `cbor:"1,keyasint"`
+	// IsAdmin is set for a token with ScopeAdmin, valid or not, and for a login whose issuer has a rule with that scope.
+	IsAdmin bool `cbor:"2,keyasint,omitempty"`
+	// IsUnknown means that the registry has no token with the hash.
+	IsUnknown bool `cbor:"3,keyasint,omitempty"`
+}
+
+// ErrUnknownToken refuses a token of which the registry has no record.
+var ErrUnknownToken = Errorf(CodeUnauthenticated, "authentication failed: the token is not valid for this registry")
 
 // TokenPrefix starts every token, so that secret scanners can recognize one.
 const TokenPrefix = "wisp_"

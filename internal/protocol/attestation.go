@@ -22,8 +22,10 @@ const (
 	AttestationHeader = "Wisp-Attestation"
 )
 
-// NeedsAttestation reports whether the route at path returns keys that no earlier key has signed.
-func NeedsAttestation(path string) bool { return path == Enroll.Path || path == GetTrust.Path }
+// NeedsAttestation reports whether the route at path returns keys that no earlier key has signed, or decides what an edge may see.
+func NeedsAttestation(path string) bool {
+	return path == Enroll.Path || path == GetTrust.Path || path == ClassifyCredential.Path
+}
 
 // AttestedResponse is a successful response to the request with Path and Nonce.
 type AttestedResponse struct {

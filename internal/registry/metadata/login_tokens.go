@@ -84,7 +84,7 @@ func (s *LoginStore) waitForRule(ctx context.Context, identity protocol.Identity
 
 func (s *LoginStore) checkToken(token tokenState, hash object.Digest) error {
 	if token.Hash != hash || token.Info.Identity.IsZero() {
-		return errUnknownToken
+		return protocol.ErrUnknownToken
 	}
 	return s.store.Tokens.checkToken(token)
 }

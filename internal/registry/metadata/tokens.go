@@ -43,8 +43,6 @@ type tokenState struct {
 	Renewal loginRenewal `cbor:"110,keyasint,omitzero"`
 }
 
-var errUnknownToken = protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: the token is not valid for this registry")
-
 func (t tokenState) isDisabled() bool { return t.Info.IsRevoked || t.IsRetired }
 
 func (t tokenState) checkRevocation() error {
@@ -163,6 +161,21 @@ func (s *TokenStore) AuthenticateToken(ctx context.Context, token string) (proto
 	return info, nil
 }
 
+// ClassifyCredential implements protocol.ClassifyCredential.
+func (s *TokenStore) ClassifyCredential(ctx context.Context, query protocol.CredentialQuery) (protocol.CredentialClass, error) {
+	if query.Hash.IsZero() {
+		rules, err := s.store.Logins.ListRules(ctx)
+		return protocol.CredentialClass{Query: query, IsAdmin: slices.ContainsFunc(rules, func(rule LoginRule) bool {
+			return rule.Scope == protocol.ScopeAdmin && (query.Issuer == "" || rule.Issuer == query.Issuer)
+		})}, err
+	}
+	token, err := s.readToken(ctx, query.Hash)
+	if token.Value.Hash != query.Hash {
+		return protocol.CredentialClass{Query: query, IsUnknown: true}, err
+	}
+	return protocol.CredentialClass{Query: query, IsAdmin: token.Value.Info.Scope == protocol.ScopeAdmin}, err
+}
+
 // readToken returns the current record with the ID of hash. checkToken of it is then as current.
 func (s *TokenStore) readToken(ctx context.Context, hash object.Digest) (kv.Record[tokenState], error) {
 	if err := s.tokenMirror.Sync(ctx); err != nil {
@@ -177,7 +190,7 @@ func (s *TokenStore) AuthenticateCachedToken(token string) (protocol.TokenInfo, 
 	hash := protocol.HashToken(token)
 	state := s.tokenMirror.Get(getTokenID(hash)).Value
 	if state.Hash != hash {
-		return protocol.TokenInfo{}, errUnknownToken
+		return protocol.TokenInfo{}, protocol.ErrUnknownToken
 	}
 	if err := s.checkToken(state); err != nil {
 		return protocol.TokenInfo{}, err
@@ -189,7 +202,7 @@ func (s *TokenStore) AuthenticateCachedToken(token string) (protocol.TokenInfo, 
 func (s *TokenStore) checkToken(state tokenState) error {
 	switch {
 	case state.Hash.IsZero():
-		return errUnknownToken
+		return protocol.ErrUnknownToken
 	case state.Info.IsRevoked:
 		return state.checkRevocation()
 	case s.isExpired(state):

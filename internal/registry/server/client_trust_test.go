@@ -1,6 +1,8 @@
 package server_test
 
 import (
+	"bytes"
+	"context"
 	"crypto/tls"
 	"io"
 	"log"
@@ -10,6 +12,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -51,25 +54,67 @@ func newCommandClient(t *testing.T, cluster *servertest.Cluster, token string, e
 func TestEdgeDoesNotSeeAnAdminToken(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)
-	var requestCount atomic.Int64
+	unmarkedToken, pushToken, unknownToken := cluster.CreateToken(protocol.ScopeAdmin, ""), cluster.CreateToken(protocol.ScopePush, ""), protocol.GenerateToken()
+	var seenHeaders sync.Map
+	var forgery atomic.Value
 	edge := startModifiedEdge(t, cluster, func(_ *credentials.Node, proxy http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			requestCount.Add(1)
+			seenHeaders.Store(request.Header.Get("Authorization"), true)
+			switch forgery.Load() {
+			case "no attestation":
+				_, _ = writer.Write(protocol.Marshal(protocol.CredentialClass{Query: protocol.CredentialQuery{Hash: protocol.HashToken(unmarkedToken)}}))
+				return
+			case "no route":
+				http.NotFound(writer, request)
+				return
+			case "other token":
+				request.Body = io.NopCloser(bytes.NewReader(protocol.Marshal(protocol.CredentialQuery{Hash: protocol.HashToken(pushToken)})))
+			}
 			proxy.ServeHTTP(writer, request)
 		})
 	})
-	unmarkedToken := cluster.CreateToken(protocol.ScopeAdmin, "")
-
-	_, err := client.Call(t.Context(), newCommandClient(t, cluster, cluster.AdminToken, edge), protocol.ListTags, protocol.ListRequest{})
-	require.ErrorContains(t, err, "must not see an admin token")
-	_, err = client.Call(t.Context(), newCommandClient(t, cluster, unmarkedToken, edge), protocol.ListTokens, protocol.Empty{})
-	require.ErrorContains(t, err, "must not see an admin token")
-	for _, token := range []string{cluster.AdminToken, unmarkedToken} {
-		servertest.CallRoute(t, newCommandClient(t, cluster, token, edge, cluster.Endpoints[0]), protocol.ListTokens, protocol.Empty{})
+	listTags := func(token string, endpoints ...string) error {
+		_, err := client.Call(t.Context(), newCommandClient(t, cluster, token, endpoints...), protocol.ListTags, protocol.ListRequest{})
+		return err
 	}
-	require.Zero(t, requestCount.Load())
 
-	servertest.CallRoute(t, newCommandClient(t, cluster, cluster.CreateToken(protocol.ScopePush, ""), edge), protocol.ListTags, protocol.ListRequest{})
+	for _, token := range []string{cluster.AdminToken, unmarkedToken} {
+		assert.ErrorContains(t, listTags(token, edge), "must not see an admin token")
+		assert.NoError(t, listTags(token, edge, cluster.Endpoints[0]))
+	}
+	assert.ErrorIs(t, listTags(unknownToken, edge), protocol.ErrUnknownToken)
+	assert.NoError(t, listTags(pushToken, edge))
+	for _, name := range []string{"no attestation", "no route", "other token"} {
+		forgery.Store(name)
+		assert.ErrorContains(t, listTags(unmarkedToken, edge), "attests its scope", name)
+		assert.NoError(t, listTags(unmarkedToken, edge, cluster.Endpoints[0]), name)
+	}
+	for _, token := range []string{cluster.AdminToken, unmarkedToken, unknownToken} {
+		_, isSeen := seenHeaders.Load("Bearer " + token)
+		assert.False(t, isSeen, token)
+	}
+}
+
+func TestAdminTokenWaitsOnlyForEndpointsThatMayBeCoreNodes(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	edge := cluster.AddEdge("edge1").Endpoint
+	listTags := func(retryTimeout time.Duration, endpoints ...string) error {
+		registry, err := client.New(client.Config{
+			Endpoints: endpoints, Token: cluster.AdminToken, Roots: cluster.Roots, ProtectsAdminToken: true, IsCommand: true, RetryTimeout: retryTimeout,
+		})
+		require.NoError(t, err)
+		defer registry.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err = client.Call(ctx, registry, protocol.ListTags, protocol.ListRequest{})
+		require.NoError(t, ctx.Err())
+		return err
+	}
+	require.ErrorContains(t, listTags(time.Hour, edge), "use the address of a core node")
+
+	cluster.StopNode(0)
+	require.ErrorContains(t, listTags(time.Second, edge, cluster.Endpoints[0]), "registry is unreachable")
 }
 
 func TestEdgeCannotReplaceTheKeysThatAClientLearns(t *testing.T) {
@@ -79,6 +124,10 @@ func TestEdgeCannotReplaceTheKeysThatAClientLearns(t *testing.T) {
 	var forgery atomic.Value
 	edge := startModifiedEdge(t, cluster, func(keys *credentials.Node, proxy http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == protocol.ClassifyCredential.Path {
+				proxy.ServeHTTP(writer, request)
+				return
+			}
 			response, nonce := httptest.NewRecorder(), request.Header.Get(protocol.AttestationNonceHeader)
 			if forgery.Load() == "earlier response" {
 				request.Header.Set(protocol.AttestationNonceHeader, "earlier")

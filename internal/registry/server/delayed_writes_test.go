@@ -29,7 +29,7 @@ var routesWithoutRequestID = []string{
 	"backup/confirm", "backup/pin", "plan", "plan/compare", "plan/get", "descriptor", "page", "manifest-diff", "segments", "channel", "lease/check", "standby", "push/missing",
 	"robots/related", "uplink/usage", "events", "images/files", "fleet/find", "fleet/find/start", "webhooks/list", "activation/list",
 	"jobs/poll", "backup/pack", "diff/start", "fsck/start",
-	"oidc/list", "login/begin", "login/cache-secret",
+	"oidc/list", "login/begin", "login/cache-secret", "tokens/classify",
 	// They store content that nothing references.
 	"push/upload", "push/join", "push/prepare", "push/release", "backup/import-pack",
 	// Epochs and step numbers order their writes, and a collection may run at any time.
