@@ -4,11 +4,15 @@
 
 **How it showed.** After a wipe, the next release's files did not fit. The manual's script started that release by its `wisp-versions` name beside the old files.
 
-**Cause.** `wisp verify --before-start` skipped a reference whose starts are refused, and version names exist from the import on.
+**Cause.** `wisp verify --before-start` skipped a reference whose starts are refused, and version names existed from the import on.
 
-**Fix.** The start check fails in that state, which stops a unit that runs it.
+**Failed fix.** Omitting the names from `MemberView.ListPointers` alone changed nothing for Docker and podman: the importer adds them before the image is ready, and the
+snapshotter derives one for the fallback.
 
-**Still open.** The version name remains. Omitting it from `MemberView.ListPointers` was tried and changed nothing for Docker and podman: the importer's tags.go
-and the snapshotter's target.go also derive version names.
+**Fix.** The start check fails in that state, and the reference has no version names: `ListPointers` omits them, the other two sources ask `MemberView.LacksFiles`, and the
+importer removes existing ones before its imports. The registration that follows the symlink's rename adds them.
 
-**Test.** `TestFirstImageWithoutItsFilesFailsTheStartCheckAndHidesNoWait` covers the start check.
+**Cost.** `on_ready` cannot start a first release in an engine. After a crash between the rename and the registration, the names are absent until the agent or `--before-start` runs.
+A reference without a directory that has the same release still gives it its names.
+
+**Test.** `TestFirstReleaseHasNoVersionNamesBeforeItsFiles`, `TestReleaseLosesItsVersionNamesWithItsFiles`, `TestFirstImageWithoutItsFilesFailsTheStartCheckAndHidesNoWait`.

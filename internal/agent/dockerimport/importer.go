@@ -122,7 +122,11 @@ func (i *Importer) importAndSetReady(ctx context.Context, image store.Image, set
 			return i.wrapError(member.Reference, err)
 		}
 	}
-	if len(members) > 0 && members[0] != image {
+	lacksFiles, err := i.images.LacksFiles(image)
+	if err != nil {
+		return err
+	}
+	if len(members) > 0 && members[0] != image && !lacksFiles { // Otherwise moveTags adds the names.
 		if err := i.addVersionTags(ctx, members); err != nil {
 			return i.wrapError(image.Reference, err)
 		}

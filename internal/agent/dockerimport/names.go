@@ -109,12 +109,13 @@ func (i *Importer) removeRefusedNames(ctx context.Context, pointers map[string]s
 	return err
 }
 
-// removeUnsignedVersionNames does not wait for the imports that precede removeObsoleteImages. It requires tagMutex.
-func (i *Importer) removeUnsignedVersionNames(ctx context.Context, pointers map[string]store.NamedPointer, imageIDs map[string]string) error {
+// removeRefusedVersionNames removes those of images that are unsigned or lack their files. It does not wait for the imports that
+// precede removeObsoleteImages. It requires tagMutex.
+func (i *Importer) removeRefusedVersionNames(ctx context.Context, pointers map[string]store.NamedPointer, imageIDs map[string]string) error {
 	var names []string
 	for _, pointer := range pointers {
-		for _, image := range pointer.DisplacedImages {
-			if name := i.images.FormatVersionName(image); imageIDs[formatName(name)] != "" && i.images.IsUnused(ctx, name) {
+		for _, image := range pointer.ListImages() {
+			if name := i.images.FormatVersionName(image); imageIDs[formatName(name)] != "" && !pointers[name].IsVersionName && i.images.IsUnused(ctx, name) {
 				names = append(names, formatName(name))
 			}
 		}

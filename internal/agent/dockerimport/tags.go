@@ -88,7 +88,7 @@ func (i *Importer) moveTags(ctx context.Context, reference string) (absent *stor
 		return nil, err
 	}
 
-	if err := i.removeUnsignedVersionNames(ctx, pointers, imageIDs); err != nil {
+	if err := i.removeRefusedVersionNames(ctx, pointers, imageIDs); err != nil {
 		return nil, err
 	}
 

@@ -33,8 +33,12 @@ func (s *Service) listTargets(ctx context.Context, owners snapshotOwners) (map[s
 	for _, pointer := range maps.Clone(pointers) {
 		// Without a record, a rollback would have to create a snapshot, which needs disk space.
 		for _, image := range append([]store.Image{pointer.Fallback}, pointer.DisplacedImages...) {
-			if name := s.members.FormatVersionName(image); !image.Version.IsZero() && !pointers[name].IsVersionName &&
-				(image.Version != pointer.Active.Version || image.Manifest != pointer.Active.Manifest) {
+			name := s.members.FormatVersionName(image)
+			if image.Version.IsZero() || pointers[name].IsVersionName || (image.Version == pointer.Active.Version && image.Manifest == pointer.Active.Manifest) {
+				continue
+			}
+			lacksFiles, filesErr := s.members.LacksFiles(image)
+			if err = cmp.Or(err, filesErr); !lacksFiles {
 				pointers[name] = store.NamedPointer{Active: image, Owner: image.Reference, IsVersionName: true}
 			}
 		}

@@ -55,6 +55,23 @@ func (v *MemberView) FormatVersionName(image Image) string {
 	return path.Join(versionRepository, v.getMember(image).Name) + ":sha256-" + image.Version.Hex()
 }
 
+// LacksFiles reports whether image, an image of v, may belong to a reference whose starts are refused until its published directory
+// has the files of a held version. Such an image gets no version name, which would start it beside other files.
+func (v *MemberView) LacksFiles(image Image) (bool, error) {
+	current, err := v.store.readState()
+	if err != nil {
+		return true, err
+	}
+	for reference := range current.Directories {
+		if IsNameOf(image.Reference, reference) && current.getStartImage(reference) == (Image{}) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (r ReferenceStatus) lacksFiles() bool { return r.StartImage == Image{} }
+
 func isVersionNameOf(name string, images ...Image) bool {
 	return slices.ContainsFunc(images, func(image Image) bool { return IsNameOf(name, versionRepository+":sha256-"+image.Version.Hex()) })
 }
@@ -102,7 +119,7 @@ func (v *MemberView) expandPointer(ctx context.Context, source ReferenceStatus) 
 			set(&pointer, member)
 			pointers[member.Reference] = pointer
 			// Of two platforms of one version, the first keeps the name.
-			if name := v.FormatVersionName(member); member != image && !pointers[name].IsVersionName {
+			if name := v.FormatVersionName(member); member != image && !pointers[name].IsVersionName && !source.lacksFiles() {
 				pointers[name] = NamedPointer{Active: member, IsVersionName: true}
 			}
 		}
@@ -148,7 +165,7 @@ func (v *MemberView) rankOwner(name, reference string) (rank int) {
 func (v *MemberView) IsUnused(ctx context.Context, name string) bool {
 	statuses, err := v.store.ListReferences()
 	for reference, status := range statuses {
-		if isVersionNameOf(name, slices.DeleteFunc([]Image{status.Current, status.StartImage, status.Fallback}, status.IsUnsigned)...) {
+		if !status.lacksFiles() && isVersionNameOf(name, slices.DeleteFunc([]Image{status.Current, status.StartImage, status.Fallback}, status.IsUnsigned)...) {
 			return false
 		}
 		if !IsNameOf(name, reference) || status.IsUnsigned(status.StartImage) {

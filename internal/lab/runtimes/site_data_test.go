@@ -3,7 +3,9 @@ package runtimes_test
 import (
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/agent/snapshotter"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -97,4 +102,47 @@ func TestRunningContainerReadsOnlyCompleteMapsOfItsSite(t *testing.T) {
 		require.Error(t, err, name)
 		require.Contains(t, string(output), expectedError)
 	}
+}
+
+func TestFirstReleaseHasNoVersionNamesBeforeItsFiles(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		e.startDaemon("containerd")
+		e.writeFile("maps/current/former", "") // The agent cannot replace a directory with its symlink.
+		e.writeFile("wisp.toml", fmt.Sprintf("[[agent.reference]]\nfollow = 'stack:stable'\nsite_data = false\ndirectory = '%s/maps'\nmember = 'map'\n", e.directory))
+		e.startAgent("--config-file=wisp.toml", "--"+e.name+"-address", e.socketPath)
+		e.waitForOutput(`"is_site_leader":true`, "wisp", "status", "--json")
+		versionTag := e.createRelease("1", "arm", "map")
+		e.runProgram("wisp", "pull", "stack:stable")
+		e.waitForOutput("is not a symlink", "wisp", "status")
+		require.NotContains(t, e.runProgram(e.name, "images"), "wisp-versions")
+		require.NotContains(t, e.runProgram("ctr", "images", "list"), "wisp-versions")
+
+		require.NoError(t, os.RemoveAll(e.directory+"/maps/current"))
+		e.waitForOutput(versionTag, e.name, "images")
+		e.waitForOutput("arm:"+versionTag, "ctr", "images", "list")
+		e.requireMemberVersion("1", "wisp-versions/arm:"+versionTag)
+		require.Equal(t, "1", e.runProgram("cat", "maps/current/version"))
+	})
+}
+
+func TestReleaseLosesItsVersionNamesWithItsFiles(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startEngine("docker")
+	importer := e.newImporter(e.socketPath)
+	e.pullReleaseWithAddedMember(func() { require.NoError(t, importer.Reconcile(t.Context())) })
+	require.Contains(t, e.runProgram("docker", "images"), "wisp-versions")
+
+	require.NoError(t, e.store.SetPublishedDirectories(map[string]store.PublishedDirectory{"stack:stable": {LinkPath: e.directory + "/current"}}))
+	require.NoError(t, importer.RegisterImage(t.Context(), "stack:stable"))
+	require.NotContains(t, e.runProgram("docker", "images"), "wisp-versions")
+
+	e.startDaemon("containerd")
+	options := snapshotter.Options{Address: e.directory + "/containerd.sock", Namespace: filepath.Base(e.directory)}
+	service, err := snapshotter.Start(t.Context(), e.directory+"/data", options, nil, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer service.Close()
+	storetest.NewImage("tool").MakeReady(t, e.store, "tool:stable", 1)
+	e.waitUntil(func(c *assert.CollectT) { require.NoError(c, service.RegisterImage(t.Context(), "tool:stable")) })
+	require.ErrorIs(t, service.VerifyBeforeStart(t.Context()), store.ErrUnprepared)
+	require.Equal(t, "localhost/tool:stable", e.runProgram("ctr", "images", "list", "--quiet"))
 }
