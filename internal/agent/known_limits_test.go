@@ -9,10 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/base/immutable"
 	"github.com/wisp-registry/wisp/internal/base/relay"
@@ -155,4 +157,27 @@ func TestLostSmallBaseRepeatsNoOtherDeltaOfItsBundle(t *testing.T) {
 func TestKnownIssueLostLargeBaseRepeatsTheOtherDeltasOfItsBundle(t *testing.T) {
 	byteCount := measureRepeatedBytes(t, 600_000)
 	testenv.ExpectFailure(t, byteCount <= controlBytes, "repeated bytes:", byteCount)
+}
+
+func TestKnownIssueContainerReadsCorruptFilesOfAReadOnlyDiskWithoutAnAgent(t *testing.T) {
+	s := startSite(t)
+	filesystem := testenv.CreateLoopFilesystem(t, "8M")
+	directory, configPath, volumePath := filesystem.MountPoint+"/maps", t.TempDir()+"/wisp.toml", t.TempDir()
+	config := fmt.Sprintf("[[agent.reference]]\nfollow = '%s'\nsite_data = false\ndirectory = '%s'\n", followedTag, directory)
+	require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
+	robot := s.newRobot().startAgent("--config-file", configPath)
+	require.Empty(t, robot.waitForActivationResult(s.pushImage(followedTag, fileSizes{"map": 100})))
+	robot.stopAgent(syscall.SIGTERM)
+	require.NoError(t, unix.Mount(directory, volumePath, "", unix.MS_BIND, ""))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(volumePath, unix.MNT_DETACH)) })
+	require.NoError(t, unix.Mount("", volumePath, "", unix.MS_PRIVATE, ""))
+	testenv.CorruptFiles(t, directory+"/current/map")
+	filesystem.MakeReadOnly()
+
+	_, err := robot.runCommand("verify")
+	require.ErrorContains(t, err, "the damaged files are no longer published")
+	_, err = os.ReadFile(directory + "/current/map")
+	require.ErrorIs(t, err, unix.ENOTDIR)
+	_, err = os.ReadFile(volumePath + "/current/map")
+	testenv.ExpectFailure(t, err != nil, "a container that was already running reads the corrupt file")
 }

@@ -60,6 +60,8 @@ type Directory struct {
 	verifiedTrees map[string]string
 	// damagedTrees has the trees that differ from their version, and how.
 	damagedTrees map[string]error
+	// deniedTrees has those of damagedTrees for which denyOpens has succeeded.
+	deniedTrees map[string]bool
 	// unpublishedImage, unless zero, had a damaged tree, whose symlink is removed until there is another.
 	unpublishedImage store.Image
 	// replacementTimes has the time at which this process first saw that a tree was not current.
@@ -72,7 +74,10 @@ type Directory struct {
 
 // New returns a Directory, and performs no I/O.
 func New(config Config) *Directory {
-	return &Directory{Config: config, verifiedTrees: map[string]string{}, damagedTrees: map[string]error{}, replacementTimes: map[string]time.Time{}}
+	return &Directory{
+		Config: config, verifiedTrees: map[string]string{}, damagedTrees: map[string]error{}, deniedTrees: map[string]bool{},
+		replacementTimes: map[string]time.Time{},
+	}
 }
 
 // Describe returns what the store needs to know about d.
@@ -237,13 +242,17 @@ func (d *Directory) replaceLink(tree string) error {
 			return err
 		}
 		linkPath, temporaryPath := filepath.Join(d.Path, linkName), d.getTreePath(temporaryPrefix+rand.Text())
-		if info, err := os.Lstat(linkPath); err == nil && info.Mode().Type() != fs.ModeSymlink {
+		if info, err := os.Lstat(linkPath); err == nil && info.Mode().Type() != fs.ModeSymlink && !d.isLinkMasked() {
 			return fmt.Errorf("%s is not a symlink: move it away", linkPath)
 		}
 		if err := os.Symlink(filepath.Join(treesName, tree), temporaryPath); err != nil {
 			return err
 		}
-		if err := os.Rename(temporaryPath, linkPath); err != nil {
+		err := d.unmaskLink()
+		if err == nil {
+			err = os.Rename(temporaryPath, linkPath)
+		}
+		if err != nil {
 			return errors.Join(err, os.Remove(temporaryPath))
 		}
 	}

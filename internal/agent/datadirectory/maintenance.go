@@ -106,15 +106,19 @@ func (d *Directory) restoreImage(ctx context.Context, imageStore *store.Store, i
 	return err
 }
 
-// unpublishDamagedTree removes the symlink if it names one of damagedTrees, which is a copy of image.
+// unpublishDamagedTree removes or withholds the symlink if it names one of damagedTrees, which is a copy of image.
 func (d *Directory) unpublishDamagedTree(image store.Image) error {
-	if d.damagedTrees[d.readCurrentTree()] == nil {
+	if d.damagedTrees[d.readCurrentTree()] == nil && !d.isLinkMasked() {
 		return nil
 	}
-	if err := os.Remove(filepath.Join(d.Path, linkName)); err != nil {
-		return err
-	}
+	removalErr := os.Remove(filepath.Join(d.Path, linkName)) // It fails for a masked symlink.
 	d.unpublishedImage = image
+	if removalErr != nil {
+		if err := d.withholdDamagedTrees(); err != nil {
+			return errors.Join(removalErr, err)
+		}
+		return nil
+	}
 	return durable.SyncDirectory(d.Path)
 }
 
@@ -179,6 +183,7 @@ func (d *Directory) removeTree(tree string) error {
 	}
 	delete(d.replacementTimes, tree)
 	delete(d.damagedTrees, tree)
+	delete(d.deniedTrees, tree)
 	if err := durable.SyncDirectory(d.getTreePath("")); err != nil {
 		return err
 	}
