@@ -35,6 +35,9 @@ func escapesRoot(name string) bool {
 	return strings.HasPrefix(path.Clean(strings.TrimLeft(name, "/"))+"/", "../")
 }
 
+// ParseHeader is parseChange for the export of a container, which is no layer.
+func ParseHeader(header *tar.Header) (Change, error) { return parseChange(header) }
+
 // parseChange converts the header of a layer member. The digest of a regular file remains zero.
 func parseChange(header *tar.Header) (Change, error) {
 	hasEscapingTarget := header.Typeflag == tar.TypeLink && escapesRoot(header.Linkname)

@@ -5,6 +5,7 @@ package dockerimport
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage"
 )
 
 // verificationContainerPath has a constant name, so that the next verification removes what an interrupted one has left.
@@ -28,9 +30,35 @@ func isReplacedInContainer(entryPath string) bool {
 		slices.Contains([]string{".dockerenv", "dev", "etc", "etc/hostname", "etc/hosts", "etc/mtab", "etc/resolv.conf", "proc", "run/.containerenv", "sys"}, entryPath)
 }
 
-// inspectSnapshot compares the files of a new container of record with entries. The container never starts. The error wraps
-// layerdiff.ErrUnreadableStack if one differs, because the layer is unknown. It requires importMutex.
-func (i *Importer) inspectSnapshot(ctx context.Context, record imageRecord, location storage, entries []manifest.Entry) error {
+// inspectSnapshot adds to result how a new container of record differs from entries. The layer is unknown, so the repair is a new
+// base. It requires importMutex.
+func (i *Importer) inspectSnapshot(ctx context.Context, record imageRecord, location storage, entries []manifest.Entry, result *findings) error {
+	differences, err := i.compareSnapshot(ctx, record, location, entries)
+	for _, difference := range differences {
+		if result.addDifference(difference, i.state.Load().UnpreservedAttributes) {
+			result.paths = map[int][]string{0: {manifest.RootPath}}
+		}
+	}
+	return err
+}
+
+// compareSnapshot returns the differences between entries and a new container of record, except those that an engine causes when
+// it creates one. It requires importMutex.
+func (i *Importer) compareSnapshot(ctx context.Context, record imageRecord, location storage, entries []manifest.Entry) ([]layerdiff.Difference, error) {
+	exported, err := i.exportSnapshot(ctx, record, location)
+	if err != nil {
+		return nil, err
+	}
+	expected := manifest.Manifest{Entries: entries}
+	exported = slices.DeleteFunc(exported, func(entry layerdiff.StoredEntry) bool {
+		return entry.Type == manifest.TypeDirectory && expected.FindEntry(entry.Path) == nil // It may be a mount point.
+	})
+	differences := layerdiff.CompareEntries(entries, exported, true)
+	return slices.DeleteFunc(differences, func(difference layerdiff.Difference) bool { return isReplacedInContainer(difference.Path) }), nil
+}
+
+// exportSnapshot returns the tree of a new container of record, which never starts.
+func (i *Importer) exportSnapshot(ctx context.Context, record imageRecord, location storage) (exported []layerdiff.StoredEntry, _ error) {
 	imageBytes := layerPlan{lowerLayers: record.Layers}.sumOwnBytes(nil)
 	removeContainer := func() { // It fails if there is none.
 		_ = i.engine.callEndpoint(context.WithoutCancel(ctx), http.MethodDelete, verificationContainerPath+"?force=1&v=1", nil)
@@ -39,10 +67,10 @@ func (i *Importer) inspectSnapshot(ctx context.Context, record imageRecord, loca
 	if location.Driver == "vfs" || location.Driver == "native" { // Docker copies the image twice for a container.
 		space, err := location.measureSpace()
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if space.freeBytes-i.config.Store.GetConfiguredMinFreeBytes() < 2*imageBytes {
-			return fmt.Errorf("%w for a temporary container", store.ErrInsufficientSpace)
+			return nil, fmt.Errorf("%w for a temporary container", store.ErrInsufficientSpace)
 		}
 	}
 
@@ -50,70 +78,62 @@ func (i *Importer) inspectSnapshot(ctx context.Context, record imageRecord, loca
 	ctx, cancel := context.WithTimeout(ctx, computeTransferTimeout(imageBytes))
 	defer cancel()
 	config := map[string]any{"Image": record.ID, "Entrypoint": []string{"/none"}, "WorkingDir": "/", "HostConfig": map[string]string{"NetworkMode": "none"}}
-	var differentPath string
 	err := i.engine.postJSON(ctx, "/containers/create?name="+path.Base(verificationContainerPath), config)
 	if err == nil {
 		err = i.engine.sendRequest(ctx, http.MethodGet, verificationContainerPath+"/export", nil, func(body io.Reader) (err error) {
-			differentPath, err = findDifferentPath(tar.NewReader(body), entries)
+			exported, err = readExportedTree(tar.NewReader(body))
 			return err
 		})
 	}
 	switch {
 	case err != nil && isEngineFull(err):
-		return fmt.Errorf("%w: %w", store.ErrInsufficientSpace, err)
+		return nil, fmt.Errorf("%w: %w", store.ErrInsufficientSpace, err)
 	case err != nil:
-		return fmt.Errorf("%w: read a container of it: %w", errUnverifiable, err)
-	case differentPath != "":
-		return fmt.Errorf("%w: %q differs in a container", layerdiff.ErrUnreadableStack, "/"+differentPath)
+		return nil, fmt.Errorf("%w: read a container of it: %w", errUnverifiable, err)
 	}
-	return nil
+	return exported, nil
 }
 
-// findDifferentPath returns a path at which archive lacks an entry, has other content, or has an unexpected file, or else "".
-func findDifferentPath(archive *tar.Reader, entries []manifest.Entry) (string, error) {
-	expected, digests := map[string]*manifest.Entry{}, map[string]object.Digest{}
-	for index := 1; index < len(entries); index++ {
-		expected[entries[index].Path] = &entries[index]
-	}
+// readExportedTree returns the members of archive in the form of layerdiff.StackReader.ReadStack.
+func readExportedTree(archive *tar.Reader) (entries []layerdiff.StoredEntry, _ error) {
+	indexes := map[string]int{}
 	for {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
 			break
 		}
-		hasher := object.NewHasher()
-		if err == nil {
-			_, err = io.Copy(hasher, archive)
-		}
 		if err != nil {
-			return "", err
+			return nil, err
+		}
+		change, err := ociimage.ParseHeader(header)
+		if err != nil {
+			return nil, fmt.Errorf("entry %q: %w", header.Name, err)
 		}
 
-		entryPath := path.Clean("/" + header.Name)[1:]
-		if digests[entryPath] = hasher.Info().Digest; header.Typeflag == tar.TypeLink {
-			digests[entryPath] = digests[path.Clean("/" + header.Linkname)[1:]]
+		entry := change.Entry
+		if index, found := indexes[entry.LinkTarget]; found && change.Operation == ociimage.OperationLink {
+			entries[index].HardlinkGroup = entries[index].Path
+			entry = entries[index].Entry
+			entry.Path = change.Entry.Path
+		} else if entry.HasObject() {
+			hasher := object.NewHasher()
+			if _, err := io.Copy(hasher, archive); err != nil {
+				return nil, err
+			}
+			entry.Digest = hasher.Info().Digest
 		}
-		entry := expected[entryPath]
-		delete(expected, entryPath)
-		var isEqual bool
-		switch {
-		case isReplacedInContainer(entryPath):
-			isEqual = true
-		case entry == nil || entry.Type == manifest.TypeDirectory: // The engine creates mount points.
-			isEqual = header.Typeflag == tar.TypeDir
-		case entry.HasObject():
-			isEqual = digests[entryPath] == entry.Digest
-		default:
-			isEqual = header.Typeflag == tar.TypeLink || (header.Size == 0 && header.Linkname == entry.LinkTarget)
-		}
-		if !isEqual {
-			return entryPath, nil
+		if entry.Path != manifest.RootPath {
+			indexes[entry.Path], entries = len(entries), append(entries, layerdiff.StoredEntry{Entry: entry})
 		}
 	}
 
-	for entryPath := range expected {
-		if !isReplacedInContainer(entryPath) {
-			return entryPath, nil
+	slices.SortFunc(entries, func(left, right layerdiff.StoredEntry) int { return manifest.ComparePaths(left.Path, right.Path) })
+	firstLinks := map[string]string{}
+	for index := range entries {
+		if entry := &entries[index]; entry.HardlinkGroup != "" {
+			firstLinks[entry.HardlinkGroup] = cmp.Or(firstLinks[entry.HardlinkGroup], entry.Path)
+			entry.HardlinkGroup = firstLinks[entry.HardlinkGroup]
 		}
 	}
-	return "", nil
+	return entries, nil
 }

@@ -28,6 +28,20 @@ type findings struct {
 	inexactDirectories [][]byte
 }
 
+// addDifference updates the condition and the description, unless only attributes differ that unpreserved lists.
+func (f *findings) addDifference(difference layerdiff.Difference, unpreserved []string) (isDamage bool) {
+	attributes := slices.DeleteFunc(slices.Clone(difference.Attributes), func(name string) bool { return slices.Contains(unpreserved, name) })
+	switch {
+	case len(difference.Attributes) == 0:
+		f.condition, f.description = conditionCorrupt, fmt.Sprintf("%q differs", "/"+difference.Path)
+	case len(attributes) == 0:
+		return false
+	case f.condition == conditionIntact:
+		f.condition, f.description = conditionInexact, fmt.Sprintf("%q has another %s", "/"+difference.Path, attributes[0])
+	}
+	return true
+}
+
 // inspectImage reads the engine's copy of an image from the disk. entries are those of its manifest. If they are nil,
 // it compares only record.ContentDigest, and names no path.
 func (i *Importer) inspectImage(ctx context.Context, reader *layerdiff.StackReader, location storage, record imageRecord, entries []manifest.Entry) (result findings, err error) {
@@ -36,7 +50,7 @@ func (i *Importer) inspectImage(ctx context.Context, reader *layerdiff.StackRead
 	case err != nil:
 	case len(directories) == 0:
 		if result, err = i.inspectExport(ctx, record, location); err == nil && entries != nil {
-			err = i.inspectSnapshot(ctx, record, location, entries)
+			err = i.inspectSnapshot(ctx, record, location, location.omitOversizedXattrs(entries), &result)
 		}
 	case entries == nil:
 		result, err = inspectContent(ctx, reader, directories, record.ContentDigest)
@@ -73,16 +87,9 @@ func (i *Importer) inspectDirectories(ctx context.Context, reader *layerdiff.Sta
 	result.paths = map[int][]string{}
 	unpreserved := i.state.Load().UnpreservedAttributes
 	for _, difference := range layerdiff.CompareEntries(entries, stack, true) {
-		attributes := slices.DeleteFunc(slices.Clone(difference.Attributes), func(name string) bool { return slices.Contains(unpreserved, name) })
-		switch {
-		case len(difference.Attributes) == 0:
-			result.condition, result.description = conditionCorrupt, fmt.Sprintf("%q differs", "/"+difference.Path)
-		case len(attributes) == 0:
-			continue
-		case result.condition == conditionIntact:
-			result.condition, result.description = conditionInexact, fmt.Sprintf("%q has another %s", "/"+difference.Path, attributes[0])
+		if result.addDifference(difference, unpreserved) {
+			result.paths[difference.LayerIndex] = append(result.paths[difference.LayerIndex], difference.Path)
 		}
-		result.paths[difference.LayerIndex] = append(result.paths[difference.LayerIndex], difference.Path)
 	}
 
 	if len(directories) == 1 {
@@ -99,15 +106,26 @@ func (i *Importer) inspectDirectories(ctx context.Context, reader *layerdiff.Sta
 	return result, err
 }
 
-// findUnpreservedAttributes returns the attributes that the engine has not stored as entries, the new top layer of
-// record, has them. A failure returns none, which costs one needless repair.
-func (i *Importer) findUnpreservedAttributes(ctx context.Context, location storage, record imageRecord, entries []manifest.Entry) (names []string) {
-	directories, _ := i.engine.listLayerDirectories(ctx, location, record)
-	if len(directories) == 0 {
-		return nil
+// capabilityName is the one xattr that the export of every engine has.
+const capabilityName = "security.capability"
+
+// findUnpreservedAttributes returns the attributes that the engine has not stored, or does not export, as entries, the new top
+// layer of record, has them. A failure returns none, which costs one needless repair. isRepair means that attributes have differed.
+func (i *Importer) findUnpreservedAttributes(ctx context.Context, location storage, record imageRecord, entries []manifest.Entry, isRepair bool) (names []string) {
+	hasNewXattr := func(entry manifest.Entry) bool {
+		return slices.ContainsFunc(entry.Xattrs, func(xattr manifest.Xattr) bool {
+			return xattr.Name != capabilityName && !slices.Contains(i.state.Load().UnpreservedAttributes, xattr.Name)
+		})
 	}
-	layer, _ := (&layerdiff.StackReader{SkipsContent: true}).ReadStack(ctx, directories[len(directories)-1:])
-	for _, difference := range layerdiff.CompareEntries(entries, layer, false) {
+	var differences []layerdiff.Difference
+	switch directories, err := i.engine.listLayerDirectories(ctx, location, record); {
+	case len(directories) > 0:
+		layer, _ := (&layerdiff.StackReader{SkipsContent: true}).ReadStack(ctx, directories[len(directories)-1:])
+		differences = layerdiff.CompareEntries(entries, layer, false)
+	case err == nil && (isRepair || slices.ContainsFunc(entries, hasNewXattr)): // An export reads the whole image.
+		differences, _ = i.compareSnapshot(ctx, record, location, entries)
+	}
+	for _, difference := range differences {
 		names = append(names, difference.Attributes...)
 	}
 	return names

@@ -213,7 +213,7 @@ func (i *Importer) recordImage(ctx context.Context, image store.Image, tree laye
 	if replaced.Condition == conditionIntact {
 		record.MountID = i.getMountID()
 	}
-	unpreserved := append(i.findUnpreservedAttributes(ctx, location, record, entries), i.state.Load().UnpreservedAttributes...)
+	unpreserved := append(i.findUnpreservedAttributes(ctx, location, record, entries, replaced.Condition == conditionInexact), i.state.Load().UnpreservedAttributes...)
 	slices.Sort(unpreserved)
 	err = i.updateState(func(current *state) {
 		current.Images[image.Manifest], current.UnpreservedAttributes = record, slices.Clone(slices.Compact(unpreserved))

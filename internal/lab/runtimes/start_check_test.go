@@ -2,6 +2,7 @@ package runtimes_test
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/base/durable"
+	"github.com/wisp-registry/wisp/internal/manifest"
 )
 
 func TestCheckBeforeAStartFailsIfItCannotCheck(t *testing.T) {
@@ -96,6 +98,44 @@ func TestSnapshotOfAnotherStorageDriverIsVerified(t *testing.T) {
 	}
 	e.requireIntactImage()
 	require.Empty(t, e.runProgram("docker", "ps", "--all", "--quiet"))
+}
+
+func TestAttributesOfAnotherStorageDriverAreVerified(t *testing.T) {
+	t.Parallel()
+	t.Run("docker", func(t *testing.T) {
+		t.Parallel()
+		f := newFixture(t)
+		testAttributeVerification(t, f.startDocker(`{"deprecated-key-path": "`+f.directory+`/key.json", "storage-driver": "vfs"}`, "--net", "--mount"))
+	})
+	t.Run("podman", func(t *testing.T) {
+		t.Parallel()
+		f := newFixture(t)
+		f.prefixes["podman"][slices.Index(f.prefixes["podman"], "overlay")] = "vfs"
+		testAttributeVerification(t, f.startEngine("podman"))
+	})
+}
+
+func testAttributeVerification(t *testing.T, e *engine) {
+	const capability = "\x01\x00\x00\x02\x00\x20\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00" // cap_net_raw=ep
+	importer, image := e.newImporter(e.socketPath), newDamageableImage(t, "first", "1 m/s")
+	xattrs := []manifest.Xattr{{Name: "security.capability", Value: capability}, {Name: "user.omitted", Value: "by the export"}}
+	image.AddFile(manifest.Entry{Path: "a/ping", Mode: 0o2755, UID: 7, GID: 8, Xattrs: xattrs}, "ping")
+	image.AddFile(manifest.Entry{Path: "a/empty", Mode: 0o600}, "")
+	image.AddEntry(manifest.Entry{Path: "a/pipe", Type: manifest.TypeFIFO, Mode: 0o640})
+	require.NoError(t, e.importImage(importer, image, reference))
+	requireRepairCount := func(expected int, description string) {
+		actual, err := importer.VerifyImages(t.Context())
+		require.NoError(t, err, description)
+		require.Equal(t, expected, actual, description)
+	}
+
+	for _, script := range []string{"chmod 0 mode", "chmod 700 .", "chown -h 5 symlink", "cp -p link-1 copy && mv copy link-2", "chown 7 ping && chmod 2755 ping", "chmod 0 mode"} {
+		requireRepairCount(0, "before "+script)
+		e.runProgram("sh", "-c", "for directory in $PWD/"+e.name+"/vfs/dir/*/a; do cd $directory && "+script+" || exit; done")
+		requireRepairCount(1, script)
+	}
+	requireRepairCount(0, "after the repairs")
+	require.Empty(t, e.runProgram(e.name, "ps", "--all", "--quiet"))
 }
 
 func TestCheckBeforeAStartAcceptsAnEarlierReleaseWithOtherMembers(t *testing.T) {
