@@ -1,14 +1,17 @@
 package rootfs_test
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -140,4 +143,37 @@ func openFixture(t *testing.T, dataDirectory string) *fixture {
 	manager, err := rootfs.NewManager(dataDirectory)
 	require.NoError(t, err)
 	return &fixture{Manager: manager, dataDirectory: dataDirectory, store: imageStore}
+}
+
+func TestDamageThatTheAccessVerifierFindsMarksTheOtherMounts(t *testing.T) {
+	t.Parallel()
+	for _, isReadOnly := range []bool{false, true} {
+		t.Run(fmt.Sprint("read-only=", isReadOnly), func(t *testing.T) {
+			const content = "the content of a file"
+			filesystem := testenv.CreateLoopFilesystem(t, "64M")
+			image := storetest.NewImage()
+			image.AddFile(manifest.Entry{Path: "file", Mode: 0o644}, content)
+			f := newFixtureAt(t, filesystem.MountPoint, image)
+			if isReadOnly { // The instances and the markers are then in memory.
+				filesystem.MakeReadOnly()
+			}
+			runningMount := f.mountImage(t, rootfs.MountOptions{})
+			verifyingMount := f.mountOnAccess(t)
+
+			if isReadOnly {
+				filesystem.CorruptOnDisk(content)
+			} else {
+				f.forgetFingerprints(t)
+				f.corruptFile(t, content)
+			}
+			require.Error(t, (<-startRead(t, filepath.Join(verifyingMount, "file"))).err)
+			damaged, err := f.ListDamagedInstances(t.Context())
+			require.NoError(t, err)
+			mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(runningMount))
+			require.NoError(t, err)
+			require.True(t, slices.ContainsFunc(damaged, func(instance store.DamagedInstance) bool {
+				return strings.HasPrefix(mounts[0].Source, rootfs.DescribeInstance(instance))
+			}), damaged)
+		})
+	}
 }

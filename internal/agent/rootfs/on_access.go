@@ -41,6 +41,9 @@ func (m *Manager) describeVerifier(request startRequest, image store.Image) veri
 func (m *Manager) prepareVerification(ctx context.Context, request startRequest, source *imageSource) (err error) {
 	if source.verifier = nil; request.verifiesOnAccess {
 		markDescriptorsCloseOnExec()
+		// The verifier sees later instances in memory only if this exists. After a failure, none can be created either.
+		_, inMemory := m.store.InstanceDirectories()
+		_ = createListableDirectory(filepath.Dir(inMemory))
 		if source.verifier, err = verifier.Start(m.describeVerifier(request, source.pinned.Image)); err == nil {
 			return nil
 		}

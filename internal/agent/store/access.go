@@ -29,10 +29,15 @@ const (
 type Location struct {
 	Directory string
 	MountID   object.Digest
+	// InstanceDirectory and MemoryInstanceDirectory are the paths of InstanceDirectories.
+	InstanceDirectory, MemoryInstanceDirectory string
 }
 
 // GetLocation returns the argument of NewAccessVerifier.
-func (s *Store) GetLocation() Location { return Location{s.directory, s.getMountID()} }
+func (s *Store) GetLocation() Location {
+	onDisk, inMemory := s.InstanceDirectories()
+	return Location{s.directory, s.getMountID(), onDisk, inMemory}
+}
 
 // AnnounceRepairs makes the accesses to a damaged object wait for its repair, until the result is closed.
 func (s *Store) AnnounceRepairs() io.Closer {
@@ -58,6 +63,7 @@ type AccessVerifier struct {
 // NewAccessVerifier writes nothing.
 func NewAccessVerifier(location Location) *AccessVerifier {
 	s := newStoreAt(location.Directory, func() object.Digest { return location.MountID })
+	s.location = &location
 	v := &AccessVerifier{store: s, getFingerprints: sync.OnceValue(s.readFingerprints), claims: s.openClaimHolder()}
 	go v.getFingerprints()
 	return v

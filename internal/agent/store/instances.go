@@ -18,7 +18,15 @@ const memoryMarkerPrefix = "instance."
 // directory, and one for when that is full or read-only. An entry named "MANIFEST_HEX-SUFFIX" keeps its image from
 // collection without a process. Its creator must hold a pin until the entry exists.
 func (s *Store) InstanceDirectories() (onDisk, inMemory string) {
-	dataDirectory := filepath.Dir(s.directory)
+	if s.location != nil {
+		return s.location.InstanceDirectory, s.location.MemoryInstanceDirectory
+	}
+	return FindInstanceDirectories(s.directory)
+}
+
+// FindInstanceDirectories is InstanceDirectories for the store in storeDirectory.
+func FindInstanceDirectories(storeDirectory string) (onDisk, inMemory string) {
+	dataDirectory := filepath.Dir(storeDirectory)
 	if resolved, err := filepath.EvalSymlinks(dataDirectory); err == nil {
 		dataDirectory = resolved
 	}

@@ -14,15 +14,15 @@ import (
 // A marker is an empty file that tells other processes about damage. If the disk refuses it, it is kept in memory until the next
 // boot, after which every file is hashed again. A marker that outlasts its cause costs only a check.
 
-// memoryMarkerRoot is a tmpfs that an agent without root can write to.
-const memoryMarkerRoot = "/dev/shm"
+// MemoryMarkerRoot is a tmpfs that an agent without root can write to.
+const MemoryMarkerRoot = "/dev/shm"
 
 // getMemoryMarkerPath returns the counterpart in memory of a subdirectory of the store. It is the same for all paths of the store.
 func (s *Store) getMemoryMarkerPath(directory string) string {
 	var stat unix.Statx_t
 	_ = unix.Statx(unix.AT_FDCWD, s.directory, 0, unix.STATX_INO|unix.STATX_BTIME, &stat) // Without a store, nobody reads the markers.
 	name := fmt.Sprintf("wisp-%d.%d.%d.%d.%d-%s", stat.Dev_major, stat.Dev_minor, stat.Ino, stat.Btime.Sec, stat.Btime.Nsec, directory)
-	return filepath.Join(memoryMarkerRoot, name)
+	return filepath.Join(MemoryMarkerRoot, name)
 }
 
 // statMemoryMarkers fails unless path is a directory of root or of the store's owner. Any user can create an entry in its parent.

@@ -58,6 +58,8 @@ type Store struct {
 	directory string
 	// getMountID returns the result of ComputeMountID. The directory must exist.
 	getMountID func() object.Digest
+	// location is nil unless the process has another root directory.
+	location *Location
 
 	suspects            suspectSet
 	isRecheckRequested  atomic.Bool

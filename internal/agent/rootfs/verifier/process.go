@@ -38,11 +38,13 @@ func serveLayer(encodedConfig, storeDirectory string, status *os.File) error {
 	if signal.Ignore(unix.SIGPIPE); config.EndsWithCaller {
 		signal.Ignore(unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT)
 	}
-	if err := makeRootDirectory(storeDirectory); err != nil {
-		return err
+	location, err := enterRootDirectory(storeDirectory)
+	if err != nil {
+		return fmt.Errorf("change the root directory: %w", err)
 	}
+	location.MountID = config.Store.MountID
 
-	objects := store.NewAccessVerifier(store.Location{Directory: "/", MountID: config.Store.MountID})
+	objects := store.NewAccessVerifier(location)
 	startup := newStartupSet(objects, config.StartupKey)
 	defer startup.writeChanges()
 	// With passthrough, the filesystem would count as one of the two that Linux can stack, and containerd needs both for overlays.
@@ -63,24 +65,5 @@ func serveLayer(encodedConfig, storeDirectory string, status *os.File) error {
 		debug.FreeOSMemory()
 	})
 	server.Serve()
-	return nil
-}
-
-// makeRootDirectory leaves directory as the only mount of this process's private mount namespace. A copy of the caller's mounts
-// could keep the layer, and so this process, alive for good.
-func makeRootDirectory(directory string) error {
-	err := unix.Mount(directory, directory, "", unix.MS_BIND|unix.MS_REC, "")
-	if err == nil {
-		err = unix.Chdir(directory)
-	}
-	if err == nil {
-		err = unix.PivotRoot(".", ".") // It mounts the former root on top of the new one.
-	}
-	if err == nil {
-		err = unix.Unmount(".", unix.MNT_DETACH)
-	}
-	if err != nil {
-		return fmt.Errorf("make %s the root directory: %w", directory, err)
-	}
 	return nil
 }
