@@ -1,7 +1,10 @@
 package agent_test
 
 import (
+	"fmt"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/base/immutable"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
 const otherTag = "app:other"
@@ -149,4 +153,43 @@ func TestOlderImageInUseIsRepaired(t *testing.T) {
 		return err == nil
 	})
 	require.Len(t, robot.getStatus().Images, 1)
+}
+
+func TestHookReplacesADamagedMountOnceAndAfterTheRepair(t *testing.T) {
+	testenv.RequireRoot(t)
+	s := startSite(t)
+	robot, logPath, mountPoint := s.newRobot(), t.TempDir()+"/hooks", t.TempDir()
+	version := s.pushImage(followedTag, firstBuild)
+	robot.pullImage(followedTag)
+	hook := fmt.Sprintf("if test -e %s; then echo complete; else echo incomplete; fi >>%s", robot.getObjectPath("first", mebibyte), logPath)
+	arguments := []string{"--follow", followedTag, "--on-activate", hook}
+	readLog := func() string {
+		content, _ := os.ReadFile(logPath) // It is absent before the first hook.
+		return string(content)
+	}
+	require.Empty(t, robot.startAgent(arguments...).waitForActivationResult(version))
+	require.Equal(t, "complete\n", readLog())
+	robot.stopAgent(syscall.SIGTERM)
+
+	s.runAdmin("mount", followedTag, mountPoint, "--data-dir", robot.directory)
+	t.Cleanup(func() { _ = syscall.Unmount(mountPoint, syscall.MNT_DETACH) }) // It fails after the test's own unmount.
+	robot.corruptFile("first", mebibyte)
+	imageStore, err := store.OpenExisting(robot.directory)
+	require.NoError(t, err)
+	_, err = imageStore.Verify(t.Context())
+	require.NoError(t, err)
+	robot.isUplinkDown.Store(true)
+	robot.startAgent(arguments...)
+	isReported := func() bool {
+		return strings.Contains(robot.getStatus().RuntimeFailures[followedTag], "may read a damaged file")
+	}
+	s.waitUntil("the agent reports the mount", isReported)
+	require.Equal(t, "complete\n", readLog())
+
+	robot.isUplinkDown.Store(false)
+	s.waitUntil("the hook has run again", func() bool { return strings.Count(readLog(), "\n") > 1 })
+	require.True(t, isReported(), "the hook has left the mount")
+	s.runAdmin("unmount", mountPoint, "--data-dir", robot.directory)
+	s.waitUntil("the report ends", func() bool { return !isReported() })
+	require.Equal(t, "complete\ncomplete\n", readLog())
 }
