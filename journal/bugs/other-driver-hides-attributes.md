@@ -7,12 +7,12 @@
 **Cause.** The export of the temporary container was compared only by content, in a function of its own.
 
 **Fix.** The export is read into the entries that the overlay path compares, so modes, owners, hardlinks and xattrs count. The repair is a new base.
-An export omits xattrs, and Docker's has only `security.capability`. As with overlay, what a newly loaded layer does not show is therefore ignored from then on. That comparison
-reads the whole image, so it runs only after a repair of attributes, and for a layer with another xattr.
+An export omits xattrs: Docker's has only `security.capability`, and podman's also `user.*` and `security.ima`. As with overlay, an attribute that a repair does not restore is ignored from then on.
+The first version learned the omitted xattrs in that way too, which gave each earlier import with an ACL a new base.
 
 **Still open.** An xattr that the export omits is not compared. The engines' API has no other way to read it, and names no directory for vfs and btrfs.
 A container of Docker's vfs driver does not get such an xattr either; btrfs and zfs were not tested.
 
-**Cost.** An earlier import with such xattrs, or an engine that changes an attribute, is reported and imported again once.
+**Cost.** If an engine changes an attribute during a load, the image is reported and imported again once.
 
 **Test.** `TestAttributesOfAnotherStorageDriverAreVerified`, `TestKnownIssueXattrThatAnExportOmitsIsNotVerified`.

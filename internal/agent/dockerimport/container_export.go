@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -53,8 +54,18 @@ func (i *Importer) compareSnapshot(ctx context.Context, record imageRecord, loca
 	exported = slices.DeleteFunc(exported, func(entry layerdiff.StoredEntry) bool {
 		return entry.Type == manifest.TypeDirectory && expected.FindEntry(entry.Path) == nil // It may be a mount point.
 	})
+	entries = slices.Clone(entries)
+	for index := range entries {
+		entries[index].Xattrs = slices.DeleteFunc(slices.Clone(entries[index].Xattrs), location.isOmittedFromExport)
+	}
 	differences := layerdiff.CompareEntries(entries, exported, true)
 	return slices.DeleteFunc(differences, func(difference layerdiff.Difference) bool { return isReplacedInContainer(difference.Path) }), nil
+}
+
+// isOmittedFromExport follows addTarFile in the archive packages of Docker and podman.
+func (s storage) isOmittedFromExport(xattr manifest.Xattr) bool {
+	isPodmanXattr := xattr.Name == "security.ima" || strings.HasPrefix(xattr.Name, "user.")
+	return xattr.Name != "security.capability" && (s.BuildahVersion == "" || !isPodmanXattr)
 }
 
 // exportSnapshot returns the tree of a new container of record, which never starts.

@@ -106,23 +106,15 @@ func (i *Importer) inspectDirectories(ctx context.Context, reader *layerdiff.Sta
 	return result, err
 }
 
-// capabilityName is the one xattr that the export of every engine has.
-const capabilityName = "security.capability"
-
-// findUnpreservedAttributes returns the attributes that the engine has not stored, or does not export, as entries, the new top
+// findUnpreservedAttributes returns the attributes that the engine has not stored as entries, the new top
 // layer of record, has them. A failure returns none, which costs one needless repair. isRepair means that attributes have differed.
 func (i *Importer) findUnpreservedAttributes(ctx context.Context, location storage, record imageRecord, entries []manifest.Entry, isRepair bool) (names []string) {
-	hasNewXattr := func(entry manifest.Entry) bool {
-		return slices.ContainsFunc(entry.Xattrs, func(xattr manifest.Xattr) bool {
-			return xattr.Name != capabilityName && !slices.Contains(i.state.Load().UnpreservedAttributes, xattr.Name)
-		})
-	}
 	var differences []layerdiff.Difference
 	switch directories, err := i.engine.listLayerDirectories(ctx, location, record); {
 	case len(directories) > 0:
 		layer, _ := (&layerdiff.StackReader{SkipsContent: true}).ReadStack(ctx, directories[len(directories)-1:])
 		differences = layerdiff.CompareEntries(entries, layer, false)
-	case err == nil && (isRepair || slices.ContainsFunc(entries, hasNewXattr)): // An export reads the whole image.
+	case err == nil && isRepair: // An export reads the whole image.
 		differences, _ = i.compareSnapshot(ctx, record, location, entries)
 	}
 	for _, difference := range differences {
