@@ -59,6 +59,7 @@ func newLoadCommand() *cobra.Command {
 	command.Flags().BoolVar(&config.HasSiteLeaders, "site-leaders", false, "enroll each client in a new, permanent site and download as its leader (needs an admin token)")
 	command.Flags().Uint16Var(&registry.GatewayPort, "gateway-port", 0, "run site leaders behind emulated 5 Mbit/s uplinks, which lead to \"fleet gateway\" on this port of each node (requires root)")
 	command.Flags().Uint16Var(&skippedSubnetCount, "skip-subnets", 0, "number of site subnets to leave to other processes that use the same gateways")
+	command.Flags().IntVar(&config.SmallUpdatePercent, "small-update-percent", 0, "share of the site leaders that download 200 KB at a time, with pauses of 4 to 6 s")
 	command.Flags().DurationVar(&config.Warmup, "warmup", 0, "time before the measurement")
 	command.Flags().DurationVar(&config.Duration, "duration", 0, "length of the measurement (default: until all clients have finished)")
 	command.MarkFlagsRequiredTogether("warmup", "duration")

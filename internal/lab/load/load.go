@@ -42,6 +42,8 @@ type Config struct {
 	// HasSiteLeaders makes each client the leader of a new site, which stays enrolled. It needs an admin token.
 	// Only the link then limits a client's rate.
 	HasSiteLeaders bool
+	// SmallUpdatePercent of the site leaders download smallUpdateSegmentCount segments at a time, with pauses.
+	SmallUpdatePercent int
 	// Network, unless nil, gets one site with an uplink for each site leader. Tags are then not read, because the
 	// emulation would delay the reader.
 	Network *link.Network
@@ -55,8 +57,12 @@ type Result struct {
 	PayloadBytes      int64                 `json:"payload_bytes"`
 	GigabitsPerSecond float64               `json:"gigabits_per_second"`
 	ClientSeconds     scenario.Distribution `json:"client_seconds"`
-	// ClientMbps has the rate of each client, if Config.Duration is set.
+	// ClientMbps has the rate of each client that does not pause, if Config.Duration is set.
 	ClientMbps []float64 `json:"client_mbps,omitempty"`
+	// TCPClientCount is the number of clients that have received a segment while their transport was TCP.
+	TCPClientCount int `json:"tcp_client_count"`
+	// SmallUpdateSeconds has the duration of each small update.
+	SmallUpdateSeconds []float64 `json:"small_update_seconds,omitempty"`
 	// TagReadMilliseconds is measured at one more client, so it bounds the time at the server.
 	TagReadMilliseconds scenario.Distribution `json:"tag_read_ms"`
 }
@@ -67,7 +73,10 @@ type generator struct {
 	measureTime  time.Time
 	payloadBytes atomic.Int64
 	// window is nil unless the client leads a site.
-	window *creditWindow
+	window     *creditWindow
+	hasUsedTCP atomic.Bool
+	// updates is nil unless the client downloads small updates.
+	updates *updateSeries
 }
 
 // Run returns when every client has finished or one has failed, or at the end of config.Duration.
@@ -90,6 +99,9 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	generators, clientSeconds := make([]*generator, config.ClientCount), make([]float64, config.ClientCount)
 	for index := range generators {
 		generators[index] = &generator{Config: config, measureTime: measureTime}
+		if 100*index < config.SmallUpdatePercent*config.ClientCount {
+			generators[index].updates = &updateSeries{}
+		}
 		clients.Go(func() {
 			if err := generators[index].runDownload(ctx, index); err != nil || config.Duration > 0 {
 				stop(cmp.Or(err, fmt.Errorf("client %d finished before the end of the measurement", index)))
@@ -114,7 +126,12 @@ func summarizeRun(duration time.Duration, generators []*generator, clientSeconds
 		megabitsPerSecond := 8e-6 * float64(g.payloadBytes.Load()) / result.Seconds
 		result.PayloadBytes += g.payloadBytes.Load()
 		result.GigabitsPerSecond += megabitsPerSecond / 1000
-		if duration > 0 {
+		if g.hasUsedTCP.Load() {
+			result.TCPClientCount++
+		}
+		if g.updates != nil {
+			result.SmallUpdateSeconds = append(result.SmallUpdateSeconds, g.updates.seconds...)
+		} else if duration > 0 {
 			result.ClientMbps = append(result.ClientMbps, megabitsPerSecond)
 		}
 	}
@@ -207,16 +224,21 @@ func (g *generator) downloadPart(ctx context.Context, registry *client.Client, e
 	}
 	for first, dueTime := 0, time.Now(); err == nil && first < descriptor.SegmentCount(); first += rangeLength {
 		if err = notify.Sleep(ctx, time.Until(dueTime)); err == nil {
-			err = registry.ReadCredit(ctx, client.Credit{Epoch: epoch, Descriptor: descriptor, FirstSegment: first, SegmentCount: rangeLength}, g.countSegment)
+			err = registry.ReadCredit(ctx, client.Credit{Epoch: epoch, Descriptor: descriptor, FirstSegment: first, SegmentCount: rangeLength}, g.newSegmentCounter(registry))
 		}
 		dueTime = dueTime.Add(interval)
 	}
 	return descriptor.Part.Size, err
 }
 
-func (g *generator) countSegment(_ int, data []byte) error {
-	if time.Now().After(g.measureTime) {
-		g.payloadBytes.Add(int64(len(data)))
+func (g *generator) newSegmentCounter(registry *client.Client) func(int, []byte) error {
+	return func(_ int, data []byte) error {
+		if time.Now().After(g.measureTime) {
+			g.payloadBytes.Add(int64(len(data)))
+		}
+		if registry.GetTransport().Name == protocol.TransportTCP {
+			g.hasUsedTCP.Store(true)
+		}
+		return nil
 	}
-	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/lab/emulation"
 	"github.com/wisp-registry/wisp/internal/lab/link"
@@ -17,6 +18,17 @@ import (
 )
 
 const windowSegmentCount, stepSegmentCount = site.WindowSize / protocol.SegmentSize, 2
+
+// The pause between small updates exceeds the time after which a channel distrusts its rate.
+const smallUpdateSegmentCount, minUpdatePause, updatePauseRange = 6, 4 * time.Second, 2 * time.Second
+
+// updateSeries divides a download into small updates.
+type updateSeries struct {
+	startTime time.Time
+	// remainingCount segments of the current update have no credit yet.
+	remainingCount int
+	seconds        []float64
+}
 
 // creditWindow limits a leader's credits to a window that advances in order.
 type creditWindow struct {
@@ -75,17 +87,44 @@ func addSiteHost(network *link.Network, index int) (*link.Host, error) {
 	return lan.AddHost()
 }
 
+// waitForUpdate returns the bytes of the current update that have no credit. If there are none, it first completes that
+// update and pauses.
+func (g *generator) waitForUpdate(ctx context.Context) (unrequestedBytes int64, _ error) {
+	updates := g.updates
+	if updates == nil {
+		return g.ContentBytes, nil
+	}
+	if updates.remainingCount <= 0 {
+		if <-g.window.latestDone; updates.startTime.After(g.measureTime) && ctx.Err() == nil {
+			updates.seconds = append(updates.seconds, time.Since(updates.startTime).Seconds())
+		}
+		if err := notify.Sleep(ctx, minUpdatePause+rand.N(updatePauseRange)); err != nil {
+			return 0, err
+		}
+		updates.startTime, updates.remainingCount = time.Now(), smallUpdateSegmentCount
+	}
+	return int64(updates.remainingCount) * protocol.SegmentSize, nil
+}
+
 // creditPart requests a part as an agent does, in small concurrent credits. It does not wait for their segments.
 func (g *generator) creditPart(ctx context.Context, registry *client.Client, epoch uint64, descriptor protocol.Descriptor) error {
 	for nextSegment := 0; nextSegment < descriptor.SegmentCount(); {
-		segmentCount := registry.PrepareDownload(g.ContentBytes, stepSegmentCount)
+		unrequestedBytes, err := g.waitForUpdate(ctx)
+		if err != nil {
+			return err
+		}
+		segmentCount := registry.PrepareDownload(unrequestedBytes, stepSegmentCount)
+		if g.updates != nil {
+			g.updates.remainingCount -= segmentCount
+		}
 		if err := g.window.segments.Acquire(ctx, int64(segmentCount)); err != nil {
 			return err
 		}
 		firstSegment, predecessorDone, done := nextSegment, g.window.latestDone, make(chan struct{})
 		g.window.credits.Go(func() error {
 			defer close(done)
-			err := registry.ReadCredit(ctx, client.Credit{Epoch: epoch, Descriptor: descriptor, FirstSegment: firstSegment, SegmentCount: segmentCount}, g.countSegment)
+			credit := client.Credit{Epoch: epoch, Descriptor: descriptor, FirstSegment: firstSegment, SegmentCount: segmentCount, UnrequestedBytes: unrequestedBytes}
+			err := registry.ReadCredit(ctx, credit, g.newSegmentCounter(registry))
 			if err == nil {
 				<-predecessorDone
 				g.window.segments.Release(int64(segmentCount))
