@@ -28,6 +28,7 @@ var (
 	errUDPBlocked   = errors.New("UDP gets no answer from the node")
 	errUDPSlow      = errors.New("UDP is slower than TCP")
 	errChannelMoved = errors.New("the connection of the datagram channel has been replaced")
+	errNodeBusy     = errors.New("the node cannot open a datagram channel now")
 	// errDownloadsForbidden is no failure of UDP: TCP is refused too, as until a restore is confirmed.
 	errDownloadsForbidden = errors.New("the token may not download")
 )
@@ -146,6 +147,8 @@ func classifyOpenError(err error) error {
 		return fmt.Errorf("%w: %s", errNoChannel, err.Error())
 	case refusal.Code == protocol.CodeForbidden:
 		return errDownloadsForbidden
+	case refusal.Code == protocol.CodeUnavailable || refusal.Code == protocol.CodeOverloaded:
+		return errNodeBusy
 	default:
 		return fmt.Errorf("the node has refused a datagram channel: %s", err.Error())
 	}
@@ -211,16 +214,18 @@ type channelError struct{ cause error }
 func (e *channelError) Error() string { return "datagram channel closed: " + e.cause.Error() }
 
 // runWatchdog closes a silent channel once TCP has shown that the path works. Silence alone does not: a stalled link
-// delivers everything later, and TCP would repeat those bytes.
+// delivers everything later, and TCP would repeat those bytes. It also measures the channel's rate.
 func (c *channel) runWatchdog() {
-	lifetime := c.datagrams.GetLifetime()
+	lifetime, status := c.datagrams.GetLifetime(), c.datagrams.GetStatus()
 	for c.waitStarted.WaitUntil(lifetime, func() bool { return c.datagrams.GetStatus().IsWaiting }) == nil && notify.Sleep(lifetime, silencePollInterval) == nil {
 		roundTrip := max(c.connection.getRoundTrip(), c.connection.getMinRoundTrip())
 		overdueTime := time.Second + 2*max(roundTrip, progressPollInterval)
 		if !c.connection.isOpen() {
 			overdueTime = roundTrip + answerMargin/2
 		}
-		if status := c.datagrams.GetStatus(); status.IsWaiting && status.Silence > overdueTime {
+		previous := status
+		status = c.datagrams.GetStatus()
+		if c.owner.channels.countPackets(c, previous, status); status.IsWaiting && status.Silence > overdueTime {
 			if err := c.testPath(status); err != nil {
 				c.datagrams.Close(err)
 			}

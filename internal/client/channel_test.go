@@ -112,7 +112,7 @@ func newChannelTestbed(t *testing.T, segmentCount int, hasDatagrams bool) *chann
 	var datagrams *datagram.Listener
 	var server *httptest.Server
 	nodeEndpoint := listenOnBothProtocols(t, func() string { server = startServer(t, router, "127.0.0.1:0"); return server.URL }, func(address string) (_ io.Closer, err error) {
-		datagrams, err = datagram.Listen(t.Context(), address)
+		datagrams, err = datagram.Listen(t.Context(), address, func() error { return nil })
 		return datagrams, err
 	})
 	if !hasDatagrams {
@@ -213,6 +213,16 @@ func TestRevocationEndsARunningStreamOfAChannel(t *testing.T) {
 	require.EqualValues(t, 1, bed.sentCount.Load())
 }
 
+func TestChannelThatItsNodeClosesIsNoFailureOfUDP(t *testing.T) {
+	t.Parallel()
+	bed := newChannelTestbed(t, 4, true)
+	bed.requireDownload(t, func(int) {})
+	closed := bed.client.getCurrentConnection().channel.Load()
+	closed.datagrams.Close(datagram.ErrClosedByNode)
+	<-closed.lifetime.Done()
+	require.Equal(t, protocol.TransportUDP, bed.client.GetTransport().Name)
+}
+
 func TestDownloadUsesTCPWithoutAChannel(t *testing.T) {
 	t.Parallel()
 	for reason, hasDatagrams := range map[error]bool{errNoChannel: false, errUDPBlocked: true} {
@@ -240,10 +250,11 @@ func TestConnectionUsesUDPAfterATemporaryRefusalOfItsChannel(t *testing.T) {
 
 			bed.channelRefusal.Store(nil)
 			selector.mutex.Lock()
-			retryTime := selector.retryTime
+			retryTime, failure := selector.retryTime, selector.failure
 			selector.retryTime = time.Time{}
 			selector.mutex.Unlock()
 			require.Equal(t, hasRetryDelay, !retryTime.IsZero())
+			require.NoError(t, failure, "the refusal counts as a failure of UDP")
 			require.Eventually(t, func() bool { return bed.client.prepareChannel(primary) != nil }, time.Minute, silencePollInterval)
 			bed.requireDownload(t, func(int) {})
 			require.Less(t, bed.streamBytes.Load(), int64(protocol.SegmentSize))
@@ -414,34 +425,6 @@ func TestIdleSessionEndsWhenItsConnectionIsDropped(t *testing.T) {
 	require.ErrorIs(t, context.Cause(session.connection.lifetime), errNoResponse)
 }
 
-func TestTrialKeepsTCPOnlyIfUDPIsThrottled(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		udpRate, tcpRate float64
-		isPoliced        bool
-		remainingBytes   int64
-		expected         []trialDecision
-	}{
-		"throttled":       {32e3, 250e3, false, 100e6, []trialDecision{switchToTCP}},
-		"slow link":       {32e3, 32e3, false, 100e6, []trialDecision{switchToTCP, switchToUDP}},
-		"policed link":    {250e3, 240e3, true, 100e6, []trialDecision{switchToTCP, switchToUDP}},
-		"short download":  {250e3, 600e3, true, 10e6, nil},
-		"ordinary uplink": {120e3, 600e3, false, 100e6, nil},
-	} {
-		var trial transportTrial
-		var actual []trialDecision
-		sample := trialSample{time: time.Now(), byteCount: protocol.SegmentSize, remainingBytes: test.remainingBytes, isUDP: true, isPoliced: test.isPoliced}
-		for endTime := sample.time.Add(10 * time.Minute); sample.time.Before(endTime); {
-			rate := map[bool]float64{true: test.udpRate, false: test.tcpRate}[sample.isUDP]
-			sample.time = sample.time.Add(time.Duration(protocol.SegmentSize / rate * float64(time.Second)))
-			if decision := trial.addSegment(sample); decision != keepTransport {
-				actual, sample.isUDP = append(actual, decision), decision == switchToUDP
-			}
-		}
-		require.Equal(t, test.expected, actual, name)
-	}
-}
-
 func TestKnownIssueDownloadWithUnderAMinuteLeftStaysOnThrottledUDP(t *testing.T) {
 	t.Parallel()
 	const udpBytesPerSecond = 32_000
@@ -451,7 +434,7 @@ func TestKnownIssueDownloadWithUnderAMinuteLeftStaysOnThrottledUDP(t *testing.T)
 		for sample.remainingBytes >= protocol.SegmentSize {
 			sample.time = sample.time.Add(protocol.SegmentSize * time.Second / udpBytesPerSecond)
 			sample.remainingBytes -= protocol.SegmentSize
-			if trial.addSegment(sample) == switchToTCP {
+			if trial.addSample(sample) == switchToTCP {
 				return true
 			}
 		}

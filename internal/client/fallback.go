@@ -13,6 +13,8 @@ import (
 const (
 	// After a failure, UDP is tried again during a download. The delay doubles until a channel has lasted for the longer one.
 	minChannelRetryDelay, maxChannelRetryDelay = time.Minute, time.Hour
+	// A channel that its node has closed or refused is replaced reopenInterval after it was opened, at the earliest.
+	reopenInterval = 2 * time.Second
 	// maxChannelAttempts is the number of channels that one credit tries before TCP.
 	maxChannelAttempts = 2
 )
@@ -180,6 +182,8 @@ func (s *channelSelector) recordEndLocked(ended *channel, cause error) {
 	case errors.Is(cause, errChannelMoved) || errors.Is(cause, errDownloadsForbidden) || isUnreachable || !primary.isOpen():
 	case errors.Is(cause, errNoChannel):
 		primary.channelRefusal.Store(&errNoChannel)
+	case errors.Is(cause, datagram.ErrClosedByNode) || errors.Is(cause, errNodeBusy): // UDP has not failed.
+		s.retryTime = s.openTime.Add(reopenInterval)
 	case datagram.IsClosedByPeer(cause):
 		s.recordFailureLocked(cause)
 	default:
@@ -212,12 +216,31 @@ func (s *channelSelector) closeChannel() {
 	}
 }
 
-// countSegment compares the transports, when a carrier may be throttling UDP. remainingBytes have not arrived.
+// countSegment counts a segment for the trial unless it has arrived over UDP. A throttled channel completes segments too
+// rarely, so its watchdog counts its packets instead. remainingBytes have not arrived.
 func (s *channelSelector) countSegment(byteCount int, remainingBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isPoliced := s.current != nil && s.current.datagrams.GetStatus().IsPoliced
-	switch s.trial.addSegment(trialSample{time.Now(), byteCount, remainingBytes, s.isCurrentUsable(), isPoliced}) {
+	if !s.isCurrentUsable() {
+		s.addSampleLocked(trialSample{time: time.Now(), byteCount: byteCount, remainingBytes: remainingBytes})
+	}
+}
+
+// countPackets counts what source has received between two of its statuses.
+func (s *channelSelector) countPackets(source *channel, previous, latest datagram.ClientStatus) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.current == source && latest.ContentBytes > previous.ContentBytes {
+		s.addSampleLocked(trialSample{
+			time: time.Now(), byteCount: int(latest.ContentBytes - previous.ContentBytes), nodeLimitedBytes: int(latest.NodeLimitedBytes - previous.NodeLimitedBytes),
+			remainingBytes: source.owner.remainingBytes.Load(), isUDP: true, isPoliced: latest.IsPoliced,
+		})
+	}
+}
+
+// addSampleLocked compares the transports, when a carrier may be throttling UDP.
+func (s *channelSelector) addSampleLocked(sample trialSample) {
+	switch s.trial.addSample(sample) {
 	case switchToTCP:
 		s.current.datagrams.Close(errUDPSlow)
 	case switchToUDP:

@@ -15,44 +15,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// simulateTrial returns the times at which a large download changes its transport within 10 minutes. It starts on UDP.
-func simulateTrial(getBytesPerSecond func(elapsed time.Duration, isUDP bool) float64) (switchTimes []time.Duration) {
-	var trial transportTrial
-	startTime := time.Now()
-	sample := trialSample{byteCount: protocol.SegmentSize, remainingBytes: 1e9, isUDP: true}
-	for elapsed := time.Duration(0); elapsed < 10*time.Minute; {
-		elapsed += time.Duration(protocol.SegmentSize / getBytesPerSecond(elapsed, sample.isUDP) * float64(time.Second))
-		sample.time = startTime.Add(elapsed)
-		if decision := trial.addSegment(sample); decision != keepTransport {
-			switchTimes, sample.isUDP = append(switchTimes, elapsed), decision == switchToUDP
-		}
-	}
-	return switchTimes
-}
-
-func TestKnownIssueDownloadStaysOnUDPThatIsThrottledTo16Kilobits(t *testing.T) {
-	t.Parallel()
-	movesToTCP := func(udpBytesPerSecond float64) bool {
-		return len(simulateTrial(func(_ time.Duration, isUDP bool) float64 {
-			return map[bool]float64{true: udpBytesPerSecond, false: 600e3}[isUDP]
-		})) == 1
-	}
-	require.True(t, movesToTCP(500e3/8))
-	testenv.ExpectFailure(t, movesToTCP(16e3/8), "the download has not tried TCP within 10 minutes")
-}
-
-func TestKnownIssueShortOverloadOfANodeKeepsADownloadOnTCP(t *testing.T) {
-	t.Parallel()
-	listSwitchTimes := func(overloadDuration time.Duration) []time.Duration {
-		return simulateTrial(func(elapsed time.Duration, _ bool) float64 {
-			return map[bool]float64{true: 32e3, false: 600e3}[elapsed < overloadDuration]
-		})
-	}
-	require.Empty(t, listSwitchTimes(0))
-	switchTimes := listSwitchTimes(30 * time.Second)
-	testenv.ExpectFailure(t, len(switchTimes)%2 == 0, "both transports are equally fast, but the download stays on TCP after", switchTimes)
-}
-
 func TestKnownIssueCommandKeepsDialingTheFormerAddressOfAName(t *testing.T) {
 	t.Parallel()
 	const formerAddress, currentAddress = "127.0.0.2", "127.0.0.3"

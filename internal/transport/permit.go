@@ -14,7 +14,7 @@ const (
 )
 
 // Permit is the node's permission to send segments. All streams of an uplink share one, so a site waits in the node's
-// queue only once, whatever its number of connections. It is safe for concurrent use.
+// queue only once, whatever its number of connections. A nil Permit never waits. It is safe for concurrent use.
 type Permit struct {
 	segmentCount int64
 	// mutex is held during a renewal.
@@ -33,6 +33,9 @@ func (s *Sender) GetPermit() *Permit {
 
 // Renew calls waitForCPU until the Permit covers another segment.
 func (p *Permit) Renew(waitForCPU func() error) error {
+	if p == nil {
+		return nil
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for p.remainingCount.Load() <= 0 {
@@ -54,4 +57,8 @@ func (p *Permit) isThrottled() bool {
 }
 
 // CountSegment records that a segment is sent.
-func (p *Permit) CountSegment() { p.remainingCount.Add(-1) }
+func (p *Permit) CountSegment() {
+	if p != nil {
+		p.remainingCount.Add(-1)
+	}
+}

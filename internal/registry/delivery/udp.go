@@ -110,7 +110,8 @@ func (s channelSender) SetRateLimit(bitsPerSecond int64) {
 	s.channel.SetRateLimit(bitsPerSecond)
 }
 
-func (channelSender) GetPermit() *transport.Permit { return new(transport.Permit) }
+// GetPermit returns nil, because the channel waits for its own turns.
+func (channelSender) GetPermit() *transport.Permit { return nil }
 
 func (s channelSender) SendFrame(frame protocol.SegmentFrame, segment []byte) error {
 	followingBytes, unrequestedBytes := s.stream.countUnsentBytes()

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A step is a handshake, one segment for an uplink, or four for a local network.
+// A step is a handshake, one segment for an uplink over TCP, or four for a local network. Datagram channels have their own queue.
 const (
 	// batchStepCount steps start for each core after a poll.
 	batchStepCount = 4
@@ -46,6 +46,12 @@ func newStepQueue(waitForIdleCore func() error) *stepQueue {
 
 // openStepQueue returns a queue that works until the node closes.
 func (n *Node) openStepQueue() (*stepQueue, error) {
+	waitForIdleCore, err := n.openIdleCoreProbe()
+	return newStepQueue(waitForIdleCore), err
+}
+
+// openIdleCoreProbe returns a function, for one caller at a time, that works until the node closes.
+func (n *Node) openIdleCoreProbe() (waitForIdleCore func() error, _ error) {
 	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
@@ -54,7 +60,7 @@ func (n *Node) openStepQueue() (*stepQueue, error) {
 	n.deferClose(event.Close)
 
 	raw, err := event.SyscallConn()
-	return newStepQueue(func() error { return waitForNetworkPoll(raw) }), err
+	return func() error { return waitForNetworkPoll(raw) }, err
 }
 
 // waitForNetworkPoll makes event readable, and returns when the scheduler has noticed that.

@@ -64,7 +64,7 @@ func (b *backlog) takeRange(maxSize int, isEven bool) messageRange {
 	next := &(*ranges)[0]
 	message := next.message
 	if count := divideRoundingUp(next.getSize(), maxSize); isEven {
-		isSizeKept := message.fragmentSize <= maxSize && divideRoundingUp(next.getSize(), max(message.fragmentSize, 1)) == count
+		isSizeKept := message.fragmentSize > 0 && message.fragmentSize <= maxSize && divideRoundingUp(next.getSize(), message.fragmentSize) == count
 		if !isSizeKept {
 			message.fragmentSize = divideRoundingUp(next.getSize(), count)
 		}

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,17 +15,12 @@ const (
 	mappingLifetime = 25 * time.Second
 	// A port that changes within rebindingTime of a report shows a NAT that has dropped all its mappings.
 	rebindingTime = 3 * time.Second
-	// A batch is below the limits of UDP_SEGMENT, which are 64 datagrams and 64 KiB.
-	maxBatchCount = 40
-	maxBatchSize  = maxBatchCount * maxMTU
 )
 
 // clockOrigin is the zero of all times in this process.
 var clockOrigin = time.Now()
 
 func readClock() time.Duration { return time.Since(clockOrigin) }
-
-var batchBuffers = sync.Pool{New: func() any { return new([maxBatchSize + maxMTU]byte) }}
 
 // ChannelConfig describes the node's end of a channel.
 type ChannelConfig struct {
@@ -43,14 +39,18 @@ type Channel struct {
 	listener *Listener
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
-	// opener belongs to the listener's goroutine.
-	opener     *packetCipher
+	// source is the result of encodeSource.
+	source     []byte
 	inputAdded chan struct{}
 
-	mutex  sync.Mutex
-	sender *sender
-	sealer *packetCipher
-	timer  *time.Timer
+	mutex          sync.Mutex
+	sender         *sender
+	opener, sealer *packetCipher
+	// worker has read the latest report. The channel must send at wakeTime, and its earliest wakeup is at wakeupTime.
+	worker               *worker
+	wakeTime, wakeupTime time.Duration
+	hasTurn              bool
+	quantum              quantum
 	// port is zero before the first report. nextReport is the lowest fresh report number.
 	port       uint16
 	nextReport int
@@ -78,12 +78,12 @@ func (l *Listener) OpenChannel(ctx context.Context, config ChannelConfig) (*Chan
 	c := &Channel{
 		config: config, listener: l, opener: newPacketCipher(config.Keys.reports), sealer: newPacketCipher(config.Keys.packets),
 		inputAdded: make(chan struct{}, 1), sender: newSender(config.Path, ipHeaderSize), mappingLifetime: mappingLifetime, isHeld: true,
+		source: encodeSource(config.Local), wakeTime: never, wakeupTime: never,
 	}
-	c.timer = time.AfterFunc(never, c.handleTimer)
+	c.sender.burstPhase = time.Duration(config.Keys.channelID%burstPhaseCount) * burstStep
 	c.lifetime, c.cancel = context.WithCancelCause(ctx)
 	if _, isTaken := l.channels.LoadOrStore(config.Keys.channelID, c); isTaken {
 		c.cancel(nil)
-		c.timer.Stop()
 		return nil, errors.New("the ID of the datagram channel is in use")
 	}
 	context.AfterFunc(c.lifetime, c.releaseChannel)
@@ -100,32 +100,39 @@ func (c *Channel) releaseChannel() {
 	c.listener.channels.CompareAndDelete(c.config.Keys.channelID, c)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.timer.Stop()
-	if now := readClock(); c.port != 0 && now-c.reportTime < rebindingTime && !errors.Is(context.Cause(c.lifetime), errClosedByPeer) {
+	now, cause := readClock(), context.Cause(c.lifetime)
+	c.isHeld = true
+	c.scheduleLocked(now)
+	if c.port != 0 && now-c.reportTime < rebindingTime && !errors.Is(cause, errClosedByPeer) {
+		if !errors.Is(cause, errBlackHole) && !errors.Is(cause, errUnreported) {
+			c.sender.pendingFlags |= flagNodeLimited
+		}
 		c.sendEmptyLocked(kindClose, now)
 	}
 }
 
 func (c *Channel) sendEmptyLocked(kind packetKind, now time.Duration) {
 	if c.sender.getSentCount() < maxPacketCount {
-		number, plaintext := c.sender.buildEmptyPacket(nil, kind, now)
-		sealed := c.sealer.appendSealed(nil, number, plaintext)
-		c.sendBatchLocked(sealed, len(sealed))
+		output := outputBatches.Get().(*outputBatch)
+		defer outputBatches.Put(output)
+		number, plaintext := c.sender.buildEmptyPacket(output.plaintext[:0], kind, now)
+		sealed := c.sealer.appendSealed(output.sealed[:0], number, plaintext)
+		c.sendBatchLocked(output, sealed, len(sealed))
 	}
 }
 
 // handleDatagram changes nothing unless the datagram is an authentic, fresh and valid report from the client's IP address.
-func (c *Channel) handleDatagram(datagram []byte, source netip.AddrPort) {
+func (c *Channel) handleDatagram(datagram []byte, source netip.AddrPort, reader *worker) {
 	if source.Addr().Unmap() != c.config.Remote || source.Port() == 0 {
 		return
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	number, plaintext, err := c.opener.openSealed(datagram)
 	if err != nil {
 		return
 	}
 	received, err := parseReport(plaintext)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if err != nil || number < c.nextReport || c.sender.checkReport(received) != nil || c.lifetime.Err() != nil {
 		return
 	}
@@ -135,7 +142,7 @@ func (c *Channel) handleDatagram(datagram []byte, source netip.AddrPort) {
 	if c.port != 0 && c.port != source.Port() {
 		c.handleRebindingLocked(now)
 	}
-	c.port, c.nextReport, c.reportTime, c.isHeld = source.Port(), number+1, now, false
+	c.worker, c.port, c.nextReport, c.reportTime, c.isHeld = reader, source.Port(), number+1, now, false
 	if err := c.sender.handleReport(received, now); err != nil {
 		c.cancel(err)
 	}
@@ -163,37 +170,74 @@ func sendSignal(signal chan<- struct{}) {
 }
 
 func (c *Channel) scheduleLocked(now time.Duration) {
-	if c.roomAdded != nil && c.sender.hasRoom(now) {
+	if c.roomAdded != nil && c.sender.hasRoom() {
 		sendSignal(c.roomAdded)
 		c.roomAdded = nil
 	}
-	if wakeTime := c.sender.getWakeTime(now); wakeTime == never || c.isHeld {
-		c.timer.Stop()
-	} else {
-		c.timer.Reset(wakeTime - now)
+	c.updateTurnLocked(now)
+	if c.wakeTime = max(c.sender.getWakeTime(now), now); c.isHeld {
+		c.wakeTime = never
+	}
+	if c.wakeTime < c.wakeupTime { // An earlier wakeup stays, and then requests the next.
+		c.wakeupTime = c.wakeTime
+		c.worker.addWakeup(c, c.wakeTime)
 	}
 }
 
-// handleTimer sends the packets that are due.
-func (c *Channel) handleTimer() {
-	buffer := batchBuffers.Get().(*[maxBatchSize + maxMTU]byte)
-	defer batchBuffers.Put(buffer)
+// updateTurnLocked holds or awaits a turn for as long as the channel can send content.
+func (c *Channel) updateTurnLocked(now time.Duration) {
+	needsTurn := !c.isHeld && c.sender.canSendContent()
+	if c.hasTurn && (!needsTurn || (c.quantum.isSpent(now) && !c.sender.controller.IsProbing())) {
+		c.listener.turns.endTurn()
+		c.hasTurn, c.quantum.contentTime = false, now
+	}
+	if needsTurn && !c.hasTurn && !c.sender.isQueued {
+		if c.listener.turns.requestTurn(c, c.quantum.selectRank(now)) {
+			c.hasTurn, c.quantum.startTime = true, cmp.Or(c.quantum.startTime, now)
+		} else {
+			c.sender.enterQueue(now)
+		}
+	}
+}
+
+func (c *Channel) startTurn() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.lifetime.Err() != nil || c.isHeld {
+	now := readClock()
+	c.hasTurn, c.quantum.startTime = true, cmp.Or(c.quantum.startTime, now)
+	c.sender.leaveQueue(now)
+	c.scheduleLocked(now)
+}
+
+// handleWakeup takes the time for which the wakeup was requested.
+func (c *Channel) handleWakeup(wakeupTime time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if wakeupTime != c.wakeupTime || c.lifetime.Err() != nil {
 		return
 	}
+	c.wakeupTime = never
+	now := readClock()
+	if c.wakeTime <= now && !c.isHeld {
+		c.sender.recordDelay(now - wakeupTime)
+		c.sendDuePacketsLocked(now)
+	}
+	c.scheduleLocked(now)
+}
 
-	now, batch, segmentSize := readClock(), buffer[:0], 0
+func (c *Channel) sendDuePacketsLocked(now time.Duration) {
+	output := outputBatches.Get().(*outputBatch)
+	defer outputBatches.Put(output)
+	batch, segmentSize := output.sealed[:0], 0
 	for c.sender.getSendTime() <= now {
 		if c.sender.getSentCount() >= maxPacketCount-1 {
 			c.cancel(errExhausted)
 			break
 		}
-		number, plaintext := c.sender.buildPacket(buffer[maxBatchSize:maxBatchSize], now)
+		number, plaintext := c.sender.buildPacket(output.plaintext[:0], now)
 		size := numberSize + len(plaintext) + tagSize
 		if len(batch) > 0 && (size > segmentSize || len(batch)%segmentSize != 0 || len(batch) == maxBatchCount*segmentSize) {
-			c.sendBatchLocked(batch, segmentSize)
+			c.sendBatchLocked(output, batch, segmentSize)
 			batch = batch[:0]
 		}
 		if len(batch) == 0 {
@@ -202,15 +246,14 @@ func (c *Channel) handleTimer() {
 		batch = c.sealer.appendSealed(batch, number, plaintext)
 	}
 	if len(batch) > 0 {
-		c.sendBatchLocked(batch, segmentSize)
+		c.sendBatchLocked(output, batch, segmentSize)
 	}
-	c.scheduleLocked(now)
 }
 
-func (c *Channel) sendBatchLocked(batch []byte, segmentSize int) {
+func (c *Channel) sendBatchLocked(output *outputBatch, batch []byte, segmentSize int) {
 	c.config.CountIPBytes(len(batch) + divideRoundingUp(len(batch), segmentSize)*c.sender.ipHeaderSize)
-	c.sendTime = readClock()
-	c.listener.sendBatch(batch, segmentSize, c.config.Local, netip.AddrPortFrom(c.config.Remote, c.port))
+	c.sendTime, c.quantum.remainingBytes = readClock(), c.quantum.remainingBytes-len(batch)
+	c.worker.socket.sendDatagrams(output, batch, segmentSize, c.source, netip.AddrPortFrom(c.config.Remote, c.port))
 }
 
 // HasRoom reports whether the channel needs another message to stay busy. If not, roomAdded, of capacity 1, receives a
@@ -218,7 +261,7 @@ func (c *Channel) sendBatchLocked(batch []byte, segmentSize int) {
 func (c *Channel) HasRoom(roomAdded chan<- struct{}) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	hasRoom := c.sender.hasRoom(readClock())
+	hasRoom := c.sender.hasRoom()
 	if !hasRoom {
 		c.roomAdded = roomAdded
 	}

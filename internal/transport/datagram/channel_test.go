@@ -19,14 +19,14 @@ var (
 )
 
 func openTestChannel(t *testing.T, address string, host netip.Addr) (*Channel, *net.UDPAddr) {
-	listener, err := Listen(t.Context(), address)
+	listener, err := Listen(t.Context(), address, func() error { return nil })
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, listener.Close()) })
 	channel, err := listener.OpenChannel(t.Context(), ChannelConfig{
 		Keys: testKeys, Local: host, Remote: loopback, Path: Path{MTU: maxMTU, RoundTrip: time.Millisecond}, CountIPBytes: func(int) {},
 	})
 	require.NoError(t, err)
-	return channel, &net.UDPAddr{IP: host.AsSlice(), Port: listener.socket.LocalAddr().(*net.UDPAddr).Port}
+	return channel, &net.UDPAddr{IP: host.AsSlice(), Port: listener.workers[0].socket.LocalAddr().(*net.UDPAddr).Port}
 }
 
 func TestChannelAnswersFromTheAddressThatWasDialed(t *testing.T) {
@@ -74,7 +74,7 @@ func TestOnlyAFreshAuthenticReportChangesAChannel(t *testing.T) {
 		ports = append(ports, uint16(socket.LocalAddr().(*net.UDPAddr).Port))
 	}
 	original, moved := netip.AddrPortFrom(loopback, ports[0]), netip.AddrPortFrom(loopback, ports[1])
-	channel.handleDatagram(sealReport(testKeys.reports, 5, appendReport(nil, report{})), original)
+	channel.handleDatagram(sealReport(testKeys.reports, 5, appendReport(nil, report{})), original, channel.listener.workers[0])
 	expected := describeChannel(channel)
 
 	harmful := appendReport(nil, report{flags: flagClose, input: []byte("credit")})
@@ -97,13 +97,13 @@ func TestOnlyAFreshAuthenticReportChangesAChannel(t *testing.T) {
 		rejected[fmt.Sprint("flipped byte ", index)], rejected[fmt.Sprint("cut at ", index)] = flipped, slices.Clone(authentic[:index])
 	}
 	for name, datagram := range rejected {
-		channel.handleDatagram(datagram, moved)
+		channel.handleDatagram(datagram, moved, channel.listener.workers[0])
 		require.Equal(t, expected, describeChannel(channel), name)
 	}
-	channel.handleDatagram(authentic, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), ports[1]))
+	channel.handleDatagram(authentic, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), ports[1]), channel.listener.workers[0])
 	require.Equal(t, expected, describeChannel(channel), "another IP address")
 
-	channel.handleDatagram(sealReport(testKeys.reports, 6, appendReport(nil, report{})), moved)
+	channel.handleDatagram(sealReport(testKeys.reports, 6, appendReport(nil, report{})), moved, channel.listener.workers[0])
 	channel.mutex.Lock()
 	defer channel.mutex.Unlock()
 	require.Equal(t, moved, netip.AddrPortFrom(channel.config.Remote, channel.port))
@@ -152,7 +152,7 @@ func TestMessagesWaitForAReportOnceTheMappingMayHaveExpired(t *testing.T) {
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = socket.Close() })
 		reportCount++
-		channel.handleDatagram(sealReport(testKeys.reports, reportCount, appendReport(nil, report{})), socket.LocalAddr().(*net.UDPAddr).AddrPort())
+		channel.handleDatagram(sealReport(testKeys.reports, reportCount, appendReport(nil, report{})), socket.LocalAddr().(*net.UDPAddr).AddrPort(), channel.listener.workers[0])
 	}
 	ageReport := func() {
 		channel.mutex.Lock()

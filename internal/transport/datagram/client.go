@@ -21,6 +21,9 @@ const (
 	releaseDelay = time.Minute
 )
 
+// ErrClosedByNode is the cause of a channel that its node has closed although the path works.
+var ErrClosedByNode = fmt.Errorf("%w for a reason of its own", errClosedByPeer)
+
 // ClientConfig describes the client's end of a channel.
 type ClientConfig struct {
 	Keys      Keys
@@ -43,16 +46,15 @@ type Client struct {
 	reportCount int
 	waiterCount int
 	isPoliced   bool
+	// contentBytes counts all fragments, and nodeLimitedBytes those with flagNodeLimited.
+	contentBytes, nodeLimitedBytes int64
 }
 
 // NewClient owns socket, which is connected to the node. It sends nothing before BeginWait or Write.
 func NewClient(socket *net.UDPConn, config ClientConfig) (*Client, error) {
 	raw, err := socket.SyscallConn()
 	if err == nil {
-		controlErr := raw.Control(func(descriptor uintptr) {
-			err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)
-		})
-		err = errors.Join(controlErr, err, socket.SetReadBuffer(socketBufferSize))
+		err = errors.Join(setSocketOption(raw, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1), socket.SetReadBuffer(socketBufferSize))
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("configure a UDP socket: %w", err), socket.Close())
@@ -137,9 +139,16 @@ func (c *Client) handlePacket(number int, received packet, arrivalTime time.Dura
 	}
 	switch received.kind {
 	case kindClose:
-		c.cancel(errClosedByPeer)
+		if received.flags&flagNodeLimited != 0 {
+			c.cancel(ErrClosedByNode)
+		} else {
+			c.cancel(errClosedByPeer)
+		}
 	case kindFragment:
-		c.isPoliced = received.flags&flagPoliced != 0
+		c.isPoliced, c.contentBytes = received.flags&flagPoliced != 0, c.contentBytes+int64(len(received.fragment.data))
+		if received.flags&flagNodeLimited != 0 {
+			c.nodeLimitedBytes += int64(len(received.fragment.data))
+		}
 	default:
 	}
 	if received.flags&flagTestConnection != 0 {
@@ -224,7 +233,7 @@ func (c *Client) addWaiters(count int) {
 func (c *Client) RestartSilence() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.receiver.silenceTime = readClock() - replyDelay
+	c.receiver.silenceTime, c.receiver.excusedTime = readClock()-replyDelay, 0
 	c.scheduleLocked()
 }
 
@@ -234,10 +243,13 @@ type ClientStatus struct {
 	IsEstablished bool
 	ArrivalTime   time.Time
 	IsWaiting     bool
-	// Silence is the time since the start of the wait or the latest packet, whichever is later.
+	// Silence is the time since the start of the wait or the latest packet, whichever is later. It is negative
+	// while the channel waits for its turn at the node.
 	Silence time.Duration
 	// IsPoliced means that the node has found a rate above which the path drops datagrams without queueing them.
 	IsPoliced bool
+	// ContentBytes have arrived so far, and NodeLimitedBytes of them while the node left the path partly unused.
+	ContentBytes, NodeLimitedBytes int64
 }
 
 // GetStatus returns the current ClientStatus.
@@ -246,6 +258,7 @@ func (c *Client) GetStatus() ClientStatus {
 	defer c.mutex.Unlock()
 	return ClientStatus{
 		IsEstablished: c.receiver.recent.endPacket > 0, ArrivalTime: clockOrigin.Add(c.receiver.arrivalTime),
-		IsWaiting: c.receiver.isWaiting, Silence: readClock() - c.receiver.silenceTime, IsPoliced: c.isPoliced,
+		IsWaiting: c.receiver.isWaiting, Silence: readClock() - c.receiver.getSilenceStart(), IsPoliced: c.isPoliced,
+		ContentBytes: c.contentBytes, NodeLimitedBytes: c.nodeLimitedBytes,
 	}
 }

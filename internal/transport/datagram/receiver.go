@@ -11,6 +11,8 @@ const (
 	// silence divided by silentBackoffFactor, within these limits. They ask for a reply after replyDelay.
 	minSilentInterval, maxSilentInterval, silentBackoffFactor = 50 * time.Millisecond, time.Second, 25
 	replyDelay                                                = 500 * time.Millisecond
+	// A ping from a channel that waits for its turn excuses the silence until the next one.
+	queuedSilence = queuedPingInterval + 500*time.Millisecond
 	// maxUnreportedHeartbeats bounds what an idle sender has in flight.
 	maxUnreportedHeartbeats = 32
 	// maxUnacknowledgedInput keeps the positions in the client's stream within their 16 bits.
@@ -80,6 +82,8 @@ type receiver struct {
 	// silenceTime is the later of the last arrival and the start of the wait.
 	reportTime, arrivalTime, silenceTime time.Duration
 	isWaiting, hasNews, isReportUrgent   bool
+	// excusedTime, unless zero, is when the node's next packet is due.
+	excusedTime time.Duration
 }
 
 func newReceiver(roundTrip time.Duration) *receiver {
@@ -94,6 +98,9 @@ func (r *receiver) setWaiting(isWaiting bool, now time.Duration) {
 	r.isWaiting = isWaiting
 }
 
+// getSilenceStart returns the time from which a packet is missing. It may be in the future.
+func (r *receiver) getSilenceStart() time.Duration { return max(r.silenceTime, r.excusedTime) }
+
 // handlePacket reports whether the packet is fresh. Otherwise it changes nothing.
 func (r *receiver) handlePacket(number int, received packet, now time.Duration) bool {
 	if !r.recent.isFresh(number) {
@@ -101,6 +108,9 @@ func (r *receiver) handlePacket(number int, received packet, now time.Duration) 
 	}
 	r.arrivalTime = max(r.arrivalTime, now)
 	r.silenceTime = max(r.silenceTime, now)
+	if r.excusedTime = 0; received.kind == kindPing && received.flags&flagNodeLimited != 0 {
+		r.excusedTime = now + queuedSilence
+	}
 	r.arrivals.addArrival(number, r.arrivalTime)
 	r.output.acknowledge(received.inputEnd, now)
 	r.hasNews = r.hasNews || received.kind != kindHeartbeat || len(r.arrivals.pending) >= maxUnreportedHeartbeats
@@ -125,10 +135,10 @@ func (r *receiver) getReportTime() time.Duration {
 	}
 	if r.isWaiting {
 		interval := reportInterval
-		if silence := r.reportTime - r.silenceTime; silence > r.outputTimeout/2 && r.recent.endPacket > 0 {
+		if silence := r.reportTime - r.getSilenceStart(); silence > r.outputTimeout/2 && r.recent.endPacket > 0 {
 			interval = min(max(silence/silentBackoffFactor, minSilentInterval), maxSilentInterval)
 		}
-		dueTime = min(dueTime, max(r.reportTime+interval, r.silenceTime+coalescingDelay))
+		dueTime = min(dueTime, max(r.reportTime+interval, r.getSilenceStart()+coalescingDelay))
 	}
 	return max(dueTime, r.reportTime+minReportInterval)
 }
@@ -137,7 +147,7 @@ func (r *receiver) getReportTime() time.Duration {
 func (r *receiver) buildReport(output []byte, now time.Duration) []byte {
 	built := r.arrivals.buildReport(now)
 	built.flags, built.completeCount = r.flags, uint16(r.assembler.completeCount)
-	if r.isWaiting && (r.recent.endPacket == 0 || now-r.silenceTime > replyDelay) {
+	if r.isWaiting && (r.recent.endPacket == 0 || now-r.getSilenceStart() > replyDelay) {
 		built.flags |= flagReply
 	}
 	usedSize := len(appendReport(output, built)) - len(output)

@@ -1,8 +1,10 @@
 package datagram
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 )
@@ -67,10 +69,21 @@ func getShardBody(shard []byte) []byte {
 	return shard[shardPrefixSize:][:binary.BigEndian.Uint16(shard)]
 }
 
+// encodeRepair adds each shard to one sum for each bit of its coefficient, and multiplies only those eight sums. An addition
+// takes a twentieth of the time of a multiplication.
 func encodeRepair(shards [][]byte, row int) []byte {
-	output := make([]byte, shardPrefixSize, maxMTU)
+	var sums [8][shardPrefixSize + maxMTU]byte
+	size := shardPrefixSize
 	for column, shard := range shards {
-		output = addMultiple(output, getCoefficient(row, column), shard)
+		size = max(size, len(shard))
+		for remainingBits := getCoefficient(row, column); remainingBits != 0; remainingBits &= remainingBits - 1 {
+			sum := sums[bits.TrailingZeros8(remainingBits)][:]
+			subtle.XORBytes(sum, sum, shard)
+		}
+	}
+	output := make([]byte, size)
+	for bit := range sums {
+		output = addMultiple(output, 1<<bit, sums[bit][:size])
 	}
 	return output
 }

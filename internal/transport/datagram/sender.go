@@ -1,9 +1,11 @@
 package datagram
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/transport/ratecontrol"
@@ -16,7 +18,14 @@ const (
 	// The backlog holds minBacklogBytes, which suffice for a probe, or backlogDuration at the link's rate.
 	minBacklogBytes, backlogDuration = 40 << 10, 0.1
 	// The interval between bursts is a multiple of burstStep, and leaves that much for a late timer.
-	burstStep = 5 * time.Millisecond
+	// Channels are spread over burstPhaseCount steps.
+	burstStep, burstPhaseCount = 5 * time.Millisecond, 4
+	// A channel that waits for its turn pings every queuedPingInterval. A client of release 4 reports all the while, and
+	// most often after replyDelay of silence, so it gets a ping every minQueuedPingInterval.
+	queuedPingInterval, minQueuedPingInterval = 1500 * time.Millisecond, 400 * time.Millisecond
+	// A channel is limited by its node once it has left its path unused for minUnusedTime more than a fraction
+	// 1/unusedTimeDivisor of the time. That excess counts up to maxUnusedTime.
+	minUnusedTime, maxUnusedTime, unusedTimeDivisor = 500 * time.Millisecond, 2 * time.Second, 4
 	// maxInFlightCount exceeds the packets of messageWindow segments. It bounds the pings that a client can ask for and ignore.
 	maxInFlightCount = 1 << 15
 	// maxInputBacklog limits the bytes of the client's stream that are received and not read. The client then repeats them.
@@ -83,6 +92,16 @@ type sender struct {
 	// pendingFlags go with the next packet.
 	pendingFlags packetFlags
 
+	// burstPhase delays the times at which bursts leave.
+	burstPhase time.Duration
+	// isQueued withholds content, since queueTime.
+	isQueued  bool
+	queueTime time.Duration
+	// packetTime is that of the latest packet, and contentTime that of the latest with content, or zero after the last of a transfer.
+	packetTime, contentTime time.Duration
+	// windowTime is when a report last opened the controller's window.
+	windowTime, unusedTime time.Duration
+
 	// input holds the unread bytes of the client's stream, up to inputEnd.
 	input    []byte
 	inputEnd uint16
@@ -104,8 +123,8 @@ func newSender(path Path, ipHeaderSize int) *sender {
 func (s *sender) getSentCount() int { return s.resolvedCount + len(s.inFlight) }
 
 // hasRoom reports whether the caller should add another message.
-func (s *sender) hasRoom(now time.Duration) bool {
-	limit := max(minBacklogBytes, backlogDuration*s.controller.GetStatus(now).Capacity)
+func (s *sender) hasRoom() bool {
+	limit := max(minBacklogBytes, backlogDuration*s.controller.GetStatus().Capacity)
 	return float64(s.backlog.byteCount) < limit && s.messageCount-s.completeCount < messageWindow/2
 }
 
@@ -115,11 +134,44 @@ func (s *sender) addMessage(header, body []byte, followingBytes int64) {
 	s.messageCount, s.followingBytes = s.messageCount+1, followingBytes
 }
 
+// canSendContent reports whether content would become due without another message or report.
+func (s *sender) canSendContent() bool {
+	return (s.backlog.byteCount > 0 || len(s.repairs) > 0) && s.controller.IsWindowOpen()
+}
+
 func (s *sender) getContentTime() time.Duration {
-	if sendTime, isOpen := s.controller.GetSendTime(); isOpen && (s.backlog.byteCount > 0 || len(s.repairs) > 0) {
-		return sendTime
+	if s.isQueued || !s.canSendContent() {
+		return never
 	}
-	return never
+	return s.controller.GetSendTime()
+}
+
+// enterQueue withholds content until leaveQueue. Pings tell the client that the path works.
+func (s *sender) enterQueue(now time.Duration) {
+	s.isQueued, s.queueTime, s.pingTime = true, now, min(s.pingTime, now+reportInterval)
+}
+
+func (s *sender) leaveQueue(now time.Duration) {
+	s.isQueued = false
+	s.recordDelay(now - s.queueTime)
+}
+
+// recordDelay takes the time by which the node has delayed the next packet.
+func (s *sender) recordDelay(delay time.Duration) {
+	if delay > ratecontrol.MaxBurstDuration {
+		s.controller.RecordPause()
+	}
+}
+
+// measureUnusedTime precedes each packet with content. It reports whether the node has limited the rate, through its
+// queue, its CPU or late messages.
+func (s *sender) measureUnusedTime(now time.Duration) (isNodeLimited bool) {
+	gap := max(now-max(s.controller.GetSendTime(), s.windowTime)-ratecontrol.MaxBurstDuration, 0)
+	if s.unusedTime = min(max(s.unusedTime+gap-(now-s.contentTime)/unusedTimeDivisor, 0), maxUnusedTime); s.contentTime == 0 {
+		s.unusedTime = 0
+	}
+	s.contentTime = now
+	return s.unusedTime > minUnusedTime
 }
 
 // getSendTime returns when buildPacket is due.
@@ -132,20 +184,25 @@ func (s *sender) requestPing(flags packetFlags, deadline time.Duration) {
 
 // buildPacket appends the plaintext of the next packet to output.
 func (s *sender) buildPacket(output []byte, now time.Duration) (number int, plaintext []byte) {
-	s.isPingRequested = false
+	s.isPingRequested, s.packetTime = false, now
 	if s.getContentTime() > now {
-		if s.pingTime = never; s.completeCount < s.messageCount && s.pingInterval < maxPingInterval {
+		if s.pingTime = never; s.isQueued {
+			s.pendingFlags, s.pingTime = s.pendingFlags|flagNodeLimited, now+queuedPingInterval
+		} else if s.completeCount < s.messageCount && s.pingInterval < maxPingInterval {
 			s.pendingFlags |= flagReportNow
 			s.pingTime, s.pingInterval = now+s.pingInterval, 2*s.pingInterval
 		}
 		return s.buildEmptyPacket(output, kindPing, now)
 	}
 
-	if s.controller.GetStatus(now).IsIdle {
+	if s.controller.IsIdle(now) {
 		s.repairBudget = 0
 	}
+	if s.measureUnusedTime(now) {
+		s.pendingFlags |= flagNodeLimited
+	}
 	s.controller.StartTransfer(s.backlog.byteCount+s.followingBytes, now)
-	number, status := s.getSentCount(), s.controller.GetStatus(now)
+	number, status := s.getSentCount(), s.controller.GetStatus()
 	sent, plaintext := s.appendContent(append(output, make([]byte, packetHeaderSize)...))
 	s.inFlight = append(s.inFlight, sent)
 	if s.controller.RecordPacket(s.computeIPSize(len(plaintext)-len(output)), s.backlog.byteCount, s.backlog.byteCount+s.followingBytes, now) {
@@ -161,6 +218,9 @@ func (s *sender) buildPacket(output []byte, now time.Duration) (number int, plai
 	// Under a rate limit, the client's credits are so far apart that each one looks like the last.
 	if sent.kind == kindFragment && s.backlog.byteCount+s.followingBytes == 0 && !status.IsLimited {
 		s.protectTail(status.RandomLoss)
+	}
+	if s.backlog.byteCount+s.followingBytes == 0 {
+		s.contentTime = 0
 	}
 	if s.pingTime = never; s.getContentTime() == never {
 		s.pingTime = now + pingDelay
@@ -205,18 +265,44 @@ func (s *sender) protectTail(loss float64) {
 		members := s.inFlight[start-s.resolvedCount:][:(end-start)/groupCount]
 		repairCount := min(computeRepairCount(len(members), loss), int(s.repairBudget)/groupCount)
 		s.repairBudget -= float64(repairCount)
-		group, shards := &repairGroup{spareCount: repairCount}, make([][]byte, len(members))
+		group := &repairGroup{spareCount: repairCount}
 		for index := range members {
-			if members[index].group = group; members[index].kind == kindFragment && group.spareCount > 0 {
-				shards[index] = appendShard(nil, members[index].content.appendFragment(nil))
-			}
+			members[index].group = group
 		}
-		for row := range group.spareCount {
-			s.repairs = append(s.repairs, pendingRepair{start, repair{count: len(members), row: row, shard: encodeRepair(shards, row)}, group})
+		for row, shard := range encodeGroup(members, repairCount) {
+			s.repairs = append(s.repairs, pendingRepair{start, repair{count: len(members), row: row, shard: shard}, group})
 		}
 		start += len(members)
 	}
 	s.protectedCount = end + len(s.repairs)
+}
+
+// shardBuffer holds the shards of one group.
+type shardBuffer struct {
+	shards  [maxGroupSize][]byte
+	content [maxGroupSize][maxMTU]byte
+}
+
+var shardBuffers = sync.Pool{New: func() any { return new(shardBuffer) }}
+
+// encodeGroup returns the first rowCount rows of the erasure code over members.
+func encodeGroup(members []sentPacket, rowCount int) (rows [][]byte) {
+	if rowCount == 0 {
+		return nil
+	}
+	buffer := shardBuffers.Get().(*shardBuffer)
+	defer shardBuffers.Put(buffer)
+	shards := buffer.shards[:len(members)]
+	for index, member := range members {
+		if shards[index] = nil; member.kind == kindFragment {
+			shards[index] = member.content.appendFragment(buffer.content[index][:shardPrefixSize])
+			binary.BigEndian.PutUint16(shards[index], uint16(len(shards[index])-shardPrefixSize))
+		}
+	}
+	for row := range rowCount {
+		rows = append(rows, encodeRepair(shards, row))
+	}
+	return rows
 }
 
 // checkReport refuses a report that names a packet or a message that was never sent.
@@ -231,8 +317,13 @@ func (s *sender) checkReport(r report) error {
 func (s *sender) handleReport(r report, now time.Duration) error {
 	s.completeCount += int(r.completeCount - uint16(s.completeCount))
 	s.receiveInput(r, now)
-	if r.flags&flagReply != 0 {
+	if s.isQueued && (r.endPacket <= s.resolvedCount || r.flags&flagReply != 0) {
+		s.requestPing(0, s.packetTime+minQueuedPingInterval)
+	} else if r.flags&flagReply != 0 {
 		s.requestPing(0, now)
+	}
+	if !s.controller.IsWindowOpen() {
+		s.windowTime = now
 	}
 	if r.endPacket > s.resolvedCount {
 		s.resolvePackets(listOutcomes(r, s.resolvedCount), now)
@@ -247,7 +338,7 @@ func (s *sender) handleReport(r report, now time.Duration) error {
 		s.pingTime = never
 	}
 	if s.completeCount < s.messageCount && s.pingTime == never && s.getContentTime() == never {
-		s.pingInterval = s.controller.GetStatus(now).RoundTrip + 2*reportInterval
+		s.pingInterval = s.controller.GetStatus().RoundTrip + 2*reportInterval
 		s.pingTime = now + s.pingInterval
 	}
 
@@ -338,9 +429,9 @@ func (s *sender) repeatCoveredLosses(failed *repairGroup) {
 func (s *sender) getWakeTime(now time.Duration) time.Duration {
 	contentTime := s.getContentTime()
 	if contentTime != never && contentTime > now {
-		// All channels with one interval wake together.
-		interval := max((s.controller.GetStatus(now).BurstDuration - burstStep).Truncate(burstStep), time.Millisecond)
-		contentTime = (contentTime + interval - 1).Truncate(interval)
+		// All channels with one interval and phase wake together.
+		interval := max((s.controller.GetStatus().BurstDuration - burstStep).Truncate(burstStep), time.Millisecond)
+		contentTime = (contentTime + s.burstPhase + interval - 1).Truncate(interval) - s.burstPhase
 	}
 	return min(contentTime, s.pingTime)
 }

@@ -42,13 +42,17 @@ type simulatedLink struct {
 	overhead  int
 	mtu       int
 	byteCount int
-	// byteCountByKind is valid for the node's packets.
-	byteCountByKind [kindMask + 1]int
+	// byteCountByKind and nodeLimitedBytes are valid for the node's packets.
+	byteCountByKind  [kindMask + 1]int
+	nodeLimitedBytes int
 }
 
 func (l *simulatedLink) sendPacket(number int, plaintext []byte, now time.Duration) {
 	size := l.overhead + len(plaintext)
 	l.byteCountByKind[plaintext[0]&kindMask] += size
+	if packetFlags(plaintext[0])&flagNodeLimited != 0 {
+		l.nodeLimitedBytes += size
+	}
 	if l.byteCount += size; size > l.mtu {
 		return
 	}
@@ -172,7 +176,7 @@ func (s *simulation) runTransfer(size int, oneWayDelay time.Duration) (result tr
 	startTime, initialBytes := s.now, s.down.byteCount+s.up.byteCount
 	transfer := &simulatedTransfer{size: size, segmentCount: divideRoundingUp(size, segmentSize), notificationTime: s.now + oneWayDelay, sampleTime: s.now}
 	transfer.isReceived = make([]bool, transfer.segmentCount)
-	if !s.sender.controller.GetStatus(s.now).IsLimited { // A site with a rate limit gives no standing credit.
+	if !s.sender.controller.GetStatus().IsLimited { // A site with a rate limit gives no standing credit.
 		transfer.creditedCount = min(transfer.segmentCount, pushLimit/segmentSize)
 		transfer.allowedCount = transfer.creditedCount
 	}
@@ -211,7 +215,7 @@ func (s *simulation) issueCredits(t *simulatedTransfer) {
 
 func (s *simulation) queueSegments(t *simulatedTransfer) {
 	t.allowedCount, s.sender.input = t.allowedCount+len(s.sender.input)/creditSize, s.sender.input[len(s.sender.input)/creditSize*creditSize:]
-	for ; t.sentCount < t.allowedCount && s.sender.hasRoom(s.now); t.sentCount++ {
+	for ; t.sentCount < t.allowedCount && s.sender.hasRoom(); t.sentCount++ {
 		wasEmpty := s.sender.backlog.byteCount == 0
 		t.pathCounts = append(t.pathCounts, int(s.sender.controller.GetPathBytes()/segmentSize)+1)
 		s.sender.addMessage(binary.BigEndian.AppendUint64(nil, uint64(t.sentCount)), t.getSegment(t.sentCount), int64(max(t.size-(t.sentCount+1)*segmentSize, 0)))

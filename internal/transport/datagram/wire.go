@@ -59,6 +59,9 @@ const (
 	flagPoliced
 	// flagTestConnection means that the TLS connection has probably been dropped.
 	flagTestConnection
+	// flagNodeLimited means that the cause is not the path. On a fragment, the node has recently left the path unused. On a
+	// ping, the channel waits for its turn. On a packet that closes the channel, the path has not failed.
+	flagNodeLimited
 )
 
 // fragment is a range of a message. On the wire, messageID has only the bits of messageIDMask.

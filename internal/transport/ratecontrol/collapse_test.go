@@ -19,7 +19,7 @@ type reportingLink struct {
 func (l *reportingLink) sendFor(duration, deliveryInterval time.Duration) (sentBytes int) {
 	const roundTrip, step = 300 * time.Millisecond, time.Millisecond
 	for endTime, deliveryTime := l.now+duration, l.now+deliveryInterval; l.now < endTime; l.now += step {
-		if sendTime, isAllowed := l.controller.GetSendTime(); isAllowed && sendTime <= l.now {
+		if l.controller.IsWindowOpen() && l.controller.GetSendTime() <= l.now {
 			l.controller.StartTransfer(1<<30, l.now)
 			l.controller.RecordPacket(fullPacketSize, 1<<20, 1<<30, l.now)
 			isLost := l.now < deliveryTime

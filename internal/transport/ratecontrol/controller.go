@@ -78,20 +78,19 @@ type Status struct {
 	LeastLoss float64
 	RoundTrip time.Duration
 	// BurstDuration is how much of its sending time the link's queue accepts at once.
-	BurstDuration                time.Duration
-	IsPoliced, IsLimited, IsIdle bool
+	BurstDuration        time.Duration
+	IsPoliced, IsLimited bool
 }
 
-// GetStatus returns the estimate at now.
-func (c *Controller) GetStatus(now time.Duration) Status {
+// GetStatus returns the current estimate.
+func (c *Controller) GetStatus() Status {
 	burstDuration := c.path.getBurstDuration()
-	if c.history.getSentCount() < c.probe.end {
+	if c.IsProbing() {
 		burstDuration = 0 // The gaps between bursts would lower the measured rate.
 	}
 	return Status{
 		Capacity: c.path.capacity, RandomLoss: c.path.getRandomLoss(), LeastLoss: c.path.getLeastLoss(), RoundTrip: convertSeconds(c.roundTrip),
 		BurstDuration: convertSeconds(burstDuration), IsPoliced: c.path.isPoliced(), IsLimited: !math.IsInf(c.rateLimit, 1),
-		IsIdle: c.isIdle(now.Seconds()),
 	}
 }
 
@@ -105,13 +104,28 @@ func (c *Controller) GetPathBytes() int64 {
 
 func (c *Controller) isIdle(now float64) bool { return now-c.activeTime > maxIdleTime+c.roundTrip }
 
-// GetSendTime returns when the next packet with content is due, or false if that must wait for a report.
-func (c *Controller) GetSendTime() (time.Duration, bool) {
+// IsIdle reports whether the next packet with content starts a transfer.
+func (c *Controller) IsIdle(now time.Duration) bool { return c.isIdle(now.Seconds()) }
+
+// IsProbing reports whether the next packet belongs to a probe that has begun.
+func (c *Controller) IsProbing() bool { return c.history.getSentCount() < c.probe.end }
+
+// RecordPause states that the sender has been unable to send for over MaxBurstDuration. Neither the empty queue that
+// follows nor the duration of an interrupted probe says anything about the link.
+func (c *Controller) RecordPause() {
+	c.probe.hadQueue, c.probe.isInterrupted = false, c.probe.isInterrupted || c.IsProbing()
+}
+
+// GetSendTime returns when the next packet with content is due, if IsWindowOpen.
+func (c *Controller) GetSendTime() time.Duration { return convertSeconds(c.sendTime) }
+
+// IsWindowOpen reports whether content can be sent before the next report.
+func (c *Controller) IsWindowOpen() bool {
 	window := c.path.capacity * (max(c.roundTrip-c.queue.delay, min(c.baseRoundTrip, c.roundTrip)) + windowMargin)
 	if c.queue.isCompeting {
 		window = c.rate * (min(c.roundTrip, c.baseRoundTrip+maxForeignDelay) + windowMargin)
 	}
-	return convertSeconds(c.sendTime), c.history.sentBytes-c.history.resolvedBytes <= window+minProbeCount*fullPacketSize/2
+	return c.history.sentBytes-c.history.resolvedBytes <= window+minProbeCount*fullPacketSize/2
 }
 
 // StartTransfer must precede each packet with content. After an idle time, it distrusts the link's rate.
@@ -140,10 +154,10 @@ func (c *Controller) StartTransfer(remainingBytes int64, now time.Duration) {
 func (c *Controller) RecordPacket(size int, queuedBytes, remainingBytes int64, now time.Duration) (needsReport bool) {
 	c.startProbeIfDue(float64(queuedBytes), float64(remainingBytes))
 	c.activeTime = now.Seconds()
-	c.history.addPacket(float64(size), c.activeTime)
+	c.addPacket(size, c.activeTime)
 
 	rate := c.rate
-	if c.history.getSentCount() < c.probe.end {
+	if c.IsProbing() {
 		rate = c.probe.rate
 	} else if c.history.getSentCount() == c.probe.end && c.probe.isTrain {
 		rate /= trainCount // The pause restores the mean rate.
@@ -156,8 +170,20 @@ func (c *Controller) RecordPacket(size int, queuedBytes, remainingBytes int64, n
 }
 
 // RecordPing records a small packet, which is not paced.
-func (c *Controller) RecordPing(size int, now time.Duration) {
-	c.history.addPacket(float64(size), now.Seconds())
+func (c *Controller) RecordPing(size int, now time.Duration) { c.addPacket(size, now.Seconds()) }
+
+func (c *Controller) addPacket(size int, now float64) {
+	neededStart := c.history.resolvedCount
+	if c.loss.test != nil {
+		neededStart = c.loss.test.start
+	} else if c.loss.pendingCount > 0 {
+		neededStart = c.loss.excessStart
+	}
+	if c.probe.isRunning() {
+		neededStart = min(neededStart, c.probe.start)
+	}
+	c.history.makeRoom(neededStart)
+	c.history.addPacket(float64(size), now)
 }
 
 // IgnoreLossInFlight excludes the unresolved packets from the statistics of loss, as after a change of address.

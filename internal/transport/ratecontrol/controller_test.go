@@ -31,8 +31,8 @@ func TestAnyOutcomesLeaveAUsableRate(t *testing.T) {
 			controller.ResolvePackets(outcomes, now)
 
 			require.GreaterOrEqual(t, controller.rate, minRate, "seed %d", seed)
-			require.GreaterOrEqual(t, controller.GetStatus(now).Capacity, minRate, "seed %d", seed)
-			sendTime, _ := controller.GetSendTime()
+			require.GreaterOrEqual(t, controller.GetStatus().Capacity, minRate, "seed %d", seed)
+			sendTime := controller.GetSendTime()
 			require.True(t, sendTime >= 0 && sendTime < now+time.Hour, "seed %d: send time %s", seed, sendTime)
 		}
 	}

@@ -2,8 +2,11 @@ package ratecontrol
 
 import "slices"
 
-// maxHistoryCount resolved packets are kept, which exceeds what any measurement needs.
-const maxHistoryCount = 4096
+const (
+	// The resolved packets of the last recentDuration are kept, and those of running measurements, within these counts.
+	minHistoryCount, maxHistoryCount = 64, 4096
+	recentDuration                   = 1.0
+)
 
 type packetRecord struct {
 	sendTime float64
@@ -37,13 +40,28 @@ func (h *history) getRange(start, end int) []packetRecord {
 }
 
 func (h *history) addPacket(size, now float64) {
-	if h.resolvedCount-h.firstNumber > 2*maxHistoryCount {
-		h.discardBefore(h.resolvedCount - maxHistoryCount)
-	}
 	h.sentBytes += size
 	h.records = append(h.records, packetRecord{sendTime: now, endOffset: h.sentBytes, size: size})
 }
 
+// makeRoom precedes addPacket. If the array is full, it drops the packets before neededStart that are not recent, and
+// enlarges the array only if that frees less than a quarter.
+func (h *history) makeRoom(neededStart int) {
+	if len(h.records) < cap(h.records) {
+		return
+	}
+	start := h.firstNumber
+	for end := min(neededStart, h.resolvedCount-minHistoryCount); start < end; start++ {
+		if h.getPacket(start).sendTime > h.getPacket(h.resolvedCount-minHistoryCount).sendTime-recentDuration {
+			break
+		}
+	}
+	start = max(start, h.resolvedCount-maxHistoryCount)
+	h.records, h.firstNumber = slices.Delete(h.records, 0, start-h.firstNumber), start
+	h.records = slices.Grow(h.records, len(h.records)/3)
+}
+
+// discardBefore also frees the memory.
 func (h *history) discardBefore(number int) {
 	h.records, h.firstNumber = slices.Clone(h.records[number-h.firstNumber:]), number
 }

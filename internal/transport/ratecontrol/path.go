@@ -1,6 +1,12 @@
 package ratecontrol
 
-import "math"
+import (
+	"math"
+	"time"
+)
+
+// MaxBurstDuration is the most that a sender may catch up with at once.
+const MaxBurstDuration = 25 * time.Millisecond
 
 const (
 	// policerQueueLimit is the queueing delay at loss below which the link counts as policed.
@@ -9,7 +15,7 @@ const (
 	// The target for the queueing delay is between these, unless the queue is shorter.
 	minTargetDelay, maxTargetDelay = 0.025, 0.08
 	maxRandomLoss                  = 0.2
-	maxBurstDuration               = 0.025
+	maxBurstDuration               = float64(MaxBurstDuration) / float64(time.Second)
 )
 
 // path is what is known about a link. It outlasts a transfer.

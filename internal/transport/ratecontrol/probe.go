@@ -25,6 +25,8 @@ type prober struct {
 	start, end  int
 	rate        float64
 	policerStep float64
+	// isInterrupted means that the sender has paused within the running probe.
+	isInterrupted bool
 	// isTrain means that the probe measures a link that other traffic fills. trainTime is the start of the latest such probe.
 	isTrain   bool
 	trainTime float64
@@ -75,7 +77,7 @@ func (c *Controller) startProbeIfDue(queuedBytes, remainingBytes float64) {
 		rate, count = probe.rememberedCapacity, verificationCount
 	}
 	if queuedBytes >= float64(min(count, minProbeCount)*minTimedSize) {
-		probe.isDue, probe.emptyDuration, probe.rate, probe.isTrain = false, 0, rate, false
+		probe.isDue, probe.emptyDuration, probe.rate, probe.isTrain, probe.isInterrupted = false, 0, rate, false, false
 		probe.start, probe.end = c.history.getSentCount(), c.history.getSentCount()+count
 	}
 }
@@ -84,7 +86,7 @@ func (c *Controller) startProbeIfDue(queuedBytes, remainingBytes float64) {
 // the link's whole rate, which also tells a foreign queue from a link that has become slower.
 func (c *Controller) startTrainIfDue(queuedBytes float64) {
 	if probe := &c.probe; !probe.isRunning() && c.activeTime > probe.trainTime+trainInterval && queuedBytes >= trainCount*fullPacketSize {
-		probe.start, probe.end = c.history.getSentCount(), c.history.getSentCount()+trainCount
+		probe.start, probe.end, probe.isInterrupted = c.history.getSentCount(), c.history.getSentCount()+trainCount, false
 		probe.rate, probe.isTrain, probe.trainTime = trainGain*max(c.queue.uncongestedCapacity, safeRate), true, c.activeTime
 	}
 }
@@ -92,6 +94,10 @@ func (c *Controller) startTrainIfDue(queuedBytes float64) {
 func (c *Controller) evaluateProbe() {
 	probe, link := &c.probe, &c.path
 	if !probe.isRunning() || c.history.resolvedCount < probe.end {
+		return
+	}
+	if probe.isInterrupted {
+		c.loss.start, probe.end, probe.isDue = max(c.loss.start, probe.end+2), 0, probe.isSearching || probe.rememberedCapacity > 0
 		return
 	}
 	sample, isValid := c.measureRate(probe.start, probe.end)
