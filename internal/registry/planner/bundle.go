@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -50,18 +51,16 @@ func (s *Service) listEncodedBundles(ctx context.Context, stored *storedPlan) (d
 	const maxBundleCount, maxTotalSize, timeout = 32, 8 << 20, 100 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if s.recordedPlans.artifacts.Sync(ctx) != nil {
+		return nil
+	}
 	var totalSize int64
 	for index := 1; index <= min(maxBundleCount, len(stored.Bundles)); index++ {
-		key := stored.newBundleJob(index).Key
-		result, found := s.artifacts.findValue(key)
-		if !found { // Another node may have encoded it.
-			record, err := s.artifactTable.Get(ctx, key.Hex())
-			result, found = record.Value, err == nil && record.Exists()
-		}
-		if totalSize += result.Part.Size; !found || totalSize > maxTotalSize {
+		record := s.recordedPlans.artifacts.Get(stored.bundleKeys[index-1].Hex())
+		if totalSize += record.Value.Part.Size; !record.Exists() || totalSize > maxTotalSize {
 			break
 		}
-		signed, err := s.getBundleDescriptor(ctx, stored, index)
+		signed, err := s.signDescriptor(ctx, record.Value, stored.Plan.ID, index)
 		if err != nil {
 			break // The client requests the remaining descriptors.
 		}
@@ -70,13 +69,17 @@ func (s *Service) listEncodedBundles(ctx context.Context, stored *storedPlan) (d
 	return descriptors
 }
 
-func (s *Service) signDescriptor(ctx context.Context, result artifact, plan object.Digest, index int) (signed protocol.Signed[protocol.Descriptor], err error) {
-	stored, err := s.loadDescriptor(ctx, result)
-	if err != nil {
-		return signed, err
-	}
-	stored.Plan, stored.Index = plan, index
-	return protocol.Sign(s.config.Signer, stored.Descriptor), nil
+// signDescriptor returns a result that the sites of plan share.
+func (s *Service) signDescriptor(ctx context.Context, result artifact, plan object.Digest, index int) (protocol.Signed[protocol.Descriptor], error) {
+	key := object.ComputeDigest(binary.AppendUvarint(slices.Concat(plan[:], result.Descriptor[:]), uint64(index)))
+	return s.signedDescriptors.getValue(ctx, key, func(ctx context.Context) (signed protocol.Signed[protocol.Descriptor], err error) {
+		stored, err := s.loadDescriptor(ctx, result)
+		if err != nil {
+			return signed, err
+		}
+		stored.Plan, stored.Index = plan, index
+		return protocol.Sign(s.config.Signer, stored.Descriptor), nil
+	})
 }
 
 func (s *Service) loadDescriptor(ctx context.Context, result artifact) (stored storedDescriptor, err error) {

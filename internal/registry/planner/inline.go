@@ -2,8 +2,11 @@ package planner
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -94,33 +97,84 @@ func (s *Service) collectSmallParts(ctx context.Context, stored *storedPlan, max
 	if err != nil || remainingBytes < 0 {
 		return nil, nil
 	}
-	results := make(chan inlinePart, len(stored.Bundles))
-	for index := range stored.Bundles {
-		go func() { results <- s.readInlinePart(ctx, stored, index+1, maxBytes) }()
-	}
-
-	for unsent = [][]byte{recipe}; len(bundles) < len(stored.Bundles); {
-		select {
-		case part := <-results:
+	collection := s.joinCollection(stored)
+	for unsent = [][]byte{recipe}; ; {
+		changed := collection.changed.Wait()
+		for _, part := range collection.listParts()[len(bundles):] {
 			if remainingBytes -= int64(len(part.content)); part.content == nil || remainingBytes < 0 {
 				return bundles, unsent
 			}
 			bundles, unsent = append(bundles, part), append(unsent, part.content)
-		case <-time.After(earlyPartDelay):
-			// A recipe alone would use up the credit for the first segments of a plan that proves too large.
-			isLikelyToFit := len(bundles) > 0 || stored.countBytesWithoutBase() <= maxBytes
-			if sendParts != nil && len(unsent) > 0 && isLikelyToFit {
-				sendParts(unsent)
-				unsent = nil
-			}
+		}
+		if len(bundles) == len(stored.Bundles) {
+			return bundles, unsent
+		}
+
+		// A recipe alone would use up the credit for the first segments of a plan that proves too large.
+		isLikelyToFit := len(bundles) > 0 || stored.countBytesWithoutBase() <= maxBytes
+		var sendTimer <-chan time.Time
+		if sendParts != nil && len(unsent) > 0 && isLikelyToFit {
+			sendTimer = time.After(earlyPartDelay)
+		}
+		select {
+		case <-changed:
+		case <-sendTimer:
+			sendParts(unsent)
+			unsent = nil
+		case <-ctx.Done():
+			return bundles, unsent
 		}
 	}
-	return bundles, unsent
 }
 
-func (s *Service) readInlinePart(ctx context.Context, stored *storedPlan, index int, maxBytes int64) inlinePart {
+// partCollection has the bundles of one plan in the order in which they were read. It is safe for concurrent use.
+type partCollection struct {
+	changed notify.Signal
+	mutex   sync.Mutex
+	parts   []inlinePart
+}
+
+func (c *partCollection) listParts() []inlinePart {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.parts
+}
+
+func (c *partCollection) addPart(part inlinePart) {
+	defer c.changed.Broadcast()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.parts = append(c.parts, part)
+}
+
+// joinCollection starts to read the bundles of stored, unless this node is doing so. A release makes thousands of sites wait for
+// one plan, and each would otherwise have a goroutine and a metadata read for every bundle.
+func (s *Service) joinCollection(stored *storedPlan) *partCollection {
+	collection := &partCollection{}
+	if len(stored.Bundles) == 0 {
+		return collection
+	}
+	if running, found := s.collections.LoadOrStore(stored.Plan.ID, collection); found {
+		return running.(*partCollection)
+	}
+	var remainingCount atomic.Int32
+	remainingCount.Store(int32(len(stored.Bundles)))
+	for index := range stored.Bundles {
+		go func() {
+			result, _ := s.tasks.runTask(func(ctx context.Context) (any, error) { return s.readInlinePart(ctx, stored, index+1), nil })
+			part, _ := result.(inlinePart)   // It has no content if the service has stopped.
+			if remainingCount.Add(-1) == 0 { // A request that follows a response must not get that response's parts.
+				s.collections.Delete(stored.Plan.ID)
+			}
+			collection.addPart(part)
+		}()
+	}
+	return collection
+}
+
+func (s *Service) readInlinePart(ctx context.Context, stored *storedPlan, index int) inlinePart {
 	result, err := s.getArtifact(ctx, stored.newBundleJob(index))
-	if err != nil || result.Part.Size > maxBytes {
+	if err != nil || result.Part.Size > protocol.MaxInlineBytes {
 		return inlinePart{}
 	}
 	descriptor, descriptorErr := s.signDescriptor(ctx, result, stored.Plan.ID, index)

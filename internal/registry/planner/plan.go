@@ -36,6 +36,8 @@ type storedPlan struct {
 	parent     *storedPlan
 	// bundleKeys has the cache key of each of Bundles. loadPlan derives it.
 	bundleKeys []object.Digest
+	// signedPlan is Plan with the signature of this node. loadPlan sets it.
+	signedPlan protocol.Signed[protocol.Plan]
 }
 
 func (p *storedPlan) countItems() (itemCount int) {
@@ -79,7 +81,7 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, 
 		if response.Verdict = protocol.VerdictReplace; isKept {
 			response.Verdict = protocol.VerdictKeep
 		}
-		response.Plan = protocol.Sign(s.config.Signer, plain.stored.Plan)
+		response.Plan = plain.stored.signedPlan
 		response.Recipe, err = s.signDescriptor(ctx, plain.result, plain.stored.Plan.ID, 0)
 		return response, err
 	}
@@ -97,7 +99,7 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, 
 	}
 
 	s.startBundles(stored, 1)
-	response.Plan = protocol.Sign(s.config.Signer, stored.Plan)
+	response.Plan = stored.signedPlan
 	if len(response.UnknownBases) > 0 { // The client may describe those, and request another plan.
 		request.InlineBytes = 0
 	}
@@ -133,7 +135,7 @@ func (s *Service) getPlan(ctx context.Context, request protocol.DescriptorReques
 	if err != nil {
 		return signed, err
 	}
-	return protocol.Sign(s.config.Signer, stored.Plan), nil
+	return stored.signedPlan, nil
 }
 
 func (s *Service) validateRequest(ctx context.Context, request protocol.PlanRequest) error {
@@ -263,6 +265,7 @@ func (s *Service) loadPlan(ctx context.Context, id object.Digest) (*storedPlan, 
 		for _, spec := range stored.Bundles {
 			stored.bundleKeys = append(stored.bundleKeys, spec.Key(convertCodecs(stored.Plan.Codecs)))
 		}
+		stored.signedPlan = protocol.Sign(s.config.Signer, stored.Plan)
 		return &stored, nil
 	})
 }

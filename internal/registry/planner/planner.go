@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
@@ -113,7 +114,10 @@ type Service struct {
 	objects    *cache[[]byte]
 	chunkLists *cache[pack.Entry]
 	// progressTables has the results of bundle.MeasureProgress.
-	progressTables *cache[[]int64]
+	progressTables    *cache[[]int64]
+	signedDescriptors *cache[protocol.Signed[protocol.Descriptor]]
+	// collections maps the ID of a plan to its running *partCollection.
+	collections sync.Map
 }
 
 // NewService returns a Service. The caller closes it before its dependencies. ctx bounds only the call.
@@ -125,31 +129,32 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 	}
 	tasks := newTaskGroup()
 	s := &Service{
-		repairSlot:      semaphore.NewWeighted(1),
-		deferredSlots:   semaphore.NewWeighted(encodeAheadCount),
-		config:          config,
-		precomputation:  newPrecomputation(),
-		sharedPacks:     newSharedPackWriter(tasks, config.Packs),
-		tasks:           tasks,
-		workers:         newBundleScheduler(runtime.GOMAXPROCS(0), config.MemoryLimit),
-		planners:        newScheduler(countPlanWorkers(), 0),
-		artifactTable:   artifactTable,
-		recordedPlans:   recordedPlans,
-		artifacts:       newCache(tasks, artifactCacheSize, func(artifact) int { return entrySize }),
-		manifests:       newCache(tasks, manifestCacheSize, measureManifest),
-		chunks:          manifest.NewChunkCache(config.Packs),
-		replacements:    newCache(tasks, maxCachedReplacements, func(bool) int { return 1 }),
-		betterVersions:  newCache(tasks, maxCachedReplacements, func([]bool) int { return 1 }),
-		relatedContents: newCache(tasks, comparisonCacheSize, func(related *recipe.RelatedContents) int { return entrySize + related.MeasureSize() }),
-		searchSlots:     semaphore.NewWeighted(int64(countPlanWorkers())),
-		holeSizes:       newCache(tasks, holeCacheSize, func(int64) int { return entrySize }),
-		summaries:       recipe.NewSummaryCache(summaryCacheSize),
-		comparisons:     newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
-		plans:           newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
-		variants:        newCache(tasks, variantCacheSize, func(variant planVariant) int { return entrySize + len(variant.Choices) }),
-		progressTables:  newCache(tasks, artifactCacheSize, func(progress []int64) int { return entrySize + 8*len(progress) }),
-		chunkLists:      newCache(tasks, artifactCacheSize, func(entry pack.Entry) int { return entrySize + len(entry.Chunks)*len(object.Digest{}) }),
-		objects:         newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
+		repairSlot:        semaphore.NewWeighted(1),
+		deferredSlots:     semaphore.NewWeighted(encodeAheadCount),
+		config:            config,
+		precomputation:    newPrecomputation(),
+		sharedPacks:       newSharedPackWriter(tasks, config.Packs),
+		tasks:             tasks,
+		workers:           newBundleScheduler(runtime.GOMAXPROCS(0), config.MemoryLimit),
+		planners:          newScheduler(countPlanWorkers(), 0),
+		artifactTable:     artifactTable,
+		recordedPlans:     recordedPlans,
+		artifacts:         newCache(tasks, artifactCacheSize, func(artifact) int { return entrySize }),
+		manifests:         newCache(tasks, manifestCacheSize, measureManifest),
+		chunks:            manifest.NewChunkCache(config.Packs),
+		replacements:      newCache(tasks, maxCachedReplacements, func(bool) int { return 1 }),
+		betterVersions:    newCache(tasks, maxCachedReplacements, func([]bool) int { return 1 }),
+		relatedContents:   newCache(tasks, comparisonCacheSize, func(related *recipe.RelatedContents) int { return entrySize + related.MeasureSize() }),
+		searchSlots:       semaphore.NewWeighted(int64(countPlanWorkers())),
+		holeSizes:         newCache(tasks, holeCacheSize, func(int64) int { return entrySize }),
+		summaries:         recipe.NewSummaryCache(summaryCacheSize),
+		comparisons:       newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
+		plans:             newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
+		variants:          newCache(tasks, variantCacheSize, func(variant planVariant) int { return entrySize + len(variant.Choices) }),
+		progressTables:    newCache(tasks, artifactCacheSize, func(progress []int64) int { return entrySize + 8*len(progress) }),
+		chunkLists:        newCache(tasks, artifactCacheSize, func(entry pack.Entry) int { return entrySize + len(entry.Chunks)*len(object.Digest{}) }),
+		signedDescriptors: newCache(tasks, artifactCacheSize, func(signed protocol.Signed[protocol.Descriptor]) int { return entrySize + len(signed.Payload) }),
+		objects:           newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
 	}
 	s.attempts = newAttemptLog(config.Metadata, config.NodeName, s.getProcessID)
 	return s, nil
