@@ -67,7 +67,7 @@ const zstdDecoderMemory = 20 << 20
 var (
 	codecNames = [codecKindCount]string{"stored", "zstd", "delta", "container", "weights", "gpu", "executable", "archive"}
 
-	fastestCompressor = wire.NewCompressor(zstd.SpeedFastest, nil)
+	fastestCompressor = wire.NewWindowCompressor(zstd.SpeedFastest, sampleCount*sampleSize)
 	bestCompressor    = wire.NewCompressor(zstd.SpeedBestCompression, nil)
 	compressors       = [...]*wire.Compressor{
 		EffortFull:   bestCompressor,

@@ -3,7 +3,6 @@ package recipe
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -34,9 +33,9 @@ func (r *Recipe) encodeSubsets(ctx context.Context, target *manifest.Chunked, ba
 
 	output := wire.Writer{subsetMarker}
 	output.WriteString(string(subsets.Layout))
-	// Entries that only replace others gain nothing from the omitted ones.
-	isReplacement := len(bases) == 1 && slices.EqualFunc(subsets.Target.Entries, subsets.Bases[0].Entries, func(left, right manifest.Entry) bool { return left.Path == right.Path })
-	if output.WriteRaw(inner); len(output) <= maxSubsetOverhead || (isReplacement && len(subsets.Layout) <= maxSubsetOverhead) {
+	// Entries that only replace others gain nothing from the omitted ones, so the whole recipe would save only the layout.
+	isLayoutSmall := len(subsets.Layout) <= maxSubsetOverhead+len(inner)/subsetOverheadDivisor
+	if output.WriteRaw(inner); len(output) <= maxSubsetOverhead || (isLayoutSmall && hasAllPaths(subsets.Bases[0], subsets.Target)) {
 		return output, nil
 	}
 	whole, err := encodeWhole()
@@ -44,6 +43,17 @@ func (r *Recipe) encodeSubsets(ctx context.Context, target *manifest.Chunked, ba
 		return whole, err
 	}
 	return output, nil
+}
+
+// hasAllPaths reports whether base has an entry at each path of target.
+func hasAllPaths(base, target *manifest.Manifest) bool {
+	cursor := pathCursor{runs: []manifest.Run{{Entries: base.Entries}}}
+	for index := range target.Entries {
+		if cursor.advanceTo(&target.Entries[index]) == nil {
+			return false
+		}
+	}
+	return true
 }
 
 // Load is Decode for any encoding of a recipe. It reads the pages that it needs of the manifests baseRoots.

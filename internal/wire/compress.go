@@ -13,7 +13,10 @@ import (
 
 const (
 	// windowSize is the largest zstd window of any format. It bounds the memory of a decoder.
-	windowSize = 8 << 20
+	windowSize      = 8 << 20
+	smallWindowSize = 256 << 10
+	// maxZstdBlockSize is the largest content of one block of a frame.
+	maxZstdBlockSize = 128 << 10
 	// minCompressedBlockSize is the size below which a zstd frame's header outweighs its saving.
 	minCompressedBlockSize = 32
 )
@@ -27,10 +30,14 @@ func NewCompressor(level zstd.EncoderLevel, dictionary []byte) *Compressor {
 	return &Compressor{sync.Pool{New: func() any { return newEncoder(level, dictionary, windowSize) }}}
 }
 
+// NewWindowCompressor returns a Compressor for contents of at most size bytes, a power of two. Each concurrent call holds twice that.
+func NewWindowCompressor(level zstd.EncoderLevel, size int) *Compressor {
+	return &Compressor{sync.Pool{New: func() any { return newEncoder(level, nil, min(size, windowSize)) }}}
+}
+
 // NewSmallCompressor returns a Compressor for contents of a few hundred KB. Each concurrent call holds about 1 MB of history instead of 16.
 func NewSmallCompressor(level zstd.EncoderLevel) *Compressor {
-	const smallWindowSize = 256 << 10
-	return &Compressor{sync.Pool{New: func() any { return newEncoder(level, nil, smallWindowSize) }}}
+	return NewWindowCompressor(level, smallWindowSize)
 }
 
 func newEncoder(level zstd.EncoderLevel, dictionary []byte, windowSize int) *zstd.Encoder {
@@ -93,16 +100,38 @@ func ExpectEOF(input io.Reader) error {
 	return err
 }
 
-var blockCompressor = NewCompressor(zstd.SpeedBetterCompression, nil)
+var (
+	blockCompressor      = NewCompressor(zstd.SpeedBetterCompression, nil)
+	smallBlockCompressor = NewSmallCompressor(zstd.SpeedBetterCompression)
+	// dictionaryEncoders spares each small block 8 MiB of match tables.
+	dictionaryEncoders = sync.Pool{New: func() any { return newEncoder(zstd.SpeedBetterCompression, nil, smallWindowSize) }}
+)
 
-// compressBlock uses an encoder with a dictionary only once, so it is as small as possible and in no pool.
+// compressBlock uses the smallest window that covers content and dictionary.
 func compressBlock(content, dictionary []byte) []byte {
-	const maxZstdBlockSize = 128 << 10
-	if len(dictionary) == 0 {
+	switch {
+	case len(dictionary) == 0 && len(content) < smallWindowSize:
+		return smallBlockCompressor.Compress(content)
+	case len(dictionary) == 0:
 		return blockCompressor.Compress(content)
+	case len(content)+len(dictionary) < maxZstdBlockSize:
+		return compressSmallBlock(content, dictionary)
 	}
 	size := min(1<<bits.Len(uint(len(content)+len(dictionary)+maxZstdBlockSize)), windowSize)
 	return newEncoder(zstd.SpeedBetterCompression, dictionary, size).EncodeAll(content, nil)
+}
+
+// compressSmallBlock writes a stream, because EncodeAll has a second set of tables. A stream of one block is the same frame.
+func compressSmallBlock(content, dictionary []byte) []byte {
+	encoder, _ := dictionaryEncoders.Get().(*zstd.Encoder)
+	defer dictionaryEncoders.Put(encoder)
+	var output bytes.Buffer
+	resetErr := encoder.ResetWithOptions(&output, zstd.WithEncoderDictRaw(0, dictionary))
+	_, writeErr := encoder.Write(content)
+	if err := errors.Join(resetErr, writeErr, encoder.Close()); err != nil {
+		panic(fmt.Sprintf("compress %d bytes with a dictionary of %d bytes into memory: %v", len(content), len(dictionary), err))
+	}
+	return output.Bytes()
 }
 
 // WriteBlock appends content, compressed if that is shorter. dictionary may be nil.

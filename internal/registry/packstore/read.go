@@ -180,7 +180,7 @@ func (s *Store) rankReplicas(replicas []catalog.Replica) []catalog.Replica {
 		if timeoutTime, found := s.cluster.readTimeouts.Load(listed.Node); found && time.Since(timeoutTime.(time.Time)) < readTimeoutPenalty {
 			return math.MaxInt
 		}
-		if s.IsSlowNode(listed.Node) {
+		if s.isSlowNode(listed.Node) {
 			return math.MaxInt - 1
 		}
 		return int(computeRank(listed.ID, s.cluster.localName)[0])

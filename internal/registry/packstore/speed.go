@@ -14,10 +14,20 @@ const (
 	requestCostBytes = 256 << 10
 	// A write below minMeasuredWriteSize measures only its sync.
 	minMeasuredWriteSize = 1 << 20
+	// A link is slow only after minLinkSampleCount transfers, and while none has reached maxSlowLinkRate, in bytes a second.
+	minLinkSampleCount, maxSlowLinkRate = 4, 32 << 20
 )
 
-// IsSlowNode reports whether recent transfers of packs show that the named node is much slower than another.
-func (s *Store) IsSlowNode(name string) bool {
+// HasSlowLink reports whether all recent transfers of packs show that the named node is much slower than another. A node that
+// is only busy delays some of its transfers.
+func (s *Store) HasSlowLink(name string) bool {
+	reads, writes := s.cluster.readSpeeds.getSpeed(name), s.cluster.writeSpeeds.getSpeed(name)
+	hasFastTransfer := min(time.Since(reads.fastTime), time.Since(writes.fastTime)) < speedLifetime
+	return !hasFastTransfer && max(reads.sampleCount, writes.sampleCount) >= minLinkSampleCount && s.isSlowNode(name)
+}
+
+// isSlowNode reports whether the average of recent transfers shows that the named node is much slower than another.
+func (s *Store) isSlowNode(name string) bool {
 	return s.cluster.readSpeeds.isSlow(name) || s.cluster.writeSpeeds.isSlow(name)
 }
 
@@ -31,6 +41,9 @@ type nodeSpeed struct {
 	// secondsPerByte is a moving average.
 	secondsPerByte float64
 	time           time.Time
+	sampleCount    int
+	// fastTime is that of the latest transfer above maxSlowLinkRate.
+	fastTime time.Time
 }
 
 func (s nodeSpeed) isCurrent() bool { return time.Since(s.time) < speedLifetime }
@@ -43,10 +56,25 @@ func (r *nodeSpeeds) recordTransfer(node string, byteCount int64, duration time.
 	}
 
 	secondsPerByte := duration.Seconds() / float64(byteCount+requestCostBytes)
-	if previous := r.byNode[node]; previous.isCurrent() {
-		secondsPerByte = previous.secondsPerByte + (secondsPerByte-previous.secondsPerByte)/8
+	speed := r.byNode[node]
+	if !speed.isCurrent() {
+		speed = nodeSpeed{secondsPerByte: secondsPerByte}
 	}
-	r.byNode[node] = nodeSpeed{secondsPerByte, time.Now()}
+	speed.secondsPerByte += (secondsPerByte - speed.secondsPerByte) / 8
+	if speed.time, speed.sampleCount = time.Now(), speed.sampleCount+1; secondsPerByte*maxSlowLinkRate < 1 {
+		speed.fastTime = speed.time
+	}
+	r.byNode[node] = speed
+}
+
+// getSpeed returns zero if the measurement has expired.
+func (r *nodeSpeeds) getSpeed(node string) (speed nodeSpeed) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.byNode[node].isCurrent() {
+		return r.byNode[node]
+	}
+	return speed
 }
 
 func (r *nodeSpeeds) isSlow(node string) bool {

@@ -26,3 +26,19 @@ func TestSlowNodeIsReadLastUntilItsMeasurementExpires(t *testing.T) {
 		require.False(t, store.cluster.readSpeeds.isSlow("slow"))
 	})
 }
+
+func TestBusyNodeHasNoSlowLink(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		store := &Store{cluster: &cluster{}}
+		store.cluster.writeSpeeds.recordTransfer("busy", 4<<20, 10*time.Millisecond)
+		for index := range 3 * minLinkSampleCount {
+			store.cluster.readSpeeds.recordTransfer("idle", 1<<20, 3*time.Millisecond)
+			store.cluster.readSpeeds.recordTransfer("busy", 1<<20, time.Second)
+			store.cluster.readSpeeds.recordTransfer("slow", 1<<20, time.Second)
+			require.Equal(t, index+1 >= minLinkSampleCount, store.HasSlowLink("slow"))
+			require.Equal(t, time.Duration(index)*time.Second >= speedLifetime, store.HasSlowLink("busy"))
+			time.Sleep(time.Second)
+		}
+	})
+}

@@ -149,7 +149,7 @@ func (s *Service) rankNodes(ctx context.Context, job job) ([]metadata.Node, erro
 	// A slow node comes last, because it would delay every plan by the transfer of its share of the bundles.
 	var fastNodes, slowNodes []metadata.Node
 	for _, node := range nodes {
-		if s.config.Packs.IsSlowNode(node.Name) {
+		if s.config.Packs.HasSlowLink(node.Name) {
 			slowNodes = append(slowNodes, node)
 		} else {
 			fastNodes = append(fastNodes, node)
@@ -228,8 +228,35 @@ func (s *Service) computeOrOffer(ctx context.Context, job job) (artifact, error)
 	return s.computeLocally(ctx, job)
 }
 
-// computeLocally plans again if bases are collected before the plan is recorded, because other files may replace them.
+// computeLocally joins a running computation of job, which a node can get both as its own and as an offer. The failure of
+// that one, such as the refusal of an offer, does not count.
 func (s *Service) computeLocally(ctx context.Context, job job) (artifact, error) {
+	for {
+		isOwn := false
+		result, err, _ := s.computations.Do(string(job.Key[:]), func() (_ any, err error) {
+			defer bundle.RecoverPanic(&err)
+			isOwn = true
+			return s.encodeAndSave(ctx, job)
+		})
+		if isOwn || err == nil {
+			recorded, _ := result.(artifact)
+			return recorded, err
+		}
+	}
+}
+
+// encodeAndSave plans again if bases are collected before the plan is recorded, because other files may replace them.
+func (s *Service) encodeAndSave(ctx context.Context, job job) (artifact, error) {
+	if job.LoadLimit > 0 && s.workers.measureLoad() >= job.LoadLimit { // The next node gets the offer without a metadata read.
+		return artifact{}, errOfferRefused
+	}
+	ctx, endBarrier := s.config.Metadata.KV.WithBarrier(ctx)
+	defer endBarrier()
+	// A caller that found no record may arrive after another has written it.
+	if record, err := s.artifactTable.Get(ctx, job.Key.Hex()); err != nil || record.Exists() {
+		return record.Value, err
+	}
+
 	isLost := map[object.Digest]bool{}
 	encode := func() (jobOutput, error) {
 		if job.Request != nil {
@@ -240,6 +267,7 @@ func (s *Service) computeLocally(ctx context.Context, job job) (artifact, error)
 
 	for attemptCount := 1; ; attemptCount++ {
 		output, err := encode()
+		endBarrier()
 		if err == nil && job.IsPrecomputed {
 			err = s.requireTargets(ctx, output.bundles)
 		}
@@ -283,6 +311,9 @@ func (s *Service) saveArtifact(ctx context.Context, job job, output jobOutput) (
 // saveRecord stores contents, and then result unless job has a record, which it returns instead. It fails with
 // errBaseLost if one of the other objects that result depends on is gone.
 func (s *Service) saveRecord(ctx context.Context, job job, result artifact, contents [][]byte, others []object.Digest) (_ artifact, err error) {
+	// Its reads share one round trip. The commit fails if the record or the generation was stale, and reports a newer revision.
+	ctx, endBarrier := s.config.Metadata.KV.WithBarrier(ctx)
+	defer endBarrier()
 	if result.Uptime, err = s.config.Metadata.Clock.GetUptime(ctx); err != nil {
 		return artifact{}, err
 	}
@@ -308,13 +339,7 @@ func (s *Service) storeObjects(ctx context.Context, job job, contents [][]byte, 
 	writer := s.config.Packs.NewWriter()
 	writer.IsUpdate = !job.IsDeferred // No site waits for a deferred encoding.
 	defer writer.Close()
-	var err error
-	if job.IsRare && !s.workers.hasDemand(job.Key) && !s.planners.hasDemand(job.Key) {
-		err = s.sharedPacks.writeObjects(ctx, contents)
-	} else {
-		err = writeObjects(ctx, writer, contents)
-	}
-	if err != nil {
+	if err := s.writeResult(ctx, writer, job, contents); err != nil {
 		return metadata.Generation{}, err
 	}
 

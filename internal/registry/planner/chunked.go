@@ -14,6 +14,23 @@ import (
 
 var errNeedsWholeManifests = errors.New("the plan needs whole manifests")
 
+// pageSource caches the pages of manifests. Versions share most pages, and another node may have to send each.
+type pageSource struct {
+	source object.Source
+	pages  *cache[[]byte]
+}
+
+// OpenObject implements object.Source.
+func (s pageSource) OpenObject(ctx context.Context, digest object.Digest) (object.Reader, error) {
+	content, err := s.pages.getValue(ctx, digest, func(ctx context.Context) ([]byte, error) {
+		return object.ReadAll(ctx, s.source, digest, manifest.MaxPageSize)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return object.NewBytesReader(content), nil
+}
+
 func (s *Service) loadChunked(ctx context.Context, root object.Digest) (*manifest.Chunked, error) {
 	return s.manifests.getValue(ctx, root, func(ctx context.Context) (*manifest.Chunked, error) { return s.chunks.Load(ctx, root) })
 }

@@ -123,7 +123,7 @@ func rankHistories(histories []history) (ranked []history) {
 
 // startRarePlans computes the plans from histories to target in the background, unless this node is doing so.
 func (s *Service) startRarePlans(target protocol.Reference, version *manifest.Version, histories []history) {
-	if len(histories) < maxCommonPlanCount { // With the tag's previous version, they are all common.
+	if len(histories) <= maxCommonPlanCount { // They are all common.
 		return
 	}
 	if run, found := s.precomputation.runs.Get(target); found && run.ctx.Err() == nil {

@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -11,9 +12,12 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -27,18 +31,23 @@ import (
 
 // startPlanner starts a second planner for the first node, which believes that sites and offers exist.
 func (f fixture) startPlanner(sites [][]protocol.Reference, offers ...protocol.OfferGroup) *planner.Service {
+	service := f.newPlanner(slog.Default())
+	service.StartPrecomputation(func(context.Context, map[string]bool) ([][]protocol.Reference, error) { return sites, nil },
+		func(context.Context, string) ([]protocol.OfferGroup, error) { return offers, nil })
+	return service
+}
+
+func (f fixture) newPlanner(logger *slog.Logger) *planner.Service {
 	node := f.cluster.Nodes[0]
 	nodes, err := node.Metadata.Nodes.ListNodes(f.Context())
 	require.NoError(f, err)
 	index, err := visibility.NewIndex(f.Context(), node.Metadata, node.Packs)
 	require.NoError(f, err)
 	service, err := planner.NewService(f.Context(), planner.Config{
-		NodeName: nodes[0].Name, Metadata: node.Metadata, Packs: node.Packs, Visibility: index, SpoolDirectory: f.TempDir(), Logger: slog.Default(),
+		NodeName: nodes[0].Name, Metadata: node.Metadata, Packs: node.Packs, Visibility: index, SpoolDirectory: f.TempDir(), Logger: logger,
 	})
 	require.NoError(f, err)
 	f.Cleanup(service.Close)
-	service.StartPrecomputation(func(context.Context, map[string]bool) ([][]protocol.Reference, error) { return sites, nil },
-		func(context.Context, string) ([]protocol.OfferGroup, error) { return offers, nil })
 	return service
 }
 
@@ -81,6 +90,44 @@ func TestUploadIsEncodedBeforeItsTagMoves(t *testing.T) {
 	testenv.WaitUntil(t, func() bool { return f.countArtifacts() == 2 })
 	f.requestPlan(request, base.Manifest)
 	require.Equal(t, 2, f.countArtifacts())
+}
+
+func TestTagsThatMoveTogetherShareOneListingOfOffers(t *testing.T) {
+	f := startFixture(t, 1)
+	base, request := f.pushBuild("base", 1), f.pushBuild("staged", 2)
+	var events []protocol.TagEvent
+	for index := range 5 {
+		events = append(events, protocol.TagEvent{TagRecord: protocol.TagRecord{Repository: "app", Tag: fmt.Sprint("group-", index), Version: request.Version, Sequence: 1}})
+	}
+
+	var listingCount atomic.Int32
+	service := f.newPlanner(slog.Default())
+	service.StartPrecomputation(func(context.Context, map[string]bool) ([][]protocol.Reference, error) {
+		return [][]protocol.Reference{{{Repository: "app", Digest: base.Version}}}, nil
+	}, func(ctx context.Context, _ string) ([]protocol.OfferGroup, error) {
+		if ctx == t.Context() { // The subscription may still report a push.
+			listingCount.Add(1)
+		}
+		return nil, nil
+	})
+	service.PrecomputeTags(t.Context(), events)
+	require.EqualValues(t, 1, listingCount.Load())
+	require.Equal(t, 2, f.countArtifacts())
+}
+
+func TestJobThatReachesANodeRepeatedlyIsComputedOnce(t *testing.T) {
+	f := startFixture(t, 1)
+	base, request := f.pushBuild("base", 1), f.pushBuild("staged", 2)
+	request.Bases = []object.Digest{base.Manifest}
+	var output bytes.Buffer
+	service := f.newPlanner(slog.New(slog.NewTextHandler(&output, nil)))
+
+	var callers errgroup.Group
+	for range 8 {
+		callers.Go(func() error { return service.ComputePlanLocally(t.Context(), request) })
+	}
+	require.NoError(t, errors.Join(callers.Wait(), service.ComputePlanLocally(t.Context(), request)))
+	require.Equal(t, 1, strings.Count(output.String(), "computed plan"))
 }
 
 func TestInvalidBaseOfOneOfferPreventsNoOtherPlan(t *testing.T) {

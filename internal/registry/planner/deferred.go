@@ -145,7 +145,7 @@ func (s *Service) loadVariant(ctx context.Context, id object.Digest, variant *pl
 			stored.bundleKeys[index], stored.Plan.HasDeferredParts = parent.getChoiceKey(variant.Round, index), true
 		}
 	}
-	stored.signedPlan = protocol.Sign(s.config.Signer, stored.Plan)
+	stored.getSigned = s.newPlanSigner(stored.Plan)
 	return &stored, nil
 }
 

@@ -51,8 +51,8 @@ type boundedTask struct {
 	// memory is the estimate for the first two tiers, and the others those for tierUnexpanded and tierPlain.
 	memory, unexpandedMemory, plainMemory int64
 	timeLimit                             time.Duration
-	// runsAlone gives the task all the memory of queue.
-	runsAlone bool
+	// lostCount is the number of attempts whose nodes died.
+	lostCount int
 	// encode calls reserveMemory with its total size before it exceeds the estimate.
 	encode func(ctx context.Context, tier encodingTier, reserveMemory func(size int64) error) (jobOutput, error)
 }
@@ -70,7 +70,7 @@ func (s *Service) runBounded(ctx context.Context, task boundedTask) (jobOutput, 
 	}
 	// Most nodes that die with a job do not die of it, and every later site gets the result.
 	tier := []encodingTier{tierFull, tierFull, tierUnexpanded, tierPlain}[min(lostCount, 3)]
-	task.runsAlone = lostCount > 0
+	task.lostCount = lostCount
 	if tier > tierFull {
 		s.config.Logger.Warn("job uses a cheaper encoding, because nodes stopped while they ran it", "job", task.job.Key, "count", lostCount)
 	}
@@ -108,8 +108,11 @@ func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingT
 	}
 
 	memory := *estimate
-	if tier == tierReduced || task.runsAlone {
+	if tier == tierReduced || task.lostCount > 1 {
 		memory = task.queue.memoryBudget
+	} else if task.lostCount == 1 {
+		// It gets the most that any job may need, and excludes other such jobs, which a second death would give a cheaper encoding.
+		memory = max(memory, budget, task.queue.memoryBudget/2+1)
 	}
 	worker, err := task.queue.acquireWorker(ctx, task.job, memory)
 	if err != nil {
@@ -120,7 +123,7 @@ func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingT
 		return jobOutput{}, errPreempted
 	}
 	if s.isUpdateJob(task.job) {
-		s.updates.recordUpdate()
+		defer s.updates.startUpdateJob()()
 	}
 	defer s.attempts.startAttempt(ctx, task.job.Key)()
 

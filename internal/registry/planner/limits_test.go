@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"testing"
 	"time"
 
@@ -136,6 +137,21 @@ func TestOnlyRepeatedDeathsOfNodesLowerAJobsTier(t *testing.T) {
 			return nil
 		}))
 	}
+}
+
+func TestJobThatWasLostOnceExcludesOnlyOtherSuchJobsOnALargeNode(t *testing.T) {
+	t.Parallel()
+	survivor, killNode := startAttemptsElsewhere(t, 1)
+	killNode()
+	survivor.workers = newScheduler(4, 4*encoderMemory)
+	listTiers(t, survivor, boundedTask{job: job{planSize: 1 << 30}, timeLimit: time.Hour}, func(ctx context.Context, _ encodingTier, _ func(int64) error) error {
+		offer, lostJobMemory := job{LoadLimit: math.MaxInt64}, survivor.workers.measureLoad()
+		require.GreaterOrEqual(t, lostJobMemory, int64(encoderMemory))
+		_, err := survivor.workers.acquireWorker(ctx, offer, lostJobMemory)
+		require.ErrorIs(t, err, errOfferRefused)
+		_, err = survivor.workers.acquireWorker(ctx, job{LoadLimit: math.MaxInt64, planSize: 1 << 30}, encoderMemory)
+		return err
+	})
 }
 
 func TestRestartedNodeCountsItsOwnLostAttempt(t *testing.T) {

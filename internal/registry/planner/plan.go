@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
@@ -36,8 +37,8 @@ type storedPlan struct {
 	parent     *storedPlan
 	// bundleKeys has the cache key of each of Bundles. loadPlan derives it.
 	bundleKeys []object.Digest
-	// signedPlan is Plan with the signature of this node. loadPlan sets it.
-	signedPlan protocol.Signed[protocol.Plan]
+	// getSigned returns Plan with this node's signature, which it computes once. loadPlan sets it.
+	getSigned func() protocol.Signed[protocol.Plan]
 }
 
 func (p *storedPlan) countItems() (itemCount int) {
@@ -81,7 +82,7 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, 
 		if response.Verdict = protocol.VerdictReplace; isKept {
 			response.Verdict = protocol.VerdictKeep
 		}
-		response.Plan = plain.stored.signedPlan
+		response.Plan = plain.stored.getSigned()
 		response.Recipe, err = s.signDescriptor(ctx, plain.result, plain.stored.Plan.ID, 0)
 		return response, err
 	}
@@ -99,7 +100,7 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, 
 	}
 
 	s.startBundles(stored, 1)
-	response.Plan = stored.signedPlan
+	response.Plan = stored.getSigned()
 	if len(response.UnknownBases) > 0 { // The client may describe those, and request another plan.
 		request.InlineBytes = 0
 	}
@@ -135,7 +136,7 @@ func (s *Service) getPlan(ctx context.Context, request protocol.DescriptorReques
 	if err != nil {
 		return signed, err
 	}
-	return stored.signedPlan, nil
+	return stored.getSigned(), nil
 }
 
 func (s *Service) validateRequest(ctx context.Context, request protocol.PlanRequest) error {
@@ -265,9 +266,13 @@ func (s *Service) loadPlan(ctx context.Context, id object.Digest) (*storedPlan, 
 		for _, spec := range stored.Bundles {
 			stored.bundleKeys = append(stored.bundleKeys, spec.Key(convertCodecs(stored.Plan.Codecs)))
 		}
-		stored.signedPlan = protocol.Sign(s.config.Signer, stored.Plan)
+		stored.getSigned = s.newPlanSigner(stored.Plan)
 		return &stored, nil
 	})
+}
+
+func (s *Service) newPlanSigner(plan protocol.Plan) func() protocol.Signed[protocol.Plan] {
+	return sync.OnceValue(func() protocol.Signed[protocol.Plan] { return protocol.Sign(s.config.Signer, plan) })
 }
 
 // encodePlan builds the recipe for job.Request. A complete plan with an unknown base becomes a manifest-only plan.

@@ -29,6 +29,7 @@ import (
 const (
 	partCacheSize       = 512 << 20
 	manifestCacheSize   = 512 << 20
+	pageCacheSize       = 32 << 20
 	planCacheSize       = 128 << 20
 	artifactCacheSize   = 32 << 20
 	comparisonCacheSize = 32 << 20
@@ -85,7 +86,9 @@ type Service struct {
 	artifactTable *kv.Table[artifact]
 	recordedPlans *planIndex
 	readerWrites  singleflight.Group
-	attempts      *attemptLog
+	// computations has the jobs that this node computes, by their keys.
+	computations singleflight.Group
+	attempts     *attemptLog
 	// repairSlot admits one search for the records of a lost object.
 	repairSlot *semaphore.Weighted
 	// deferredRuns has the plans whose deferred bundles this node requests, and deferredSlots limits those requests.
@@ -93,7 +96,9 @@ type Service struct {
 	deferredSlots  *semaphore.Weighted
 	updates        updateActivity
 	precomputation *precomputation
-	sharedPacks    *sharedPackWriter
+	// ownPackSlots limits the small results that have a pack of their own. sharedPacks takes the others, and rarePacks those that nobody waits for.
+	ownPackSlots           *semaphore.Weighted
+	sharedPacks, rarePacks *sharedPackWriter
 
 	artifacts   *cache[artifact]
 	chunks      *manifest.ChunkCache
@@ -133,7 +138,9 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 		deferredSlots:     semaphore.NewWeighted(encodeAheadCount),
 		config:            config,
 		precomputation:    newPrecomputation(),
-		sharedPacks:       newSharedPackWriter(tasks, config.Packs),
+		ownPackSlots:      semaphore.NewWeighted(maxOwnPackCount),
+		sharedPacks:       newSharedPackWriter(tasks, config.Packs, 0),
+		rarePacks:         newSharedPackWriter(tasks, config.Packs, rarePackDelay),
 		tasks:             tasks,
 		workers:           newBundleScheduler(runtime.GOMAXPROCS(0), config.MemoryLimit),
 		planners:          newScheduler(countPlanWorkers(), 0),
@@ -141,7 +148,7 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 		recordedPlans:     recordedPlans,
 		artifacts:         newCache(tasks, artifactCacheSize, func(artifact) int { return entrySize }),
 		manifests:         newCache(tasks, manifestCacheSize, measureManifest),
-		chunks:            manifest.NewChunkCache(config.Packs),
+		chunks:            manifest.NewChunkCache(pageSource{config.Packs, newCache(tasks, pageCacheSize, measureContent)}),
 		replacements:      newCache(tasks, maxCachedReplacements, func(bool) int { return 1 }),
 		betterVersions:    newCache(tasks, maxCachedReplacements, func([]bool) int { return 1 }),
 		relatedContents:   newCache(tasks, comparisonCacheSize, func(related *recipe.RelatedContents) int { return entrySize + related.MeasureSize() }),
@@ -154,11 +161,13 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 		progressTables:    newCache(tasks, artifactCacheSize, func(progress []int64) int { return entrySize + 8*len(progress) }),
 		chunkLists:        newCache(tasks, artifactCacheSize, func(entry pack.Entry) int { return entrySize + len(entry.Chunks)*len(object.Digest{}) }),
 		signedDescriptors: newCache(tasks, artifactCacheSize, func(signed protocol.Signed[protocol.Descriptor]) int { return entrySize + len(signed.Payload) }),
-		objects:           newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
+		objects:           newCache(tasks, partCacheSize, measureContent),
 	}
 	s.attempts = newAttemptLog(config.Metadata, config.NodeName, s.getProcessID)
 	return s, nil
 }
+
+func measureContent(content []byte) int { return entrySize + len(content) }
 
 // measureManifest rounds small manifests up, because they load quickly and would fill the cache with past versions.
 func measureManifest(m *manifest.Chunked) int {

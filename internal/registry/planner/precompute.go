@@ -25,6 +25,8 @@ const (
 	maxShortPlanRoundCount = 4
 	// minEarlyWorkSize is the capacity of a bundle of several files.
 	minEarlyWorkSize = 16 << 20
+	// maxEventBatchLength limits the tag updates that wait for one call of precomputeTags. Later ones wait in their subscription.
+	maxEventBatchLength = 256
 )
 
 // StartPrecomputation encodes, after each tag update, the plans from the tag's previous version and from the
@@ -33,8 +35,10 @@ func (s *Service) StartPrecomputation(listSiteVersions ListSiteVersionsFunc, lis
 	s.precomputation.listSiteVersions, s.precomputation.listOffers = listSiteVersions, listOffers
 	waitForTagUpdate := s.config.Metadata.Tags.SubscribeToTags()
 	var firstPulls sync.Map
+	events := make(chan protocol.TagEvent, maxEventBatchLength)
 	s.tasks.startTask(func(ctx context.Context) { s.precomputeFirstPulls(ctx, &firstPulls) })
 	s.tasks.startTask(func(ctx context.Context) {
+		defer close(events)
 		for {
 			event, err := waitForTagUpdate(ctx)
 			if err != nil {
@@ -48,10 +52,27 @@ func (s *Service) StartPrecomputation(listSiteVersions ListSiteVersionsFunc, lis
 			}
 			s.updates.recordUpdate()
 			firstPulls.Store(event.Repository, protocol.Reference{Repository: event.Repository, Digest: event.Version})
-			s.logPrecomputation(ctx, event.Reference(), s.precomputeTag(ctx, event))
-			s.recordMove(ctx, event)
+			select {
+			case events <- event:
+			case <-ctx.Done():
+			}
 		}
 	})
+	s.tasks.startTask(func(ctx context.Context) {
+		for event := range events {
+			s.precomputeTags(ctx, takeLatestEvents(event, events))
+		}
+	})
+}
+
+// takeLatestEvents returns the latest event of each tag among first and those that are queued, in their order.
+func takeLatestEvents(first protocol.TagEvent, queue <-chan protocol.TagEvent) []protocol.TagEvent {
+	events := []protocol.TagEvent{first}
+	for range len(queue) {
+		next := <-queue
+		events = append(slices.DeleteFunc(events, func(event protocol.TagEvent) bool { return event.Reference() == next.Reference() }), next)
+	}
+	return events
 }
 
 func (s *Service) logPrecomputation(ctx context.Context, reference protocol.Reference, err error) {
@@ -60,11 +81,30 @@ func (s *Service) logPrecomputation(ctx context.Context, reference protocol.Refe
 	}
 }
 
+// precomputeTags shares the work for events. A release may move dozens of tags to one version, and each listing of histories
+// visits all sessions of all nodes.
+func (s *Service) precomputeTags(ctx context.Context, events []protocol.TagEvent) {
+	batch := eventBatch{histories: map[string][]history{}, isCovered: map[protocol.Reference]bool{}}
+	for _, event := range events {
+		s.logPrecomputation(ctx, event.Reference(), s.precomputeTag(ctx, event, batch))
+		s.recordMove(ctx, event)
+	}
+}
+
+// eventBatch has the histories of each repository, and the versions whose plans from those have been started.
+type eventBatch struct {
+	histories map[string][]history
+	isCovered map[protocol.Reference]bool
+}
+
 // precomputeTag covers the tag's version, and the candidate and the pins of its rollout.
-func (s *Service) precomputeTag(ctx context.Context, event protocol.TagEvent) error {
-	histories, err := s.precomputation.listHistories(ctx, event.Repository)
-	if err != nil {
-		return err
+func (s *Service) precomputeTag(ctx context.Context, event protocol.TagEvent, batch eventBatch) (err error) {
+	histories, found := batch.histories[event.Repository]
+	if !found {
+		if histories, err = s.precomputation.listHistories(ctx, event.Repository); err != nil {
+			return err
+		}
+		batch.histories[event.Repository] = histories
 	}
 	previous, err := s.config.Metadata.Tags.GetPreviousVersion(ctx, event.TagRecord)
 	if err != nil {
@@ -79,29 +119,64 @@ func (s *Service) precomputeTag(ctx context.Context, event protocol.TagEvent) er
 		if err != nil {
 			return err
 		}
-		s.logPrecomputation(ctx, target, s.precomputeCommonPlans(ctx, version, insertBase(histories, base)))
-		s.startRarePlans(target, version, histories)
+		if !batch.isCovered[target] {
+			batch.isCovered[target] = true
+			s.logPrecomputation(ctx, target, s.precomputeCommonPlans(ctx, version, histories))
+			s.startRarePlans(target, version, histories)
+		}
+		s.logPrecomputation(ctx, target, s.precomputeFromBase(ctx, version, base))
 	}
 	return nil
 }
 
-// insertBase returns histories with that of a site which holds only base, unless that is zero, in the second position.
-func insertBase(histories []history, base protocol.Reference) []history {
+// precomputeFromBase computes the plans for a site that holds only base, unless that is zero. No known site may need them,
+// so callers compute those of histories first.
+func (s *Service) precomputeFromBase(ctx context.Context, version *manifest.Version, base protocol.Reference) error {
 	if base.Digest.IsZero() {
-		return histories
+		return nil
 	}
-	return slices.Insert(slices.Clone(histories), min(len(histories), 1), history{versions: []protocol.Reference{base}})
+	return s.precomputeCommonPlans(ctx, version, []history{{versions: []protocol.Reference{base}}})
 }
 
-// precomputeCommonPlans computes the first distinct plans of histories, one at a time, so that the most frequent is ready first.
-// It continues after a failure that may concern only one site's bases, and returns the first.
-func (s *Service) precomputeCommonPlans(ctx context.Context, version *manifest.Version, histories []history) (firstErr error) {
+// precomputeCommonPlans computes the first distinct plans of histories. Their bundles start in the order of the plans, so that the most
+// frequent is ready first, and the next plan is built meanwhile. It continues after a failure that may concern only one site's
+// bases, and returns the first.
+func (s *Service) precomputeCommonPlans(ctx context.Context, version *manifest.Version, histories []history) error {
+	var planning, encoding errgroup.Group
+	plans := make(chan *storedPlan)
+	planning.Go(func() (err error) {
+		defer close(plans)
+		defer bundle.RecoverPanic(&err)
+		return s.buildCommonPlans(ctx, version, histories, plans)
+	})
+
+	concurrency, isStarted := s.countConcurrentBundles(ctx), map[object.Digest]bool{}
+	encoding.SetLimit(concurrency)
+	for stored := range plans {
+		for bundleJob := range s.listBundleJobs(stored, concurrency, true) {
+			if !isStarted[bundleJob.Key] && ctx.Err() == nil {
+				isStarted[bundleJob.Key] = true
+				encoding.Go(func() error {
+					_, err := s.findOrAssign(ctx, bundleJob)
+					return err
+				})
+			}
+		}
+	}
+	return cmp.Or(planning.Wait(), encoding.Wait())
+}
+
+func (s *Service) buildCommonPlans(ctx context.Context, version *manifest.Version, histories []history, plans chan<- *storedPlan) (firstErr error) {
 	for _, platform := range version.ListImages() {
 		planCount := 0
 		for planJob, err := range s.listPlanJobs(ctx, version, platform, histories[:min(len(histories), maxCommonHistoryCount)]) {
+			var stored *storedPlan
 			if err == nil {
 				// findOrAssign bypasses the shared load of getArtifact, which must send a client's job with its priority.
-				_, _, err = s.computeAllParts(ctx, planJob, s.findOrAssign)
+				_, stored, err = s.computePlan(ctx, planJob, s.findOrAssign)
+			}
+			if err == nil {
+				plans <- stored
 			}
 			if firstErr = cmp.Or(firstErr, err); ctx.Err() != nil {
 				return firstErr
@@ -217,17 +292,26 @@ func (s *Service) computeAllParts(ctx context.Context, planJob job, compute func
 	group, ctx := errgroup.WithContext(ctx)
 	concurrency := s.countConcurrentBundles(ctx)
 	group.SetLimit(concurrency)
-	for _, index := range orderParts(stored.Bundles, concurrency) {
-		if planJob.IsPrecomputed && stored.Bundles[index-1].IsDeferred() {
-			s.startDeferredBundles(stored, 0)
-			continue
-		}
+	for bundleJob := range s.listBundleJobs(stored, concurrency, planJob.IsPrecomputed) {
 		group.Go(func() (err error) {
-			bundleJob := stored.newBundleJob(index)
-			bundleJob.IsPrecomputed = planJob.IsPrecomputed
-			parts[index], err = compute(ctx, bundleJob)
+			parts[bundleJob.Index], err = compute(ctx, bundleJob)
 			return err
 		})
 	}
 	return stored, parts, group.Wait()
+}
+
+// listBundleJobs yields the jobs of stored in the order of orderParts. With isPrecomputed, it starts the deferred bundles in the
+// background instead of yielding them.
+func (s *Service) listBundleJobs(stored *storedPlan, concurrency int, isPrecomputed bool) iter.Seq[job] {
+	return func(yield func(job) bool) {
+		for _, index := range orderParts(stored.Bundles, concurrency) {
+			bundleJob := stored.newBundleJob(index)
+			if bundleJob.IsPrecomputed = isPrecomputed; isPrecomputed && stored.Bundles[index-1].IsDeferred() {
+				s.startDeferredBundles(stored, 0)
+			} else if !yield(bundleJob) {
+				return
+			}
+		}
+	}
 }

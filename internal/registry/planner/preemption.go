@@ -9,7 +9,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// updateDuration is how long a tag move or a job of an update suspends deferred jobs. It covers a small update.
+// updateDuration is how long an upload, a tag move or the end of a job of an update suspends deferred jobs. It covers a small update.
 const updateDuration = 3 * time.Second
 
 var errPreempted = &protocol.Error{Code: protocol.CodeOverloaded, Message: "an update preempted the background job", RetryAfter: overloadRetryDelay}
@@ -19,18 +19,31 @@ type updateActivity struct {
 	changed  notify.Signal
 	mutex    sync.Mutex
 	lastTime time.Time
+	// jobCount is the number of running jobs of updates.
+	jobCount int
 }
 
-func (a *updateActivity) recordUpdate() {
+func (a *updateActivity) recordUpdate() { a.addJobs(0) }
+
+// startUpdateJob suspends deferred jobs until finish is called, and as recordUpdate does after that.
+func (a *updateActivity) startUpdateJob() (finish func()) {
+	a.addJobs(1)
+	return func() { a.addJobs(-1) }
+}
+
+func (a *updateActivity) addJobs(count int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.lastTime = time.Now()
+	a.lastTime, a.jobCount = time.Now(), a.jobCount+count
 	a.changed.Broadcast()
 }
 
 func (a *updateActivity) measureIdleTime() time.Duration {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if a.jobCount > 0 {
+		return 0
+	}
 	return time.Since(a.lastTime)
 }
 

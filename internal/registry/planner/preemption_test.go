@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -24,4 +25,18 @@ func TestPlanOfAnUpdatePreemptsDeferredJobsIfASiteWaits(t *testing.T) {
 	defer s.planners.addDemand(object.Digest{1})()
 	require.False(t, isPreemptedBy(), "the plan is for a first pull")
 	require.True(t, isPreemptedBy(object.Digest{2}))
+}
+
+func TestLongJobOfAnUpdateSuspendsDeferredJobsUntilAfterItsEnd(t *testing.T) {
+	t.Parallel()
+	s, deferred := newBoundedService(metadatatest.NewStore(t), "node1", map[string]string{}), job{IsDeferred: true}
+	listTiers(t, s, boundedTask{timeLimit: time.Hour}, func(context.Context, encodingTier, func(int64) error) error {
+		s.updates.mutex.Lock()
+		s.updates.lastTime = time.Now().Add(-time.Hour)
+		s.updates.mutex.Unlock()
+		require.True(t, s.shouldPreempt(deferred))
+		return nil
+	})
+	require.Less(t, s.updates.measureIdleTime(), time.Hour)
+	require.Zero(t, s.updates.jobCount)
 }

@@ -28,6 +28,8 @@ const (
 	maxDeferredCount                      = 4
 )
 
+var errOfferRefused = protocol.Errorf(protocol.CodeOverloaded, "no worker is free, or the load is not below that of the offering node")
+
 // scheduler admits jobs within a number of workers and a memory budget. A job that a client waits for
 // precedes every other, and a precomputed job gains that priority when a client asks for it. A deferred job starts only
 // when no other waits. It takes no worker from them, and at most half of the memory.
@@ -102,7 +104,7 @@ func (s *scheduler) acquireWorker(ctx context.Context, job job, memory int64) (*
 	defer s.updateState(func() { s.queue = slices.DeleteFunc(s.queue, func(other *worker) bool { return other == queued }) })
 	if job.LoadLimit > 0 {
 		if !s.tryStart(queued, job.LoadLimit) {
-			return nil, protocol.Errorf(protocol.CodeOverloaded, "no worker is free, or the load is not below %d", job.LoadLimit)
+			return nil, errOfferRefused
 		}
 	} else if err := s.changed.WaitUntil(ctx, func() bool { return s.tryStart(queued, math.MaxInt64) }); err != nil {
 		return nil, err
@@ -183,5 +185,6 @@ func (s *scheduler) tryStart(queued *worker, loadLimit int64) bool {
 
 func (s *scheduler) mayExceedBudget(queued *worker) bool {
 	isComparable := func(other *worker) bool { return other.planSize <= minPlanSizeRatio*queued.planSize }
-	return s.freeWorkers > -maxExtraWorkerCount && s.freeMemory+s.memoryBudget/3 >= queued.memory && !slices.ContainsFunc(s.running, isComparable)
+	hasMemory := s.freeMemory+s.memoryBudget/3 >= queued.memory && (queued.memory <= s.memoryBudget/2 || s.freeMemory >= queued.memory)
+	return s.freeWorkers > -maxExtraWorkerCount && hasMemory && !slices.ContainsFunc(s.running, isComparable)
 }

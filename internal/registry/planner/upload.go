@@ -60,39 +60,40 @@ func (s *Service) receiveUploadNotice(_ context.Context, notice uploadNotice) (p
 }
 
 func (s *Service) startUploadTask(notice uploadNotice) (isStarted bool) {
-	slots, run := s.precomputation.uploadSlots, s.precomputeCommonPlans
+	slots := s.precomputation.uploadSlots
 	if notice.LacksFiles {
-		slots, run = s.precomputation.comparisonSlots, s.compareFirstHistory
+		slots = s.precomputation.comparisonSlots
 	}
 	if protocol.IsSiteData(notice.Tag.Repository) || !slots.TryAcquire(1) {
 		return false
 	}
 	s.tasks.startTask(func(ctx context.Context) {
 		defer slots.Release(1)
+		s.updates.recordUpdate()
 		base := protocol.Reference{Repository: notice.Tag.Repository}
 		if resolution, err := s.config.Metadata.Tags.Resolve(ctx, notice.Tag); err == nil {
 			base.Digest = object.ComputeDigest(resolution.Version)
 		}
 		// precomputeTag repeats the work after a failure, and reports it.
-		if histories, err := s.precomputation.listHistories(ctx, notice.Tag.Repository); err == nil {
-			_ = run(ctx, &notice.Version, insertBase(histories, base))
+		switch histories, err := s.precomputation.listHistories(ctx, notice.Tag.Repository); {
+		case err != nil:
+		case notice.LacksFiles:
+			s.compareHistories(ctx, &notice.Version, append(histories, history{versions: []protocol.Reference{base}}))
+		default:
+			_ = s.precomputeCommonPlans(ctx, &notice.Version, histories)
+			_ = s.precomputeFromBase(ctx, &notice.Version, base)
 		}
 	})
 	return true
 }
 
-// compareFirstHistory fills the caches of manifests and comparisons for the plan that precomputeCommonPlans computes first.
-// It reads no file.
-func (s *Service) compareFirstHistory(ctx context.Context, version *manifest.Version, histories []history) error {
-	if len(histories) == 0 {
-		return nil
-	}
+// compareHistories fills the caches of manifests and comparisons for the bases of the first histories. It reads no file.
+func (s *Service) compareHistories(ctx context.Context, version *manifest.Version, histories []history) {
 	for _, platform := range version.ListImages() {
-		for _, base := range s.predictRequest(ctx, histories[0], version, platform).Bases {
-			if _, err := s.compareManifests(ctx, platform.Manifest, base); err != nil {
-				return err
+		for _, current := range histories[:min(len(histories), maxCommonHistoryCount)] {
+			for _, base := range s.predictRequest(ctx, current, version, platform).Bases {
+				_, _ = s.compareManifests(ctx, platform.Manifest, base) // The plan reports the error.
 			}
 		}
 	}
-	return nil
 }
