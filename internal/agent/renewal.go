@@ -193,6 +193,10 @@ func (k *trustStore) renewIdentity(ctx context.Context) error {
 	} else {
 		request.Machine = describeMachine(k.config)
 	}
+	heldRecords := listHeldWithdrawals(k.config)
+	for _, record := range heldRecords {
+		request.HeldRecordIDs = append(request.HeldRecordIDs, protocol.ComputeRecordID(record))
+	}
 	signer := protocol.Signer{ClusterID: current.Enrollment.Trust.ClusterID, Key: current.getKey()}
 	config := k.config
 	config.Registry.Token = "" // The site token may be revoked.
@@ -207,7 +211,7 @@ func (k *trustStore) renewIdentity(ctx context.Context) error {
 		return errEnrolledElsewhere
 	}
 	if renewal.CounterFloor > request.ConfirmedFloor {
-		if err := returnWithdrawals(ctx, config, renewal.CounterFloor, signer, request); err != nil {
+		if err := returnWithdrawals(ctx, config, heldRecords, renewal.CounterFloor, signer, request); err != nil {
 			return err
 		}
 	}

@@ -155,8 +155,23 @@ type RenewalRequest struct {
 	IsFirstOfProcess bool `cbor:"12,keyasint,omitempty"`
 	// Machine is as in EnrollRequest. Zero keeps the stored one.
 	Machine Machine `cbor:"13,keyasint,omitzero"`
-	// ReturnedRecord is one that ReturnWithdrawals has refused. The registry accepts that of a removed node only from an enrolled robot.
+	// ReturnedRecord is one that ReturnWithdrawals has refused. The registry accepts that of a removed node only from an enrolled robot,
+	// and only if that has named it in the HeldRecordIDs of its first renewal after a loss of writes.
 	ReturnedRecord Signed[TagRecord] `cbor:"20,keyasint,omitzero"`
+	// HeldRecordIDs names the robot's records with withdrawals. The registry ignores those beyond MaxHeldRecordCount.
+	HeldRecordIDs []RecordID `cbor:"21,keyasint,omitempty"`
+}
+
+// MaxHeldRecordCount allows for the current record of each tag, and that from before a loss of writes.
+const MaxHeldRecordCount = 2 * MaxRobotImageCount
+
+// RecordID identifies the payload of a signed tag record.
+type RecordID [16]byte
+
+// ComputeRecordID returns the RecordID of record.
+func ComputeRecordID(record Signed[TagRecord]) RecordID {
+	digest := object.ComputeDigest(record.Payload)
+	return RecordID(digest[:len(RecordID{})])
 }
 
 // SignatureDomain implements Signable.

@@ -143,15 +143,15 @@ func (s *state) confirmWithdrawals(reference string, versions []object.Digest, r
 	return true
 }
 
-// ListLostWithdrawals returns the records with withdrawals that the registry signed up to counterFloor.
-func (s *Store) ListLostWithdrawals(counterFloor uint64) (lost []protocol.Signed[protocol.TagRecord], err error) {
+// ListWithdrawalRecords returns the signed records with withdrawals, including those from before a loss of writes.
+func (s *Store) ListWithdrawalRecords() (held []protocol.Signed[protocol.TagRecord], err error) {
 	records, err := s.ListTags()
 	for _, stored := range records {
 		for _, encoded := range [][]byte{stored.SignedBeforeLoss, stored.Signed} {
-			if signed, record := decodeTagRecord(encoded); record.ListAllWithdrawals() != "" && record.Sequence <= counterFloor {
-				lost = append(lost, signed)
+			if signed, record := decodeTagRecord(encoded); record.ListAllWithdrawals() != "" {
+				held = append(held, signed)
 			}
 		}
 	}
-	return lost, err
+	return held, err
 }

@@ -43,6 +43,7 @@ func (b Backup) Restore(ctx context.Context, config client.Config, options Resto
 	if err != nil {
 		return Report{}, err
 	}
+	metadata.MarkSurvivingRevocations(loaded.content.Records)
 	if err := b.mergeOtherSnapshots(ctx, &loaded.content); err != nil {
 		return Report{}, err
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // clusterLocalTables describe one set of nodes, their disks or their caches. A backup has every other table.
-var clusterLocalTables = []string{"nodes", "trust", "restore", "conversions", "packs", "pack-history", "retired-replicas", "collection", "artifacts", "latest-plan", "job-attempts", "leases", "backup-pins", lostWithdrawalTableName, returnedListTableName, eventTableName, WebhookProgressTableName, SoakTableName}
+var clusterLocalTables = []string{"nodes", "trust", "restore", "conversions", "packs", "pack-history", "retired-replicas", "collection", "artifacts", "latest-plan", "job-attempts", "leases", "backup-pins", lostWithdrawalTableName, eventTableName, WebhookProgressTableName, SoakTableName}
 
 // earlierReleaseGuard is the first record of a snapshot that releases 1 and 2 would misread. They do not check its
 // format version, but refuse a cluster-local record, with its key in the error.

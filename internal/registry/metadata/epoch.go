@@ -14,6 +14,8 @@ type epochState struct {
 	Epoch        uint64 `cbor:"1,keyasint"`
 	CounterFloor uint64 `cbor:"2,keyasint"`
 	IsFinished   bool   `cbor:"3,keyasint,omitempty"`
+	// PreviousFloor is the counter floor from before the epoch. Release 4 omits it.
+	PreviousFloor *uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // BeginEpoch advances the counters once for each epoch, past those that the forced recovery of that epoch may have lost.
@@ -32,13 +34,21 @@ func (s *CounterStore) BeginEpoch(ctx context.Context, epoch uint64) error {
 		if state.Epoch == epoch {
 			return state
 		}
-		return epochState{Epoch: epoch, CounterFloor: ComputeCounterFloor(floor)}
+		return epochState{Epoch: epoch, CounterFloor: ComputeCounterFloor(floor), PreviousFloor: &floor}
 	})
 	if err != nil || state.IsFinished {
 		return err
 	}
 
-	if err := s.AdvanceCounters(ctx, state.CounterFloor); errors.Is(err, ErrRestoring) {
+	// Another node may finish the epoch, serve and remove a node meanwhile. That revocation follows the unfinished record.
+	begun, err := table.Get(ctx, epochKey)
+	if err == nil && !begun.Value.IsFinished && state.PreviousFloor != nil {
+		err = s.store.Nodes.markSurvivingRevocations(ctx, *state.PreviousFloor, begun.Revision)
+	}
+	if err == nil {
+		err = s.AdvanceCounters(ctx, state.CounterFloor)
+	}
+	if errors.Is(err, ErrRestoring) {
 		return nil // The restore advances the counters itself.
 	} else if err != nil {
 		return err

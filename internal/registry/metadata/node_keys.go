@@ -24,6 +24,8 @@ type formerKey struct {
 	// NodeName is empty if only a robot has reported the revocation.
 	NodeName  string `cbor:"2,keyasint,omitempty"`
 	IsRevoked bool   `cbor:"3,keyasint,omitempty"`
+	// LastCounterFloor is nil until the revocation has survived a loss of writes. It is then the floor from before that loss.
+	LastCounterFloor *uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 func (s *NodeStore) openFormerKeyMirror(ctx context.Context) (err error) {
@@ -35,7 +37,14 @@ func (s *NodeStore) openFormerKeyMirror(ctx context.Context) (err error) {
 
 // mergeWith returns k with the facts of stored, which has the same number or is zero.
 func (k formerKey) mergeWith(stored formerKey) formerKey {
-	return formerKey{Number: k.Number, NodeName: cmp.Or(k.NodeName, stored.NodeName), IsRevoked: k.IsRevoked || stored.IsRevoked}
+	return formerKey{
+		Number: k.Number, NodeName: cmp.Or(k.NodeName, stored.NodeName), IsRevoked: k.IsRevoked || stored.IsRevoked,
+		LastCounterFloor: cmp.Or(k.LastCounterFloor, stored.LastCounterFloor),
+	}
+}
+
+func (s *NodeStore) getCachedFormerKey(number int) formerKey {
+	return s.formerKeyMirror.Get(strconv.Itoa(number)).Value
 }
 
 // prepareFormerKey adds to transaction that node gives up its key number. With isRevoked, it revokes all numbers of the node.
@@ -191,7 +200,7 @@ func isFormerKeyRecord(key string) bool { return strings.HasPrefix(key, formerKe
 func (s *NodeStore) restoreFormerKeys(ctx context.Context, records []protocol.MetadataRecord) error {
 	for _, key := range kv.DecodeRecords[formerKey](records, formerKeyTableName) {
 		if _, err := s.formerKeys.Update(ctx, key.Key, func(stored formerKey) formerKey {
-			stored.Number = key.Value.Number
+			stored.Number, stored.LastCounterFloor = key.Value.Number, nil // An unfinished restore may have been of a later snapshot.
 			return stored.mergeWith(key.Value)
 		}); err != nil {
 			return err
@@ -203,10 +212,12 @@ func (s *NodeStore) restoreFormerKeys(ctx context.Context, records []protocol.Me
 // mergeKeyRevocations is the part of MergeRevocations for the keys of nodes.
 func mergeKeyRevocations(restored, other []protocol.MetadataRecord) []protocol.MetadataRecord {
 	for _, key := range kv.DecodeRecords[formerKey](other, formerKeyTableName) {
-		if !key.Value.IsRevoked {
+		recordKey := formerKeyTableName + "/" + strconv.Itoa(key.Value.Number)
+		if !key.Value.IsRevoked || kv.FindValue[formerKey](restored, recordKey).IsRevoked {
 			continue
 		}
-		revoked := protocol.MetadataRecord{Key: formerKeyTableName + "/" + strconv.Itoa(key.Value.Number), Value: protocol.Marshal(key.Value)}
+		key.Value.LastCounterFloor = nil // The restore loses the node's last writes.
+		revoked := protocol.MetadataRecord{Key: recordKey, Value: protocol.Marshal(key.Value)}
 		restored = append(slices.DeleteFunc(restored, func(record protocol.MetadataRecord) bool { return record.Key == revoked.Key }), revoked)
 	}
 	return restored

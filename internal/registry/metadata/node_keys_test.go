@@ -64,3 +64,19 @@ func TestRemovalOfANodeOfRelease3RevokesTheNumberOfItsFirstRotation(t *testing.T
 	require.Equal(t, map[int]any{1: uint64(1), 2: "a"}, kv.FindValue[map[int]any](records, "former-node-keys/1"))
 	require.Equal(t, map[int]any{1: uint64(2), 2: "b", 3: true}, kv.FindValue[map[int]any](records, "former-node-keys/2"))
 }
+
+func TestRevocationFromALaterSnapshotHasNotSurvivedTheRestore(t *testing.T) {
+	t.Parallel()
+	store := metadatatest.NewStore(t)
+	require.NoError(t, store.Nodes.RecordKeyNumbers(t.Context(), protocol.KeyNumbers{"removed": 1}))
+	unmarked := exportRecords(t, store)
+	require.NoError(t, store.Counters.BeginEpoch(t.Context(), 1))
+	marked := exportRecords(t, store)
+	findKey := func(records []protocol.MetadataRecord) map[int]any {
+		return kv.FindValue[map[int]any](records, "former-node-keys/1")
+	}
+	require.NotEqual(t, findKey(unmarked), findKey(marked))
+
+	require.Equal(t, findKey(unmarked), findKey(metadata.MergeRevocations(nil, marked)))
+	require.Equal(t, findKey(marked), findKey(metadata.MergeRevocations(slices.Clone(marked), unmarked)))
+}

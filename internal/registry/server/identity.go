@@ -113,7 +113,7 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 	if err != nil {
 		return renewal, err
 	}
-	if err := n.recoverRevocationsOfRevokedNodes(ctx, leaf, request.Revocations, isCertified, renewal.CounterFloor); err != nil {
+	if err := n.recoverRevocationsOfRevokedNodes(ctx, leaf, request, isCertified, renewal.CounterFloor); err != nil {
 		return renewal, err
 	}
 

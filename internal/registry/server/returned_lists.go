@@ -62,18 +62,29 @@ func verifyReturnedRecord(signed protocol.Signed[protocol.TagRecord], trust prot
 	return record, nil
 }
 
+// getTrustOfRevokedNodes accepts the removed nodes whose lost writes a robot can hold, if its last contact was at counterFloor.
+func (n *Node) getTrustOfRevokedNodes(counterFloor uint64) protocol.Trust {
+	return n.Metadata.Trust.GetTrust().WithNodeKeys(n.Metadata.Trust.ListRevokedKeysWithLostWrites(counterFloor))
+}
+
 // recoverWithdrawalsOfRevokedNode applies protocol.RenewalRequest.ReturnedRecord, which may be zero. A removed machine can
-// still sign records, so only a robot whose renewal has been accepted can return one, and only of a repository that it may read.
+// still sign records, so only a robot whose renewal has been accepted can return one. It must have held the record at its
+// first contact after the loss, and may read its repository.
 func (n *Node) recoverWithdrawalsOfRevokedNode(ctx context.Context, robot metadata.Robot, signed protocol.Signed[protocol.TagRecord]) error {
 	if signed.IsZero() {
 		return nil
 	}
-	record, err := verifyReturnedRecord(signed, n.Metadata.Trust.GetTrust().WithNodeKeys(n.Metadata.Trust.ListRevokedKeys()))
+	firstContact, err := n.Metadata.Robots.GetRobotReturn(ctx, robot.PublicKey)
+	if err != nil {
+		return err
+	}
+	record, err := verifyReturnedRecord(signed, n.getTrustOfRevokedNodes(firstContact.PreviousFloor))
 	if err != nil {
 		return err
 	}
 	patterns := n.Metadata.Sites.GetCachedRepositories(protocol.TokenInfo{Site: robot.Site, Robot: robot.Name, Repositories: robot.Repositories})
-	if robot.IsRevoked || !patterns.ApplySiteData(protocol.ScopeSite, robot.Site).Allows(record.Repository) {
+	wasHeld := slices.Contains(firstContact.RecordIDs, protocol.ComputeRecordID(signed))
+	if robot.IsRevoked || !wasHeld || !patterns.ApplySiteData(protocol.ScopeSite, robot.Site).Allows(record.Repository) {
 		return protocol.Errorf(protocol.CodeForbidden, "robot %s of site %s may not return a record of %s", robot.Name, robot.Site, record.Reference())
 	}
 	return n.Metadata.Tags.RecoverWithdrawals(ctx, record)
@@ -96,12 +107,13 @@ func (n *Node) recoverRevocations(ctx context.Context, signedLists []signedList)
 // recoverRevocationsOfRevokedNodes applies the lists of removed and replaced nodes, whose writes are those that a forced quorum
 // loses. Such a machine can still sign lists. So only a robot from before the loss can return one, for its own site and with
 // its first renewal above counterFloor, which is a result of recoverRevocations.
-func (n *Node) recoverRevocationsOfRevokedNodes(ctx context.Context, leaf *x509.Certificate, signedLists []signedList, isCertified bool, counterFloor uint64) error {
+func (n *Node) recoverRevocationsOfRevokedNodes(ctx context.Context, leaf *x509.Certificate, request protocol.RenewalRequest, isCertified bool, counterFloor uint64) error {
 	if counterFloor == 0 {
 		return nil
 	}
 	site, publicKey, robots := leaf.Subject.OrganizationalUnit[0], leaf.RawSubjectPublicKeyInfo, n.Metadata.Robots
-	if hasReturned, err := robots.HasReturnedLists(ctx, publicKey, counterFloor); err != nil || hasReturned {
+	previous, err := robots.GetRobotReturn(ctx, publicKey)
+	if err != nil || previous.CounterFloor >= counterFloor {
 		return err
 	}
 	if err := robots.SyncRobots(ctx); err != nil {
@@ -115,16 +127,16 @@ func (n *Node) recoverRevocationsOfRevokedNodes(ctx context.Context, leaf *x509.
 		return nil
 	}
 
-	if _, err := robots.RecoverRevocations(ctx, n.selectListsOfRevokedNodes(site, signedLists)); err != nil {
+	if _, err := robots.RecoverRevocations(ctx, n.selectListsOfRevokedNodes(site, request.Revocations, previous.CounterFloor)); err != nil {
 		return err
 	}
-	return robots.RecordReturnedLists(ctx, publicKey, counterFloor)
+	return robots.RecordRobotReturn(ctx, publicKey, counterFloor, request.HeldRecordIDs[:min(len(request.HeldRecordIDs), protocol.MaxHeldRecordCount)])
 }
 
 // selectListsOfRevokedNodes returns those for site, without what would revoke a node or widen the site's access.
-func (n *Node) selectListsOfRevokedNodes(site string, signedLists []signedList) (lists []protocol.RevocationList) {
+func (n *Node) selectListsOfRevokedNodes(site string, signedLists []signedList, previousFloor uint64) (lists []protocol.RevocationList) {
 	patterns := n.Metadata.Sites.GetCachedRepositories(protocol.TokenInfo{Site: site})
-	for _, list := range selectValidLists(signedLists, n.Metadata.Trust.GetTrust().WithNodeKeys(n.Metadata.Trust.ListRevokedKeys())) {
+	for _, list := range selectValidLists(signedLists, n.getTrustOfRevokedNodes(previousFloor)) {
 		if list.NodeKeys = nil; !patterns.Includes(list.Access.Repositories) {
 			list.Access = protocol.SiteAccess{}
 		}
