@@ -2,18 +2,25 @@
 
 **Found by.** An independent model's review of the documented limits.
 
-**How it showed.** Three kinds of directory can still sign tags: those of the old cluster after a restore, unused ones from `--keys-from`, and that of a removed node of release 3. None is fixed.
+**How it showed.** Three kinds of directory can still sign tags: those of the old cluster after a restore, unused ones from `--keys-from`, and that of a removed node of release 3. The first is fixed.
 
 ## The old cluster's machines
 
-**Attempt.** The confirmation revoked every key number below those of the restored nodes. A robot that had enrolled after the snapshot, and was off during the restore, was then refused for good
+**First attempt.** The confirmation revoked every key number below those of the restored nodes. A robot that had enrolled after the snapshot, and was off during the restore, was then refused for good
 with `is not enrolled in this registry`. `TestRobotThatTheSnapshotLacksReturnsAfterTheConfirmation` shows that, and the change was removed.
 
 **Why.** That robot has only a certificate from an old node, and so has whoever holds the old machine. The registry accepts both or neither. Every restore can have such robots, and a lost machine is
 rarely a stolen one. The same holds for the withdrawals that robots return, and for archives, which old nodes have signed. Only the operator knows when the robots have returned, and a retirement is that statement.
 
-**Not tried.** Revoking the keys only on robots, while the registry still accepts old certificates and returned records. The old machine could then read images but release none.
-It would void every archive at each restore.
+**Fix.** The confirmation supersedes the old keys: robots, archives and commands treat them as revoked, but the registry still accepts the certificates, lists and records that they have signed.
+That covers every number below those of the new nodes, and every other that the snapshot knew as assigned. A list says which of its keys are only superseded, because a repeated restore would otherwise
+take them for removals, and lock out the same robots. The hold keeps the old keys, so that an operator who finds the old disks can still return to them.
+
+**Cost.** Each restore with `--keys-from` voids the archives that were saved before it, at robots that have heard of it. A site's list grows by about 40 bytes for each old or skipped number and 16 for each robot, until a retirement.
+A robot that has heard a confirmation never returns to the old cluster, so a drill must reach no robot that is in use.
+
+**What no fix can cover.** By the argument above, an old machine can still pose as a robot that the snapshot lacks: it can read that site's images, and return revocations. It releases nothing.
+If both the secrets and the snapshot precede a machine's directory, its number is that of a new node or a spare one, as below.
 
 ## Directories from `--keys-from`
 
@@ -21,10 +28,14 @@ The command has no cluster to ask, and its source may be read-only or one of sev
 directory has exactly the numbers that the next restore takes. Revoking unclaimed numbers would revoke that restore's nodes, and robots would refuse them. A random choice among 24 spare keys makes
 two sets of three nodes overlap in a third of the cases, and no removal could know it either. Such a directory is as secret as the copy from which it came.
 
+Could robots accept only the numbers that the cluster has in use? They must also follow a restore, for which the lost cluster can announce nothing. An unused directory is byte for byte what that restore
+would start with, so a robot that refuses one refuses the other. A restore from a later copy supersedes it, and so does a rotation.
+
 ## The shared key of release 3
 
 All nodes hold it, and robots accept no other. It can be withdrawn only after each remaining node has a key that the removed one lacks, and robots accept a new key only from the offline
 update key. Nothing on the nodes can replace that, because the removed machine has whatever they have. So every fix needs the offline secrets and a new directory for each node, which is a rotation.
 `cluster remove` and `replace` name it. Making `cluster status` fail until then would protect nothing, and would break the health check between the rotation's own restarts.
 
-**Test.** `TestKnownIssueRestoreRevokesNoMachineOfTheOldCluster`, `TestClusterOfRelease3GetsOwnKeysWithItsFirstRotation`.
+**Test.** `TestRobotRefusesTheOldMachinesAfterTheConfirmation`, `TestRobotOutlastsARepeatedRestoreThatAnotherRobotReports`, `TestRestoreWithOutdatedSecretsEndsTheKeysThatTheSnapshotKnows`,
+`TestKnownIssueUnusedDirectoryForARestoreCanSignTags`, `TestClusterOfRelease3GetsOwnKeysWithItsFirstRotation`.

@@ -55,7 +55,8 @@ func (s *BackupStore) ExportRecords(ctx context.Context) (exported []protocol.Me
 	if kv.FindValue[int](exported, formatVersionRecordKey) >= Release3FormatVersion {
 		exported = slices.Insert(exported, 0, earlierReleaseGuard)
 	}
-	return exported, errors.Join(recordsErr, versionsErr)
+	exported, numberErr := s.store.Nodes.setExportedKeyNumber(ctx, exported)
+	return exported, errors.Join(recordsErr, versionsErr, numberErr)
 }
 
 // findSupersededEnrollments returns the keys of the enrollments that release 1 left under the former names of robots.
