@@ -58,6 +58,7 @@ type etcdInstance struct {
 	// linkedCount is the result of countLinkedNodes for them.
 	linkedCount atomic.Int64
 
+	history       historyMeter
 	checksums     *checksum.Tracker
 	scrubRequests chan struct{}
 	damage        atomic.Pointer[error]
@@ -152,6 +153,7 @@ func buildEtcdConfig(config Config, path string) *embed.Config {
 	result.TlsMinVersion = "TLS1.3"
 	result.TickMs, result.ElectionMs = uint(heartbeatInterval/time.Millisecond), uint(electionTimeout/time.Millisecond)
 	result.AutoCompactionMode, result.AutoCompactionRetention = embed.CompactorModePeriodic, compactionRetention
+	result.SnapshotCount = snapshotEntryCount
 	result.BackendBatchInterval = time.Hour // See checksum.Tracker.RunCommits.
 	// At its own quota, etcd refuses every transaction that writes a key, and each deletion here does. See Member.IsFull.
 	result.QuotaBackendBytes = -1

@@ -29,7 +29,7 @@ const (
 	compactionTimeout  = 5 * time.Minute
 )
 
-// runMaintenance evicts the members of removed nodes and bounds the database file, until ctx ends.
+// runMaintenance evicts the members of removed nodes and bounds the database file and Raft's log, until ctx ends.
 func (m *Member) runMaintenance(ctx context.Context) {
 	var quotaCheckTime time.Time
 	var defragmentedBytes int64
@@ -39,6 +39,7 @@ func (m *Member) runMaintenance(ctx context.Context) {
 		if !instance.isServing() {
 			continue
 		}
+		instance.compactRaftLog(maxRaftLogBytes)
 		m.recordAppliedVoters(ctx, instance)
 		nodes := m.ListNodes()
 		_, err := callEtcd(ctx, instance, func(ctx context.Context) (_ struct{}, err error) {
@@ -49,7 +50,7 @@ func (m *Member) runMaintenance(ctx context.Context) {
 				defragmentedBytes, err = instance.shrinkDatabase(defragmentedBytes)
 				defragmentationTime = time.Now().Add(rand.N(maxDefragmentationInterval))
 			}
-			return struct{}{}, errors.Join(err, instance.clearAlarms(ctx), m.evictRemovedNodes(ctx, instance, nodes))
+			return struct{}{}, errors.Join(err, instance.compactHistory(ctx, time.Now()), instance.clearAlarms(ctx), m.evictRemovedNodes(ctx, instance, nodes))
 		})
 		if err != nil && ctx.Err() == nil {
 			m.config.Logger.Warn("metadata maintenance failed and will be repeated", "error", err)

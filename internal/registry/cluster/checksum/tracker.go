@@ -41,6 +41,8 @@ type Tracker struct {
 	stored storedRange
 	// pending is the next checkpoint to store, once history has reached it.
 	pending checkpoint
+	// writtenBytes is the result of GetWrittenBytes.
+	writtenBytes atomic.Int64
 	// needsCommit is set after each applied entry, once its checksums are stored.
 	needsCommit atomic.Bool
 }
@@ -105,6 +107,7 @@ func (t *Tracker) applyEvents(events []*mvccpb.Event) {
 
 	for _, event := range events {
 		t.history.applyRow(event.Kv)
+		t.writtenBytes.Add(int64(len(event.Kv.Key) + len(event.Kv.Value)))
 	}
 }
 
@@ -198,6 +201,9 @@ func (t *Tracker) GetRecordBytes() int64 {
 	defer t.mutex.RUnlock()
 	return t.history.recordBytes
 }
+
+// GetWrittenBytes returns the size of the keys and values that the server has written since its start.
+func (t *Tracker) GetWrittenBytes() int64 { return t.writtenBytes.Load() }
 
 // VerifyRows checks rows that the server returned at revision. It fails with ErrUnknownRow or the error of ctx.
 func (t *Tracker) VerifyRows(ctx context.Context, revision int64, rows []*mvccpb.KeyValue) error {
