@@ -7,23 +7,26 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestGCPercentRisesOnlyWhileCyclesAreFrequentAndExpensive(t *testing.T) {
+func TestGCPercentRisesWithinItsBudgetWhileCyclesWouldBeFrequentAndExpensive(t *testing.T) {
 	t.Parallel()
 	var tuner gcTuner
+	var allocatedBytes uint64
 	now := time.Now()
 	for index, step := range []struct {
-		delay                 time.Duration
-		cycleCount, scanBytes uint64
-		expected              int
+		delay                            time.Duration
+		addedBytes, liveBytes, scanBytes uint64
+		expected                         int
 	}{
-		{time.Second, 1, 1 << 20, nodeGCPercent},
-		{time.Second, 2, 1 << 20, nodeGCPercent},
-		{time.Minute, 3, minBurstScanBytes, nodeGCPercent},
-		{time.Second, 4, minBurstScanBytes, burstGCPercent},
-		{burstDuration / 2, 5, minBurstScanBytes, burstGCPercent},
-		{burstDuration / 2, 5, minBurstScanBytes, nodeGCPercent},
+		{time.Second, 1 << 30, 1 << 30, 1 << 20, nodeGCPercent},
+		{time.Second, 1 << 30, 1 << 30, 1 << 20, nodeGCPercent},
+		{time.Second, 10 << 20, 1 << 30, minBurstScanBytes, nodeGCPercent},
+		{time.Second, 100 << 20, 1 << 30, minBurstScanBytes, 175},
+		{time.Second, 0, 200 << 20, minBurstScanBytes, maxBurstGCPercent},
+		{time.Second, 0, 8 << 30, minBurstScanBytes, nodeGCPercent},
+		{burstDuration / 2, 0, 1 << 30, minBurstScanBytes, 175},
+		{burstDuration / 2, 0, 1 << 30, minBurstScanBytes, nodeGCPercent},
 	} {
-		now = now.Add(step.delay)
-		require.Equal(t, step.expected, tuner.selectPercent(now, step.cycleCount, step.scanBytes), "step %d", index)
+		now, allocatedBytes = now.Add(step.delay), allocatedBytes+step.addedBytes
+		require.Equal(t, step.expected, tuner.selectPercent(now, heapSample{allocatedBytes, step.liveBytes, step.scanBytes}), "step %d", index)
 	}
 }

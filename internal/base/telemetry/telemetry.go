@@ -5,6 +5,7 @@ package telemetry
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -21,12 +22,31 @@ const (
 	ReadinessPattern = "GET /readyz"
 )
 
-// Gauges collects the gauges of one scrape.
-type Gauges struct{ metrics []prometheus.Metric }
+// Gauges collects the gauges of one scrape. A node has several for each site, so they bypass the checks of a prometheus.Registry.
+type Gauges struct {
+	families map[string]*dto.MetricFamily
+	// labelPairs is the form of labels, which consecutive gauges share.
+	labels     prometheus.Labels
+	labelPairs []*dto.LabelPair
+}
 
-// Add records one value. labels may be nil.
+// Add records one value. labels may be nil, and must differ from those of the earlier values of name.
 func (g *Gauges) Add(name, help string, value int64, labels prometheus.Labels) {
-	g.metrics = append(g.metrics, prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.GaugeValue, float64(value)))
+	if !maps.Equal(labels, g.labels) {
+		g.labels, g.labelPairs = maps.Clone(labels), nil
+		for _, label := range slices.Sorted(maps.Keys(labels)) {
+			g.labelPairs = append(g.labelPairs, &dto.LabelPair{Name: new(label), Value: new(labels[label])})
+		}
+	}
+	if g.families == nil {
+		g.families = map[string]*dto.MetricFamily{}
+	}
+	family := g.families[name]
+	if family == nil {
+		family = &dto.MetricFamily{Name: new(name), Help: new(help), Type: dto.MetricType_GAUGE.Enum()}
+		g.families[name] = family
+	}
+	family.Metric = append(family.Metric, &dto.Metric{Label: g.labelPairs, Gauge: &dto.Gauge{Value: new(float64(value))}})
 }
 
 // AddFlag records a condition as 0 or 1.
@@ -41,23 +61,19 @@ func (g *Gauges) AddFlag(name, help string, isSet bool, labels prometheus.Labels
 // NewMetricsHandler serves the gauges that readGauges adds, and the metrics of the default registry whose names
 // have none of omittedPrefixes.
 func NewMetricsHandler(readGauges func(context.Context, *Gauges), omittedPrefixes ...string) http.Handler {
-	defaultMetrics := prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
-		families, err := prometheus.DefaultGatherer.Gather()
-		return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool {
-			return slices.ContainsFunc(omittedPrefixes, func(prefix string) bool { return strings.HasPrefix(family.GetName(), prefix) })
-		}), err
-	})
-
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var gauges Gauges
 		readGauges(request.Context(), &gauges)
-		registry := prometheus.NewRegistry()
-		registry.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
-			for _, metric := range gauges.metrics {
-				output <- metric
-			}
-		}))
-		promhttp.HandlerFor(prometheus.Gatherers{defaultMetrics, registry}, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
+		gatherMetrics := func() ([]*dto.MetricFamily, error) {
+			families, err := prometheus.DefaultGatherer.Gather()
+			families = slices.DeleteFunc(families, func(family *dto.MetricFamily) bool {
+				return slices.ContainsFunc(omittedPrefixes, func(prefix string) bool { return strings.HasPrefix(family.GetName(), prefix) })
+			})
+			families = slices.AppendSeq(families, maps.Values(gauges.families))
+			slices.SortFunc(families, func(left, right *dto.MetricFamily) int { return strings.Compare(left.GetName(), right.GetName()) })
+			return families, err
+		}
+		promhttp.HandlerFor(prometheus.GathererFunc(gatherMetrics), promhttp.HandlerOpts{}).ServeHTTP(writer, request)
 	})
 }
 

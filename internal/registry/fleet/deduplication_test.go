@@ -20,11 +20,16 @@ func TestStoredSiteHasEachDistinctStateOnce(t *testing.T) {
 			PreviousVersions: []protocol.Reference{{Repository: "app", Digest: digest}}, Agent: protocol.AgentInfo{Platform: "linux/arm64"}, KeyID: protocol.KeyID(index),
 		}
 	}
-	stored := protocol.Marshal(expected.deduplicateRobots())
-	require.Less(t, len(stored), len(protocol.Marshal(expected))/2)
+	size := len(protocol.Marshal(expected)) / 2
+	for _, hasFormat5 := range []bool{false, true} {
+		stored := buildStoredRecord(expected, hasFormat5).encoded
+		require.Less(t, len(stored), size)
+		size = len(stored)
 
-	var actual siteRecord
-	require.NoError(t, protocol.Unmarshal(stored, &actual))
-	actual.Expand()
-	require.Equal(t, expected, actual)
+		var actual siteRecord
+		require.NoError(t, protocol.Unmarshal(stored, &actual))
+		require.Equal(t, hasFormat5, actual.Robots["robot-0"].PreviousVersions == nil, "release 4 reads only that field")
+		actual.Expand()
+		require.Equal(t, expected, actual)
+	}
 }

@@ -39,12 +39,24 @@ type activityCursor struct {
 	Version     uint64 `cbor:"2,keyasint"`
 	// PreviousCounts, in the second poll of a restarted node, returns the byte counts of its previous process, by site.
 	PreviousCounts map[string]siteCounts `cbor:"3,keyasint,omitempty"`
+	// AcceptsEncodedSites is false for a node of release 4 or earlier.
+	AcceptsEncodedSites bool `cbor:"4,keyasint,omitempty"`
 }
 
 type activityChanges struct {
 	Cursor    activityCursor          `cbor:"1,keyasint"`
 	UnixMilli int64                   `cbor:"2,keyasint"`
 	Sites     map[string]siteActivity `cbor:"3,keyasint,omitempty"`
+	// EncodedSites, unless nil, is the result of encodeActivity, and replaces Sites.
+	EncodedSites []byte `cbor:"4,keyasint,omitempty"`
+}
+
+func (t *activityTable) answerPoll(ctx context.Context, cursor activityCursor) (activityChanges, error) {
+	changes, err := t.listChanges(ctx, cursor)
+	if cursor.AcceptsEncodedSites {
+		changes.Sites, changes.EncodedSites = nil, encodeActivity(changes.Sites)
+	}
+	return changes, err
 }
 
 func (t *activityTable) listChanges(_ context.Context, cursor activityCursor) (activityChanges, error) {
@@ -56,7 +68,8 @@ func (t *activityTable) listChanges(_ context.Context, cursor activityCursor) (a
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 
-	changes := activityChanges{activityCursor{Incarnation: t.self.incarnation, Version: t.self.version}, time.Now().UnixMilli(), map[string]siteActivity{}}
+	changes := activityChanges{Cursor: activityCursor{Incarnation: t.self.incarnation, Version: t.self.version}, UnixMilli: time.Now().UnixMilli()}
+	changes.Sites = make(map[string]siteActivity, min(uint64(len(t.self.sites)), t.self.version-cursor.Version))
 	for site, activity := range t.self.sites {
 		if cursor.Incarnation != t.self.incarnation || activity.version > cursor.Version {
 			changes.Sites[site] = activity
@@ -88,7 +101,7 @@ func (s *Service) pollNodes(ctx context.Context, running *sync.WaitGroup) {
 			continue
 		}
 		node.isPolling = true
-		endpoint, cursor := node.endpoint, activityCursor{node.incarnation, node.version, node.previousCounts}
+		endpoint, cursor := node.endpoint, activityCursor{Incarnation: node.incarnation, Version: node.version, PreviousCounts: node.previousCounts, AcceptsEncodedSites: true}
 		running.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 			defer cancel()
@@ -99,6 +112,9 @@ func (s *Service) pollNodes(ctx context.Context, running *sync.WaitGroup) {
 }
 
 func (t *activityTable) finishPoll(node *nodeActivity, changes activityChanges, err error) {
+	if err == nil && changes.EncodedSites != nil {
+		changes.Sites, err = decodeActivity(changes.EncodedSites)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if node.isPolling, node.previousCounts = false, nil; err != nil {
@@ -125,7 +141,7 @@ func (s *Service) Now() time.Time {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 
-	times := []time.Time{time.Now().Round(0)}
+	times := append(make([]time.Time, 0, metadata.MaxNodeCount), time.Now().Round(0))
 	for _, node := range t.nodes {
 		if node.endpoint != "" && !node.pollTime.IsZero() {
 			times = append(times, node.nodeTime.Add(time.Since(node.pollTime)))
@@ -140,12 +156,22 @@ func (s *Service) observeCheckpoint(record kv.Record[cbor.RawMessage]) {
 	if !record.Exists() {
 		return
 	}
-	var sites map[string]siteActivity
-	if err := protocol.Unmarshal(record.Value, &sites); err != nil {
+	sites, err := decodeCheckpoint(record.Value)
+	if err != nil {
 		s.config.Logger.Warn("saved uplink usage is ignored", "key", record.Key, "error", err)
 		return
 	}
 	s.activity.applyCheckpoint(record.Key, sites)
+}
+
+// decodeCheckpoint reads a map of sites or, from metadata format 5, a byte string of encodeActivity.
+func decodeCheckpoint(value cbor.RawMessage) (sites map[string]siteActivity, err error) {
+	var encoded []byte
+	if protocol.Unmarshal(value, &encoded) == nil {
+		return decodeActivity(encoded)
+	}
+	err = protocol.Unmarshal(value, &sites)
+	return sites, err
 }
 
 // applyCheckpoint takes from a saved record what is newer than this node's knowledge, as at a start or after a restore.
@@ -234,8 +260,7 @@ func (s *Service) saveCheckpoint(ctx context.Context) {
 }
 
 func (s *Service) saveSites(ctx context.Context, keySuffix string, sites map[string]siteActivity) (isSaved bool) {
-	write := s.checkpoints.table.Put(s.config.NodeName+"/"+keySuffix, protocol.Marshal(sites))
-	if _, err := s.store.KV.Commit(ctx, kv.Transaction{Then: []kv.Operation{write}}); err != nil {
+	if err := s.writeCheckpoint(ctx, s.config.NodeName+"/"+keySuffix, sites); err != nil {
 		s.config.Logger.Warn("uplink usage was not saved", "error", err)
 		return false
 	}
@@ -243,4 +268,17 @@ func (s *Service) saveSites(ctx context.Context, keySuffix string, sites map[str
 		s.activity.savedBytes[site] = activity.TotalBytes
 	}
 	return true
+}
+
+func (s *Service) writeCheckpoint(ctx context.Context, key string, sites map[string]siteActivity) error {
+	hasFormat5, err := s.store.Format.HasRelease5Format(ctx)
+	if err != nil {
+		return err
+	}
+	var value any = sites
+	if hasFormat5 {
+		value = encodeActivity(sites)
+	}
+	_, err = s.store.KV.Commit(ctx, kv.Transaction{Then: []kv.Operation{s.checkpoints.table.Put(key, protocol.Marshal(value))}})
+	return err
 }

@@ -17,7 +17,7 @@ func TestRestartedNodeRecoversUplinkCountsFromAnotherNode(t *testing.T) {
 	survivor := openTestFleet(t, crashing.store, "survivor")
 	survivor.activity.setNodes([]metadata.Node{{Name: "node", Endpoint: "node"}})
 	pollUplinkBytes := func(node *testFleet, cursor activityCursor) int64 {
-		changes, err := node.activity.listChanges(t.Context(), cursor)
+		changes, err := node.activity.answerPoll(t.Context(), cursor)
 		require.NoError(t, err)
 		survivor.activity.finishPoll(survivor.activity.nodes["node"], changes, nil)
 		return survivor.getStatus().Sites[0].UplinkBytes
@@ -29,7 +29,7 @@ func TestRestartedNodeRecoversUplinkCountsFromAnotherNode(t *testing.T) {
 	restarted.activity.updateSite("depot", func(activity *siteActivity) { activity.addBytes(1, formatMonth(time.Now())) })
 	pollUplinkBytes(restarted, activityCursor{})
 	polled := survivor.activity.nodes["node"]
-	cursor := activityCursor{polled.incarnation, polled.version, polled.previousCounts}
+	cursor := activityCursor{Incarnation: polled.incarnation, Version: polled.version, PreviousCounts: polled.previousCounts, AcceptsEncodedSites: true}
 	for range 2 { // Each other node returns the counts.
 		require.EqualValues(t, 1001, pollUplinkBytes(restarted, cursor))
 		require.EqualValues(t, 1001, restarted.activity.sumActivity("depot", time.Now()).MonthBytes)

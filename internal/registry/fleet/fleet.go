@@ -107,7 +107,7 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.ChangeUplinkSettings, s.changeUplinkSettings)
 	access.Register(router, protocol.RevokeRobot, s.revokeRobot)
 	access.Register(router, protocol.ListRelatedRobots, s.listRelatedRobots)
-	access.Register(router, activityRoute, s.activity.listChanges)
+	access.Register(router, activityRoute, s.activity.answerPoll)
 	router.ObserveRequests(s.meter.ObserveRequest)
 }
 

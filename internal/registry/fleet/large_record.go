@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"context"
 	"maps"
 	"slices"
 
@@ -47,19 +46,23 @@ type storedRecord struct {
 	encoded, uncompressed []byte
 }
 
-func (s *Service) buildStoredRecord(ctx context.Context, record siteRecord) (storedRecord, error) {
-	record = record.deduplicateRobots()
+// shortenRecord returns r in the stored form of metadata format 5 or of an earlier one, but not compressed.
+func (r siteRecord) shortenRecord(hasFormat5 bool) siteRecord {
+	if r = r.deduplicateRobots(); hasFormat5 {
+		r.shortenPreviousVersions()
+	}
+	return r
+}
+
+func buildStoredRecord(record siteRecord, hasFormat5 bool) storedRecord {
+	record = record.shortenRecord(hasFormat5)
 	encoded := protocol.Marshal(record)
 	stored := storedRecord{value: record, encoded: encoded, uncompressed: encoded}
-	if len(encoded) < minCompressedRecordSize {
-		return stored, nil
-	}
-	isUpgraded, err := s.store.Format.HasRelease5Format(ctx)
-	if isUpgraded {
+	if hasFormat5 && len(encoded) >= minCompressedRecordSize {
 		stored.value = record.compressRobots()
 		stored.encoded = protocol.Marshal(stored.value)
 	}
-	return stored, err
+	return stored
 }
 
 func (r siteRecord) compressRobots() siteRecord {

@@ -173,6 +173,7 @@ func (s *Service) pollSockets(context.Context) { s.recordSamples(s.meter.takeSam
 
 func (s *Service) recordSamples(samples []trafficSample) {
 	now := s.Now()
+	month := formatMonth(now)
 	for _, sample := range samples {
 		var contactTime int64
 		if !sample.receiveTime.IsZero() {
@@ -181,7 +182,7 @@ func (s *Service) recordSamples(samples []trafficSample) {
 
 		uplinkByteCounter.WithLabelValues(sample.site).Add(float64(sample.byteCount))
 		s.activity.updateSite(sample.site, func(activity *siteActivity) {
-			activity.addBytes(sample.byteCount, formatMonth(now))
+			activity.addBytes(sample.byteCount, month)
 			activity.MonthBytes -= sample.unmeteredBytes
 			activity.pruneMonths(s.getArchiveUptime())
 			activity.ContactTime = max(validateTime(activity.ContactTime, now), contactTime)

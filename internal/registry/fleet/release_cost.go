@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"sync"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -12,6 +13,9 @@ import (
 
 // maxMeteredTagCount limits the releases for which a node keeps a counter of every site.
 const maxMeteredTagCount = 32
+
+// From minSharedBaselineSiteCount sites on, the releases of one pollInterval share a baseline. The counts are that old anyway.
+const minSharedBaselineSiteCount = 1000
 
 // releaseBaseline has each site's uplink bytes at the time of a release. It is immutable.
 type releaseBaseline struct {
@@ -50,12 +54,17 @@ func (m *releaseMeter) observeSite(record kv.Record[siteRecord]) {
 
 // recordBaselines takes a baseline at each release of a followed tag, until waitForUpdate fails.
 func (s *Service) recordBaselines(ctx context.Context, waitForUpdate func(context.Context) (protocol.TagEvent, error)) {
+	var totalBytes []int64
+	var sumTime time.Time
 	for event, err := waitForUpdate(ctx); err == nil; event, err = waitForUpdate(ctx) {
 		if event.Sequence != event.ReleaseSequence || !s.releases.followedTags.Contains(event.Reference()) {
 			continue
 		}
 
-		s.releases.baselines.Add(event.Reference(), releaseBaseline{event.ReleaseSequence, s.releases.sumTotalBytes(s.activity)})
+		if len(totalBytes) < minSharedBaselineSiteCount || time.Since(sumTime) >= pollInterval {
+			totalBytes, sumTime = s.releases.sumTotalBytes(s.activity), time.Now()
+		}
+		s.releases.baselines.Add(event.Reference(), releaseBaseline{event.ReleaseSequence, totalBytes})
 	}
 }
 

@@ -82,6 +82,8 @@ type robotRecord struct {
 	// FallbackImages has, for each reference, the versions that the robot ran before its active one, oldest first: those to
 	// which it may return if that fails, or else the last. They differ from PreviousVersions if a ready version was skipped.
 	FallbackImages []replacedImage `cbor:"110,keyasint,omitempty"`
+	// PreviousDigests is set only in the stored form, instead of PreviousVersions, whose digests are encoded as text.
+	PreviousDigests []versionDigest `cbor:"111,keyasint,omitempty"`
 	// UnprovenChainLength is the TrustVersion.ChainLength of the leader that reported the robot, if the registry lacked
 	// some of those key changes. The robots of a LAN relay them to each other.
 	UnprovenChainLength int `cbor:"60,keyasint,omitempty"`

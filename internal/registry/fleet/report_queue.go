@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
@@ -32,6 +34,10 @@ type reportQueue struct {
 	sites map[string]siteReports
 	// nextWriteTimes delays the sites whose latest record was large.
 	nextWriteTimes map[string]time.Time
+	// deferred has the reports of deferProgress, whose sites are not in sites. A site's deadline stays until its next write.
+	deferred          map[string]siteReports
+	progressDeadlines map[string]time.Time
+	progressWrites    *rate.Limiter
 }
 
 func (q *reportQueue) addReport(site, leaseKey string, report leaseReport) {
@@ -44,8 +50,9 @@ func (q *reportQueue) addReport(site, leaseKey string, report leaseReport) {
 func (q *reportQueue) getSiteLocked(site string) siteReports {
 	if q.sites == nil {
 		q.sites, q.nextWriteTimes = map[string]siteReports{}, map[string]time.Time{}
+		q.deferred, q.progressDeadlines, q.progressWrites = map[string]siteReports{}, map[string]time.Time{}, rate.NewLimiter(progressWritesPerSecond, progressWriteBurst)
 	}
-	if q.sites[site] == nil {
+	if q.resumeSiteLocked(site); q.sites[site] == nil {
 		q.sites[site] = siteReports{}
 	}
 	return q.sites[site]
@@ -57,6 +64,11 @@ func (q *reportQueue) takeReports() map[string]siteReports {
 	defer q.mutex.Unlock()
 
 	maps.DeleteFunc(q.nextWriteTimes, func(_ string, writeTime time.Time) bool { return time.Until(writeTime) <= 0 })
+	for site, deadline := range q.progressDeadlines {
+		if time.Until(deadline) <= 0 {
+			q.resumeSiteLocked(site)
+		}
+	}
 	taken := map[string]siteReports{}
 	for site, reports := range q.sites {
 		if _, isDelayed := q.nextWriteTimes[site]; !isDelayed {
@@ -83,6 +95,7 @@ func (q *reportQueue) returnReports(unwritten map[string]siteReports) {
 func (q *reportQueue) delaySite(site string, writtenBytes int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	delete(q.progressDeadlines, site)
 	q.nextWriteTimes[site] = time.Now().Add(time.Duration(writtenBytes) * time.Second / siteWriteRate)
 }
 
@@ -112,7 +125,8 @@ func (s *Service) saveReports(ctx context.Context) (hasMore bool) {
 // saveTransaction writes sites of unwritten until it reaches maxSize, deletes them from it, and returns the size of their records.
 func (s *Service) saveTransaction(ctx context.Context, unwritten map[string]siteReports, maxSize int, findLayers layerLookup, findRecords recordLookup) (batchSize int, err error) {
 	counterFloor, err := s.store.Counters.GetCounterFloor(ctx)
-	if err := errors.Join(err, s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx)); err != nil {
+	hasFormat5, formatErr := s.store.Format.HasRelease5Format(ctx)
+	if err := errors.Join(err, formatErr, s.store.Robots.SyncRobots(ctx), s.sites.mirror.Sync(ctx)); err != nil {
 		return 0, err
 	}
 
@@ -123,19 +137,20 @@ func (s *Service) saveTransaction(ctx context.Context, unwritten map[string]site
 			return 0, err
 		}
 		stored := s.sites.mirror.Get(site)
-		sizes[site] = 0
 		adjusted := stored.Value.adjustToFloor(counterFloor)
-		record, err := s.buildStoredRecord(ctx, s.applyReports(site, adjusted, reports, findLayers, findRecords))
-		if err == nil && len(record.encoded) > maxSiteRecordSize {
+		if reports.changesOnlyProgress(adjusted) && s.reports.deferProgress(site, reports, time.Now()) {
+			delete(unwritten, site)
+			continue
+		}
+		sizes[site] = 0
+		record := buildStoredRecord(s.applyReports(site, adjusted, reports, findLayers, findRecords), hasFormat5)
+		if len(record.encoded) > maxSiteRecordSize {
 			s.config.Logger.Warn("a site's status exceeds the limit, so its robots count as outdated", "site", site, "size", len(record.encoded), "limit", maxSiteRecordSize)
 			oversizedReports[site], sizes[site] = reports, len(record.encoded)
-			record, err = s.buildStoredRecord(ctx, adjusted.markUnsaved(reports))
-		}
-		if err != nil {
-			return 0, err
+			record = buildStoredRecord(adjusted.markUnsaved(reports), hasFormat5)
 		}
 
-		if !slices.Equal(record.uncompressed, protocol.Marshal(stored.Value.deduplicateRobots())) {
+		if !slices.Equal(record.uncompressed, protocol.Marshal(stored.Value.shortenRecord(hasFormat5))) {
 			transaction.If, transaction.Then = append(transaction.If, s.sites.table.IfUnchanged(stored)), append(transaction.Then, s.sites.table.Put(site, record.value))
 			sizes[site], batchSize = max(sizes[site], len(record.encoded)), batchSize+len(record.encoded)
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"slices"
 	"syscall"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/telemetry"
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -55,7 +58,7 @@ func buildTargetSite(store *metadata.Store, siteIndex int) (writes []kv.Operatio
 			PreviousVersions: []protocol.Reference{{Repository: tag.Repository, Digest: object.Digest{2, version}}},
 		}
 	}
-	return append(writes, kv.NewTable[siteRecord](store.KV, "site-status").Put(site, record.deduplicateRobots()))
+	return append(writes, kv.NewTable[siteRecord](store.KV, "site-status").Put(site, record.shortenRecord(true)))
 }
 
 func storeTargetFleet(b *testing.B, backend kv.Backend) {
@@ -101,7 +104,7 @@ func recordTargetActivity(f *testFleet) {
 		require.NoError(f, f.checkpoints.mirror.Sync(f.Context()))
 		if nodeIndex > 0 {
 			var changes activityChanges
-			sent, _ := node.activity.listChanges(f.Context(), activityCursor{})
+			sent, _ := node.activity.answerPoll(f.Context(), activityCursor{AcceptsEncodedSites: true})
 			require.NoError(f, protocol.Unmarshal(protocol.Marshal(sent), &changes))
 			f.activity.finishPoll(f.activity.nodes[node.config.NodeName], changes, nil)
 			f.activity.nodes[node.config.NodeName].pollTime = time.Now().Add(time.Hour) // No further poll runs.
@@ -169,8 +172,9 @@ func BenchmarkTargetFleet(b *testing.B) {
 	statusDuration, statusHeap := time.Since(startTime), measureHeapMegabytes()
 	recordTargetActivity(f)
 	activityHeap := measureHeapMegabytes()
+	startTime = time.Now()
 	releaseTargetTags(f)
-	baselineHeap := measureHeapMegabytes()
+	releaseDuration, baselineHeap := time.Since(startTime), measureHeapMegabytes()
 
 	for _, view := range []struct {
 		name  string
@@ -193,12 +197,26 @@ func BenchmarkTargetFleet(b *testing.B) {
 		})
 	}
 	runWithCPUTime(b, "all-pages", func() { require.Equal(b, 100_000, listAllPages(f)) })
+	runWithCPUTime(b, "metrics", func() {
+		request := httptest.NewRequestWithContext(b.Context(), http.MethodGet, "/metrics", nil)
+		request.Header.Set("Accept-Encoding", "gzip")
+		response := httptest.NewRecorder()
+		telemetry.NewMetricsHandler(f.ReadGauges).ServeHTTP(response, request)
+		require.Greater(b, response.Body.Len(), targetSiteCount)
+	})
+	runWithCPUTime(b, "activity-poll", func() {
+		var changes activityChanges
+		sent, _ := f.activity.answerPoll(b.Context(), activityCursor{AcceptsEncodedSites: true})
+		require.NoError(b, protocol.Unmarshal(protocol.Marshal(sent), &changes))
+		f.activity.finishPoll(&nodeActivity{sites: map[string]siteActivity{}}, changes, nil)
+	})
 	b.Run("tag-counts", func(b *testing.B) {
 		for b.Loop() {
 			fleet, err := f.summarizeFleet(b.Context())
 			require.NoError(b, err)
 			require.Len(b, fleet.totals, targetTagCount)
 		}
+		b.ReportMetric(releaseDuration.Seconds(), "release-s")
 		b.ReportMetric(identityHeap-emptyHeap, "identity-MB")
 		b.ReportMetric(statusHeap-identityHeap, "records-MB")
 		b.ReportMetric(activityHeap-statusHeap, "activity-MB")

@@ -58,7 +58,9 @@ type Options struct {
 	NodeName string
 	// InterceptCommit receives every transaction, and commits it, with any additions, by calling send.
 	InterceptCommit func(ctx context.Context, transaction Transaction, send CommitFunc) (int64, error)
-	Logger          *slog.Logger
+	// ShouldCompress, unless nil, takes a key of AllTables, and reports whether its value is stored compressed. Every read decompresses.
+	ShouldCompress func(recordKey string) bool
+	Logger         *slog.Logger
 }
 
 // Store is one node's connection to the tables. It is safe for concurrent use.
@@ -72,6 +74,7 @@ type Store struct {
 	unknownFields   unknownFields
 	progress        readProgress
 	sharedReads     sharedReads
+	shouldCompress  func(recordKey string) bool
 	// conflictRetries lets one request at a time repeat its transaction after a conflict.
 	conflictRetries *semaphore.Weighted
 
@@ -92,6 +95,7 @@ func New(ctx context.Context, backend Backend, options Options) *Store {
 		logger:          options.Logger,
 		keyPrefix:       "/wisp/v1/" + options.ClusterID + "/",
 		interceptCommit: options.InterceptCommit,
+		shouldCompress:  options.ShouldCompress,
 		conflictRetries: semaphore.NewWeighted(1),
 	}
 	s.lifetime, s.stop = context.WithCancel(context.WithoutCancel(ctx))

@@ -182,8 +182,12 @@ func (t *Table[V]) CompareAndPut(ctx context.Context, key string, revision int64
 }
 
 func (t *Table[V]) decodeRecord(stored *mvccpb.KeyValue) (Record[V], error) {
-	record := Record[V]{Key: strings.TrimPrefix(string(stored.Key), t.keyPrefix), Revision: stored.ModRevision}
-	if err := t.store.unknownFields.decodeValue(typedKey{string(stored.Key), reflect.TypeFor[V]()}, stored.ModRevision, stored.Value, &record.Value); err != nil {
+	record := Record[V]{Key: string(stored.Key[len(t.keyPrefix):]), Revision: stored.ModRevision} // A substring would keep the prefix in memory.
+	encoded, err := decompressValue(stored.Value)
+	if err == nil {
+		err = t.store.unknownFields.decodeValue(typedKey{string(stored.Key), reflect.TypeFor[V]()}, stored.ModRevision, encoded, &record.Value)
+	}
+	if err != nil {
 		return Record[V]{}, fmt.Errorf("decode record %q: %w", stored.Key, err)
 	}
 	if value, isExpander := any(&record.Value).(Expander); isExpander {

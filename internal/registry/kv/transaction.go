@@ -109,7 +109,11 @@ func (s *Store) sendTransaction(ctx context.Context, transaction Transaction) (i
 	}
 	var writes []clientv3.Op
 	for _, operation := range transaction.Then {
-		writes = append(writes, s.unknownFields.restoreFields(operation, transaction.If))
+		request := s.unknownFields.restoreFields(operation, transaction.If)
+		if s.shouldCompress != nil && s.shouldCompress(operation.recordKey) {
+			request = compressValue(request)
+		}
+		writes = append(writes, request)
 	}
 	select {
 	case <-ctx.Done():

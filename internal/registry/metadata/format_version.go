@@ -67,6 +67,13 @@ func (s *FormatStore) hasFormat(ctx context.Context, expectedVersion int) (bool,
 	return version >= expectedVersion, nil
 }
 
+// shouldCompress selects the tables in which a release rewrites a record of every site. It reads nothing, so it holds only after
+// a call of HasRelease5Format, which precedes each write of reports.
+func (s *Store) shouldCompress(recordKey string) bool {
+	table, _, _ := strings.Cut(recordKey, "/")
+	return slices.Contains([]string{"leases", "site-status", "site-activity"}, table) && s.Format.knownVersion.Load() >= Release5FormatVersion
+}
+
 // FollowMinFormatVersion calls apply with the result of GetMinFormatVersion before it returns, and after each change until
 // the store closes.
 func (s *FormatStore) FollowMinFormatVersion(ctx context.Context, apply func(version int)) error {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -57,6 +58,8 @@ type identityIndex struct {
 	// revokedNames has the protocol.RevocationList.Names of each site.
 	revokedNames map[string]map[string]kv.Record[nameRevocation]
 	counterFloor uint64
+	// sortedSites is the result of ListSites, or nil after a change. Readers set it under the read lock.
+	sortedSites atomic.Pointer[[]string]
 	// listingObservers are those of ObserveListings.
 	listingObservers []func(site string)
 }
@@ -104,6 +107,7 @@ func (s *RobotStore) ObserveListings(observe func(site string)) {
 }
 
 func (x *identityIndex) reportListingChangeLocked(site string) {
+	x.sortedSites.Store(nil)
 	for _, observe := range x.listingObservers {
 		observe(site)
 	}

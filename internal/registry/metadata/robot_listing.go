@@ -141,6 +141,9 @@ func (s *RobotStore) ListSites() []string {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 
+	if sites := x.sortedSites.Load(); sites != nil {
+		return slices.Clone(*sites)
+	}
 	sites := slices.Collect(maps.Values(x.siteTokens))
 	for site, entries := range x.robots.bySite {
 		if slices.ContainsFunc(entries, x.isActiveLocked) {
@@ -148,7 +151,9 @@ func (s *RobotStore) ListSites() []string {
 		}
 	}
 	slices.Sort(sites)
-	return slices.Compact(sites)
+	sites = slices.Compact(sites)
+	x.sortedSites.Store(&sites)
+	return slices.Clone(sites)
 }
 
 // IsRobotActive reports whether site has an active robot with the given name.

@@ -4,7 +4,6 @@ package metadata
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
@@ -15,35 +14,42 @@ import (
 // siteTokenIndex has each unrevoked token that enrolls robots. It is safe for concurrent use.
 type siteTokenIndex struct {
 	mutex sync.Mutex
-	// sites maps a token ID to its site, and tokens a site to its tokens by ID.
-	sites  map[string]string
-	tokens map[string]map[string]tokenState
+	// sites maps a token ID to its site, and tokenIDs a site to its tokens.
+	sites    map[string]string
+	tokenIDs multimap[string, string]
 }
 
 func newSiteTokenIndex() siteTokenIndex {
-	return siteTokenIndex{sites: map[string]string{}, tokens: map[string]map[string]tokenState{}}
+	return siteTokenIndex{sites: map[string]string{}, tokenIDs: multimap[string, string]{}}
 }
 
 func (x *siteTokenIndex) observeToken(record kv.Record[tokenState]) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 
-	delete(x.tokens[x.sites[record.Key]], record.Key)
+	x.tokenIDs.setMember(x.sites[record.Key], record.Key, false)
 	delete(x.sites, record.Key)
-	token := record.Value.Info
-	if token.Site == "" || token.Robot != "" || token.IsRevoked {
-		return
+	if token := record.Value.Info; isUnrevokedSiteToken(token) {
+		x.sites[record.Key] = token.Site
+		x.tokenIDs.setMember(token.Site, record.Key, true)
 	}
-	if x.tokens[token.Site] == nil {
-		x.tokens[token.Site] = map[string]tokenState{}
-	}
-	x.sites[record.Key], x.tokens[token.Site][record.Key] = token.Site, record.Value
 }
 
-func (x *siteTokenIndex) listTokens(site string) []tokenState {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	return slices.Collect(maps.Values(x.tokens[site]))
+func isUnrevokedSiteToken(token protocol.TokenInfo) bool {
+	return token.Site != "" && token.Robot == "" && !token.IsRevoked
+}
+
+func (s *SiteStore) listSiteTokens(site string) (tokens []tokenState) {
+	s.siteTokens.mutex.Lock()
+	tokenIDs := s.siteTokens.tokenIDs[site]
+	s.siteTokens.mutex.Unlock()
+
+	for _, id := range tokenIDs {
+		if token := s.store.Tokens.tokenMirror.Get(id).Value; isUnrevokedSiteToken(token.Info) {
+			tokens = append(tokens, token)
+		}
+	}
+	return tokens
 }
 
 func (s *SiteStore) listRobotPatterns(site string) (patterns []protocol.RepositoryPatterns) {
@@ -60,7 +66,7 @@ func (s *SiteStore) listRobotPatterns(site string) (patterns []protocol.Reposito
 func (s *SiteStore) deriveAccess(site string) (_ siteAccess, isKnown bool) {
 	patterns := s.listRobotPatterns(site)
 	if len(patterns) == 0 {
-		for _, token := range s.siteTokens.listTokens(site) {
+		for _, token := range s.listSiteTokens(site) {
 			if !s.store.Tokens.isExpired(token) {
 				patterns = append(patterns, token.Info.Repositories)
 			}

@@ -57,7 +57,9 @@ type subject struct {
 // Open returns a Store on backend, which the caller closes after the Store.
 func Open(ctx context.Context, backend kv.Backend, options Options) (*Store, error) {
 	s := &Store{}
-	db := kv.New(ctx, backend, kv.Options{ClusterID: options.Signer.ClusterID, NodeName: options.NodeName, InterceptCommit: s.interceptCommit, Logger: options.Logger})
+	db := kv.New(ctx, backend, kv.Options{
+		ClusterID: options.Signer.ClusterID, NodeName: options.NodeName, InterceptCommit: s.interceptCommit, ShouldCompress: s.shouldCompress, Logger: options.Logger,
+	})
 	shared := subject{store: s, db: db, signer: options.Signer, logger: options.Logger}
 
 	s.KV = db
