@@ -162,10 +162,8 @@ func TestKnownIssueLostLargeBaseRepeatsTheOtherDeltasOfItsBundle(t *testing.T) {
 func TestKnownIssueContainerReadsCorruptFilesOfAReadOnlyDiskWithoutAnAgent(t *testing.T) {
 	s := startSite(t)
 	filesystem := testenv.CreateLoopFilesystem(t, "8M")
-	directory, configPath, volumePath := filesystem.MountPoint+"/maps", t.TempDir()+"/wisp.toml", t.TempDir()
-	config := fmt.Sprintf("[[agent.reference]]\nfollow = '%s'\nsite_data = false\ndirectory = '%s'\n", followedTag, directory)
-	require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
-	robot := s.newRobot().startAgent("--config-file", configPath)
+	directory, volumePath := filesystem.MountPoint+"/maps", t.TempDir()
+	robot := s.newRobot().startAgent(s.formatDirectoryFlag(directory))
 	require.Empty(t, robot.waitForActivationResult(s.pushImage(followedTag, fileSizes{"map": 100})))
 	robot.stopAgent(syscall.SIGTERM)
 	require.NoError(t, unix.Mount(directory, volumePath, "", unix.MS_BIND, ""))

@@ -46,14 +46,18 @@ func (f *fixture) restartAtSite(path, site string) {
 	require.NoError(f.t, f.store.SetPublishedDirectories(map[string]store.PublishedDirectory{reference.String(): f.Describe()}))
 }
 
-func (f *fixture) storeMap(content string, others ...manifest.Entry) store.Image {
+func (f *fixture) readyMap(content string, others ...manifest.Entry) store.Image {
 	image := storetest.NewImage()
 	image.AddFile(manifest.Entry{Path: "floor/map", Mode: 0o4700, UID: 1234}, content)
 	for _, entry := range others {
 		image.AddEntry(entry)
 	}
 	f.sequence++
-	image.MakeReady(f.t, f.store, f.Reference.String(), f.sequence)
+	return image.MakeReady(f.t, f.store, f.Reference.String(), f.sequence)
+}
+
+func (f *fixture) storeMap(content string, others ...manifest.Entry) store.Image {
+	f.readyMap(content, others...)
 	active, err := f.store.Activate(f.t.Context(), f.Reference.String())
 	require.NoError(f.t, err)
 	return active

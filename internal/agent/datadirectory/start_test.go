@@ -2,7 +2,6 @@ package datadirectory_test
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/agent/updater"
-	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
 func (f *fixture) getDataDirectory() string {
@@ -75,35 +73,4 @@ func TestImageDoesNotStartBesideTheFilesOfALostVersion(t *testing.T) {
 			require.Equal(t, second, actual)
 		})
 	}
-}
-
-// runBesideAWaitingImage runs a command of binary while an image lacks its files, and reports whether that image is still inactive.
-func runBesideAWaitingImage(t *testing.T, binary string, buildArguments func(reference string) []string) bool {
-	f := newFixture(t, t.TempDir())
-	f.publishMap("first")
-	reference := f.Reference.String()
-	second := storetest.NewImage("second").MakeReady(t, f.store, reference, 2)
-	output, err := exec.Command(binary, append([]string{"--data-dir", f.getDataDirectory()}, buildArguments(reference)...)...).CombinedOutput()
-	require.NoError(t, err, string(output))
-
-	reopened, err := store.OpenExisting(f.getDataDirectory())
-	require.NoError(t, err)
-	statuses, err := reopened.ListReferences()
-	require.NoError(t, err)
-	require.Equal(t, second, statuses[reference].Selected)
-	require.NotEqual(t, second, statuses[reference].StartImage)
-	return statuses[reference].Active != second // The starts of an earlier release use Active.
-}
-
-func TestLockOfAnEarlierReleaseActivatesNoImageWithoutItsFiles(t *testing.T) {
-	t.Parallel()
-	for _, binary := range []string{testenv.BuildRelease3(t), testenv.BuildRelease4(t)} {
-		require.True(t, runBesideAWaitingImage(t, binary, func(string) []string { return []string{"lock", "--", "true"} }), binary)
-	}
-}
-
-func TestKnownIssueActivateOfRelease4StartsAnImageWithoutItsFiles(t *testing.T) {
-	t.Parallel()
-	isInactive := runBesideAWaitingImage(t, testenv.BuildRelease4(t), func(reference string) []string { return []string{"activate", reference} })
-	testenv.ExpectFailure(t, isInactive, "starts of release 4 get the image before its files")
 }

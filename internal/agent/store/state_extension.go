@@ -19,12 +19,19 @@ import (
 
 const extensionFile = "state-extension.json"
 
+// While the state files select manual activation for that reason, their CheckedReferences end with one of these, which has the real
+// setting. An earlier command keeps it. An earlier agent replaces the list at its start, and the state is then what that agent sees.
+const (
+	automaticMarker = "(automatic activation)"
+	manualMarker    = "(manual activation)"
+)
+
 // stateExtension is the content of extensionFile. Its fields are as in state.
 type stateExtension struct {
 	Directories map[string]PublishedDirectory `json:"directories,omitempty"`
 	// Tags has the records with OverrideVersions or FormerVersions, and of those only what setOverrideVersions reads.
-	Tags                       map[string]TagRecord `json:"tags,omitempty"`
-	IsManualForEarlierReleases bool                 `json:"is_manual_for_earlier_releases,omitempty"`
+	Tags           map[string]TagRecord     `json:"tags,omitempty"`
+	HiddenPointers map[string]hiddenPointer `json:"hidden_pointers,omitempty"`
 }
 
 // readExtension returns the zero value if the file is absent or damaged.
@@ -41,10 +48,14 @@ func (s *state) restoreExtension(storeDirectory string) {
 	var saved stateExtension
 	if !s.IsExtended {
 		saved = readExtension(storeDirectory)
-		s.Directories, s.IsManualForEarlierReleases = saved.Directories, saved.IsManualForEarlierReleases
+		s.Directories = saved.Directories
 	}
-	if s.IsManualForEarlierReleases {
-		s.IsActivationManual, s.IsManualForEarlierReleases = false, false
+	if index := slices.IndexFunc(s.CheckedReferences, func(name string) bool { return name == automaticMarker || name == manualMarker }); index >= 0 {
+		s.IsActivationManual, s.CheckedReferences = s.CheckedReferences[index] == manualMarker, s.CheckedReferences[:index]
+		if !s.IsExtended {
+			s.HiddenPointers = saved.HiddenPointers
+		}
+		s.revealPointers()
 	}
 
 	for reference, savedRecord := range saved.Tags {
@@ -66,10 +77,9 @@ func (s *state) restoreExtension(storeDirectory string) {
 // writeExtension updates extensionFile, and returns the form of s for the state files. It requires the state lock. Its failure must
 // not prevent a rollback on a full disk, and the next write repeats it.
 func (s *state) writeExtension(storeDirectory string) *state {
-	extension := stateExtension{
-		Directories: s.Directories, Tags: map[string]TagRecord{},
-		IsManualForEarlierReleases: !s.IsActivationManual && s.needsExtensionForActivation(),
-	}
+	stored := *s
+	stored.readPublishedImages()
+	extension := stateExtension{Directories: s.Directories, Tags: map[string]TagRecord{}, HiddenPointers: stored.listHiddenPointers()}
 	for reference, r := range s.Tags {
 		if r.OverrideVersions != nil || r.FormerVersions != nil {
 			extension.Tags[reference] = TagRecord{
@@ -78,12 +88,16 @@ func (s *state) writeExtension(storeDirectory string) *state {
 		}
 	}
 
-	stored := *s
-	stored.IsExtended = true
+	stored.IsExtended, stored.HiddenPointers = true, nil
 	if err := extension.writeIfChanged(filepath.Join(storeDirectory, extensionFile)); err != nil {
 		slog.Warn("a command of an earlier release could drop a part of the state", "error", err)
-	} else if extension.IsManualForEarlierReleases {
-		stored.IsActivationManual, stored.IsManualForEarlierReleases = true, true
+	} else if s.needsExtensionForActivation() {
+		marker := automaticMarker
+		if s.IsActivationManual {
+			marker = manualMarker
+		}
+		stored.IsActivationManual, stored.CheckedReferences = true, append(slices.Clone(s.CheckedReferences), marker)
+		stored.hidePointers(extension.HiddenPointers)
 	}
 	return &stored
 }
@@ -100,10 +114,11 @@ func (e stateExtension) writeIfChanged(path string) error {
 	return writeStateFile(path, content)
 }
 
-// needsExtensionForActivation reports whether release 3 or 4 could now activate an image without its files, or a former version.
+// needsExtensionForActivation reports whether release 3 or 4 could activate an image without its files, also one that it
+// pulls, or a former version.
 func (s *state) needsExtensionForActivation() bool {
 	for reference, p := range s.Pointers {
-		if _, hasDirectory := s.Directories[reference]; hasDirectory && !s.selectActive(p).hasContentOf(p.Active) {
+		if _, hasDirectory := s.Directories[reference]; hasDirectory {
 			return true
 		}
 		if len(s.Tags[reference].FormerVersions) > 0 && (s.isWithdrawn(p.Active) || p.findRejection(p.Active) != "") {
