@@ -483,7 +483,10 @@ func TestDamagedBucketNameReachesTheFatalErrorHandler(t *testing.T) {
 	c := startTestCluster(t, 1, func(config *Config) { config.HandleFatalError = func() { os.Exit(handlerExitCode) } })
 	c.waitForStoredChecksums()
 	c.execute(0, clientv3.OpPut("name", "value"))
+	transaction := c.members[0].instance.Load().Backend().BatchTx()
+	transaction.LockOutsideApply() // A commit would move the name between the search and the flip.
 	flipMatches(t, c.findFile(0, databasePattern), string(schema.Key.Name()))
+	transaction.Unlock()
 	time.Sleep(time.Second) // The periodic commit finds the damage, unless it preceded the flip.
 	c.execute(0, clientv3.OpPut("name", "value"))
 }
