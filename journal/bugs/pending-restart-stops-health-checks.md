@@ -10,4 +10,5 @@
 
 **Cost.** The activation check runs once more. By reading, the importer for Docker and podman still restarts the steps at once for a container with a damaged copy, as in release 4.
 
-**Test.** `TestDamagedInstanceRestartsTheStepsOnlyOnceTheHookMayRun`. It also takes over the count of hook runs from `TestMountWithACorruptFileIsReportedUntilItEnds`.
+**Test.** `TestDamagedInstanceRestartsTheStepsOnlyOnceTheHookMayRun`. `TestDamagedInstanceRestartsTheStepsOnceAfterTheRepair` and `TestHookReplacesADamagedMountOnceAndAfterTheRepair` cover the wait for the repair and the agent's wiring.
+`TestHealthChecksContinueWhileADamagedInstanceAwaitsTheUpdateLock` shows that the wait for the update lock stops no check.
