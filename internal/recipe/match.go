@@ -26,6 +26,8 @@ type file struct {
 	isBaseStale bool
 	// isBaseWeak means that neither path nor samples suggest that base predicts most of the file.
 	isBaseWeak bool
+	// isBaseDissimilar means that only the name suggested the base, and that the sketches are unrelated.
+	isBaseDissimilar bool
 	// isPredicted means that size and samples suggest that base has nearly all content of the file, and no other.
 	isPredicted bool
 	// newSize estimates from samples how many bytes of the file its first base lacks.

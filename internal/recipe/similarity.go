@@ -193,6 +193,7 @@ func (s *sketchSet) matchContents(files []*file, candidates sizeIndex) {
 			}
 		}
 		current.isBaseWeak = !current.isBaseUnique && required < minStrongSimilarity
+		current.isBaseDissimilar = !current.isBaseUnique && required == minSimilarity && !slices.Contains(compressedTypes, current.fileType)
 		// A name as common as "changelog.gz" is no evidence by itself, and expanding a large file unnecessarily delays its bundle.
 		isSizeSimilar := 4*min(current.Size, current.base.Size) >= 3*max(current.Size, current.base.Size)
 		if len(current.nameMatches) >= minCommonNameCount && required < 2*minSimilarity && current.Size >= minCheckedSize && !isSizeSimilar {

@@ -98,7 +98,9 @@ func (s splitter) splitFiles(ctx context.Context, files []*file) []piece {
 		group.Go(func() (err error) {
 			if pieces[index], err = s.splitFile(ctx, current); err != nil {
 				current.base = object.Info{}
-			} else if s.isExpensiveDelta(ctx, current) {
+				return nil
+			}
+			if pieces[index] = removeUselessBase(ctx, s.source, current, pieces[index]); s.isExpensiveDelta(ctx, current) {
 				for pieceIndex := range pieces[index] {
 					pieces[index][pieceIndex].isExpensive = true
 				}

@@ -19,6 +19,7 @@ const (
 const (
 	kindSketch = -1 - iota
 	kindFormat
+	kindOpacity
 )
 
 // SummaryCache holds the sketches, chunk lists and formats of objects, so that recipes for the same files read them once. It is safe for
@@ -40,9 +41,10 @@ type summaryKey struct {
 
 // summary has one of its fields, which is immutable.
 type summary struct {
-	chunks *chunkList
-	sketch *sketch
-	format *fileFormat
+	chunks   *chunkList
+	sketch   *sketch
+	format   *fileFormat
+	isOpaque *bool
 }
 
 func (s summary) measureSize() int {
