@@ -15,8 +15,9 @@ const (
 	// descriptorLookahead is the number of parts whose descriptors are requested ahead of their segments, so a
 	// part boundary costs no round trip.
 	descriptorLookahead = 8
-	// smallPartLookahead replaces it while all known bundles are small.
+	// smallPartLookahead replaces it while all known bundles have at most maxSmallPartSize.
 	smallPartLookahead = 32
+	maxSmallPartSize   = WindowSize / descriptorLookahead
 	// deferredLookaheadBytes shortens that for protocol.Plan.HasDeferredParts. A part of unknown size counts as half.
 	deferredLookaheadBytes = 2 << 20
 	// overheadPercent converts payload to the IP bytes that an uplink policy limits.
@@ -94,7 +95,7 @@ func (l *leader) requestDescriptors(next demand) {
 func selectLookaheadCount(partSizes []int64) int {
 	var knownCount int
 	for _, size := range partSizes[min(len(partSizes), 1):] {
-		if size > WindowSize/descriptorLookahead {
+		if size > maxSmallPartSize {
 			return descriptorLookahead
 		}
 		if size >= 0 {

@@ -110,11 +110,17 @@ func (l *leader) findOldestDemand(demands []demand) demand {
 	})
 }
 
-// findCreditableRange returns the next segments of a demand, if they may be requested now.
+// findCreditableRange returns the next segments of a demand, if they may be requested now. Small bundles precede an earlier one
+// that the registry is still encoding. Large ones would occupy the window, and delay the segments that robots decode first.
 func (next demand) findCreditableRange() (protocol.SegmentRange, bool) {
-	p := next.download.progress
+	p, skippedCount := next.download.progress, 0
 	for segments := range next.segments.Intersection(p.listRequestable()).Ranges(p.state.PartSizes) {
-		return segments, next.allowsPart(segments.Part) && p.state.PartSizes[segments.Part] >= 0
+		if size := p.state.PartSizes[segments.Part]; size >= 0 {
+			return segments, next.allowsPart(segments.Part) && (skippedCount == 0 || size <= maxSmallPartSize)
+		}
+		if skippedCount++; segments.Part == 0 || skippedCount == smallPartLookahead {
+			break
+		}
 	}
 	return protocol.SegmentRange{}, false
 }
