@@ -56,6 +56,9 @@ PHASES = {
     "sync": "agent/store Batch.commitStaged",
     "layers": "agent/rootfs Manager.PrepareLayers",
     "ready": "agent/store Store.setReady",
+    "check": "agent/store Store.checkReadiness",
+    "shards": "agent/store Store.syncShards",
+    "replaced": "agent/store Store.measureReplacedBytes",
 }
 TRACER_PACKAGE = "github.com/wisp-registry/wisp/internal/base/updatetrace"
 TRACER_SOURCE = """package updatetrace

@@ -8,7 +8,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
@@ -103,4 +105,36 @@ func TestLargeExecutableWithoutABaseIsModelledInWindows(t *testing.T) {
 		built.Bundles[index] = spec.SelectQuick()
 	}
 	require.Less(t, best, measureDownload(t, built, registry))
+}
+
+func TestApplyDecodesLaterBundlesWhileEarlierOnesAreNotReady(t *testing.T) {
+	t.Parallel()
+	const fileCount, delayedCount = 8, 5
+	built, registry := buildRandomFiles(t, slices.Repeat([]int{1000}, fileCount)...)
+	items := built.Bundles[0].Items
+	built.Bundles = nil
+	for _, item := range items {
+		built.Bundles = append(built.Bundles, bundle.Spec{Items: []bundle.Item{item}})
+	}
+
+	synctest.Test(t, func(t *testing.T) {
+		update, arrived, robot := newDownload(t.Context(), t, built, registry), make(chan struct{}), &object.MemoryStore{}
+		update.WaitForBundles = func(_ context.Context, firstIndex, _ int) error {
+			if firstIndex < delayedCount {
+				<-arrived
+			}
+			return nil
+		}
+		go func() {
+			_, err := update.Apply(t.Context(), update.openBundle, nil, robot)
+			assert.NoError(t, err)
+		}()
+		synctest.Wait()
+		for index, item := range items {
+			_, err := robot.OpenObject(t.Context(), item.Target.Digest)
+			assert.Equal(t, index >= delayedCount, err == nil, "file %d", index)
+		}
+		close(arrived)
+		synctest.Wait()
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wisp-registry/wisp/internal/base/spool"
 	"github.com/wisp-registry/wisp/internal/bundle"
@@ -17,8 +18,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// decodeConcurrency limits the groups that Apply has open, and the bundles of each. Package bundle limits their memory.
-const decodeConcurrency = 4
+const (
+	// decodeConcurrency limits the groups that Apply has open, and the bundles of each. Package bundle limits their memory.
+	decodeConcurrency = 4
+	// maxPendingGroupCount limits the unfinished groups among which Apply selects those that are ready.
+	maxPendingGroupCount = 64
+)
 
 // Update is a decoded recipe. Its methods are safe for concurrent use.
 type Update struct {
@@ -26,6 +31,9 @@ type Update struct {
 	SpoolDirectory string
 	// ObtainContent, unless nil, lets Apply use content that was decoded elsewhere.
 	ObtainContent ObtainContentFunc
+	// WaitForBundles, unless nil, returns once Apply can start to decode the bundles from firstIndex up to endIndex, in that
+	// order. Apply decodes later bundles meanwhile. It is called concurrently.
+	WaitForBundles func(ctx context.Context, firstIndex, endIndex int) error
 	// SavesSpace makes Apply decode the bundles of a group one after another, so that none waits in a temporary file.
 	SavesSpace bool
 
@@ -168,7 +176,8 @@ func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source ob
 	sizes := u.diff.OmittedSizes()
 	siblings := siblingSource{Source: source, extents: u.siblingExtents}
 	extractor := extractor{
-		openBundle: openBundle, obtainContent: u.ObtainContent, needsBundle: u.NeedsBundle, savesSpace: u.SavesSpace, storedLengths: u.storedLengths,
+		openBundle: openBundle, obtainContent: u.ObtainContent, waitForBundles: u.WaitForBundles, needsBundle: u.NeedsBundle,
+		savesSpace: u.SavesSpace, storedLengths: u.storedLengths,
 		source: siblings, sink: sink, sizes: sizes, digests: make([]object.Digest, len(sizes)), spoolDirectory: u.SpoolDirectory,
 	}
 	for index, info := range u.skippedObjects {
@@ -191,6 +200,7 @@ func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source ob
 type extractor struct {
 	openBundle     OpenBundleFunc
 	obtainContent  ObtainContentFunc
+	waitForBundles func(ctx context.Context, firstIndex, endIndex int) error
 	needsBundle    func(index int) bool
 	savesSpace     bool
 	source         siblingSource
@@ -203,7 +213,7 @@ type extractor struct {
 	decodeErr atomic.Pointer[error]
 }
 
-// extractGroups starts groups in order, each after its dependencies are complete.
+// extractGroups starts each group once its dependencies are complete and its bundles are ready. Without waitForBundles, it starts them in order.
 func (e *extractor) extractGroups(ctx context.Context, groups []bundleGroup, siblingSize int64) (err error) {
 	if len(e.source.extents) > 0 {
 		if e.source.file, err = spool.CreateZeroed(e.spoolDirectory, siblingSize); err != nil {
@@ -212,7 +222,10 @@ func (e *extractor) extractGroups(ctx context.Context, groups []bundleGroup, sib
 		defer e.source.file.Close()
 	}
 	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(decodeConcurrency)
+	if workers.SetLimit(decodeConcurrency); e.waitForBundles != nil {
+		workers.SetLimit(maxPendingGroupCount)
+	}
+	slots := semaphore.NewWeighted(decodeConcurrency)
 	completions := make([]chan struct{}, len(groups))
 	for index, group := range groups {
 		if completions[index] = make(chan struct{}); !e.needsBundle(group.firstBundleIndex) {
@@ -220,13 +233,13 @@ func (e *extractor) extractGroups(ctx context.Context, groups []bundleGroup, sib
 			continue
 		}
 		workers.Go(func() error {
-			for _, dependency := range group.dependencies {
-				select {
-				case <-completions[dependency]:
-				case <-ctx.Done():
-					return ctx.Err()
-				}
+			if err := e.waitForGroup(ctx, group, completions); err != nil {
+				return err
 			}
+			if err := slots.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer slots.Release(1)
 			if err := e.extractGroup(ctx, group); err != nil {
 				return err
 			}
@@ -238,6 +251,20 @@ func (e *extractor) extractGroups(ctx context.Context, groups []bundleGroup, sib
 		return *e.decodeErr.Load()
 	}
 	return err
+}
+
+func (e *extractor) waitForGroup(ctx context.Context, group bundleGroup, completions []chan struct{}) error {
+	for _, dependency := range group.dependencies {
+		select {
+		case <-completions[dependency]:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if e.waitForBundles == nil {
+		return nil
+	}
+	return e.waitForBundles(ctx, group.firstBundleIndex, group.firstBundleIndex+len(group.specs))
 }
 
 // extractGroup decodes in one goroutine and stores in another. The pipe passes an error of either side to

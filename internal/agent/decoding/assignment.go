@@ -21,9 +21,9 @@ const (
 // A LAN that is slower than Fast Ethernet, or has the round trip of a radio, is taken to be one shared medium.
 const minSwitchedRate, maxSwitchedRoundTrip = 8e6, 2 * time.Millisecond
 
-// minSiblingTime is the protocol.Descriptor.DecodeTime from which a bundle with a sibling base is shared. Its decoder cannot
-// work ahead, so all robots wait for it.
-const minSiblingTime = time.Second
+// minAwaitedTime is the protocol.Descriptor.DecodeTime from which a bundle is shared although all robots must wait for that: for
+// its sibling base, or for the descriptor of an earlier bundle.
+const minAwaitedTime = time.Second
 
 // assigner divides the bundles of a plan. Its result depends only on values that all robots have in common.
 type assigner struct {
@@ -72,10 +72,24 @@ func (s *session) waitForDecoder(ctx context.Context, index int) (string, error)
 	return s.names[index], nil
 }
 
+// isTooEarlyToShare reports whether this robot is still copying bases, or a cheap bundle has no decoder yet because the registry
+// is still encoding an earlier one. The CPU would be idle in both cases.
+func (s *session) isTooEarlyToShare(descriptor protocol.Descriptor) bool {
+	select {
+	case <-s.BasesCopied:
+	default:
+		if s.BasesCopied != nil {
+			return true
+		}
+	}
+	_, err := s.waitForDecoder(s.newExpiredContext(), descriptor.Index-1)
+	return err != nil && descriptor.DecodeTime < minAwaitedTime
+}
+
 // isShared reports whether the patch of a bundle is expected to reach all decoders in half the time that each would
 // spend on the bundle.
 func (s *session) isShared(descriptor protocol.Descriptor) bool {
-	if descriptor.DecodeTime < minSiblingTime && descriptor.Index > 1 && s.Update.HasSiblingBase(descriptor.Index-1) {
+	if descriptor.DecodeTime < minAwaitedTime && descriptor.Index > 1 && s.Update.HasSiblingBase(descriptor.Index-1) {
 		return false
 	}
 

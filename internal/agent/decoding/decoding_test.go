@@ -39,6 +39,8 @@ type testPlan struct {
 	openCount     atomic.Int64
 	// spaceErr is the result of reserveSpace.
 	spaceErr error
+	// lateIndex, unless zero, is a part whose descriptor never arrives.
+	lateIndex int
 }
 
 func newTestPlan(t *testing.T, decodeTime time.Duration) *testPlan {
@@ -72,7 +74,11 @@ func newTestPlan(t *testing.T, decodeTime time.Duration) *testPlan {
 
 func (p *testPlan) ID() object.Digest { return p.root }
 
-func (p *testPlan) WaitForDescriptor(_ context.Context, index int) (protocol.Descriptor, error) {
+func (p *testPlan) WaitForDescriptor(ctx context.Context, index int) (protocol.Descriptor, error) {
+	if index == p.lateIndex {
+		<-ctx.Done()
+		return protocol.Descriptor{}, ctx.Err()
+	}
 	return p.descriptors[index-1], nil
 }
 
@@ -219,5 +225,32 @@ func TestRobotWithoutSpareSpaceKeepsNoContent(t *testing.T) {
 	require.NotEmpty(t, pool.sessions[plan.ID()].contents)
 	for _, decoded := range pool.sessions[plan.ID()].contents {
 		require.Nil(t, decoded.file)
+	}
+}
+
+func TestRobotDecodesAloneWhileItsCPUWouldBeIdle(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		decodeTime  time.Duration
+		lateIndex   int
+		basesCopied chan struct{}
+	}{
+		"an earlier descriptor is late": {minAwaitedTime / 2, 1, nil},
+		"bases are being copied":        {time.Minute, 0, make(chan struct{})},
+	} {
+		plan, pool := newTestPlan(t, test.decodeTime), NewPool(startMesh(t, "own"), slog.Default())
+		update, err := recipe.Decode(plan.encodedRecipe, plan.root, nil)
+		require.NoError(t, err)
+		plan.lateIndex, update.SpoolDirectory = test.lateIndex, t.TempDir()
+		pool.publishRate(1e12)
+		stop := pool.Start(t.Context(), Job{Parts: plan, Update: update, BasesCopied: test.basesCopied, Decoders: site.Decoders{"own", "own"}, ReserveSpace: plan.reserveSpace})
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		content, err := update.ObtainContent(ctx, 1, nil)
+		cancel()
+		stop()
+		require.NoError(t, err, name)
+		require.Nil(t, content, name)
+		require.Zero(t, plan.openCount.Load(), name)
 	}
 }

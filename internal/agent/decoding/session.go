@@ -36,8 +36,10 @@ type Job struct {
 	Parts  Parts
 	Update *recipe.Update
 	// Bases supplies Update.BaseObjects.
-	Bases    object.Source
-	Decoders site.Decoders
+	Bases object.Source
+	// BasesCopied, unless nil, is closed once Bases has all of them. Until then they need the LAN, so no bundle is shared.
+	BasesCopied <-chan struct{}
+	Decoders    site.Decoders
 	// ReserveSpace reserves disk space for temporary files, beyond what the update needs. If it fails, the bundle is not shared.
 	ReserveSpace func(byteCount int64) (release func(), err error)
 }
@@ -60,6 +62,8 @@ type session struct {
 	assigner
 	// hasFailed has the peers that are not asked again.
 	hasFailed map[string]bool
+	// isLocal has the bundles that Apply has decoded before they could be shared.
+	isLocal map[int]bool
 }
 
 // content is the verified content of a bundle and its patch, or the reason why there is none. All are nil while it is decoded.
@@ -77,7 +81,7 @@ func (p *Pool) Start(ctx context.Context, job Job) (stop func()) {
 	}
 
 	ctx, cancel := context.WithCancel(ctx)
-	s := &session{Job: job, pool: p, lifetime: ctx, contents: map[int]*content{}, hasFailed: map[string]bool{}}
+	s := &session{Job: job, pool: p, lifetime: ctx, contents: map[int]*content{}, hasFailed: map[string]bool{}, isLocal: map[int]bool{}}
 	s.assigner, s.slowdown = newAssigner(job.Decoders, lanRate), p.getSlowdown()
 	s.isSwitched = lanRate >= minSwitchedRate && p.mesh.GetBaseRoundTrip() < maxSwitchedRoundTrip
 	job.Update.ObtainContent = s.obtainContent
@@ -94,6 +98,14 @@ func (p *Pool) Start(ctx context.Context, job Job) (stop func()) {
 
 // decodeOwnShare decodes ahead of Apply, which alone would have only a few bundles of the site in progress.
 func (s *session) decodeOwnShare() {
+	if s.BasesCopied != nil {
+		select {
+		case <-s.BasesCopied:
+		case <-s.lifetime.Done():
+			return
+		}
+	}
+
 	var workers errgroup.Group
 	workers.SetLimit(countWorkers())
 	for index := range s.Update.BundleCount() {
@@ -104,6 +116,12 @@ func (s *session) decodeOwnShare() {
 		name, _ := s.waitForDecoder(s.lifetime, index) // The descriptors have arrived.
 		if name == s.pool.mesh.Name() && s.isShared(descriptor) && !s.Update.HasSiblingBase(index) {
 			workers.Go(func() error {
+				s.mutex.Lock()
+				isLocal := s.isLocal[index]
+				s.mutex.Unlock()
+				if isLocal {
+					return nil
+				}
 				_, err := s.waitForContent(s.lifetime, index, nil)
 				return err
 			})
@@ -122,7 +140,10 @@ func (s *session) obtainContent(ctx context.Context, index int, decode func(io.W
 	s.mutex.Lock()
 	isStarted := s.contents[index] != nil
 	s.mutex.Unlock()
-	if !isStarted && !s.isShared(descriptor) {
+	if !isStarted && (!s.isShared(descriptor) || s.isTooEarlyToShare(descriptor)) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.isLocal[index] = true
 		return nil, context.Cause(ctx)
 	}
 	name, err := s.waitForDecoder(ctx, index)
@@ -198,9 +219,7 @@ func (s *session) decodeBundle(index int, decode func(io.Writer) error) content 
 	}
 
 	// The duration measures this robot only if no segment has to arrive.
-	expired, cancel := context.WithCancel(s.lifetime)
-	cancel()
-	startTime, isStored := time.Now(), s.Parts.WaitForPart(expired, index+1) == nil
+	startTime, isStored := time.Now(), s.Parts.WaitForPart(s.newExpiredContext(), index+1) == nil
 
 	file, err := spool.CreateIn(s.Update.SpoolDirectory, func(output io.Writer) error { return verifyContent(output, descriptor, decode) })
 	if err != nil {
@@ -215,6 +234,13 @@ func (s *session) decodeBundle(index int, decode func(io.Writer) error) content 
 		return content{err: errors.Join(err, file.Close())}
 	}
 	return content{file: file, patch: patch}
+}
+
+// newExpiredContext returns a context with which the methods of Parts do not wait.
+func (s *session) newExpiredContext() context.Context {
+	expired, cancel := context.WithCancel(s.lifetime)
+	cancel()
+	return expired
 }
 
 // verifyContent calls write with output, and fails unless it writes the content that descriptor states.

@@ -97,6 +97,11 @@ func (v View) HasAllFiles(manifest object.Digest) bool {
 	return v.HasManifest(manifest) || slices.Contains(leader.Lease.FoundManifests, manifest)
 }
 
+// HasBaseImages reports whether m holds each base image of plan, other than its target.
+func (m Member) HasBaseImages(plan protocol.Plan) bool {
+	return !slices.ContainsFunc(plan.ListImageBases(), func(base object.Digest) bool { return base != plan.Manifest && !m.HasManifest(base) })
+}
+
 // lacksBase reports whether plan has a base that no member lists, such as an unfinished image.
 func (v View) lacksBase(plan protocol.Plan) bool {
 	return slices.ContainsFunc(plan.Bases, func(base object.Digest) bool { return base != plan.Manifest && !v.HasManifest(base) })

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/wisp-registry/wisp/internal/base/durable"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -35,6 +36,8 @@ type Batch struct {
 	commitMutex sync.Mutex
 	// syncErr is permanent: the kernel reports a writeback error once, and the data may be lost.
 	syncErr error
+	// backgroundErr is the failure of a StartCommit, until a PutObject has reported it.
+	backgroundErr atomic.Pointer[error]
 
 	mutex       sync.Mutex
 	stagedFiles map[object.Digest]stagedFile
@@ -88,6 +91,9 @@ func (b *Batch) PutObject(ctx context.Context, content io.Reader) (object.Info, 
 	if err := b.store.renewExpiredReservations(); err != nil {
 		return object.Info{}, err
 	}
+	if err := b.backgroundErr.Swap(nil); err != nil {
+		return object.Info{}, *err
+	}
 	file, info, err := b.staging.writeFile(object.NewHashingReader(content))
 	if err != nil {
 		return object.Info{}, fmt.Errorf("store object: %w", err)
@@ -96,9 +102,8 @@ func (b *Batch) PutObject(ctx context.Context, content io.Reader) (object.Info, 
 	if !isNew {
 		return info, b.staging.removeFile(file)
 	}
-	if isFull && b.commitMutex.TryLock() {
-		defer b.commitMutex.Unlock()
-		return info, b.commitStaged(ctx)
+	if isFull {
+		b.StartCommit(ctx)
 	}
 	return info, nil
 }
@@ -147,6 +152,8 @@ func (b *Batch) OpenObject(ctx context.Context, digest object.Digest) (object.Re
 
 // Close discards uncommitted objects and releases the reservations. No PutObject or Commit may be running.
 func (b *Batch) Close() error {
+	b.commitMutex.Lock() // It waits for StartCommit.
+	defer b.commitMutex.Unlock()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, pin := range b.pins {

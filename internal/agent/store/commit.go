@@ -32,6 +32,20 @@ func (b *Batch) Commit(ctx context.Context) error {
 	return b.commitStaged(ctx)
 }
 
+// StartCommit starts a Commit in the background, unless one is running. After a failure, the objects remain staged and the next
+// PutObject fails.
+func (b *Batch) StartCommit(ctx context.Context) {
+	if !b.commitMutex.TryLock() {
+		return
+	}
+	go func() {
+		defer b.commitMutex.Unlock()
+		if err := b.commitStaged(context.WithoutCancel(ctx)); err != nil {
+			b.backgroundErr.Store(&err)
+		}
+	}()
+}
+
 func (b *Batch) commitStaged(ctx context.Context) error {
 	staged := b.beginCommit()
 	// Intact objects are not replaced, because a mounted image may use their inodes.

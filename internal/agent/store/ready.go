@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sys/unix"
@@ -42,15 +43,19 @@ func (s *Store) setReady(ctx context.Context, image Image, modify func(*state)) 
 	}
 
 	checked, err := s.checkReadiness(ctx, current, image)
+	var replacedBytes int64
 	if err == nil {
+		var measurement sync.WaitGroup
+		measurement.Go(func() { replacedBytes = s.measureReplacedBytes(ctx, current.Pointers[image.Reference].Current, image) })
 		err = s.syncShards(checked)
+		measurement.Wait()
 	}
 	if err != nil {
 		return fmt.Errorf("set %s to version %s: %w", image.Reference, image.Version, err)
 	}
 	s.verifiedImages.Store(image.getHeldManifest(), nil)
 
-	replacedBytes, claimedCount := s.measureReplacedBytes(ctx, current.Pointers[image.Reference].Current, image), s.claimObjects(checked)
+	claimedCount := s.claimObjects(checked)
 	reused := s.findReusedAdoption(ctx, current, image)
 	return s.storePointer(image, func(updated *state) {
 		if modify(updated); image.Reference != "" {

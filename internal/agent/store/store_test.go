@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"io/fs"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -133,14 +135,43 @@ func TestBatchIsReadableDuringAutomaticCommits(t *testing.T) {
 		})
 	}
 	require.NoError(t, group.Wait())
-	missing, err := s.FindMissing(t.Context(), digests)
-	require.NoError(t, err)
-	require.Less(t, len(missing), objectCount/2)
+	testenv.WaitUntil(t, func() bool {
+		missing, err := s.FindMissing(t.Context(), digests)
+		return err == nil && len(missing) < objectCount/2
+	})
 
 	require.NoError(t, batch.Commit(t.Context()))
-	missing, err = s.VerifyObjects(t.Context(), digests)
+	missing, err := s.VerifyObjects(t.Context(), digests)
 	require.NoError(t, err)
 	require.Empty(t, missing)
+}
+
+func TestCloseWaitsForAStartedCommit(t *testing.T) {
+	t.Parallel()
+	s := openStore(t, t.TempDir())
+	batch := newBatch(t, s)
+	putText(t, batch, "committed")
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	batch.StartCommit(ctx)
+	require.NoError(t, batch.Close())
+	require.Equal(t, []string{"committed"}, selectStored(t, s, "committed"))
+}
+
+func TestFailureOfAStartedCommitIsReportedAndLosesNoObject(t *testing.T) {
+	t.Parallel()
+	s := openStore(t, t.TempDir())
+	batch := newBatch(t, s)
+	shard := filepath.Dir(s.GetObjectPath(putText(t, batch, "staged")))
+	require.NoError(t, os.Remove(shard))
+	batch.StartCommit(t.Context())
+	require.ErrorIs(t, batch.Commit(t.Context()), os.ErrNotExist)
+	_, err := batch.PutObject(t.Context(), strings.NewReader("refused"))
+	require.ErrorIs(t, err, os.ErrNotExist)
+
+	require.NoError(t, os.Mkdir(shard, 0o700))
+	require.NoError(t, batch.Commit(t.Context()))
+	require.Equal(t, []string{"staged"}, selectStored(t, s, "staged", "refused"))
 }
 
 func TestBatchSharesTheHashOfAReaderOnlyFromItsStart(t *testing.T) {

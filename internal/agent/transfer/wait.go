@@ -12,6 +12,12 @@ func (t *Transfer) WaitForDescriptor(ctx context.Context, index int) (protocol.D
 	return t.waitForPart(ctx, index, func(*describedPart) bool { return true })
 }
 
+// WaitForFirstSegment returns once this robot holds the start of a part.
+func (t *Transfer) WaitForFirstSegment(ctx context.Context, index int) error {
+	_, err := t.waitForPart(ctx, index, func(described *describedPart) bool { return described.present.Test(0) })
+	return err
+}
+
 // WaitForPart returns once this robot holds every segment of a part.
 func (t *Transfer) WaitForPart(ctx context.Context, index int) error {
 	_, err := t.waitForPart(ctx, index, func(described *describedPart) bool { return described.isComplete(described.present) })

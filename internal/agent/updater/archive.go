@@ -95,7 +95,7 @@ func (w *workspace) decodeArchive(ctx context.Context, source *archive.Archive) 
 		return err
 	}
 	defer sink.release()
-	if err := w.decodeBundles(ctx, update, source, sink); err != nil {
+	if err := w.decodeBundles(ctx, update, source, w, sink); err != nil {
 		return err
 	}
 	if update.IsSubset() {

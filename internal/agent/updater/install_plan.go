@@ -22,6 +22,9 @@ const (
 	abandonTimeout = time.Second
 	// replicationTimeout is how long it waits for one that a peer stores, if it could copy the files instead.
 	replicationTimeout = 15 * time.Second
+	// finalCommitFileCount is the number of files that remain to be decoded when the others are committed. A commit takes time
+	// for each file, and the last ones of a build are large executables.
+	finalCommitFileCount = 128
 )
 
 // applyPlan decodes a plan into output while its segments arrive.
@@ -105,9 +108,14 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 		return err
 	}
 	i.updatePartialImages(source.Plan().ListImageBases()...)
-	// If a base is lost, the other bundles are decoded once, so that the next plan omits their files.
-	if err := bases.obtainObjects(ctx, update.BaseObjects()); err != nil && (!errors.Is(err, errNotAtSite) || slices.Contains(i.partialPlans, source.ID())) {
-		return err
+	isOverlapped := i.mayDecodeDuringCopy(source.Plan(), update)
+	copying := bases.startBaseCopy(ctx, update)
+	defer copying.stop()
+	if !isOverlapped {
+		// If a base is lost, the other bundles are decoded once, so that the next plan omits their files.
+		if <-copying.finished; copying.err != nil && (!errors.Is(copying.err, errNotAtSite) || slices.Contains(i.partialPlans, source.ID())) {
+			return copying.err
+		}
 	}
 	missing, err := i.reserveReusedObjects(ctx, source.Plan(), update, output)
 	if err != nil {
@@ -122,7 +130,8 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 	if err != nil {
 		return err
 	}
-	err = i.decodeUpdate(ctx, update, usage, missing, bases, output)
+	err = i.decodeUpdate(ctx, update, usage, missing, copying, output)
+	copying.stop()
 	if err != nil && len(missing) > 0 {
 		i.keepBasePages(context.WithoutCancel(ctx), source.Plan(), output)
 	}
@@ -134,11 +143,14 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 }
 
 // decodeUpdate reserves usage, decodes the bundles of usage.source and copies the missing objects from peers.
-func (i *installation) decodeUpdate(ctx context.Context, update *recipe.Update, usage spaceUsage, missing []object.Info, bases, output *workspace) error {
+func (i *installation) decodeUpdate(ctx context.Context, update *recipe.Update, usage spaceUsage, missing []object.Info, bases *baseCopy, output *workspace) error {
 	source := usage.source
 	sink, err := output.reserveSpace(ctx, usage)
 	if err != nil {
 		return err
+	}
+	if fileCount := usage.files.Inodes; fileCount >= 2*finalCommitFileCount {
+		sink.earlyCommitCount = fileCount - finalCommitFileCount
 	}
 	i.decodedPlans.Store(source.ID(), usage)
 	defer i.decodedPlans.Delete(source.ID())
@@ -147,17 +159,28 @@ func (i *installation) decodeUpdate(ctx context.Context, update *recipe.Update, 
 
 	if i.shortage == nil { // Shared content may have taken the space of later segments.
 		decoders := i.coordinator.Snapshot().View.ListDecoders(i.target.Status.Reference, source.Plan())
-		defer i.decoders.Start(ctx, decoding.Job{Parts: source, Update: update, Bases: bases, Decoders: decoders, ReserveSpace: i.reserveSharingSpace(usage)})()
+		defer i.decoders.Start(ctx, decoding.Job{
+			Parts: source, Update: update, Bases: bases, BasesCopied: bases.finished, Decoders: decoders, ReserveSpace: i.reserveSharingSpace(usage),
+		})()
+	}
+	update.WaitForBundles = func(ctx context.Context, firstIndex, endIndex int) error {
+		if err := source.WaitForFirstSegment(ctx, firstIndex+1); err != nil {
+			return err
+		}
+		return bases.waitForBases(ctx, firstIndex, endIndex)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		err := bases.decodeBundles(ctx, update, source, sink)
+		err := bases.decodeBundles(ctx, update, source, bases, sink)
 		if errors.Is(err, errNotAtSite) {
 			i.partialPlans = append(i.partialPlans, source.ID())
 		}
 		return err
 	})
 	group.Go(func() error {
+		if err := bases.waitForEnd(ctx); err != nil { // Some of the objects may be bases too.
+			return err
+		}
 		if err := output.obtainObjects(ctx, missing); !errors.Is(err, errNotAtSite) {
 			return err
 		}

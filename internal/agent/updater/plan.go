@@ -80,10 +80,9 @@ func (d *download) openPlan(ctx context.Context, planID object.Digest) error {
 	d.config.Logger.Info("downloading", "manifest", plan.Manifest, "plan", plan.ID, "mode", plan.Mode,
 		"output_bytes", plan.OutputSize, "inputs", len(plan.Inputs.Objects), "received_bytes", current.Progress().LocalBytes)
 
-	// A robot that holds the base images need not wait for the recipe.
-	lacksBase := slices.ContainsFunc(plan.ListImageBases(), func(base object.Digest) bool { return base != plan.Manifest && !self.HasManifest(base) })
-	// The first check of the space precedes the copy, during which bundles arrive.
-	if err := d.ensureSegmentSpace(ctx, current); err != nil || (!lacksBase && plan.Mode != protocol.PlanManifestOnly) {
+	// A robot that holds the base images need not wait for the recipe. Another one checks its space first, because bundles
+	// arrive during its copy.
+	if err := d.ensureSegmentSpace(ctx, current); err != nil || (self.HasBaseImages(plan) && plan.Mode != protocol.PlanManifestOnly) {
 		return err
 	}
 	if err := d.obtainBases(ctx, current); err != nil {
@@ -121,5 +120,5 @@ func (d *download) obtainBases(ctx context.Context, current *transfer.Transfer) 
 	if err != nil || plan.Mode != protocol.PlanManifestOnly {
 		return err
 	}
-	return d.bases.decodeBundles(ctx, update, current, d.bases)
+	return d.bases.decodeBundles(ctx, update, current, d.bases, d.bases)
 }

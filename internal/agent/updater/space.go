@@ -82,7 +82,9 @@ func (s spaceUsage) buildRequest() store.SpaceRequest {
 type reservedSink struct {
 	workspace            *workspace
 	byteCount, fileCount atomic.Int64
-	release              func()
+	// earlyCommitCount, unless zero, is the fileCount at which the workspace starts a commit.
+	earlyCommitCount int64
+	release          func()
 }
 
 // reserveSpace returns the sink for the files of usage. The caller must call its release function.
@@ -112,12 +114,19 @@ func (w *workspace) reserveSpace(ctx context.Context, usage spaceUsage) (*reserv
 
 // PutObject implements object.Sink.
 func (s *reservedSink) PutObject(ctx context.Context, content io.Reader) (object.Info, error) {
-	s.fileCount.Add(1)
+	if s.fileCount.Add(1) == s.earlyCommitCount {
+		s.workspace.StartCommit(ctx)
+	}
 	meter := &allocationMeter{HashingReader: object.NewHashingReader(content), byteCount: &s.byteCount}
 	info, err := s.workspace.PutObject(ctx, meter)
 	s.byteCount.Add(store.ComputeSpace([]int64{info.Size}).Bytes - info.Size)
 	s.workspace.uncommittedBytes.Add(max(0, info.Size-meter.holes.HoleSize))
 	return info, err
+}
+
+// Reserve implements manifest.Reserver.
+func (s *reservedSink) Reserve(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
+	return s.workspace.Reserve(ctx, digests)
 }
 
 // allocationMeter adds the content of a file, without its holes, to byteCount while the file is written.

@@ -246,11 +246,11 @@ func (w *workspace) decodeRecipe(ctx context.Context, source planSource) (*recip
 	return update, nil
 }
 
-// decodeBundles applies update as the bundles of source arrive. w supplies the bases. If the error wraps
+// decodeBundles applies update as the bundles of source arrive. bases reads those that w obtains. If the error wraps
 // errNotAtSite, sink has the files of the bundles whose bases are intact.
-func (w *workspace) decodeBundles(ctx context.Context, update *recipe.Update, source planSource, sink object.Sink) error {
+func (w *workspace) decodeBundles(ctx context.Context, update *recipe.Update, source planSource, bases object.Source, sink object.Sink) error {
 	applyUpdate := func() error {
-		_, err := update.Apply(ctx, func(ctx context.Context, index int) (io.ReadCloser, error) { return source.OpenPart(ctx, index+1) }, w, sink)
+		_, err := update.Apply(ctx, func(ctx context.Context, index int) (io.ReadCloser, error) { return source.OpenPart(ctx, index+1) }, bases, sink)
 		return err
 	}
 	applyErr := applyUpdate()
