@@ -21,15 +21,18 @@ type copyTable struct {
 }
 
 type runningCopy struct {
-	isRequested map[object.Digest]bool
-	size        int64
-	finished    chan struct{}
+	// owner receives the objects. awaitedOwners are those of the copies for which this one has waited.
+	owner         *workspace
+	awaitedOwners []*workspace
+	isRequested   map[object.Digest]bool
+	size          int64
+	finished      chan struct{}
 }
 
-// beginCopy registers a copy of objects. It first waits for a running copy that consists mostly of them, so that the caller
+// beginCopy registers a copy of objects into owner. It first waits for a running copy that consists mostly of them, so that the caller
 // finds those staged.
-func (t *copyTable) beginCopy(ctx context.Context, objects []object.Info) (finish func(), hasWaited bool, err error) {
-	started := &runningCopy{finished: make(chan struct{})}
+func (t *copyTable) beginCopy(ctx context.Context, owner *workspace, objects []object.Info) (finish func(), hasWaited bool, err error) {
+	started := &runningCopy{owner: owner, finished: make(chan struct{})}
 	for _, info := range objects {
 		started.size += info.Size
 	}
@@ -57,12 +60,16 @@ func (t *copyTable) beginCopy(ctx context.Context, objects []object.Info) (finis
 	return finish, hasWaited, nil
 }
 
-// waitForSuccessors returns when the copies that have waited for another one no longer need its staged objects.
-func (t *copyTable) waitForSuccessors() {
+// listSuccessors returns the unfinished copies that have waited for one of owner.
+func (t *copyTable) listSuccessors(owner *workspace) []*runningCopy {
 	t.mutex.Lock()
-	successors := slices.Clone(t.successors)
-	t.mutex.Unlock()
-	for _, successor := range successors {
+	defer t.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(t.successors), func(other *runningCopy) bool { return !slices.Contains(other.awaitedOwners, owner) })
+}
+
+// waitForSuccessors returns when those copies no longer need the staged objects of owner.
+func (t *copyTable) waitForSuccessors(owner *workspace) {
+	for _, successor := range t.listSuccessors(owner) {
 		<-successor.finished
 	}
 }
@@ -79,7 +86,7 @@ func (t *copyTable) addUnlessShared(started *runningCopy, objects []object.Info)
 			}
 		}
 		if commonSize >= max(minAwaitedSize, other.size/2) {
-			t.successors = append(t.successors, started)
+			t.successors, started.awaitedOwners = append(t.successors, started), append(started.awaitedOwners, other.owner)
 			return other
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 	"sync"
+	"sync/atomic"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -32,6 +33,8 @@ type download struct {
 	// lifetime ends with site.EndDownload, and cancelJob ends the running search, plan request or opening.
 	lifetime          context.Context
 	cancel, cancelJob context.CancelFunc
+	// copyOwner repeats bases for readers without jobMutex.
+	copyOwner atomic.Pointer[workspace]
 	// jobMutex is held by that job, and guards the fields below.
 	jobMutex sync.Mutex
 	// bases keeps the bases of the plans on this robot, in case their other holders leave. It is nil before the first job.
@@ -97,13 +100,19 @@ func (e *executor) endDownload(manifest object.Digest) {
 		return
 	}
 	delete(e.downloads, manifest)
-	d.cancel()
+	// A peer with the bases finishes the image first. A cancellation would lose the partly copied files that the installation awaits.
+	copies, owner := &e.config.Objects.copies, d.copyOwner.Load()
+	if len(copies.listSuccessors(owner)) == 0 {
+		d.cancel()
+	}
 
 	e.running.Go(func() {
+		copies.waitForSuccessors(owner)
+		d.cancel()
 		d.jobMutex.Lock()
 		defer d.jobMutex.Unlock()
 		if d.bases != nil {
-			e.config.Objects.copies.waitForSuccessors()
+			copies.waitForSuccessors(d.bases)
 			_ = d.bases.Close() // The next collection deletes what is left.
 			d.updatePartialImages()
 		}
@@ -133,6 +142,7 @@ func (d *download) runJob(ctx context.Context, operation any, result *site.Resul
 			return err
 		}
 		d.bases, d.isDecoded = bases, map[object.Digest]bool{}
+		d.copyOwner.Store(bases)
 	}
 
 	switch operation := operation.(type) {

@@ -88,7 +88,7 @@ func (w *workspace) obtainObjects(ctx context.Context, objects []object.Info) er
 	if err != nil {
 		return err
 	}
-	finishCopy, hasWaited, err := w.objects.copies.beginCopy(ctx, missing)
+	finishCopy, hasWaited, err := w.objects.copies.beginCopy(ctx, w, missing)
 	if err != nil {
 		return err
 	}
