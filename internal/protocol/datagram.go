@@ -50,6 +50,8 @@ type FirstSegments struct {
 	// Content replaces them between a core node and an edge. FollowingBytes then estimates the rest of the plan.
 	Content        []byte `cbor:"4,keyasint,omitempty"`
 	FollowingBytes int64  `cbor:"5,keyasint,omitempty"`
+	// Plan, unless zero, replaces Content for an edge that reads the first MaxInlineBytes of Part from its cache.
+	Plan object.Digest `cbor:"7,keyasint,omitzero"`
 }
 
 // The values of Transport.Name.

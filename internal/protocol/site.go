@@ -247,6 +247,8 @@ type PushedPlan struct {
 	ChannelParts *ChannelParts `cbor:"5,keyasint,omitempty"`
 	// FirstSegments may come with a Response that has no parts.
 	FirstSegments *FirstSegments `cbor:"6,keyasint,omitempty"`
+	// PartReferences replaces Response.Parts between a core node and an edge that reads them from its cache.
+	PartReferences []PartRequest `cbor:"7,keyasint,omitempty"`
 }
 
 // HashBases returns the value of PushedPlan.BasesHash, which does not depend on the order of bases.

@@ -15,6 +15,8 @@ type Edge struct {
 	ProcessID uint64
 	// RoundTrip is that of the client's connection to the edge, or zero.
 	RoundTrip time.Duration
+	// AcceptsPartReferences allows a protocol.PushedPlan that names parts instead of containing them.
+	AcceptsPartReferences bool
 }
 
 // HasEdge reports whether an edge holds the caller's connection, or is itself the caller.

@@ -78,6 +78,7 @@ func (g *Gate) IdentifyEdge(request *http.Request) (sender access.Edge, isForwar
 	}
 	microseconds, _ := strconv.ParseUint(request.Header.Get(roundTripHeader), 10, 32) // Only a session has the header.
 	sender.RoundTrip = time.Duration(microseconds) * time.Microsecond
+	sender.AcceptsPartReferences = request.Header.Get(partReferencesHeader) == request.Header.Get(processHeader)
 	return sender, request.Header.Get(clientHeader) != "", nil
 }
 

@@ -48,6 +48,7 @@ type Service struct {
 	router    *access.Router
 	cores     *coreSet
 	checks    *checkQueue
+	source    *segmentSource
 	traffic   *trafficReporter
 	stopTasks func()
 }
@@ -92,9 +93,9 @@ func Start(config Config) (*Service, error) {
 	s.router.Handle(protocol.WatchNodes.Pattern(), protocol.WatchNodes.Scope, revocations.cancelOnRevocation(protocol.WatchNodes.Scope, alerts.NewHandler()))
 	s.router.Handle(protocol.OpenSession.Pattern(), protocol.OpenSession.Scope, alerts.WrapSession(http.HandlerFunc(s.serveSession)))
 	s.router.Handle("/", protocol.ScopePublic, transport.RequireProgress(newForwarder(s.cores, &s.traffic.meter)))
-	source := &segmentSource{lifetime: ctx, cores: s.cores, checks: s.checks, sender: sender, parts: parts, grants: newGrantCache()}
+	s.source = &segmentSource{lifetime: ctx, cores: s.cores, checks: s.checks, sender: sender, parts: parts, grants: newGrantCache()}
 	delivery.NewService(delivery.Config{
-		BeginRead: source.beginRead, OpenPart: source.openPart, GetUplinkPolicy: source.getUplinkPolicy, Datagrams: config.Datagrams, WaitForCPU: config.WaitForCPU,
+		BeginRead: s.source.beginRead, OpenPart: s.source.openPart, GetUplinkPolicy: s.source.getUplinkPolicy, Datagrams: config.Datagrams, WaitForCPU: config.WaitForCPU,
 	}).RegisterRoutes(s.router)
 	return s, nil
 }

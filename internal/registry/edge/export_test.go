@@ -4,4 +4,4 @@ import "time"
 
 const MaxCheckAge, IdleCheckInterval = maxCheckAge, 100 * time.Millisecond
 
-func init() { idleCheckInterval = IdleCheckInterval }
+func init() { idleCheckInterval, pushedPartTimeout = IdleCheckInterval, time.Minute }

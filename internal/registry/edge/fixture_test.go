@@ -17,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/client/push"
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
@@ -43,23 +44,34 @@ func startFixture(t *testing.T, nodeCount int) *fixture {
 	t.Parallel()
 	f := &fixture{Cluster: servertest.Start(t, nodeCount), t: t}
 	f.edge, f.admin = f.AddEdge("edge"), f.NewClient(f.AdminToken)
+	f.part = f.getDescriptor(f.pushFile(protocol.Reference{Repository: "app", Tag: "stable"}, fileSize), 1)
+	return f
+}
+
+// pushFile publishes an image of one file, and returns the ID of its plan without bases.
+func (f *fixture) pushFile(reference protocol.Reference, size int) object.Digest {
+	t := f.t
 	registry, directory := f.edge.NewClient(t, f.AdminToken), t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "file"), testenv.GenerateContent(1, fileSize), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "file"), testenv.GenerateContent(1, size), 0o600))
 	source, err := ociimage.Open(t.Context(), "rootfs:"+directory, "")
 	require.NoError(t, err)
 	defer source.Close()
-	result, err := push.PublishImages(t.Context(), registry, source.Images, protocol.Reference{Repository: "app", Tag: "stable"}, push.Options{})
+	result, err := push.PublishImages(t.Context(), registry, source.Images, reference, push.Options{})
 	require.NoError(t, err)
 
 	version, err := manifest.LoadVersion(t.Context(), f.Nodes[0].Packs, result.Digest)
 	require.NoError(t, err)
 	plan, err := servertest.CallRoute(t, registry, protocol.CreatePlan, protocol.PlanRequest{
-		Repository: "app", Version: result.Digest, Manifest: version.Platforms[0].Manifest, Codecs: protocol.ListCodecIDs(bundle.SupportedCodecs()),
+		Repository: reference.Repository, Version: result.Digest, Manifest: version.Platforms[0].Manifest, Codecs: protocol.ListCodecIDs(bundle.SupportedCodecs()),
 	}).Plan.DecodeUnverified()
 	require.NoError(t, err)
-	f.part, err = servertest.CallRoute(t, registry, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: 1}).DecodeUnverified()
-	require.NoError(t, err)
-	return f
+	return plan.ID
+}
+
+func (f *fixture) getDescriptor(planID object.Digest, index int) protocol.Descriptor {
+	descriptor, err := servertest.CallRoute(f.t, f.edge.NewClient(f.t, f.AdminToken), protocol.GetDescriptor, protocol.DescriptorRequest{Plan: planID, Index: index}).DecodeUnverified()
+	require.NoError(f.t, err)
+	return descriptor
 }
 
 // leader is a robot with a session through the edge.

@@ -20,6 +20,9 @@ const (
 	connectionHeader = "Wisp-Edge-Connection"
 	// roundTripHeader is that of the client's connection, in microseconds.
 	roundTripHeader = "Wisp-Edge-Round-Trip"
+	// partReferencesHeader sets access.Edge.AcceptsPartReferences for a session. It repeats processHeader, which a client cannot know: an edge of
+	// release 4 would forward the client's own.
+	partReferencesHeader = "Wisp-Edge-Part-References"
 )
 
 const maxChecksPerRound, maxSamplesPerReport = 512, 4096

@@ -26,6 +26,7 @@ type session struct {
 	followUps          transport.FollowUps
 	hasRunningTransfer atomic.Bool
 	output             *protocol.FrameSender
+	source             *segmentSource
 }
 
 // coreStream is a session's request to a core node.
@@ -38,7 +39,7 @@ type coreStream struct {
 
 func (s *Service) serveSession(writer http.ResponseWriter, request *http.Request) {
 	protocol.NewRawHandler(func(ctx context.Context, body io.Reader, output *protocol.ResponseStream) error {
-		current, input := &session{output: protocol.NewFrameSender(output)}, bufio.NewReaderSize(body, lease.FrameBufferSize)
+		current, input := &session{output: protocol.NewFrameSender(output), source: s.source}, bufio.NewReaderSize(body, lease.FrameBufferSize)
 		defer detach.CleanUp(ctx, current.output.Close)
 		first, err := current.readLeaderMessage(input)
 		if err != nil {
@@ -73,6 +74,7 @@ func openCoreStream(request *http.Request, core *upstream, first cbor.RawMessage
 		outgoing.Header = request.Header.Clone()
 		outgoing.Header.Set(clientHeader, request.RemoteAddr)
 		outgoing.Header.Set(roundTripHeader, strconv.FormatInt(roundTrip.Microseconds(), 10))
+		outgoing.Header.Set(partReferencesHeader, core.processID)
 		return core.getTransport(classSessions).RoundTrip(outgoing)
 	})
 	body, err := protocol.Post(ctx, withHeaders, core.node.Endpoint+protocol.OpenSession.Path, requestBody)
@@ -163,6 +165,7 @@ func (s *session) relayRegistryMessage(ctx context.Context, input *bufio.Reader)
 		return s.sendMessage(ctx, encoded)
 	}
 
+	s.source.loadPushedParts(ctx, message.Plan)
 	socket.PushPlanParts(message.Plan)
 	return s.sendMessage(ctx, message)
 }

@@ -29,13 +29,17 @@ func (s *session) loadFirstSegments(ctx context.Context, response protocol.PlanR
 	if first.Index != 1 || !s.offer.takeBytes(byteCount) {
 		return nil
 	}
+	segments := &protocol.FirstSegments{Part: first.Part.Digest, FollowingBytes: describedBytes - byteCount}
+	if s.caller.Edge.AcceptsPartReferences {
+		segments.Plan = first.Plan
+		return segments
+	}
 	part, err := s.service.planner.OpenPart(ctx, protocol.PartRequest{Epoch: s.granted.Epoch, Part: first.Part.Digest, Plan: first.Plan, Index: first.Index})
-	var content []byte
 	if err == nil {
-		content, err = part.ReadBlock(ctx, 0)
+		segments.Content, err = part.ReadInlineBytes(ctx)
 	}
 	if err != nil {
 		return nil // The leader's credit gets the error.
 	}
-	return &protocol.FirstSegments{Part: first.Part.Digest, Content: content[:byteCount], FollowingBytes: describedBytes - byteCount}
+	return segments
 }

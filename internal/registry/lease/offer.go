@@ -147,6 +147,9 @@ func (s *session) pushPlan(ctx context.Context, request protocol.PlanRequest) {
 		if pushed.Response = &response; len(response.Parts) == 0 && !hasEarlyParts {
 			pushed.FirstSegments = s.loadFirstSegments(ctx, response)
 		}
+		if s.caller.Edge.AcceptsPartReferences {
+			replacePartsWithReferences(&pushed)
+		}
 		transport.GetSocket(ctx).PushPlanParts(&pushed)
 	}
 	_ = s.sendMessage(ctx, protocol.RegistryMessage{Plan: &pushed}) // It fails only if the session has ended.
