@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
@@ -115,6 +116,9 @@ func (s *Session) Receive() (protocol.RegistryMessage, error) {
 	if err == nil {
 		s.maxIdleTime = max(s.maxIdleTime, idleTime)
 	} else if owner := s.connection.owner.Load(); owner != nil && s.lifetime.Err() == nil {
+		if cause := context.Cause(s.connection.lifetime); cause != nil {
+			err = fmt.Errorf("%w: %s", err, cause.Error()) // The read has found only a closed socket.
+		}
 		owner.recordSessionFailure(s.connection, idleTime, s.maxIdleTime, err)
 	}
 	return message, err
