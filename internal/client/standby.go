@@ -80,12 +80,18 @@ func (s *standbySet) keepMember(ctx context.Context, index int) {
 }
 
 func (c *connection) waitUntilIdle(ctx context.Context) error {
-	for c.callCount.Load() > 0 || time.Since(*c.activeTime.Load()) < standbyDelay {
+	for c.callCount.Load() > 0 || time.Since(*c.activeTime.Load()) < standbyDelay || c.isChannelBusy() {
 		if err := notify.Sleep(ctx, standbyDelay/2); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// isChannelBusy reports whether a download runs over UDP. The channel's watchdog then detects a failure.
+func (c *connection) isChannelBusy() bool {
+	current := c.channel.Load()
+	return current != nil && current.lifetime.Err() == nil && !current.segments.isIdle()
 }
 
 // dialOtherNode fails if no target but that of current and excluded is known.
@@ -167,8 +173,10 @@ func (s *standbySet) openLink(ctx context.Context, excluded []target, acceptsMov
 	ctx, link.closeStreams = context.WithCancel(ctx)
 	var primaryErr error
 	var opening sync.WaitGroup
-	opening.Go(func() { link.primaryAlerts, primaryErr = s.primary.openAlerts(ctx, acceptsMove) })
-	link.standbyAlerts, err = standby.openAlerts(ctx, false)
+	opening.Go(func() {
+		link.primaryAlerts, primaryErr = s.primary.openAlerts(ctx, protocol.WatchNodesRequest{AcceptsMove: acceptsMove, PeerEndpoint: standby.baseURL})
+	})
+	link.standbyAlerts, err = standby.openAlerts(ctx, protocol.WatchNodesRequest{PeerEndpoint: s.primary.baseURL})
 	opening.Wait()
 	if _, isRefusal := findRefusal(err); isRefusal {
 		standby.target.recordFailure()
@@ -183,9 +191,9 @@ func (s *standbySet) openLink(ctx context.Context, excluded []target, acceptsMov
 	return link, nil
 }
 
-func (c *connection) openAlerts(ctx context.Context, acceptsMove bool) (io.ReadCloser, error) {
+func (c *connection) openAlerts(ctx context.Context, request protocol.WatchNodesRequest) (io.ReadCloser, error) {
 	defer c.beginCall()()
-	body, err := protocol.WatchNodes.Open(ctx, c, c.baseURL, protocol.WatchNodesRequest{AcceptsMove: acceptsMove})
+	body, err := protocol.WatchNodes.Open(ctx, c, c.baseURL, request)
 	if err == nil {
 		context.AfterFunc(ctx, func() { _ = body.Close() })
 	}

@@ -23,6 +23,9 @@ const MaxStandbyCount = 2
 type WatchNodesRequest struct {
 	// AcceptsMove is set on one stream of the connection that carries the session. Only that gets a NodeAlert.MoveEndpoint.
 	AcceptsMove bool `cbor:"1,keyasint,omitempty"`
+	// PeerEndpoint is the https://host:port of the connection that this stream watches. If that is a node's own endpoint, the stream
+	// has no alert about another node. Release 4 ignores it.
+	PeerEndpoint string `cbor:"2,keyasint,omitempty"`
 }
 
 // NodeAlert is a hint about another node. Exactly one of Endpoint and MoveEndpoint is set.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/base/durable"
@@ -17,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/standby"
 )
 
 const (
@@ -33,6 +35,8 @@ type coreSet struct {
 	processID lease.ProcessID
 	lifetime  context.Context
 	polls     sync.WaitGroup
+	// alerts is nil until the edge has started it.
+	alerts atomic.Pointer[standby.Service]
 	// saveMutex orders the writes of nodesFileName.
 	saveMutex sync.Mutex
 
@@ -125,7 +129,7 @@ func (s *coreSet) pollNode(ctx context.Context, core *upstream) {
 	defer cancel()
 	nodes, err := listNodes.Invoke(pollContext, core.getTransport(classControl), core.node.Endpoint, protocol.Empty{})
 	if err != nil {
-		if pollContext.Err() != nil && !core.isSilent() {
+		if pollContext.Err() != nil && (!core.isSilent() || s.hasRecentHeartbeat(core)) {
 			err = errLatePoll
 		}
 		if ctx.Err() == nil {
@@ -138,6 +142,12 @@ func (s *coreSet) pollNode(ctx context.Context, core *upstream) {
 	if s.replaceNodes(nodes) {
 		s.polls.Go(s.saveNodes) // A slow disk must not delay the next poll.
 	}
+}
+
+// hasRecentHeartbeat does not depend on the scheduling of this process, whose own saturation delays every read.
+func (s *coreSet) hasRecentHeartbeat(core *upstream) bool {
+	alerts := s.alerts.Load()
+	return alerts != nil && alerts.HasRecentHeartbeat(core.node.Endpoint)
 }
 
 func (s *coreSet) handlePollFailure(core *upstream, err error, pollTime time.Time) {

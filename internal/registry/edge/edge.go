@@ -79,6 +79,7 @@ func Start(config Config) (*Service, error) {
 	alerts, stopAlerts := standby.NewService(standby.Config{NodeName: config.NodeName, Transport: pings, ListNodes: func(context.Context) (metadata.Topology, error) {
 		return s.cores.listNodes(), nil
 	}})
+	s.cores.alerts.Store(alerts)
 	s.stopTasks = func() {
 		cancel()
 		stopAlerts()
@@ -90,6 +91,7 @@ func Start(config Config) (*Service, error) {
 	s.router = access.NewRouter(s.authenticateRequest)
 	s.router.ObserveRequests(s.traffic.meter.ObserveRequest)
 	sender.RegisterRoutes(s.router)
+	standby.RegisterHeartbeats(s.router)
 	s.router.Handle(protocol.WatchNodes.Pattern(), protocol.WatchNodes.Scope, revocations.cancelOnRevocation(protocol.WatchNodes.Scope, alerts.NewHandler()))
 	s.router.Handle(protocol.OpenSession.Pattern(), protocol.OpenSession.Scope, alerts.WrapSession(http.HandlerFunc(s.serveSession)))
 	s.router.Handle("/", protocol.ScopePublic, transport.RequireProgress(newForwarder(s.cores, &s.traffic.meter)))

@@ -107,6 +107,7 @@ func (s *Service) monitorNodes(ctx context.Context, group *sync.WaitGroup) {
 				monitorContext, cancel := context.WithCancel(ctx)
 				cancels[node.Endpoint] = cancel
 				group.Go(func() { s.monitorNode(monitorContext, node.Endpoint) })
+				group.Go(func() { s.receiveHeartbeats(monitorContext, node.Endpoint) })
 			}
 		}
 	}

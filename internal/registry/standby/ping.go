@@ -2,10 +2,8 @@ package standby
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
-	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 
@@ -14,8 +12,8 @@ import (
 )
 
 const (
-	// pingTimeout applies to a process that may only be busy.
-	pingTimeout = time.Second
+	// pingTimeout applies to a process without heartbeats, and busyPingTimeout to one that sends them.
+	pingTimeout, busyPingTimeout = time.Second, 15 * time.Second
 	// minMachineTimeout applies to a machine whose kernel acknowledges nothing. It covers two retransmissions between nodes.
 	minMachineTimeout = 500 * time.Millisecond
 	// machineTimeoutRoundTripCount extends it between distant nodes.
@@ -23,34 +21,34 @@ const (
 	machinePollInterval          = 50 * time.Millisecond
 )
 
-var errMachineSilent = errors.New("the node's machine has not acknowledged a ping")
+var (
+	errMachineSilent = errors.New("the node's machine has not acknowledged a ping")
+	errProcessSilent = errors.New("the node has neither answered a ping nor sent a heartbeat")
+)
 
 // sendPing fails before pingTimeout if the machine at endpoint is silent, and isConnected shows that this one is not the cause.
 func (s *Service) sendPing(ctx context.Context, endpoint string, isConnected func() bool) error {
-	ctx, cancelTimeout := context.WithTimeout(ctx, pingTimeout)
+	ctx, cancelTimeout := context.WithTimeout(ctx, busyPingTimeout)
 	defer cancelTimeout()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 
 	var socket atomic.Pointer[net.TCPConn]
-	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		if secured, isTLS := info.Conn.(*tls.Conn); isTLS {
-			plain, _ := secured.NetConn().(*net.TCPConn)
-			socket.Store(plain)
-		}
-	}}
 	startTime := time.Now()
 	var checkMachine func()
 	checkMachine = func() {
-		if isMachineSilent(socket.Load(), time.Since(startTime)) && isConnected() {
+		switch duration := time.Since(startTime); {
+		case duration >= pingTimeout && !s.HasRecentHeartbeat(endpoint):
+			cancel(errProcessSilent)
+		case isMachineSilent(socket.Load(), duration) && isConnected():
 			cancel(errMachineSilent)
-		} else if ctx.Err() == nil {
+		case ctx.Err() == nil:
 			time.AfterFunc(machinePollInterval, checkMachine)
 		}
 	}
 	defer time.AfterFunc(minMachineTimeout, checkMachine).Stop()
 
-	_, err := protocol.Ping.Invoke(httptrace.WithClientTrace(ctx, trace), s.config.Transport, endpoint, protocol.Empty{})
+	_, err := protocol.Ping.Invoke(traceSocket(ctx, &socket), s.config.Transport, endpoint, protocol.Empty{})
 	return err
 }
 

@@ -39,6 +39,8 @@ type Service struct {
 	nodes    atomic.Pointer[metadata.Topology]
 	failures failureLog
 	balancer balancer
+	// heartbeatSockets maps the endpoint of each open stream of heartbeats to its *net.TCPConn.
+	heartbeatSockets sync.Map
 	// changed wakes the streams after a failure, and after a change of nodes.
 	changed notify.Signal
 }
@@ -60,8 +62,14 @@ func NewService(config Config) (service *Service, stop func()) {
 	return service, func() { cancel(); group.Wait() }
 }
 
-// RegisterRoutes serves protocol.WatchNodes, and the route through which nodes compare their sessions.
+// RegisterHeartbeats serves the route that tells other nodes a busy process from a paused one.
+func RegisterHeartbeats(router *access.Router) {
+	router.Handle(streamHeartbeats.Pattern(), streamHeartbeats.Scope, access.LimitAnonymousRequests(streamHeartbeats.NewStreamHandler(sendHeartbeats)))
+}
+
+// RegisterRoutes serves protocol.WatchNodes, heartbeats, and the route through which nodes compare their sessions.
 func (s *Service) RegisterRoutes(router *access.Router) {
+	RegisterHeartbeats(router)
 	router.Handle(protocol.WatchNodes.Pattern(), protocol.WatchNodes.Scope, s.NewHandler())
 	access.Register(router, getSessionCount, func(context.Context, protocol.Empty) (int64, error) { return s.balancer.sessionCount.Load(), nil })
 }
@@ -108,15 +116,16 @@ func (s *Service) describeNode(header http.Header, request *http.Request) placem
 	return current
 }
 
-// getPlacement lets one of a site's connections outlast each failure that the cluster outlasts: that of a zone or,
-// without zones, that of any minority.
+// getPlacement lets one of a site's connections outlast each failure that the cluster outlasts: that of a zone, or of any minority.
+// An edge with a zone asks for one standby connection, because a second would take a third of the sites that it can hold.
 func (s *Service) getPlacement() placement {
 	nodes := *s.nodes.Load()
-	if self, _ := metadata.FindNode(nodes, s.config.NodeName); self.Zone != "" {
+	self, _ := metadata.FindNode(nodes, s.config.NodeName)
+	if self.Zone != "" && self.Role == protocol.RoleEdge {
 		return placement{zone: self.Zone, standbyCount: 1}
 	}
 	minorityCount := (len(nodes.ListVoters()) - 1) / 2
-	return placement{standbyCount: min(max(minorityCount, 1), protocol.MaxStandbyCount)}
+	return placement{zone: self.Zone, standbyCount: min(max(minorityCount, 1), protocol.MaxStandbyCount)}
 }
 
 // sendAlerts sends the alerts after the first sentCount. It returns nil once announced is outdated.
@@ -125,13 +134,18 @@ func (s *Service) sendAlerts(ctx context.Context, request protocol.WatchNodesReq
 	if request.AcceptsMove {
 		moves = s.balancer.moves
 	}
+	isPeerListed := slices.ContainsFunc(*s.nodes.Load(), func(node metadata.Node) bool { return node.Endpoint == request.PeerEndpoint })
 	for {
 		changed := s.changed.Wait()
 		if s.getPlacement() != announced {
 			return nil
 		}
 		var alerts []protocol.NodeAlert
-		if alerts, sentCount = s.failures.listAlerts(sentCount); len(alerts) == 0 {
+		alerts, sentCount = s.failures.listAlerts(sentCount)
+		if isPeerListed { // Otherwise a load balancer may lead to any node.
+			alerts = slices.DeleteFunc(alerts, func(alert protocol.NodeAlert) bool { return alert.Endpoint != request.PeerEndpoint })
+		}
+		if len(alerts) == 0 {
 			select {
 			case <-changed:
 			case endpoint := <-moves:

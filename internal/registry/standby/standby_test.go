@@ -33,7 +33,7 @@ func TestStandbyCountFollowsTheToleratedFailures(t *testing.T) {
 		service.nodes.Store(&nodes)
 		require.Equal(t, placement{standbyCount: expected}, service.getPlacement())
 		nodes[0].Zone = "a"
-		require.Equal(t, placement{zone: "a", standbyCount: 1}, service.getPlacement())
+		require.Equal(t, placement{zone: "a", standbyCount: expected}, service.getPlacement())
 	}
 }
 
@@ -88,12 +88,14 @@ func TestSessionsReturnSlowlyAndStop(t *testing.T) {
 	require.Empty(t, planMoves(1, map[string]int64{"a": 1, "b": 0, "c": 0}, []string{"b", "c"}))
 }
 
-func TestKnownIssueSiteWithZonesCanLoseAllConnectionsWithAMinorityOfNodes(t *testing.T) {
+func TestKnownIssueSiteBehindEdgesWithZonesCanLoseAllConnectionsWithTwoEdges(t *testing.T) {
 	t.Parallel()
 	const minorityCount = 2
-	service, nodes := &Service{config: Config{NodeName: "0"}}, createNodes(5)
-	for index, zone := range []string{"a", "a", "b", "b", "c"} {
-		nodes[index].Zone = zone
+	service, nodes := &Service{config: Config{NodeName: "5"}}, createNodes(8)
+	for index, zone := range []string{"a", "a", "b", "b", "c", "a", "b", "c"} {
+		if nodes[index].Zone = zone; index >= 5 {
+			nodes[index].Role = protocol.RoleEdge
+		}
 	}
 	service.nodes.Store(&nodes)
 	connectionCount := 1 + service.getPlacement().standbyCount
