@@ -55,6 +55,8 @@ type Service struct {
 	summaries   summaryTable
 	// edgeReporters maps a callerID to the *Reporter of its open session through an edge.
 	edgeReporters sync.Map
+	// verifyingSites is the set of the names of the sites in which a robot has reported publisher keys.
+	verifyingSites sync.Map
 	// failingTags is the set of the protocol.Reference values that pauseFailingRollouts must check.
 	failingTags sync.Map
 	// unannouncedTags is the same for announceFailures.
@@ -90,6 +92,7 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 
 	s.failures.mirror.Observe(s.observeStoredFailure)
 	s.sites.mirror.Observe(s.observeFailures)
+	s.sites.mirror.Observe(s.observeVerifyingRobots)
 	s.sites.mirror.Observe(s.releases.observeSite)
 	s.sites.mirror.Observe(s.summaries.observeRecord)
 	store.Robots.ObserveListings(s.summaries.observeListing)

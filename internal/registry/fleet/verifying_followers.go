@@ -4,12 +4,31 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 // FindVerifyingFollower returns SITE/NAME of a robot that follows tag and has publisher keys, or "". Each push calls it, so it
 // reads only this node's mirrors, and does not wait for them.
 func (s *Service) FindVerifyingFollower(tag protocol.Reference) string {
-	return s.findVerifyingFollowerAtSites(tag, s.listFollowingSites(tag))
+	if protocol.IsSiteData(tag.Repository) {
+		return s.findVerifyingFollowerAtSites(tag, s.listFollowingSites(tag))
+	}
+	for site := range s.verifyingSites.Range {
+		if robot := s.findVerifyingFollowerAtSites(tag, []string{site.(string)}); robot != "" {
+			return robot
+		}
+	}
+	return ""
+}
+
+func (s *Service) observeVerifyingRobots(site kv.Record[siteRecord]) {
+	for _, record := range site.Value.Robots {
+		if record.Agent.RequiresSignatures {
+			s.verifyingSites.Store(site.Key, true)
+			return
+		}
+	}
+	s.verifyingSites.Delete(site.Key)
 }
 
 func (s *Service) findVerifyingFollowerAtSites(tag protocol.Reference, scopes []string) string {
