@@ -9,6 +9,6 @@
 **Fix.** Its record is marked as joining from that answer until the node itself rewrites it, which needs the metadata. The write quorum omits such nodes. A recovery counts them as before, and does not rely on the write quorum.
 Admitting a learner while it is unstarted was rejected: it changes the authorization of nodes and the end of a pair, which the model would have to cover first.
 
-**Cost.** Until it has joined, a node adds nothing to the tolerance of failures. An added node of release 4 counts only after its upgrade.
+**Cost.** Until it has joined, a node adds nothing to the tolerance of failures. An added node of release 4 counts [once it votes](added-node-of-release-4-never-counts.md).
 
 **Test.** `TestAddedNodesCountOnlyOnceTheyHaveJoined`.

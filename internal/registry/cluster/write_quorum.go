@@ -21,8 +21,8 @@ func isWriteQuorum(nodes []metadata.Node, names []string) bool {
 	return len(listed) > len(nodes)/2 && len(listed.GroupByFailureDomain()) >= min(2, zoneCount)
 }
 
-// omitJoiningNodes drops the added nodes that have never had the metadata. A node of release 4 stays marked as one, so it
-// returns all nodes if no other remains.
+// omitJoiningNodes drops the added nodes that have never had the metadata. A node of release 4 stays marked as one until
+// an upgraded node sees it vote, so it returns all nodes if no other remains.
 func omitJoiningNodes(nodes []metadata.Node) []metadata.Node {
 	if joined := slices.DeleteFunc(slices.Clone(nodes), func(node metadata.Node) bool { return node.IsJoining }); len(joined) > 0 {
 		return joined

@@ -35,7 +35,7 @@ type Node struct {
 	Zone string `cbor:"8,keyasint,omitempty"`
 	// Role is interpreted by Topology.
 	Role protocol.NodeRole `cbor:"9,keyasint,omitempty"`
-	// IsJoining follows IsUnstarted until the node has the metadata and records its address. Until then, no write waits for it.
+	// IsJoining follows IsUnstarted until the node has the metadata and records its address, or votes. Until then, no write waits for it.
 	IsJoining bool `cbor:"20,keyasint,omitempty"`
 }
 

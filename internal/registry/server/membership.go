@@ -86,17 +86,21 @@ func (n *Node) pollAddedNodes() (stop func()) {
 }
 
 // recordStartedNodes lets each added node join that answers for the first time, unless that gives its zone a majority.
+// It also ends IsJoining for a voter, because a node of release 4 does not know that field.
 func (n *Node) recordStartedNodes(ctx context.Context) {
 	var queries sync.WaitGroup
 	defer queries.Wait()
 	for _, added := range *cmp.Or(n.nodes.Load(), new(metadata.Topology)) {
 		queries.Go(func() {
-			if !added.IsUnstarted || n.queryNodeStatus(ctx, added).State == protocol.NodeUnreachable {
+			if !added.IsUnstarted && !added.IsJoining {
+				return
+			}
+			if state := n.queryNodeStatus(ctx, added).State; state == protocol.NodeUnreachable || (added.IsJoining && state != protocol.NodeVoter) {
 				return
 			}
 			_ = n.Metadata.Nodes.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) { // The next call repeats it.
-				if index := slices.Index(nodes, added); index >= 0 && metadata.Topology(nodes).CheckFirstStart(added) == nil {
-					nodes[index].IsUnstarted, nodes[index].IsJoining = false, true
+				if index := slices.Index(nodes, added); index >= 0 && (added.IsJoining || metadata.Topology(nodes).CheckFirstStart(added) == nil) {
+					nodes[index].IsUnstarted, nodes[index].IsJoining = false, added.IsUnstarted
 				}
 				return nodes, nil
 			})

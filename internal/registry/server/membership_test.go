@@ -12,9 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -249,4 +251,22 @@ func TestRemovalNeedsTheCountOfUndrainedPacks(t *testing.T) {
 
 	status.HasQuorum, status.Replication = true, &protocol.ReplicationStatus{}
 	require.NoError(t, server.CheckRemoval(status, request))
+}
+
+// A node of release 4 ignores IsJoining, finds its record complete, and so does not rewrite it.
+func TestVoterThatLeavesItsRecordMarkedAsJoiningCountsForWrites(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 3)
+	store := cluster.Nodes[0].Metadata.Nodes
+	require.NoError(t, store.UpdateNodes(t.Context(), func(nodes []metadata.Node) ([]metadata.Node, error) {
+		nodes[2].IsJoining = true
+		return nodes, nil
+	}))
+	testenv.WaitUntil(t, func() bool {
+		nodes, err := store.ListNodes(t.Context())
+		return err == nil && !nodes[2].IsJoining
+	})
+
+	cluster.StopNode(1)
+	cluster.CreateToken(protocol.ScopePull, "")
 }
