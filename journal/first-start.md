@@ -40,7 +40,7 @@ It cannot know of an added node that is stopped. That node keeps its data, which
 
 **Cost.** Emptying all data directories now needs `wisp registry start-empty`, as does a directory from release 3's `init` that has never been started.
 
-**What remained in release 4** ([since narrowed](bugs/missing-marker-renews-permit.md)). If every node loses its marker and its data, and gets a new copy of its directory from `init`, nothing that the nodes can read
+**What remained in release 4** ([since fixed, by honoring only the original of a permit](bugs/missing-marker-renews-permit.md)). If every node loses its marker and its data, and gets a new copy of its directory from `init`, nothing that the nodes can read
 differs from a new deployment. Examples are containers whose marker is in their own layer while the volume's host mount is missing, and the packaged unit with a read-only `/etc`
 and an empty, writable `/var/lib`. In the latter, the node could write only below `/var/lib`, so every file that it reads equals that of its first start. Any rule that refuses this start
 refuses the first one too, and would add a step to every new deployment with a read-only `/etc`. `StateDirectory` makes the unit depend on a configured mount of `/var`, so a failed mount does not cause it.

@@ -2,18 +2,25 @@
 
 **Found by** an independent model's test. Release 4 listed it as a known issue.
 
-**How it showed.** With a read-only `/etc`, or in a container, the marker of the first start could go missing together with the data. The nodes formed a new cluster, whose pushes were lost when the disks returned.
+**How it showed.** With a read-only `/etc`, in a container, or if a deployment copied the node directories at each start, the marker of the first start could go missing together with the data.
+The nodes formed a new cluster, whose pushes were lost when the disks returned.
 
-**Cause.** A permit counted if any marker directory was writable, also one that does not last as long as the permit.
+**Cause.** A permit could be copied, and its use was recorded only beside the copy.
 
-**Fix.** The second start reads the same files as the first, so both must be refused. A permit now counts only if the node can write a marker into the permit's directory, or into the
-packaged `markers` beside it on the same filesystem. In an overlay, the permit must be newer than the writable layer.
+**Fix.** The second start reads the same files as the first, so either both are refused, or the use is recorded in something that is not copied. Only the file that `init` wrote is that. The permit states its path, inode,
+creation time and boot, and counts only if the node can overwrite that file, which it does before it serves. In an overlay, the file must be newer than the writable layer.
+The recovery rule and its model are unchanged, because only fewer nodes consent. Permits for a restore stay portable, because their cluster accepts no version.
 
-Two weaker rules fail. Any directory on the permit's filesystem: the directory below a missing mount is one. Refusing an overlay only if the data is elsewhere: a container that is started without its volume passes.
+| Rejected | Why |
+|---|---|
+| A marker anywhere on the permit's filesystem | The directory below a missing mount is one |
+| A marker beside the permit | The first fix. A new copy has the permit and no marker |
+| A copy counts for an hour after `init` | A wrong mount is likeliest at the first reboot |
+| Commands remember the history that they have reached | OCI clients and new CI containers remember nothing |
+| Always require `start-empty` | It adds a step to `cluster up` and to every trial on one machine, where the original is at hand |
 
-**Cost.** A new cluster whose node directories are read-only, or in an image, needs one `wisp registry start-empty`, as the chart does.
+**Cost.** A new cluster on separate machines needs one `wisp registry start-empty`, as the chart does. So do directories from the `init` of release 4, and those on a machine that has rebooted since `init`.
+If the original itself is rolled back within one boot, only the markers protect the cluster. Without creation times, that includes a copy at its path that gets its inode number.
 
-**What remains.** A node with a new, writable copy of its directory, no data and no other marker cannot be told from a new deployment.
-
-**Test.** `TestMarkerThatIsMissingWithTheDataDoesNotRenewThePermit`, `TestPermitCountsOnlyIfItsMarkerCannotVanishWithoutIt`, and `TestPackagedRegistryFormsNoClusterWithoutItsDisk`,
-whose case with a read-only `/etc` now loses all of `/var/lib`.
+**Test.** `TestFormerMembersFormNoNewCluster`, `TestCopiesOnOtherMachinesNeedTheOperatorForEachEmptyStart`, `TestCopiesOfAPermitFormOneClusterBesideTheirOriginal`, `TestPermitCountsOnlyIfItsUseCannotVanishWithoutIt`,
+and `TestPackagedRegistryFormsNoClusterWithoutItsDisk`.

@@ -79,10 +79,8 @@ func TestPackagedRegistryFormsNoClusterWithoutItsDisk(t *testing.T) {
 				f.runProgram("machine", "mount", "--bind", "--read-only", machineRoot+"/etc", machineRoot+"/etc")
 			}
 			f.runProgram("systemctl", "start", "registry")
-			if testCase.isEtcReadOnly {
-				waitForReadiness("wisp registry start-empty")
-				f.runProgram("wisp", "registry", "start-empty", "--config", "etc/node/config.toml")
-			}
+			waitForReadiness("wisp registry start-empty")
+			f.runProgram("wisp", "registry", "start-empty", "--config", "etc/node/config.toml")
 			waitForReadiness("<nil>")
 			require.Equal(t, testCase.markerDirectories, f.runProgram("find", "etc", "lib", "-name", "first-start-*.used", "-printf", "%h\n"))
 

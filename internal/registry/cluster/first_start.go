@@ -21,8 +21,8 @@ const formerMemberLogError = "its data directory is empty, but this is not its f
 const changedNodesRemedy = `if nodes were added or removed, create new node directories with "wisp registry init --keys-from"`
 
 // ErrEmptyDirectories is the result of GetWaitReason while only AllowEmptyStart can start the cluster.
-var ErrEmptyDirectories = protocol.Errorf(protocol.CodeUnavailable, "every node has an empty data directory, but this is not their first start, or a node cannot record it: "+
-	`mount their disks and restart them; to start a new cluster or to restore a backup, run "wisp registry start-empty --config FILE" for one node`)
+var ErrEmptyDirectories = protocol.Errorf(protocol.CodeUnavailable, "every node has an empty data directory, and they cannot tell that this is their first start: "+
+	`if they have served before, mount their disks and restart them; to start a new cluster or to restore a backup, run "wisp registry start-empty --config FILE" for one node`)
 
 var consentToEmptyStart = protocol.NewRoute[protocol.Empty, memberState]("members/consent-to-empty-start", protocol.ScopeNode)
 

@@ -15,3 +15,5 @@ func (n *Node) GetServiceRouter() http.Handler { return n.services.Load().router
 
 // CheckRemoval is what "wisp cluster remove" requires of the cluster's status.
 var CheckRemoval = checkRemoval
+
+var WriteOriginalPermit = writeOriginalPermit

@@ -1,8 +1,7 @@
 package server
 
-// "wisp registry init" gives each node a permit for one first start. A node that has served records that in a marker
-// outside its data directory, which may be missing at a later start. It cannot delete the permit instead: the
-// configuration may be read-only, and operators copy it again after a key rotation.
+// "wisp registry init" gives each node a permit for one first start. A node that has served records that outside its data
+// directory, which may be missing at a later start: in markers, and in the permit's original (see original_permit.go).
 
 import (
 	"context"
@@ -51,7 +50,7 @@ func (d ClusterDirectory) writePermits(nodes []NodeAddress, isForRestore bool) e
 	}
 	for _, node := range toTopology(nodes).ListVoters() {
 		content := fmt.Sprintf("Node %s may form a new cluster once. %s %s.\n", node.Name, kind, rand.Text())
-		if err := durable.WriteFile(filepath.Join(filepath.Dir(d.ConfigPath(node.Name)), permitFileName), []byte(content), 0o644); err != nil {
+		if err := writeOriginalPermit(filepath.Join(filepath.Dir(d.ConfigPath(node.Name)), permitFileName), content); err != nil {
 			return err
 		}
 	}
@@ -60,17 +59,17 @@ func (d ClusterDirectory) writePermits(nodes []NodeAddress, isForRestore bool) e
 
 // permit is a node's first-start permit. It is zero for a directory from "wisp cluster add" or an earlier release.
 type permit struct {
-	// isUnused implies a boundMarkerPath, because a permit whose use could be forgotten counts as used.
 	isUnused     bool
 	isForRestore bool
 	// markerPaths are in writable directories.
 	markerPaths []string
-	// boundMarkerPath is the one of markerPaths that findBoundMarkerPath has returned, or "".
-	boundMarkerPath string
+	// originalPath is the result of findUnusedOriginal. A permit for a restore needs none, because its cluster accepts no version.
+	originalPath string
 }
 
 func (n *Node) readPermit() (result permit) {
-	content, err := os.ReadFile(filepath.Join(n.config.directory, permitFileName))
+	path := filepath.Join(n.config.directory, permitFileName)
+	content, err := os.ReadFile(path)
 	match := permitPattern.FindSubmatch(content)
 	if err != nil || match == nil {
 		return result
@@ -82,20 +81,16 @@ func (n *Node) readPermit() (result permit) {
 	if result.markerPaths = listWritablePaths(configured, name); len(result.markerPaths) == 0 {
 		result.markerPaths = listWritablePaths(defaults, name)
 	}
-	result.boundMarkerPath = findBoundMarkerPath(n.config.directory, configured, name)
-	if result.boundMarkerPath != "" && !slices.Contains(result.markerPaths, result.boundMarkerPath) {
-		result.markerPaths = append(result.markerPaths, result.boundMarkerPath)
+	if !result.isForRestore {
+		result.originalPath = findUnusedOriginal(path, content, match[2])
 	}
 
 	// A node that is started by hand must find the markers of the packaged unit.
-	packaged := []string{getPackagedMarkerDirectory(n.config.directory), filepath.Clean(n.dataDirectory) + "-markers"}
+	packaged := []string{filepath.Join(n.config.directory, "..", "markers"), filepath.Clean(n.dataDirectory) + "-markers"}
 	if slices.ContainsFunc(slices.Concat(configured, defaults, packaged), func(directory string) bool { return mayExist(filepath.Join(directory, name)) }) {
 		return result
 	}
-	if result.isUnused = result.boundMarkerPath != ""; !result.isUnused {
-		n.logger.Warn(`this node cannot record its first start beside its permit, so a new cluster needs "wisp registry start-empty": `+
-			"the directory is read-only, or part of a container's image", "directory", n.config.directory)
-	}
+	result.isUnused = result.originalPath != "" || (result.isForRestore && len(result.markerPaths) > 0)
 	return result
 }
 
@@ -144,16 +139,26 @@ func isInsideDirectory(path, directory string) bool {
 	return false
 }
 
-// writeMarkers writes the missing markers of n.permit. It fails if the permit is unused and its bound marker stays missing.
-func (n *Node) writeMarkers() error {
+// recordFirstStart writes the missing markers of n.permit, and uses up its original. It fails if an unused permit stays so.
+func (n *Node) recordFirstStart() error {
 	content := fmt.Sprintf("Node %s has belonged to cluster %s, and forms no new one by itself.\n", n.config.Name, n.config.ClusterID)
+	var failures []error
 	for _, path := range n.permit.markerPaths {
 		if _, err := os.Lstat(path); err == nil {
 			continue
 		}
-		if err := durable.WriteFile(path, []byte(content), 0o644); err != nil && n.permit.isUnused && path == n.permit.boundMarkerPath {
-			return fmt.Errorf("record the first start: %w", err)
+		if err := durable.WriteFile(path, []byte(content), 0o644); err != nil {
+			failures = append(failures, err)
 		}
+	}
+	var err error
+	if n.permit.originalPath != "" {
+		err = overwriteFile(n.permit.originalPath, content)
+	} else if len(failures) == len(n.permit.markerPaths) {
+		err = errors.Join(failures...)
+	}
+	if err != nil && n.permit.isUnused {
+		return fmt.Errorf("record the first start: %w", err)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -84,35 +85,97 @@ func editPermit(t *testing.T, configPath string, edit func(string) string) {
 	require.NoError(t, os.WriteFile(path, []byte(edit(string(content))), 0o644))
 }
 
+func copyDirectory(t *testing.T, source string) string {
+	directory := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, os.CopyFS(directory, os.DirFS(source)))
+	return directory
+}
+
+// useNodeDirectory makes the node of index start from directory, and with no marker elsewhere.
+func useNodeDirectory(t *testing.T, cluster *servertest.Cluster, index int, directory string) {
+	config, err := server.LoadConfig(filepath.Join(directory, "config.toml"))
+	require.NoError(t, err)
+	config.MarkerDirectories, config.Listen, config.RaftListen = []string{t.TempDir()}, cluster.Configs[index].Listen, cluster.Configs[index].RaftListen
+	cluster.Configs[index] = config
+}
+
+func deployCopy(t *testing.T, cluster *servertest.Cluster, index int, source string) {
+	useNodeDirectory(t, cluster, index, copyDirectory(t, source))
+}
+
+func TestCopiesOfAPermitFormOneClusterBesideTheirOriginal(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.New(t, 1)
+	pristine := copyDirectory(t, filepath.Dir(cluster.Directory.ConfigPath("node1")))
+	editPermit(t, filepath.Join(pristine, "config.toml"), func(text string) string { return "# Managed\r\n" + strings.TrimSpace(text) })
+	deployCopy(t, cluster, 0, pristine)
+	cluster.StartStoppedNodes()
+
+	replaceDataDirectories(t, cluster)
+	deployCopy(t, cluster, 0, pristine)
+	requireRefusalOfEmptyStart(t, cluster)
+}
+
+func TestCopiesOnOtherMachinesNeedTheOperatorForEachEmptyStart(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.New(t, 3)
+	pristine := copyDirectory(t, string(cluster.Directory))
+	for index := range cluster.Configs {
+		removeNodeFiles(t, cluster, index, "first-start-permit")
+	}
+	for range 2 {
+		for index, config := range cluster.Configs {
+			deployCopy(t, cluster, index, filepath.Join(pristine, config.Name))
+		}
+		requireRefusalOfEmptyStart(t, cluster)
+		cluster.StartEmpty()
+		replaceDataDirectories(t, cluster)
+	}
+}
+
+func TestTruncatedPermitFormsNoCluster(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.New(t, 1)
+	editPermit(t, cluster.Directory.ConfigPath("node1"), func(text string) string { return text[:len(text)-3] })
+	requireRefusalOfEmptyStart(t, cluster)
+}
+
+func TestOneUsedPermitProtectsTheCluster(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.New(t, 3)
+	editPermit(t, cluster.Directory.ConfigPath("node3"), func(string) string { return "" })
+	requireRefusalOfEmptyStart(t, cluster)
+}
+
 func TestFormerMembersFormNoNewCluster(t *testing.T) {
 	t.Parallel()
-	changes := map[string]func(t *testing.T, cluster *servertest.Cluster, index int){
-		"unchanged directories": func(*testing.T, *servertest.Cluster, int) {},
-		"directories of release 3": func(t *testing.T, cluster *servertest.Cluster, index int) {
+	changes := map[string]func(t *testing.T, cluster *servertest.Cluster, index int, pristine string){
+		"unchanged directories": func(*testing.T, *servertest.Cluster, int, string) {},
+		"directories of release 3": func(t *testing.T, cluster *servertest.Cluster, index int, _ string) {
 			removeNodeFiles(t, cluster, index, "first-start-*.used")
 			removeNodeFiles(t, cluster, index, "first-start-permit")
 		},
-		"permits that a deployment has reformatted": func(t *testing.T, cluster *servertest.Cluster, index int) {
-			editPermit(t, cluster.Directory.ConfigPath(cluster.Configs[index].Name), func(text string) string { return "# Managed\r\n" + strings.TrimSpace(text) })
+		"new copies of the directories, and no marker": func(t *testing.T, cluster *servertest.Cluster, index int, pristine string) {
+			removeNodeFiles(t, cluster, index, "first-start-*.used")
+			deployCopy(t, cluster, index, filepath.Join(pristine, cluster.Configs[index].Name))
 		},
-		"truncated permits": func(t *testing.T, cluster *servertest.Cluster, index int) {
-			editPermit(t, cluster.Directory.ConfigPath(cluster.Configs[index].Name), func(text string) string { return text[:len(text)-3] })
-		},
-		"new copies of all directories but the last": func(t *testing.T, cluster *servertest.Cluster, index int) {
-			if index < len(cluster.Nodes)-1 {
-				removeNodeFiles(t, cluster, index, "first-start-*.used")
-			}
+		"permits that a deployment has put back, and no marker": func(t *testing.T, cluster *servertest.Cluster, index int, pristine string) {
+			name := cluster.Configs[index].Name
+			removeNodeFiles(t, cluster, index, "first-start-*.used")
+			require.NoError(t, os.Rename(filepath.Join(pristine, name, "first-start-permit"), filepath.Join(string(cluster.Directory), name, "first-start-permit")))
 		},
 	}
 	for name, change := range changes {
 		for _, nodeCount := range []int{1, 3} {
 			t.Run(fmt.Sprint(name, " of ", nodeCount), func(t *testing.T) {
 				t.Parallel()
-				cluster := servertest.Start(t, nodeCount)
+				cluster := servertest.New(t, nodeCount)
+				pristine := copyDirectory(t, string(cluster.Directory))
+				cluster.StartStoppedNodes()
 				token := cluster.CreateToken(protocol.ScopePull, "")
 				mounted := replaceDataDirectories(t, cluster)
 				for index := range nodeCount {
-					change(t, cluster, index)
+					change(t, cluster, index, pristine)
 				}
 				requireRefusalOfEmptyStart(t, cluster)
 
@@ -189,13 +252,16 @@ func TestMarkerIsNeverInsideTheDataDirectory(t *testing.T) {
 	requireRefusalOfEmptyStart(t, cluster)
 }
 
-func TestNewCopyOfTheNodeDirectoryDoesNotRenewItsPermit(t *testing.T) {
+func TestMarkerInTheHomeDirectoryOutlastsARolledBackOriginal(t *testing.T) {
 	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	cluster := servertest.New(t, 1)
+	var unused string
+	editPermit(t, cluster.Directory.ConfigPath("node1"), func(text string) string { unused = text; return text })
 	cluster.Configs[0].MarkerDirectories = nil
 	cluster.StartStoppedNodes()
 	replaceDataDirectories(t, cluster)
 	removeNodeFiles(t, cluster, 0, "first-start-*.used")
+	editPermit(t, cluster.Directory.ConfigPath("node1"), func(string) string { return unused })
 	requireRefusalOfEmptyStart(t, cluster)
 }
 
@@ -251,7 +317,7 @@ func TestMarkerThatIsMissingWithTheDataDoesNotRenewThePermit(t *testing.T) {
 	requireRefusalOfEmptyStart(t, cluster)
 }
 
-func TestPermitCountsOnlyIfItsMarkerCannotVanishWithoutIt(t *testing.T) {
+func TestPermitCountsOnlyIfItsUseCannotVanishWithoutIt(t *testing.T) {
 	t.Parallel()
 	testenv.RequireRoot(t)
 	mountOverlay := func(t *testing.T, directory string) {
@@ -260,32 +326,33 @@ func TestPermitCountsOnlyIfItsMarkerCannotVanishWithoutIt(t *testing.T) {
 		t.Cleanup(func() { assert.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
 	}
 	for name, test := range map[string]struct {
-		prepare   func(t *testing.T, directory string)
-		isHonored bool
+		mount                          func(t *testing.T, directory string)
+		isWrittenAfterMount, isHonored bool
 	}{
-		"read-only directory": {prepare: func(t *testing.T, directory string) {
+		"read-only directory": {mount: func(t *testing.T, directory string) {
 			require.NoError(t, unix.Mount(directory, directory, "", unix.MS_BIND, ""))
 			t.Cleanup(func() { assert.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
 			require.NoError(t, unix.Mount("", directory, "", unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY, ""))
 		}},
-		"permit in a container's image": {prepare: mountOverlay},
-		"permit in a container's own layer": {isHonored: true, prepare: func(t *testing.T, directory string) {
-			mountOverlay(t, directory)
-			editPermit(t, filepath.Join(directory, "config.toml"), strings.TrimSpace)
-		}},
+		"permit in a container's image":     {mount: mountOverlay},
+		"permit in a container's own layer": {mount: mountOverlay, isWrittenAfterMount: true, isHonored: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster, root := servertest.New(t, 1), testenv.CreateLoopFilesystem(t, "16M", "-I", "256").MountPoint
-			directory := filepath.Join(root, "node")
+			mountPoint := filepath.Join(root, "machine")
+			directory := filepath.Join(mountPoint, "node")
+			require.NoError(t, errors.Join(os.Mkdir(mountPoint, 0o700), os.Mkdir(filepath.Join(root, "upper"), 0o700), os.Mkdir(filepath.Join(root, "work"), 0o700)))
+			if test.isWrittenAfterMount {
+				test.mount(t, mountPoint)
+			}
 			require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Dir(cluster.Directory.ConfigPath("node1")))))
-			require.NoError(t, os.Chtimes(filepath.Join(directory, "first-start-permit"), time.Time{}, time.Now().Add(-time.Hour)))
-			require.NoError(t, errors.Join(os.Mkdir(filepath.Join(root, "upper"), 0o700), os.Mkdir(filepath.Join(root, "work"), 0o700)))
-			test.prepare(t, directory)
-			config, err := server.LoadConfig(filepath.Join(directory, "config.toml"))
-			require.NoError(t, err)
-			config.MarkerDirectories, config.Listen, config.RaftListen = []string{t.TempDir()}, cluster.Configs[0].Listen, cluster.Configs[0].RaftListen
-			cluster.Configs[0] = config
+			require.NoError(t, server.WriteOriginalPermit(filepath.Join(directory, "first-start-permit"), "Permit "+rand.Text()+".\n"))
+			if !test.isWrittenAfterMount {
+				require.NoError(t, os.Chtimes(filepath.Join(directory, "first-start-permit"), time.Time{}, time.Now().Add(-time.Hour)))
+				test.mount(t, mountPoint)
+			}
+			useNodeDirectory(t, cluster, 0, directory)
 
 			if test.isHonored {
 				cluster.StartStoppedNodes()
@@ -295,18 +362,4 @@ func TestPermitCountsOnlyIfItsMarkerCannotVanishWithoutIt(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The node then reads exactly the files of its first start.
-func TestKnownIssueNewCopyOfTheNodeDirectoryWithoutDataAndMarkersFormsANewCluster(t *testing.T) {
-	t.Parallel()
-	cluster := servertest.Start(t, 1)
-	replaceDataDirectories(t, cluster)
-	removeNodeFiles(t, cluster, 0, "first-start-*.used")
-
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	var err error
-	cluster.Nodes[0], err = server.Start(ctx, cluster.Configs[0], cluster.DataDirectories[0], slog.New(slog.DiscardHandler))
-	testenv.ExpectFailure(t, err != nil, "the node serves an empty cluster")
 }

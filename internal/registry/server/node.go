@@ -155,7 +155,7 @@ func (n *Node) startComponents(ctx context.Context) error {
 		return err
 	}
 	n.deferStop(n.member.Close)
-	if err := n.writeMarkers(); err != nil {
+	if err := n.recordFirstStart(); err != nil {
 		return err
 	}
 	// This adds the checksum that release 1 did not write. A node that is refused before this point can still return to that release.
