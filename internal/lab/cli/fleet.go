@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/base/telemetry"
 	"github.com/wisp-registry/wisp/internal/base/treediff"
 	"github.com/wisp-registry/wisp/internal/lab/link"
 	"github.com/wisp-registry/wisp/internal/lab/monitor"
@@ -142,10 +143,18 @@ func newShardCommand() *cobra.Command {
 	index := command.Flags().Int("index", 0, "index of this shard, from 0")
 	gatewayPort := command.Flags().Uint16("gateway-port", defaultGatewayPort, "port of the gateway on each registry machine")
 	seedDirectory := command.Flags().String("seed-dir", "", "existing directory for the initial images of real agents, which are left there (default: the run's directory)")
+	debugSocketPath := command.Flags().String("debug-socket", "", "`PATH` of a Unix socket at which to serve this shard's profiles")
 	var excludedRange netip.Prefix
 	command.Flags().TextVar(&excludedRange, "exclude-range", netip.Prefix{}, "`CIDR` range of the test network, if it is within 10.0.0.0/8; no site gets its addresses")
 	return configureFleetCommand(command, func(fleet *scenario.Fleet, options scenario.FleetOptions) error {
 		options.Registry.GatewayPort, options.ExcludedRange, options.SeedDirectory = *gatewayPort, excludedRange, *seedDirectory
+		if *debugSocketPath != "" {
+			debugServer, err := telemetry.ServeDebugSocket(*debugSocketPath)
+			if err != nil {
+				return err
+			}
+			defer debugServer.Close()
+		}
 		return scenario.RunShard(command.Context(), fleet, options, *index)
 	})
 }
