@@ -142,3 +142,10 @@ With the push, the median robot with its own cores needs 28 s, or 1.6 times the 
 [Robots copy bases from each other](base-distribution.md): in the slowest sites, the busiest robot's LAN traffic fell from up to 1,775 MB to 357.
 
 What stands in the way is the codec's 14 CPU seconds on each robot, and 15 s until three nodes of 4 cores have encoded and sent the build. A site whose leader lacks the bases also copies them before it downloads, for up to 40 s.
+
+## Questions for many machines in version 0.5.0
+
+1. How many emulated sites does a machine of 8 cores carry unsaturated, and what share of an edge's CPU time is the lab's? One such machine and two edges answer that.
+2. With 20,000 sites on 60 versions, where does the time go after the first changes to credits, reports and planning? One machine holds a tenth of the sessions whose heap, reports and checks caused the waiting.
+3. With the final code, do 20,000 and 50,000 sites meet their targets, also as a node or a zone fails, and what limits a release of 10 MB?
+4. With the 12 GB image and 300 sites, when are robots with their own cores ready? The other sites can be emulated, because they affect those robots only through the registry.
