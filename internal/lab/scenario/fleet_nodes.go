@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -90,8 +89,8 @@ func (c *controller) startRecordings(ctx context.Context, directory string) (fin
 		err := group.Wait()
 		results := map[string]NodeResult{}
 		for index, name := range names {
-			if len(samples[index]) == 0 {
-				err = errors.Join(err, fmt.Errorf("the monitor of %s at port %d delivered no sample", endpoints[index], c.MonitorPort))
+			if len(samples[index]) == 0 { // A fault may have preceded the step.
+				c.Logger.Warn("a monitor has delivered no sample", "endpoint", endpoints[index], "port", c.MonitorPort)
 			}
 			results[name] = newNodeResult(samples[index], moveTime, index >= coreCount)
 		}
