@@ -178,6 +178,30 @@ func TestOutageBeforeALongerRouteIsNotTakenForASlowerLink(t *testing.T) {
 	}
 }
 
+func TestPingsDuringAnOutageDoNotLowerTheCapacity(t *testing.T) {
+	t.Parallel()
+	const size = 10e6
+	conditions := simulatedLinks["handovers"]
+	for _, seed := range []uint64{119, 154, 255} {
+		require.Less(t, requireTransfer(t, newSimulation(conditions, seed), size, conditions).duration, conditions.TransmissionTime(size), "seed %d", seed)
+	}
+}
+
+func TestRandomLossInSmallUpdatesIsNotTakenForAPolicer(t *testing.T) {
+	t.Parallel()
+	const size = 3e6
+	conditions := newConditions(5, 600, 3, 600)
+	for seed := range uint64(100) {
+		simulated := newSimulation(conditions, seed)
+		for range 3 {
+			requireTransfer(t, simulated, 200e3, conditions)
+		}
+		if simulated.sender.controller.GetStatus().IsPoliced { // The last update has ended during a test of its loss.
+			require.Less(t, requireTransfer(t, simulated, size, conditions).duration, 2*conditions.TransmissionTime(size), "seed %d", seed)
+		}
+	}
+}
+
 func TestKnownIssueFirstDownloadRepeatsBytesBehindAPolicerWithALargeBucket(t *testing.T) {
 	t.Parallel()
 	const size, maxByteRatio = 5e6, 1.09

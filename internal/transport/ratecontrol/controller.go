@@ -139,6 +139,7 @@ func (c *Controller) StartTransfer(remainingBytes int64, now time.Duration) {
 	}
 	c.activeTime = now.Seconds()
 	c.history.discardBefore(c.history.resolvedCount)
+	c.abandonLossTest()
 	if c.queue.highTime != 0 {
 		c.path.capacity = c.queue.uncongestedCapacity
 	}

@@ -20,12 +20,14 @@ type lossDetector struct {
 	test                           *lossTest
 }
 
-// lossTest decides whether excess loss depends on the sending rate. Its fields are packet numbers, except previous.
+// lossTest decides whether excess loss depends on the sending rate. Its integers are packet numbers.
 type lossTest struct {
 	start, detection, reduction int
 	// verification is the first packet at the final reduced rate, or zero until that is known.
 	verification int
 	previous     path
+	// lossBefore is that of the resolved packets from start to reduction.
+	lossBefore float64
 }
 
 func (d *lossDetector) skipTo(number int) {
@@ -103,11 +105,11 @@ func (c *Controller) evaluateLossTest() {
 	if test == nil {
 		return
 	}
-	if packets.resolvedCount < test.reduction {
+	if test.lossBefore = packets.measureLoss(test.start, min(packets.resolvedCount, test.reduction)); packets.resolvedCount < test.reduction {
 		c.reduceCapacity(packets.resolvedCount)
 		return
 	}
-	randomLoss, lossBefore := c.path.getRandomLoss(), packets.measureLoss(test.start, test.reduction)
+	randomLoss, lossBefore := c.path.getRandomLoss(), test.lossBefore
 	if test.verification == 0 {
 		if test.reduction-test.detection >= 40 && packets.measureLoss(test.detection, test.reduction) <= 1.25*randomLoss+0.005 {
 			c.path, c.loss.test = test.previous, nil // The loss ended without a lower rate.
@@ -139,6 +141,14 @@ func (c *Controller) evaluateLossTest() {
 		}
 	}
 	c.loss.test, c.loss.start = nil, packets.resolvedCount
+}
+
+// abandonLossTest follows a transfer that has ended during a test. Moderate loss without a queue is then no policer, because
+// that verdict stops all probes of short transfers.
+func (c *Controller) abandonLossTest() {
+	if test := c.loss.test; test != nil && c.path.isPoliced() && test.lossBefore < maxRandomLoss {
+		c.path.hasOverflowed, c.path.queueDepth = test.previous.hasOverflowed, test.previous.queueDepth
+	}
 }
 
 // isLossSignificant reports whether chance cannot explain the loss before the reduction. The detector selects the worst

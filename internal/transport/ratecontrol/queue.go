@@ -91,12 +91,16 @@ func (c *Controller) measureDelay(firstNew int) bool {
 func (c *Controller) findRecentPackets(busyDelay float64) (start, busyStart int) {
 	busyStart = -1
 	newestArrival, laterDelay, emptyDelay := math.Inf(-1), math.Inf(-1), c.getEmptyDelay()
+	laterSendTime := math.Inf(-1)
 	for start = c.history.resolvedCount; start > c.history.firstNumber; start-- {
 		packet := c.history.getPacket(start - 1)
-		if start < c.history.resolvedCount && c.isPauseAfter(start-1) {
+		if packet.size < minTimedSize { // Pings keep no queue, so they do not end a pause.
+			continue
+		}
+		if c.isPauseAfter(packet, laterSendTime) {
 			break
 		}
-		if !packet.isTimed {
+		if laterSendTime = packet.sendTime; !packet.isTimed {
 			continue
 		}
 		newestArrival = max(newestArrival, packet.getArrivalTime())
@@ -111,14 +115,14 @@ func (c *Controller) findRecentPackets(busyDelay float64) (start, busyStart int)
 	return start, max(start, busyStart)
 }
 
-// isPauseAfter reports whether the queue ran empty before the next packet was sent. The delays do not show that if the route
+// isPauseAfter reports whether the queue ran empty between packet and nextSendTime. The delays do not show that if the route
 // has just become longer.
-func (c *Controller) isPauseAfter(number int) bool {
-	packet, queueDelay := c.history.getPacket(number), c.queue.delay
+func (c *Controller) isPauseAfter(packet *packetRecord, nextSendTime float64) bool {
+	queueDelay := c.queue.delay
 	if packet.isTimed {
 		queueDelay = packet.delay - c.queue.baseDelay
 	}
-	return c.history.getPacket(number+1).sendTime-packet.sendTime > queueDelay+max(minPauseDuration, 3*fullPacketSize/c.path.capacity)
+	return nextSendTime-packet.sendTime > queueDelay+max(minPauseDuration, 3*fullPacketSize/c.path.capacity)
 }
 
 // estimateCapacity measures the arrival rate of packets that all waited in the queue. Other packets can only raise it.
