@@ -35,7 +35,7 @@ for index in "${nodes[@]}"; do
 	ip netns add n$index
 	ip link add port$index up master switch type veth peer name lan0 netns n$index
 	ip -n n$index -batch - <<< "address add 192.0.2.$index/24 dev lan0"$'\nlink set lan0 up\nlink set lo up'
-	GOMAXPROCS=$node_cores ip netns exec n$index nice -n -10 wisp-lab fleet gateway 192.0.2.$index:7460 2> gateway$index.log &
+	GOMAXPROCS=$((2 * node_cores)) ip netns exec n$index nice -n -10 wisp-lab fleet gateway 192.0.2.$index:7460 2> gateway$index.log &
 	ip netns exec n$index taskset "${masks[index]}" wisp registry serve --config cluster/n$index/config.toml --data-dir n$index 2> n$index.log &
 	pids[index]=$!
 done

@@ -8,11 +8,16 @@ import (
 	"time"
 )
 
-// maxSendPeriod of sending is followed by a read of the socket, so that a late worker drops no reports.
-const maxSendPeriod = 250 * time.Microsecond
+const (
+	// maxSendPeriod of sending is followed by a read of the socket, so that a late worker drops no reports.
+	maxSendPeriod = 250 * time.Microsecond
+	// No report or earlier wakeup interrupts a sleep of up to maxFixedSleep. That collects reports into batches, and changes
+	// no pending timer, for which the Go runtime would scan all others.
+	maxFixedSleep = 2 * time.Millisecond
+)
 
 // worker reads the reports of one socket, and sends for the channels whose latest report it has read. One goroutine does
-// both, and the socket's read deadline is its only timer. It is safe for concurrent use.
+// both, and waits for both through the socket's read deadline. It is safe for concurrent use.
 type worker struct {
 	listener *Listener
 	socket   *nodeSocket
@@ -20,25 +25,26 @@ type worker struct {
 	// mutex is taken after that of a Channel.
 	mutex   sync.Mutex
 	wakeups channelHeap
-	// sleepEnd is the read deadline while the goroutine waits, and otherwise zero.
-	sleepEnd time.Duration
+	// isReading means that the goroutine waits for a report or for deadline, which is that of the socket.
+	isReading bool
+	deadline  time.Duration
 }
 
 // addWakeup makes w call channel.handleWakeup at wakeTime.
 func (w *worker) addWakeup(channel *Channel, wakeTime time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.wakeups.addChannel(channel, wakeTime); wakeTime < w.sleepEnd {
-		w.setSleepEndLocked(wakeTime)
+	if w.wakeups.addChannel(channel, wakeTime); w.isReading && wakeTime < w.deadline {
+		w.setDeadlineLocked(wakeTime)
 	}
 }
 
-func (w *worker) setSleepEndLocked(sleepEnd time.Duration) {
-	var deadline time.Time
-	if w.sleepEnd = sleepEnd; sleepEnd != never {
-		deadline = clockOrigin.Add(sleepEnd)
+func (w *worker) setDeadlineLocked(deadline time.Duration) {
+	var wallTime time.Time
+	if w.deadline = deadline; deadline != never {
+		wallTime = clockOrigin.Add(deadline)
 	}
-	_ = w.socket.SetReadDeadline(deadline) // The next read reports a closed socket.
+	_ = w.socket.SetReadDeadline(wallTime) // The next read reports a closed socket.
 }
 
 // serveChannels returns when the socket is closed.
@@ -47,12 +53,14 @@ func (w *worker) serveChannels() {
 	tryReceive, runReceive := input.receiveDatagrams, func(descriptor uintptr) { input.receiveDatagrams(descriptor) }
 	for {
 		var err error
-		if input.count = 0; w.prepareSleep() {
+		if delay := w.prepareWait(input.count == readBatchCount); delay > maxFixedSleep {
+			input.count = 0
 			err = w.socket.raw.Read(tryReceive)
 			w.mutex.Lock()
-			w.sleepEnd = 0
+			w.isReading = false
 			w.mutex.Unlock()
 		} else {
+			time.Sleep(delay)
 			err = w.socket.raw.Control(runReceive)
 		}
 		if errors.Is(err, net.ErrClosed) {
@@ -63,16 +71,19 @@ func (w *worker) serveChannels() {
 	}
 }
 
-// prepareSleep reports whether no wakeup is due.
-func (w *worker) prepareSleep() bool {
+// prepareWait returns the time until the next wakeup, or zero if hasReports. It sets the deadline if that exceeds maxFixedSleep.
+func (w *worker) prepareWait(hasReports bool) time.Duration {
+	if hasReports {
+		return 0
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	wakeTime := w.wakeups.getFirstTime()
-	if wakeTime <= readClock() {
-		return false
+	delay := wakeTime - readClock()
+	if w.isReading = delay > maxFixedSleep; w.isReading && wakeTime != w.deadline {
+		w.setDeadlineLocked(wakeTime)
 	}
-	w.setSleepEndLocked(wakeTime)
-	return true
+	return delay
 }
 
 func (w *worker) handleReports(input *inputBatch) {
