@@ -37,6 +37,8 @@ type channelSelector struct {
 	retryTime  time.Time
 	retryDelay time.Duration
 	trial      transportTrial
+	// nodeLimitedBytes is the sum of datagram.ClientStatus.NodeLimitedBytes over all channels.
+	nodeLimitedBytes int64
 }
 
 // GetTransport returns the transport of the next download.
@@ -60,6 +62,13 @@ func (c *Client) GetTransport() protocol.Transport {
 // GetPathBytes returns how much must be credited and not received to keep a datagram channel busy. It is at least one segment.
 func (c *Client) GetPathBytes() int64 {
 	return max(c.pathSegmentCount.Load(), 1) * protocol.SegmentSize
+}
+
+// CountNodeLimitedBytes returns how much content has arrived over UDP while the node left the path partly unused.
+func (c *Client) CountNodeLimitedBytes() int64 {
+	c.channels.mutex.Lock()
+	defer c.channels.mutex.Unlock()
+	return c.channels.nodeLimitedBytes
 }
 
 func (c *Client) getCurrentConnection() *connection {
@@ -230,6 +239,7 @@ func (s *channelSelector) countSegment(byteCount int, remainingBytes int64) {
 func (s *channelSelector) countPackets(source *channel, previous, latest datagram.ClientStatus) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.nodeLimitedBytes += latest.NodeLimitedBytes - previous.NodeLimitedBytes
 	if s.current == source && latest.ContentBytes > previous.ContentBytes {
 		s.addSampleLocked(trialSample{
 			time: time.Now(), byteCount: int(latest.ContentBytes - previous.ContentBytes), nodeLimitedBytes: int(latest.NodeLimitedBytes - previous.NodeLimitedBytes),

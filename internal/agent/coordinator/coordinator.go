@@ -297,6 +297,7 @@ func (c *Coordinator) applyEvent(event func()) {
 func (c *Coordinator) describeUplinkLocked(input *site.Input) {
 	transport := c.config.Registry.GetTransport()
 	c.transportName, input.IsConnectionMetered = cmp.Or(transport.Name, c.transportName), transport.Name != "" && !transport.IsUnmetered
+	input.NodeLimitedBytes = c.config.Registry.CountNodeLimitedBytes()
 	if c.transportName == protocol.TransportUDP { // Over TCP, a loss delays all later bytes of its connection.
 		input.PathBytes = c.config.Registry.GetPathBytes()
 	}

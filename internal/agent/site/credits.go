@@ -51,14 +51,15 @@ type credits struct {
 	// holdTime, unless zero, is since when the uplink policy has held downloads.
 	holdTime time.Duration
 
-	// The current measurement of the rate began at measurementTime, when receivedBytes was measurementBytes.
-	measurementTime, arrivalTime time.Duration
-	measurementBytes             int64
-	// roundTrip and pathBytes are those of the latest Input.
-	roundTrip time.Duration
-	pathBytes int64
-	lag       lagEstimate
-	meter     speedMeter
+	// The current measurement of the rate began at measurementTime, when receivedBytes was measurementBytes and nodeLimitedBytes
+	// was measurementNodeBytes.
+	measurementTime, arrivalTime           time.Duration
+	measurementBytes, measurementNodeBytes int64
+	// roundTrip, pathBytes and nodeLimitedBytes are those of the latest Input.
+	roundTrip                   time.Duration
+	pathBytes, nodeLimitedBytes int64
+	lag                         lagEstimate
+	meter                       speedMeter
 	// isSlow stops further credits, so that the change of leader repeats no byte.
 	isSlow bool
 }
@@ -278,8 +279,11 @@ func (l *leader) measureRate() {
 		usedBytes, maxDuration = l.countUsedBytes(), max(maxDuration, time.Duration(len(l.view))*sharedWindowDuration)
 	}
 
-	if usedBytes < busyBytes || l.lease.IsDisconnected || l.now > l.arrivalTime+maxArrivalGap || l.receivedBytes > l.measurementBytes+WindowSize {
-		l.measurementTime, l.measurementBytes = l.now, l.receivedBytes
+	// Another leader would be as slow, and cost an overloaded node a session and a plan. A node also waits while the holders do.
+	measuredBytes := l.receivedBytes - l.measurementBytes
+	isNodeSlow := l.now > l.measurementTime+maxDuration && inFlightBytes >= busyBytes && 2*(l.nodeLimitedBytes-l.measurementNodeBytes) > measuredBytes
+	if usedBytes < busyBytes || l.lease.IsDisconnected || l.now > l.arrivalTime+maxArrivalGap || measuredBytes > WindowSize || isNodeSlow {
+		l.restartMeasurement()
 	}
 	l.arrivalTime = l.now
 	l.isSlow = l.isSlow || (l.now > l.measurementTime+maxDuration && l.view.hasFasterCandidate())
@@ -289,8 +293,13 @@ func (l *leader) measureRate() {
 // get a yielded one although it lacks the latest segments.
 func (l *leader) postponeYield() {
 	if l.isSlow {
-		l.isSlow, l.measurementTime, l.measurementBytes = false, l.now, l.receivedBytes
+		l.isSlow = false
+		l.restartMeasurement()
 	}
+}
+
+func (l *leader) restartMeasurement() {
+	l.measurementTime, l.measurementBytes, l.measurementNodeBytes = l.now, l.receivedBytes, l.nodeLimitedBytes
 }
 
 // hasFasterCandidate reports whether another robot should try a download that is slow on view[0].

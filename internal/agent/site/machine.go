@@ -46,6 +46,8 @@ type Input struct {
 	RoundTrip time.Duration
 	// PathBytes is how much a leader must have requested and not received to keep the uplink busy. Zero selects the whole window.
 	PathBytes int64
+	// NodeLimitedBytes is how much a leader has ever received while the registry, and not the path, limited the rate.
+	NodeLimitedBytes int64
 	// HasUnmeteredUplink reports that this robot's next connection is unmetered. IsConnectionMetered reports that a leader's
 	// open one is not.
 	HasUnmeteredUplink, IsConnectionMetered bool
@@ -116,7 +118,7 @@ func (m *Machine) Step(now time.Duration, input Input) Decision {
 	m.stepRequests()
 	self := &m.view[0]
 	if self.Lease = m.lease; m.leader != nil {
-		m.leader.roundTrip, m.leader.pathBytes = input.RoundTrip, input.PathBytes
+		m.leader.roundTrip, m.leader.pathBytes, m.leader.nodeLimitedBytes = input.RoundTrip, input.PathBytes, input.NodeLimitedBytes
 		m.leader.step(input)
 		self.Lease = m.lease
 		m.stepRequests() // A new download is a source.

@@ -349,11 +349,18 @@ func TestSimulatedSlowLeaderYieldsWithoutRepeatingBytes(t *testing.T) {
 	s.injectFault(slowRadio, s.robots, forever)
 	s.advanceUntilReady(t, s.robots...)
 	require.EqualValues(t, 1, s.registry.record.Epoch, "a congested uplink replaces no leader")
+
+	s = startDownload(0, 3)
+	s.isNodeLimiting = true
+	s.injectFault(slowRadio, s.robots, forever)
+	s.advanceUntilReady(t, s.robots...)
+	require.EqualValues(t, 1, s.registry.record.Epoch, "an overloaded node replaces no leader")
 }
 
 func TestSimulatedLeaderYieldsIfItsLANLinkLimitsTheWindow(t *testing.T) {
 	t.Parallel()
 	s := startDownload(0, 4)
+	s.isNodeLimiting = true // The node lacks credits.
 	slowLeader := s.findLeader()
 	slowLeader.lanSegmentInterval, slowLeader.faultEndTime = time.Second, forever()
 	require.Less(t, s.advanceUntilReady(t, s.robots[1:]...), 100*time.Second)

@@ -74,6 +74,9 @@ func (s *simulation) stepRobot(r *robot) {
 	s.continueBaseCopies(r)
 
 	input := site.Input{View: s.buildView(r), RoundTrip: s.measuredRoundTrip, PathBytes: s.pathBytes}
+	if s.isNodeLimiting {
+		input.NodeLimitedBytes = int64(s.crossed.countSegments()) * segmentSize
+	}
 	if r.machine.IsLeader() {
 		input.Plans, input.PeerSegments = s.describePlans(r), s.listPeerSegments(r)
 	}

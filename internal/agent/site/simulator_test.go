@@ -24,9 +24,11 @@ type simulation struct {
 	// measuredRoundTrip and pathBytes are those of site.Input.
 	measuredRoundTrip time.Duration
 	pathBytes         int64
-	robots            []*robot
-	registry          registry
-	events            []event
+	// isNodeLimiting makes the registry state that it has limited the rate of every segment.
+	isNodeLimiting bool
+	robots         []*robot
+	registry       registry
+	events         []event
 	// releaseTimes has the time from which each of the images is the version of its tag.
 	releaseTimes [len(images)]time.Duration
 	// hasDelays adds hung disks, slow peers, stale states, slow lease writes and segments that arrive out of order.
