@@ -8,7 +8,7 @@
 
 **Fix.** On a robot with a directory, the state files select manual activation, which both releases obey. While the ready or active image is not the directory's, they show only the
 directory's image, and no image from the start of the hook's step until the rename is recorded. This release reads the real pointer from the state or [its extension](old-lock-restores-former-candidate.md).
-An earlier `wisp activate` changes the substitute's sequence, which this release takes as the request.
+An earlier `wisp activate` changes the substitute's sequence, which this release takes as the request. The hidden versions are stored as retained: the first version omitted that, and an earlier command collected them on a full disk.
 
 | Rejected option | Reason |
 |---|---|

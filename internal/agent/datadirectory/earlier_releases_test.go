@@ -127,10 +127,14 @@ func TestWriteOfAnEarlierReleaseKeepsAHiddenImage(t *testing.T) {
 		c.publishMap("first")
 		c.readyMap("second")
 		expected := c.getStatus()
+		require.NoError(t, c.store.SetLimits(store.Limits{MinFreeBytes: new(int64(1 << 50))})) // The removal collects all that it may.
 		c.requireSuccess("remove", "other:stable")
 		require.Equal(t, expected, c.getStatus())
 
 		c.requireSuccess("remove", c.Reference.String())
 		require.Zero(t, c.getStatus().Current)
+		required, err := c.store.ListRequiredManifests()
+		require.NoError(t, err)
+		require.Empty(t, required)
 	})
 }

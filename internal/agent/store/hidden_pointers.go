@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 // A command of release 3 or 4 starts Pointer.Active without reading the symlink of a published directory, and its "wisp activate"
@@ -16,6 +18,8 @@ type hiddenPointer struct {
 	Actual Pointer `json:"actual"`
 	// Shown is the Current of the substitute, or zero if there is none.
 	Shown Image `json:"shown,omitzero"`
+	// RetainedVersions were added to those of the state, so that a collection by an earlier release keeps the hidden images.
+	RetainedVersions []object.Digest `json:"retained_versions,omitempty"`
 }
 
 // listHiddenPointers returns, by reference, the pointers that need a substitute now. It requires s.publishedImages.
@@ -26,12 +30,17 @@ func (s *state) listHiddenPointers() map[string]hiddenPointer {
 		shown := s.getStartImage(reference)
 		switch isSwitching := shown != p.Active && p.AttemptCount > 0; {
 		case !found, shown == p.Active && p.IsCurrentActive() && !s.mayNeedFallback(p):
+			continue
 		case isSwitching, shown == Image{}:
-			hidden[reference] = hiddenPointer{Actual: p}
+			shown = Image{}
 		default:
 			shown.Sequence = max(shown.Sequence, 1)
-			hidden[reference] = hiddenPointer{Actual: p, Shown: shown}
 		}
+		isRetained := func(version object.Digest) bool {
+			return version.IsZero() || slices.Contains(s.RetainedVersions, version)
+		}
+		versions := slices.DeleteFunc([]object.Digest{p.Current.Version, p.Active.Version, p.Fallback.Version}, isRetained)
+		hidden[reference] = hiddenPointer{Actual: p, Shown: shown, RetainedVersions: versions}
 	}
 	return hidden
 }
@@ -45,6 +54,7 @@ func (s *state) mayNeedFallback(p Pointer) bool {
 func (s *state) hidePointers(hidden map[string]hiddenPointer) {
 	s.HiddenPointers, s.Pointers = hidden, maps.Clone(s.Pointers)
 	for reference, h := range hidden {
+		s.RetainedVersions = slices.Concat(s.RetainedVersions, h.RetainedVersions)
 		substitute := h.Actual
 		substitute.Current, substitute.Active = h.Shown, h.Shown
 		substitute.Failure = cmp.Or(h.Actual.Failure, h.Actual.findRejection(h.Actual.Current)) // "wisp status" shows it.
@@ -60,6 +70,7 @@ func (s *state) hidePointers(hidden map[string]hiddenPointer) {
 // revealPointers reverses hidePointers, and keeps what a command of an earlier release has since done to a substitute.
 func (s *state) revealPointers() {
 	for reference, h := range s.HiddenPointers {
+		s.RetainedVersions = slices.DeleteFunc(s.RetainedVersions, func(version object.Digest) bool { return slices.Contains(h.RetainedVersions, version) })
 		substitute, found := s.Pointers[reference]
 		switch actual := h.Actual; {
 		case s.IsExtended:
@@ -70,7 +81,7 @@ func (s *state) revealPointers() {
 				_ = s.activateCurrent(&actual, newInstallationPreconditions(actual.Current))
 			}
 			s.Pointers[reference] = actual
-		case found: // That command has pulled another image, or collected a hidden one.
+		case found: // That command has pulled another image, or the extension is of a write that has failed.
 			if substitute.Active.hasContentOf(h.Shown) {
 				substitute.Active.Sequence = h.Shown.Sequence
 			}
