@@ -24,8 +24,6 @@ const (
 	maxArtifactSize = recipe.MaxEncodedSize
 	// jobTimeout includes the time in the queue. A node that stops answering pings is given up much earlier.
 	jobTimeout = 30 * time.Minute
-	// offerTimeout is longer than encoding one bundle takes.
-	offerTimeout = 2 * time.Minute
 )
 
 var computeRoute = protocol.NewRoute[job, artifact]("node/compute", protocol.ScopeNode)
@@ -58,6 +56,12 @@ type job struct {
 	isDelta bool
 	// isLastResort means that no node could compute the job as specified.
 	isLastResort bool
+	// isEarly marks a bundle of listEarlyParts.
+	isEarly bool
+	// isMovable makes the wait for a worker fail with errNoFreeWorker after offerInterval as the next job of its queue.
+	isMovable bool
+	// queueTime, unless zero, is when the job began to wait.
+	queueTime time.Time
 	// planSize is the protocol.Plan.OutputSize of Plan.
 	planSize int64
 }
@@ -207,27 +211,6 @@ func (s *Service) computeForPeer(ctx context.Context, job job) (artifact, error)
 	return s.getRecordedArtifact(ctx, job.Key, cacheKey, func(ctx context.Context) (artifact, error) { return compute(ctx, job) })
 }
 
-// computeOrOffer computes a bundle on this node unless a node with less load can start it at once. A release
-// has few bundles, so hashing alone often assigns most of the work to one node.
-func (s *Service) computeOrOffer(ctx context.Context, job job) (artifact, error) {
-	offer := job
-	offer.LoadLimit = 1
-	if result, err := s.computeLocally(ctx, offer); !protocol.HasCode(err, protocol.CodeOverloaded) {
-		return result, err
-	}
-	nodes, err := s.rankNodes(ctx, job)
-	if err != nil {
-		return artifact{}, err
-	}
-	for _, node := range slices.DeleteFunc(nodes, func(node metadata.Node) bool { return node.Name == s.config.NodeName }) {
-		offer.LoadLimit = max(s.workers.measureLoad(), 1)
-		if result, err := s.computeOnNode(ctx, node, offer, offerTimeout); err == nil {
-			return result, nil
-		}
-	}
-	return s.computeLocally(ctx, job)
-}
-
 // computeLocally joins a running computation of job, which a node can get both as its own and as an offer. The failure of
 // that one, such as the refusal of an offer, does not count.
 func (s *Service) computeLocally(ctx context.Context, job job) (artifact, error) {
@@ -247,7 +230,7 @@ func (s *Service) computeLocally(ctx context.Context, job job) (artifact, error)
 
 // encodeAndSave plans again if bases are collected before the plan is recorded, because other files may replace them.
 func (s *Service) encodeAndSave(ctx context.Context, job job) (artifact, error) {
-	if job.LoadLimit > 0 && s.workers.measureLoad() >= job.LoadLimit { // The next node gets the offer without a metadata read.
+	if job.LoadLimit > 0 && !s.workers.mayAcceptOffer(job.LoadLimit) { // The next node gets the offer without a metadata read.
 		return artifact{}, errOfferRefused
 	}
 	ctx, endBarrier := s.config.Metadata.KV.WithBarrier(ctx)

@@ -98,17 +98,22 @@ func (p *storedPlan) newBundleJob(partIndex int) job {
 	}
 }
 
-// startBundles starts encoding the bundles from part firstIndex on, without waiting for them.
+// startBundles starts encoding the bundles from part firstIndex on, and the early ones, without waiting for them.
 func (s *Service) startBundles(stored *storedPlan, firstIndex int) {
+	for _, index := range stored.earlyParts {
+		s.startBundle(stored, index)
+	}
 	for index := firstIndex; index <= min(firstIndex+encodeAheadCount, len(stored.Bundles)); index++ {
+		s.startBundle(stored, index)
+	}
+}
+
+func (s *Service) startBundle(stored *storedPlan, index int) {
+	if stored.getChoice(index) == choiceFirstReady { // The choice is made as late as possible.
+		s.prepareChoice(stored.parent, index)
+	} else if _, found := s.artifacts.findValue(stored.bundleKeys[index-1]); !found {
 		job := stored.newBundleJob(index)
-		if job.isChoice { // The choice is made as late as possible.
-			s.prepareChoice(stored.parent, index)
-			continue
-		}
-		if _, found := s.artifacts.findValue(job.Key); !found {
-			s.artifacts.startLoad(job.Key, func(ctx context.Context) (artifact, error) { return s.findOrAssign(ctx, job) })
-		}
+		s.artifacts.startLoad(job.Key, func(ctx context.Context) (artifact, error) { return s.findOrAssign(ctx, job) })
 	}
 }
 
@@ -122,7 +127,7 @@ func (s *Service) encodeBundle(ctx context.Context, job job) (jobOutput, error) 
 		return jobOutput{}, err
 	}
 
-	job.planSize = stored.Plan.OutputSize
+	job.planSize, job.isEarly = stored.Plan.OutputSize, slices.Contains(stored.earlyParts, job.Index)
 	spec := stored.Bundles[job.Index-1]
 	if job.IsQuick {
 		spec = spec.SelectQuick()

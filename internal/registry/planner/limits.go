@@ -77,6 +77,7 @@ func (s *Service) runBounded(ctx context.Context, task boundedTask) (jobOutput, 
 
 	for {
 		output, err := s.runTier(ctx, &task, tier)
+		task.job.isMovable = false // Another node would repeat the failed attempt.
 		switch {
 		case errors.Is(err, errMemoryInUse):
 			continue

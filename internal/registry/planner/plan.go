@@ -37,6 +37,8 @@ type storedPlan struct {
 	parent     *storedPlan
 	// bundleKeys has the cache key of each of Bundles. loadPlan derives it.
 	bundleKeys []object.Digest
+	// earlyParts is the result of listEarlyParts for a small cluster. loadPlan derives it.
+	earlyParts []int
 	// getSigned returns Plan with this node's signature, which it computes once. loadPlan sets it.
 	getSigned func() protocol.Signed[protocol.Plan]
 }
@@ -262,7 +264,7 @@ func (s *Service) loadPlan(ctx context.Context, id object.Digest) (*storedPlan, 
 		if err != nil || stored.Format != storedPlanFormat {
 			return nil, protocol.Errorf(protocol.CodeNotFound, "object %s is not a plan of format %s", id, storedPlanFormat)
 		}
-		stored.Plan.ID = id
+		stored.Plan.ID, stored.earlyParts = id, listEarlyParts(stored.Bundles, encodeAheadCount)
 		for _, spec := range stored.Bundles {
 			stored.bundleKeys = append(stored.bundleKeys, spec.Key(convertCodecs(stored.Plan.Codecs)))
 		}

@@ -33,9 +33,10 @@ const (
 	planCacheSize       = 128 << 20
 	artifactCacheSize   = 32 << 20
 	comparisonCacheSize = 32 << 20
-	summaryCacheSize    = 128 << 20
 	holeCacheSize       = 4 << 20
 	variantCacheSize    = 1 << 20
+	// A build that changes 380 MB has about 45 MB of summaries, and its plan reads those of up to five versions.
+	minSummaryCacheSize, maxSummaryCacheSize, summaryMemoryDivisor = 128 << 20, 256 << 20, 32
 	// entrySize approximates the memory of one manifest entry or bundle item.
 	entrySize = 256
 )
@@ -154,7 +155,7 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 		relatedContents:   newCache(tasks, comparisonCacheSize, func(related *recipe.RelatedContents) int { return entrySize + related.MeasureSize() }),
 		searchSlots:       semaphore.NewWeighted(int64(countPlanWorkers())),
 		holeSizes:         newCache(tasks, holeCacheSize, func(int64) int { return entrySize }),
-		summaries:         recipe.NewSummaryCache(summaryCacheSize),
+		summaries:         recipe.NewSummaryCache(int(min(max(config.MemoryLimit/summaryMemoryDivisor, minSummaryCacheSize), maxSummaryCacheSize))),
 		comparisons:       newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
 		plans:             newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
 		variants:          newCache(tasks, variantCacheSize, func(variant planVariant) int { return entrySize + len(variant.Choices) }),

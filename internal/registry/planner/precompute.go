@@ -265,19 +265,31 @@ func (s *Service) countConcurrentBundles(ctx context.Context) int {
 	return min(max(len(nodes.ListCoreNodes())*nodeCapacity, encodeAheadCount), maxConcurrentBundleCount)
 }
 
-// orderParts returns the part indexes of bundles in the order in which their jobs start. A short plan is ready when its slowest
-// bundle is, so its largest deltas take up to a third of the first concurrency jobs. A long one must stay ahead of the uplink.
+// orderParts returns the part indexes of bundles in the order in which their jobs start.
 func orderParts(bundles []bundle.Spec, concurrency int) []int {
-	var indexes, early []int
+	early := listEarlyParts(bundles, concurrency)
+	indexes := slices.Clone(early)
+	for index := 1; index <= len(bundles); index++ {
+		if !slices.Contains(early, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// listEarlyParts returns the part indexes of the bundles that start before their turn. A short plan is ready when its slowest bundle
+// is, so its largest deltas take up to a third of the first concurrency jobs. A long one must stay ahead of the uplink.
+func listEarlyParts(bundles []bundle.Spec, concurrency int) (early []int) {
+	if len(bundles) > maxShortPlanRoundCount*concurrency {
+		return nil
+	}
 	for index, spec := range bundles {
-		indexes = append(indexes, index+1)
-		if spec.WorkSize > minEarlyWorkSize && spec.Items[0].HasBase() && len(bundles) <= maxShortPlanRoundCount*concurrency {
+		if spec.WorkSize > minEarlyWorkSize && spec.Items[0].HasBase() {
 			early = append(early, index+1)
 		}
 	}
 	slices.SortStableFunc(early, func(left, right int) int { return cmp.Compare(bundles[right-1].WorkSize, bundles[left-1].WorkSize) })
-	early = early[:min(len(early), concurrency/3)]
-	return slices.Concat(early, slices.DeleteFunc(indexes, func(index int) bool { return slices.Contains(early, index) }))
+	return early[:min(len(early), concurrency/3)]
 }
 
 // computeAllParts returns the plan of planJob and the artifact of each of its parts. If no client waits for them, it

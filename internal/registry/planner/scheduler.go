@@ -1,7 +1,9 @@
 package planner
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -28,7 +30,10 @@ const (
 	maxDeferredCount                      = 4
 )
 
-var errOfferRefused = protocol.Errorf(protocol.CodeOverloaded, "no worker is free, or the load is not below that of the offering node")
+var (
+	errOfferRefused = protocol.Errorf(protocol.CodeOverloaded, "no worker is free, or the load is not below that of the offering node")
+	errNoFreeWorker = errors.New("no worker has become free for the next job")
+)
 
 // scheduler admits jobs within a number of workers and a memory budget. A job that a client waits for
 // precedes every other, and a precomputed job gains that priority when a client asks for it. A deferred job starts only
@@ -93,11 +98,14 @@ func (s *scheduler) hasDemand(key object.Digest) bool {
 // acquireWorker waits until job may run, or fails with protocol.CodeOverloaded if the queue is full. A job
 // whose memory exceeds the budget runs alone.
 func (s *scheduler) acquireWorker(ctx context.Context, job job, memory int64) (*worker, error) {
-	delay := partOrderStep*time.Duration(min(job.Index, encodeAheadCount)) + planOrderStep*time.Duration(job.planSize>>20)
+	delay := planOrderStep * time.Duration(job.planSize>>20)
+	if !job.isEarly {
+		delay += partOrderStep * time.Duration(min(job.Index, encodeAheadCount))
+	}
 	if job.IsRare {
 		delay += rareOrderDelay
 	}
-	queued := &worker{s, job.Key, min(memory, s.memoryBudget), job.planSize, time.Now().Add(delay), job.IsDeferred}
+	queued := &worker{s, job.Key, min(memory, s.memoryBudget), job.planSize, cmp.Or(job.queueTime, time.Now()).Add(delay), job.IsDeferred}
 	if !s.enqueueJob(queued) {
 		return nil, &protocol.Error{Code: protocol.CodeOverloaded, Message: fmt.Sprintf("%d jobs are queued", maxQueueLength), RetryAfter: overloadRetryDelay}
 	}
@@ -106,10 +114,57 @@ func (s *scheduler) acquireWorker(ctx context.Context, job job, memory int64) (*
 		if !s.tryStart(queued, job.LoadLimit) {
 			return nil, errOfferRefused
 		}
-	} else if err := s.changed.WaitUntil(ctx, func() bool { return s.tryStart(queued, math.MaxInt64) }); err != nil {
+	} else if err := s.waitForStart(ctx, queued, job.isMovable); err != nil {
 		return nil, err
 	}
 	return queued, nil
+}
+
+func (s *scheduler) waitForStart(ctx context.Context, queued *worker, isMovable bool) error {
+	var moveTimer <-chan time.Time
+	for {
+		changed := s.changed.Wait()
+		if s.tryStart(queued, math.MaxInt64) {
+			return nil
+		}
+		if !isMovable || !s.isNextWithoutWorker(queued) {
+			moveTimer = nil
+		} else if moveTimer == nil {
+			moveTimer = time.After(offerInterval)
+		}
+		select {
+		case <-changed:
+		case <-moveTimer:
+			return errNoFreeWorker
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// mayAcceptOffer reports whether a worker is free, and the load below loadLimit.
+func (s *scheduler) mayAcceptOffer(loadLimit int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.memoryBudget-s.freeMemory < loadLimit && s.freeWorkers > 0
+}
+
+// isNextWithoutWorker reports whether queued is the next job, and no worker is free. One that waits for memory must stay in the queue,
+// or smaller jobs would take that memory.
+func (s *scheduler) isNextWithoutWorker(queued *worker) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	next, _ := s.selectNextLocked()
+	return next == queued && s.freeWorkers <= 0
+}
+
+// selectNextLocked returns the job with the highest priority, and whether it would start as a deferred one.
+func (s *scheduler) selectNextLocked() (_ *worker, isDeferred bool) {
+	index := slices.IndexFunc(s.queue, func(other *worker) bool { return s.demandCounts[other.key] > 0 })
+	if index < 0 {
+		index = slices.IndexFunc(s.queue, func(other *worker) bool { return !other.isDeferred })
+	}
+	return s.queue[max(index, 0)], index < 0
 }
 
 // tryGrow raises the memory of w to size if that much is free. Waiting for it could deadlock two jobs.
@@ -164,13 +219,10 @@ func (s *scheduler) measureLoad() int64 {
 func (s *scheduler) tryStart(queued *worker, loadLimit int64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	next := slices.IndexFunc(s.queue, func(other *worker) bool { return s.demandCounts[other.key] > 0 })
-	if next < 0 {
-		next = slices.IndexFunc(s.queue, func(other *worker) bool { return !other.isDeferred })
-	}
-	usedMemory, isDeferred := s.memoryBudget-s.freeMemory, next < 0
+	next, isDeferred := s.selectNextLocked()
+	usedMemory := s.memoryBudget - s.freeMemory
 	isWithinBudget := *s.selectFreeCount(isDeferred) > 0 && s.freeMemory >= queued.memory
-	if s.queue[max(next, 0)] != queued || usedMemory >= loadLimit || (!isWithinBudget && (isDeferred || !s.mayExceedBudget(queued))) {
+	if next != queued || usedMemory >= loadLimit || (!isWithinBudget && (isDeferred || !s.mayExceedBudget(queued))) {
 		return false
 	}
 	if isDeferred && usedMemory > 0 && usedMemory+queued.memory > s.memoryBudget/2 {

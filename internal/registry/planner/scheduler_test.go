@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -119,5 +120,25 @@ func TestSmallUpdateDoesNotWaitForALargeOne(t *testing.T) {
 		first, second := queueJob(t, s, small, 30), queueJob(t, s, small, 30)
 		requireSerialOrder(t, first, second)
 		requireSerialOrder(t, running, queueJob(t, s, small, 31), waiting)
+	})
+}
+
+func TestOnlyTheNextMovableJobLeavesTheQueueAndKeepsItsRank(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, movable := newScheduler(1, 0), job{Index: 2, isMovable: true, queueTime: time.Now()}
+		running, early := queueJob(t, s, job{}, 0), queueJob(t, s, job{Index: 30, isEarly: true}, 0)
+		results := make(chan error, 1)
+		go func() {
+			_, err := s.acquireWorker(t.Context(), movable, 0)
+			results <- err
+		}()
+		time.Sleep(time.Second)
+		require.Empty(t, results, "an early part precedes it")
+
+		later := queueJob(t, s, job{Index: 1}, 0)
+		(<-running)()
+		require.ErrorIs(t, <-results, errNoFreeWorker)
+		requireSerialOrder(t, early, queueJob(t, s, movable, 0), later)
 	})
 }
