@@ -24,6 +24,8 @@ const (
 	// minHistoryAge is how long a revision stays readable, which a backup needs. Older history is limited to maxOldHistoryBytes.
 	minHistoryAge      = 2 * time.Minute
 	maxOldHistoryBytes = 32 << 20
+	// A compaction visits every row, and blocks writes for a sync after each batch. Both values are four times the default.
+	compactionBatchSize, compactionPause = 4000, 40 * time.Millisecond
 )
 
 // compactRaftLog discards the oldest entries in memory, until those up to the latest snapshot have at most maxBytes.

@@ -154,6 +154,7 @@ func buildEtcdConfig(config Config, path string) *embed.Config {
 	result.TickMs, result.ElectionMs = uint(heartbeatInterval/time.Millisecond), uint(electionTimeout/time.Millisecond)
 	result.AutoCompactionMode, result.AutoCompactionRetention = embed.CompactorModePeriodic, compactionRetention
 	result.SnapshotCount = snapshotEntryCount
+	result.CompactionBatchLimit, result.CompactionSleepInterval = compactionBatchSize, compactionPause
 	result.BackendBatchInterval = time.Hour // See checksum.Tracker.RunCommits.
 	// At its own quota, etcd refuses every transaction that writes a key, and each deletion here does. See Member.IsFull.
 	result.QuotaBackendBytes = -1

@@ -21,7 +21,9 @@ const (
 	minReclaimableBytes        = 256 << 20
 	// minSparseDatabaseBytes is the size from which isSparse applies.
 	minSparseDatabaseBytes = 64 << 20
-	defaultQuotaBytes      = 4 << 30
+	// A defragmentation of more than maxQuickRecordBytes blocks the member for about a second or longer.
+	maxQuickRecordBytes = 64 << 20
+	defaultQuotaBytes   = 4 << 30
 	// History is discarded early once the database is maxDatabaseFactor times the quota of its records.
 	maxDatabaseFactor = 2
 	// quotaRetryInterval separates two early compactions.
@@ -91,7 +93,11 @@ func (i *etcdInstance) shrinkDatabase(defragmentedBytes int64) (int64, error) {
 // isSparse reports whether a database file is much larger than its records. Compaction leaves pages half empty, which still
 // count as in use. The file must also have grown, because history and small records are not reclaimable.
 func isSparse(fileBytes, recordBytes, defragmentedBytes int64) bool {
-	return fileBytes > max(minSparseDatabaseBytes, recordBytes*3/2, defragmentedBytes*5/4)
+	minFileBytes := recordBytes * 3 / 2
+	if recordBytes > maxQuickRecordBytes {
+		minFileBytes = recordBytes * 3
+	}
+	return fileBytes > max(minSparseDatabaseBytes, minFileBytes, defragmentedBytes*5/4)
 }
 
 // defragmentDatabase rewrites the database file if that frees more than minFreedBytes. It must not call

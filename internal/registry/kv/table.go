@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
@@ -154,7 +153,7 @@ func (t *Table[V]) IfUnchanged(record Record[V]) Condition {
 
 // Put returns an operation that stores value under key.
 func (t *Table[V]) Put(key string, value V) Operation {
-	return Operation{request: clientv3.OpPut(t.keyPrefix+key, string(protocol.Marshal(value))), valueType: reflect.TypeFor[V](), value: value, recordKey: t.getRecordKey(key), isRaw: t.isRaw()}
+	return Operation{request: clientv3.OpPut(t.keyPrefix+key, string(protocol.Marshal(value))), valueType: getValueType[V](), value: value, recordKey: t.getRecordKey(key), isRaw: t.isRaw()}
 }
 
 // Delete returns an operation that removes key if it exists.
@@ -185,7 +184,7 @@ func (t *Table[V]) decodeRecord(stored *mvccpb.KeyValue) (Record[V], error) {
 	record := Record[V]{Key: string(stored.Key[len(t.keyPrefix):]), Revision: stored.ModRevision} // A substring would keep the prefix in memory.
 	encoded, err := decompressValue(stored.Value)
 	if err == nil {
-		err = t.store.unknownFields.decodeValue(typedKey{string(stored.Key), reflect.TypeFor[V]()}, stored.ModRevision, encoded, &record.Value)
+		err = t.store.unknownFields.decodeValue(typedKey{string(stored.Key), getValueType[V]()}, stored.ModRevision, encoded, &record.Value)
 	}
 	if err != nil {
 		return Record[V]{}, fmt.Errorf("decode record %q: %w", stored.Key, err)

@@ -27,6 +27,15 @@ type typedKey struct {
 	valueType reflect.Type
 }
 
+// getValueType returns typedKey.valueType. A pointer knows the same fields as its element.
+func getValueType[V any]() reflect.Type {
+	valueType := reflect.TypeFor[V]()
+	if valueType.Kind() == reflect.Pointer {
+		return valueType.Elem()
+	}
+	return valueType
+}
+
 type extendedRecord struct {
 	revision int64
 	// known is stored without the unknown fields.

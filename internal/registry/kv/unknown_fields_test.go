@@ -60,3 +60,19 @@ func TestRewriteByAnEarlierReleaseKeepsUnknownFields(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, newRecord{itemRecord: itemRecord[newItem]{Note: "new"}}, rewrite(func(record *itemRecord[oldItem]) { record.Note = "new" }))
 }
+
+func TestRewriteKeepsUnknownFieldsThatAViewOfPointersHasRead(t *testing.T) {
+	t.Parallel()
+	store := metadatatest.NewStore(t)
+	newTable, oldTable := kv.NewTable[newItem](store.KV, "items"), kv.NewTable[oldItem](store.KV, "items")
+	_, err := newTable.CompareAndPut(t.Context(), "key", 0, newItem{1, "added"})
+	require.NoError(t, err)
+	record, err := kv.NewView[*oldItem](oldTable).Get(t.Context(), "key")
+	require.NoError(t, err)
+	_, err = oldTable.CompareAndPut(t.Context(), "key", record.Revision, oldItem{2})
+	require.NoError(t, err)
+
+	actual, err := newTable.Get(t.Context(), "key")
+	require.NoError(t, err)
+	require.Equal(t, newItem{2, "added"}, actual.Value)
+}

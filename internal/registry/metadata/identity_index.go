@@ -70,7 +70,7 @@ func (s *RobotStore) openIdentityIndex(ctx context.Context) (err error) {
 		revokedKeys: map[object.Digest]int64{}, revokedKeysBySite: multimap[string, object.Digest]{},
 		revokedNames: map[string]map[string]kv.Record[nameRevocation]{},
 	}
-	if s.robotMirror, err = kv.NewMirror(ctx, s.robots); err != nil {
+	if s.robotMirror, err = kv.NewMirror(ctx, kv.NewView[*Robot](s.robots)); err != nil {
 		return err
 	}
 	counterMirror, err := kv.NewMirror(ctx, s.store.Counters.counters)
@@ -89,7 +89,7 @@ func (s *RobotStore) openIdentityIndex(ctx context.Context) (err error) {
 	return nil
 }
 
-func (x *identityIndex) observeRobot(record kv.Record[Robot]) {
+func (x *identityIndex) observeRobot(record kv.Record[*Robot]) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for _, site := range x.robots.applyChange(record) {

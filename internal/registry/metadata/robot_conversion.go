@@ -26,10 +26,12 @@ type release3Links struct {
 	NameSuccessorKey []byte `cbor:"21,keyasint,omitempty"`
 }
 
-func isStoredByName(record kv.Record[Robot]) bool { return strings.Contains(record.Key, "/") }
+func isStoredByName[V Robot | *Robot](record kv.Record[V]) bool {
+	return strings.Contains(record.Key, "/")
+}
 
 // compareRecordsOfKey orders the records of one key, with the current one last. Release 1 left one for each of the key's names.
-func compareRecordsOfKey(left, right kv.Record[Robot]) int {
+func compareRecordsOfKey[V Robot | *Robot](left, right kv.Record[V]) int {
 	switch isLeftByName, isRightByName := isStoredByName(left), isStoredByName(right); {
 	case isLeftByName && !isRightByName:
 		return -1

@@ -12,7 +12,7 @@ import (
 
 // robotEntry is an indexed record. Its KeyID is set.
 type robotEntry struct {
-	kv.Record[Robot]
+	kv.Record[*Robot]
 	// storeSuccessor, unless nil, has had the robot's store with a higher generation.
 	storeSuccessor *robotEntry
 }
@@ -36,7 +36,7 @@ func newRobotIndex() robotIndex {
 }
 
 // applyChange applies a write or a deletion, and returns the sites whose listing may have changed.
-func (x robotIndex) applyChange(record kv.Record[Robot]) (sites []string) {
+func (x robotIndex) applyChange(record kv.Record[*Robot]) (sites []string) {
 	if previous := x.byRecordKey[record.Key]; previous != nil {
 		delete(x.byRecordKey, record.Key)
 		sites = x.setEntryStored(previous, false)
@@ -100,7 +100,7 @@ func (x robotIndex) findStoreSuccessor(entry *robotEntry) *robotEntry {
 }
 
 func (e *robotEntry) supersedesStoreOf(other *robotEntry) bool {
-	generation, _ := e.Value.findStoreGeneration(other.Value)
+	generation, _ := e.Value.findStoreGeneration(*other.Value)
 	return e != other && generation > other.Value.StoreGeneration
 }
 
@@ -128,7 +128,7 @@ func (x robotIndex) findEntry(publicKey []byte) *robotEntry {
 func (x robotIndex) listClaimants(claim robotClaim, excludedKey []byte) (robots []Robot) {
 	for _, entry := range slices.Concat(x.byName[[2]string{claim.Site, claim.Name}], x.byLocation[claim.StoreLocation]) {
 		if !bytes.Equal(entry.Value.PublicKey, excludedKey) {
-			robots = append(robots, entry.Value)
+			robots = append(robots, *entry.Value)
 		}
 	}
 	return robots

@@ -13,7 +13,7 @@ import (
 
 // describeEntryLocked returns the robot of entry with IsRevoked and IsSuperseded, but under its stored name.
 func (x *identityIndex) describeEntryLocked(entry *robotEntry) Robot {
-	robot := entry.Value
+	robot := *entry.Value
 	_, robot.IsRevoked = x.revokedTokens[robot.TokenID]
 	robot.IsSuperseded = entry.storeSuccessor != nil || robot.IsDisplaced || x.robots.findNameHolder(robot.Site, robot.Name) != entry
 	return robot
@@ -111,7 +111,7 @@ func (s *RobotStore) SelectRobots(isSelected func(Robot) bool) (robots []Robot) 
 	for site, entries := range x.robots.bySite {
 		selectedKeys := map[string]bool{}
 		for _, entry := range entries {
-			if isSelected(entry.Value) {
+			if isSelected(*entry.Value) {
 				selectedKeys[string(entry.Value.PublicKey)] = true
 			}
 		}

@@ -107,9 +107,10 @@ func formatRobotName(site, name string) string { return site + "/" + name }
 // RobotStore holds the enrollments of robots and their revocations.
 type RobotStore struct {
 	subject
-	tokenKey    []byte
-	robots      *kv.Table[Robot]
-	robotMirror *kv.Mirror[Robot]
+	tokenKey []byte
+	robots   *kv.Table[Robot]
+	// robotMirror shares its values with identities.
+	robotMirror *kv.Mirror[*Robot]
 	identities  *identityIndex
 }
 
