@@ -45,6 +45,9 @@ var (
 	reportTraffic   = protocol.NewRoute[[]fleet.EdgeTraffic, protocol.Empty]("edge/traffic", protocol.ScopeEdge).WithRequestLimit(4 << 20)
 )
 
+// CheckPath is that of the route whose reads may share one round trip to the Raft leader. The check of a login's token reads a table.
+var CheckPath = checkCallers.Path
+
 // check asks whether a client's request may proceed.
 type check struct {
 	// Authorization is the client's header.
