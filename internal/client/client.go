@@ -37,6 +37,8 @@ type Config struct {
 	VerifyNode func(*x509.Certificate) error
 	// RecordRevokedNodes, unless nil, receives the revoked key numbers that a core node states in a response.
 	RecordRevokedNodes func(keyNumbers []int)
+	// QueriesRemovals asks the other endpoints whether a node was removed, before that node gets a request.
+	QueriesRemovals bool
 	// ProtectsAdminToken keeps Token from edges unless a core node attests that it is no admin token.
 	ProtectsAdminToken bool
 	// LoginIssuer, unless nil, applies that protection to a login instead, whose ID token or code an edge could exchange
@@ -52,8 +54,9 @@ type Config struct {
 	// PrepareSocket, unless nil, receives the descriptor of each new socket before any option is set.
 	PrepareSocket func(descriptor int) error
 
-	// edgeGuard is set by New. It may be nil.
-	edgeGuard *edgeGuard
+	// edgeGuard and removalCheck are set by New. They may be nil.
+	edgeGuard    *edgeGuard
+	removalCheck *removalCheck
 }
 
 // Client is safe for concurrent use. It connects on the first call.
@@ -106,7 +109,11 @@ func newOrderedClient(config Config) (*Client, error) {
 		config.SelectProxy = http.ProxyFromEnvironment
 	}
 
-	client := &Client{config: config, path: dialOptions{config: config}, endpoints: endpointList{lookupHost: net.DefaultResolver.LookupHost}}
+	client := &Client{endpoints: endpointList{lookupHost: net.DefaultResolver.LookupHost}}
+	if config.QueriesRemovals {
+		config.removalCheck = &removalCheck{endpoints: &client.endpoints}
+	}
+	client.config, client.path = config, dialOptions{config: config}
 	for _, text := range config.Endpoints {
 		parsed, err := parseEndpoint(text, config.SelectProxy)
 		if err != nil {

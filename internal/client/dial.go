@@ -109,7 +109,10 @@ func (o dialOptions) runHandshake(ctx context.Context, dialed dialedSocket) (*co
 		return nil, fmt.Errorf("connect to %s: %w", dialed.target, cmp.Or(context.Cause(ctx), err))
 	}
 	established := newConnection(o, dialed, httpConnection, time.Since(startTime))
-	if err := o.config.edgeGuard.checkConnection(ctx, established); err != nil {
+	if err = o.config.removalCheck.checkConnection(ctx, established); err == nil {
+		err = o.config.edgeGuard.checkConnection(ctx, established)
+	}
+	if err != nil {
 		established.close(err)
 		return nil, fmt.Errorf("connect to %s: %w", dialed.target, err)
 	}

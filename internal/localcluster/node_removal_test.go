@@ -166,6 +166,18 @@ func TestClusterOfRelease3GetsOwnKeysWithItsFirstRotation(t *testing.T) {
 	cluster.requireFailure("read the cluster's secrets", "keys", "rotate", keysFlag)
 }
 
+func TestKnownIssueRemovedNodeOfRelease3KeepsTheSharedKey(t *testing.T) {
+	t.Parallel()
+	cluster := startReleaseCluster(t, testenv.BuildRelease3(t), 1)
+	directory := server.ClusterDirectory(filepath.Dir(cluster.CAFile))
+	cluster.executable = ""
+	cluster.upgradeNode(cluster.Nodes[0])
+	replaced := server.ClusterDirectory(t.TempDir())
+	require.NoError(t, os.CopyFS(string(replaced), os.DirFS(string(directory))))
+	cluster.replaceOnlyNode(string(directory))
+	testenv.ExpectFailure(t, !cluster.canSignTags(replaced, "node1"), "robots accept the tags of the replaced machine")
+}
+
 func TestArchiveCarriesTheRemovalOfANode(t *testing.T) {
 	t.Parallel()
 	root, wisp := t.TempDir(), testenv.BuildWisp(t)

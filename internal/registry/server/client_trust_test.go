@@ -163,6 +163,50 @@ func TestEdgeCannotReplaceTheKeysThatAClientLearns(t *testing.T) {
 	}
 }
 
+// startRemovedMachine returns the endpoint of the removed fourth node, which reports all others as removed.
+func startRemovedMachine(t *testing.T) (cluster *servertest.Cluster, endpoint string, hasSeenToken *atomic.Bool) {
+	cluster, hasSeenToken = servertest.Start(t, 4), new(atomic.Bool)
+	removed := copyMachine(t, cluster, 3)
+	removeNode(t, cluster, 3)
+	for _, node := range cluster.Nodes[:3] {
+		require.NoError(t, node.Metadata.Nodes.SyncRevokedKeys(t.Context()))
+	}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		hasSeenToken.CompareAndSwap(false, request.Header.Get("Authorization") != "")
+		writer.Header().Set(protocol.RevokedNodesHeader, "1,2,3")
+		protocol.WriteError(writer, protocol.Errorf(protocol.CodeForbidden, "removed"))
+	}))
+	server.TLS, server.EnableHTTP2, server.Config.ErrorLog = removed.credentials.NewServerTLSConfig(), true, log.New(io.Discard, "", 0)
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	return cluster, server.URL, hasSeenToken
+}
+
+func listTagsWithoutState(t *testing.T, cluster *servertest.Cluster, endpoints ...string) error {
+	registry, err := client.New(client.Config{Endpoints: endpoints, Token: cluster.AdminToken, Roots: cluster.Roots, IsCommand: true, QueriesRemovals: true})
+	require.NoError(t, err)
+	defer registry.Close()
+	_, err = client.Call(t.Context(), registry, protocol.ListTags, protocol.ListRequest{})
+	return err
+}
+
+func TestCommandWithoutStateLearnsOfARemovalFromItsOtherEndpoints(t *testing.T) {
+	t.Parallel()
+	cluster, removed, hasSeenToken := startRemovedMachine(t)
+	for range 16 { // Each client has another order of the endpoints.
+		require.NoError(t, listTagsWithoutState(t, cluster, removed, removed, cluster.Endpoints[0], cluster.Endpoints[1]))
+	}
+	require.False(t, hasSeenToken.Load())
+}
+
+// The command has the inputs that it had before the removal, or that it has beside the last node of a forced quorum.
+func TestKnownIssueRemovedMachineAtTheOnlyAnsweringEndpointGetsTheToken(t *testing.T) {
+	t.Parallel()
+	cluster, removed, hasSeenToken := startRemovedMachine(t)
+	require.Error(t, listTagsWithoutState(t, cluster, removed))
+	testenv.ExpectFailure(t, !hasSeenToken.Load(), "the removed machine receives the token")
+}
+
 func TestReplacedMachineAtItsSuccessorsAddressGetsNoRaftRequest(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 3)

@@ -1,0 +1,112 @@
+package client
+
+// A removed machine keeps a valid certificate, and a command may have stored nothing since the removal. So a command asks its
+// other endpoints about a node before it sends that node a token. A removed machine can be among those asked, so one answer
+// that the node is current outweighs all others. If none answers, the node may be the last one, and is accepted.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// maxRemovalQueryCount covers the other nodes of a cluster of five.
+	maxRemovalQueryCount = 4
+	// removalQueryTimeout is added to the round trips of a query.
+	removalQueryTimeout = time.Second
+)
+
+// removalCheck is safe for concurrent use.
+type removalCheck struct {
+	endpoints *endpointList
+	// acceptedNumbers has the key numbers that need no further query.
+	acceptedNumbers sync.Map
+}
+
+// checkConnection fails if dialed, which has sent no request yet, is to a node that other endpoints report as removed. r may be nil.
+func (r *removalCheck) checkConnection(ctx context.Context, dialed *connection) error {
+	if r == nil {
+		return nil
+	}
+	leaf := dialed.tlsState.PeerCertificates[0]
+	number := protocol.ParseKeyNumber(leaf)
+	if _, isAccepted := r.acceptedNumbers.Load(number); isAccepted || number == protocol.SharedKeyNumber {
+		return nil
+	}
+	targets, err := r.endpoints.listTargets(ctx)
+	if err != nil {
+		return err
+	}
+	targets = slices.DeleteFunc(targets, func(other target) bool { return other == dialed.target })
+	if isRemoved(ctx, dialed, number, targets[:min(len(targets), maxRemovalQueryCount)]) {
+		return fmt.Errorf("another node reports that node %q with key number %d was removed from the registry", leaf.Subject.CommonName, number)
+	}
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	r.acceptedNumbers.Store(number, true)
+	return nil
+}
+
+// isRemoved reports whether some of targets list number as revoked, and none denies that.
+func isRemoved(ctx context.Context, dialed *connection, number int, targets []target) (isListed bool) {
+	ctx, cancel := context.WithTimeout(ctx, removalQueryTimeout+4*dialed.getRoundTrip())
+	defer cancel()
+	type answer struct {
+		revokedNumbers []int
+		err            error
+	}
+	answers := make(chan answer, len(targets))
+	for _, other := range targets {
+		go func() {
+			numbers, err := dialed.options.queryRevokedNumbers(ctx, other, number)
+			answers <- answer{numbers, err}
+		}()
+	}
+	for range targets {
+		if received := <-answers; received.err == nil {
+			if isListed = slices.Contains(received.revokedNumbers, number); !isListed {
+				return false
+			}
+		}
+	}
+	return isListed
+}
+
+// queryRevokedNumbers sends no token. It fails unless destination is a core node that states its numbers, and has another one than excludedNumber.
+func (o dialOptions) queryRevokedNumbers(ctx context.Context, destination target, excludedNumber int) ([]int, error) {
+	o.config.edgeGuard, o.config.removalCheck = nil, nil
+	other, err := o.dialConnection(ctx, destination)
+	if err != nil {
+		return nil, err
+	}
+	defer other.close(context.Canceled)
+	if isEdgeConnection(other.tlsState) || protocol.ParseKeyNumber(other.tlsState.PeerCertificates[0]) == excludedNumber {
+		return nil, errors.New("expected another core node")
+	}
+
+	// This public route needs a quorum, so a node that is cut off from the removal does not answer.
+	body := bytes.NewReader(protocol.Marshal(protocol.CredentialQuery{}))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, other.baseURL+protocol.ClassifyCredential.Path, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(protocol.RevokedNodesHeader, "?")
+	response, err := other.http.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK || response.Header.Values(protocol.RevokedNodesHeader) == nil {
+		return nil, errors.New("the node has no quorum, or is of an earlier release")
+	}
+	return parseRevokedNumbers(response.Header), nil
+}
