@@ -34,8 +34,13 @@ would start with, so a robot that refuses one refuses the other. A restore from 
 ## The shared key of release 3
 
 All nodes hold it, and robots accept no other. It can be withdrawn only after each remaining node has a key that the removed one lacks, and robots accept a new key only from the offline
-update key. Nothing on the nodes can replace that, because the removed machine has whatever they have. So every fix needs the offline secrets and a new directory for each node, which is a rotation.
+update key. For agents of releases 3 and 4, every fix therefore needs the offline secrets, as a rotation does.
+
+An earlier version of this entry claimed that for all agents, because the removed machine has whatever the others have. That is wrong: each node of release 3 has its own TLS key. A node could generate
+a signing key and certify it with that, and an upgraded agent could accept such keys instead of the shared one once it hears of a removal. That has not been tried, so this part stays an open bug. It needs a
+second root of trust beside the chain of key changes, in enrollments, archives and between peers; a revocation by certificate, because all nodes of release 3 have number 0; and a choice of key for each site that has an earlier agent.
+
 `cluster remove` and `replace` name it. Making `cluster status` fail until then would protect nothing, and would break the health check between the rotation's own restarts.
 
 **Test.** `TestRobotRefusesTheOldMachinesAfterTheConfirmation`, `TestRobotOutlastsARepeatedRestoreThatAnotherRobotReports`, `TestRestoreWithOutdatedSecretsEndsTheKeysThatTheSnapshotKnows`,
-`TestKnownIssueUnusedDirectoryForARestoreCanSignTags`, `TestClusterOfRelease3GetsOwnKeysWithItsFirstRotation`.
+`TestKnownIssueUnusedDirectoryForARestoreCanSignTags`, `TestKnownIssueRemovedNodeOfRelease3KeepsTheSharedKey`, `TestClusterOfRelease3GetsOwnKeysWithItsFirstRotation`.
