@@ -31,7 +31,7 @@ var computeRoute = protocol.NewRoute[job, artifact]("node/compute", protocol.Sco
 // IsJobRequest reports whether another node asks for a computation. If that fails, it asks the next node.
 func IsJobRequest(request *http.Request) bool { return request.URL.Path == computeRoute.Path }
 
-// job names a computation: the plan for Request or, if that is nil, the bundle at part Index of Plan.
+// job names a computation: the plan for Request, the bundle of Spec or, if both are nil, the bundle at part Index of Plan.
 type job struct {
 	// Key is the digest of everything that determines the result.
 	Key     object.Digest         `cbor:"1,keyasint"`
@@ -48,6 +48,9 @@ type job struct {
 	IsDeferred bool `cbor:"8,keyasint,omitempty"`
 	// IsRare marks a precomputed job for few sites. It preempts nothing, and its result shares a pack with others.
 	IsRare bool `cbor:"9,keyasint,omitempty"`
+	// Spec and Codecs describe a bundle whose plan does not exist yet. A node of release 4 answers that the plan has expired.
+	Spec   *bundle.Spec `cbor:"10,keyasint,omitempty"`
+	Codecs []uint8      `cbor:"11,keyasint,omitempty"`
 	// Inputs are the files of other plans that the plan for Request may use.
 	Inputs []claimedFile `cbor:"40,keyasint,omitempty"`
 	// isChoice marks a bundle with choiceFirstReady. Any node decides that itself.

@@ -51,12 +51,12 @@ func (s *Service) listEncodedBundles(ctx context.Context, stored *storedPlan) (d
 	const maxBundleCount, maxTotalSize, timeout = 32, 8 << 20, 100 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if s.recordedPlans.artifacts.Sync(ctx) != nil {
-		return nil
-	}
+	// A record that has just expired costs the client only another request for the plan.
+	keys := stored.bundleKeys[:min(maxBundleCount, len(stored.Bundles))]
+	_, _ = s.recordedPlans.checkCurrent(ctx, func() bool { return s.recordedPlans.hasRecords(keys) })
 	var totalSize int64
-	for index := 1; index <= min(maxBundleCount, len(stored.Bundles)); index++ {
-		record := s.recordedPlans.artifacts.Get(stored.bundleKeys[index-1].Hex())
+	for index := 1; index <= len(keys); index++ {
+		record := s.recordedPlans.artifacts.Get(keys[index-1].Hex())
 		if totalSize += record.Value.Part.Size; !record.Exists() || totalSize > maxTotalSize {
 			break
 		}
@@ -118,7 +118,7 @@ func (s *Service) startBundle(stored *storedPlan, index int) {
 }
 
 func (s *Service) encodeBundle(ctx context.Context, job job) (jobOutput, error) {
-	stored, err := s.loadPlan(ctx, job.Plan)
+	stored, err := s.loadJobPlan(ctx, &job)
 	if err != nil {
 		return jobOutput{}, err
 	}
@@ -140,6 +140,15 @@ func (s *Service) encodeBundle(ctx context.Context, job job) (jobOutput, error) 
 			return s.encodeSpec(ctx, job, s.openBases(stored), reduceSpec(spec, tier), reduceCodecs(codecs, tier), reserveMemory)
 		},
 	})
+}
+
+// loadJobPlan returns the plan that has the bundle of job. For a job with a Spec, that is a plan of only this bundle, whose Index it sets.
+func (s *Service) loadJobPlan(ctx context.Context, job *job) (*storedPlan, error) {
+	if job.Spec == nil {
+		return s.loadPlan(ctx, job.Plan)
+	}
+	job.Index = 1
+	return &storedPlan{Plan: protocol.Plan{Codecs: job.Codecs, OutputSize: job.Spec.DecodedSize()}, Bundles: []bundle.Spec{*job.Spec}}, nil
 }
 
 func reduceSpec(spec bundle.Spec, tier encodingTier) bundle.Spec {

@@ -43,21 +43,29 @@ func (s *Service) loadManifest(ctx context.Context, root object.Digest) (*manife
 	return chunked.Flatten(), nil
 }
 
+// loadPlanManifests returns the target of request, followed by its bases.
+func (s *Service) loadPlanManifests(ctx context.Context, request protocol.PlanRequest) (manifests []*manifest.Chunked, err error) {
+	for _, root := range append([]object.Digest{request.Manifest}, request.Bases...) {
+		loaded, err := s.loadChunked(ctx, root)
+		if err != nil {
+			return nil, err
+		}
+		manifests = append(manifests, loaded)
+	}
+	return manifests, nil
+}
+
 // buildPlanFromChunks builds the usual plan: a complete one from bases that the registry holds. For any other, it fails
 // with errNeedsWholeManifests. So it does for a request without bundle.CodecExecutable, whose agent also lacks subsets.
 func (s *Service) buildPlanFromChunks(ctx context.Context, request protocol.PlanRequest, codecs []bundle.Codec, isLost map[object.Digest]bool) (jobOutput, error) {
 	if request.Mode != protocol.PlanComplete || request.Base != nil || !slices.Contains(request.Codecs, uint8(bundle.CodecExecutable)) {
 		return jobOutput{}, errNeedsWholeManifests
 	}
-	var manifests []*manifest.Chunked
-	for _, root := range append([]object.Digest{request.Manifest}, request.Bases...) {
-		loaded, err := s.loadChunked(ctx, root)
-		if errors.Is(err, object.ErrNotFound) {
-			return jobOutput{}, errNeedsWholeManifests
-		} else if err != nil {
-			return jobOutput{}, err
-		}
-		manifests = append(manifests, loaded)
+	manifests, err := s.loadPlanManifests(ctx, request)
+	if errors.Is(err, object.ErrNotFound) {
+		return jobOutput{}, errNeedsWholeManifests
+	} else if err != nil {
+		return jobOutput{}, err
 	}
 
 	built, err := searchSource(ctx, s, func(ctx context.Context, source object.Source) (recipe.EncodedRecipe, error) {

@@ -92,6 +92,48 @@ func TestUploadIsEncodedBeforeItsTagMoves(t *testing.T) {
 	require.Equal(t, 2, f.countArtifacts())
 }
 
+func TestLargeFileIsEncodedWhileTheOthersAreMissing(t *testing.T) {
+	f := startFixture(t, 1)
+	large := append(generateContent(1, 1<<20), make([]byte, 16<<20)...)
+	writeFiles := func(large, small []byte) string {
+		directory := t.TempDir()
+		require.NoError(t, errors.Join(os.WriteFile(filepath.Join(directory, "large"), large, 0o600), os.WriteFile(filepath.Join(directory, "small"), small, 0o600)))
+		return directory
+	}
+	base, edited := f.pushDirectory("base", writeFiles(large, generateContent(2, 100_000))), editContent(large, "edit")
+	directory := writeFiles(edited, generateContent(3, 100_000))
+	version := f.storePages(directory)
+
+	service := f.startPlanner(nil)
+	service.CompareUpload(protocol.Reference{Repository: "app", Tag: "base"}, version)
+	writer := f.cluster.Nodes[0].Packs.NewWriter()
+	defer writer.Close()
+	_, err := writer.PutObject(t.Context(), bytes.NewReader(edited))
+	require.NoError(t, errors.Join(err, writer.Commit(t.Context())))
+	testenv.WaitUntil(t, func() bool { return f.countArtifacts() == 1 })
+
+	request := f.pushDirectory("second", directory)
+	require.NoError(t, service.WaitForUploadedFiles(t.Context()))
+	request.Bases = []object.Digest{base.Manifest}
+	require.Less(t, f.measureDownload(servertest.CallRoute(t, f.registry, protocol.CreatePlan, request)), int64(102_000))
+	require.Equal(t, 3, f.countArtifacts(), "the plan has the predicted bundle")
+}
+
+// storePages stores the manifest of directory and none of its files, as a push does first.
+func (f fixture) storePages(directory string) *manifest.Version {
+	source, err := ociimage.Open(f.Context(), "rootfs:"+directory, "")
+	require.NoError(f, err)
+	defer source.Close()
+	packs := f.cluster.Nodes[0].Packs
+	pageWriter := packs.NewWriter()
+	f.Cleanup(pageWriter.Close)
+	imported, err := (&ociimage.Importer{}).Import(f.Context(), source.Images, pageWriter)
+	require.NoError(f, errors.Join(err, pageWriter.Commit(f.Context())))
+	version, err := manifest.LoadVersion(f.Context(), packs, imported.Version)
+	require.NoError(f, err)
+	return version
+}
+
 func TestTagsThatMoveTogetherShareOneListingOfOffers(t *testing.T) {
 	f := startFixture(t, 1)
 	base, request := f.pushBuild("base", 1), f.pushBuild("staged", 2)
@@ -149,16 +191,7 @@ func TestPlanOfAnUploadThatLostItsFilesIsNotRecorded(t *testing.T) {
 	f := startFixture(t, 1)
 	base, directory := f.pushBuild("first", 1), f.writeBuild(2)
 	require.NoError(t, os.Rename(filepath.Join(directory, "program"), filepath.Join(directory, "renamed")))
-	source, err := ociimage.Open(t.Context(), "rootfs:"+directory, "")
-	require.NoError(t, err)
-	defer source.Close()
-	packs := f.cluster.Nodes[0].Packs
-	pageWriter := packs.NewWriter()
-	defer pageWriter.Close()
-	imported, err := (&ociimage.Importer{}).Import(t.Context(), source.Images, pageWriter)
-	require.NoError(t, errors.Join(err, pageWriter.Commit(t.Context())))
-	version, err := manifest.LoadVersion(t.Context(), packs, imported.Version)
-	require.NoError(t, err)
+	version := f.storePages(directory)
 
 	service := f.startPlanner(nil)
 	service.PrecomputeUpload(protocol.Reference{Repository: "app", Tag: "first"}, version)

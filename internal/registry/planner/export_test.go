@@ -15,6 +15,15 @@ func (s *Service) WaitForUploadPlans(ctx context.Context) error {
 	return nil
 }
 
+// WaitForUploadedFiles returns once the work that CompareUpload has started is complete, except for its bundles.
+func (s *Service) WaitForUploadedFiles(ctx context.Context) error {
+	if err := s.precomputation.comparisonSlots.Acquire(ctx, maxUploadCount); err != nil {
+		return err
+	}
+	s.precomputation.comparisonSlots.Release(maxUploadCount)
+	return nil
+}
+
 // PrecomputeTags is precomputeTags.
 func (s *Service) PrecomputeTags(ctx context.Context, events []protocol.TagEvent) {
 	s.precomputeTags(ctx, events)

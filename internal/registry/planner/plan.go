@@ -188,20 +188,33 @@ func (s *Service) newPlanJob(ctx context.Context, request protocol.PlanRequest) 
 
 const maxCachedReplacements = 4096
 
-// selectBases returns the bases that affect the plan, followed by the bases that the registry does not hold.
-func (s *Service) selectBases(ctx context.Context, target object.Digest, bases []object.Digest) (selected []object.Digest, err error) {
-	var known, unknown []object.Digest
-	var comparisons []*recipe.Comparison
+// baseCandidates has the bases of a request, the nearest builds first, and the comparison of each that the registry holds.
+type baseCandidates struct {
+	known, unknown []object.Digest
+	comparisons    []*recipe.Comparison
+}
+
+func (s *Service) compareBases(ctx context.Context, target object.Digest, bases []object.Digest) (result baseCandidates, err error) {
 	for _, base := range s.config.Visibility.SortByDistance(target, bases) {
 		switch comparison, err := s.compareManifests(ctx, target, base); {
 		case errors.Is(err, object.ErrNotFound):
-			unknown = append(unknown, base)
+			result.unknown = append(result.unknown, base)
 		case err != nil:
-			return nil, err
+			return result, err
 		default:
-			known, comparisons = append(known, base), append(comparisons, comparison)
+			result.known, result.comparisons = append(result.known, base), append(result.comparisons, comparison)
 		}
 	}
+	return result, nil
+}
+
+// selectBases returns the bases that affect the plan, followed by the bases that the registry does not hold.
+func (s *Service) selectBases(ctx context.Context, target object.Digest, bases []object.Digest) (selected []object.Digest, err error) {
+	candidates, err := s.compareBases(ctx, target, bases)
+	if err != nil {
+		return nil, err
+	}
+	known, unknown, comparisons := candidates.known, candidates.unknown, candidates.comparisons
 
 	nearest := recipe.SelectNearestBases(comparisons)
 	for _, index := range recipe.AddEarlierVersions(nearest, comparisons) {

@@ -64,6 +64,11 @@ func (x *planIndex) hasPart(jobKey, part object.Digest) bool {
 	return record.Exists() && record.Value.Part.Digest == part
 }
 
+// hasRecords reports whether each of the jobs with keys has a result. It may miss the latest records.
+func (x *planIndex) hasRecords(keys []object.Digest) bool {
+	return !slices.ContainsFunc(keys, func(key object.Digest) bool { return !x.artifacts.Get(key.Hex()).Exists() })
+}
+
 func (x *planIndex) getRecordKey(id object.Digest) string {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()

@@ -2,6 +2,8 @@ package planner
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -30,7 +32,7 @@ func (s *Service) PrecomputeUpload(tag protocol.Reference, version *manifest.Ver
 	s.broadcastUploadNotice(uploadNotice{Tag: tag, Version: *version})
 }
 
-// CompareUpload does the part of PrecomputeUpload that needs only the valid manifests of version, while its files are uploaded.
+// CompareUpload does the part of PrecomputeUpload that needs only the valid manifests of version or single files, while those are uploaded.
 func (s *Service) CompareUpload(tag protocol.Reference, version *manifest.Version) {
 	s.broadcastUploadNotice(uploadNotice{Tag: tag, Version: *version, LacksFiles: true})
 }
@@ -78,7 +80,7 @@ func (s *Service) startUploadTask(notice uploadNotice) (isStarted bool) {
 		switch histories, err := s.precomputation.listHistories(ctx, notice.Tag.Repository); {
 		case err != nil:
 		case notice.LacksFiles:
-			s.compareHistories(ctx, &notice.Version, append(histories, history{versions: []protocol.Reference{base}}))
+			s.prepareHistories(ctx, &notice.Version, append(histories, history{versions: []protocol.Reference{base}}))
 		default:
 			_ = s.precomputeCommonPlans(ctx, &notice.Version, histories)
 			_ = s.precomputeFromBase(ctx, &notice.Version, base)
@@ -87,12 +89,22 @@ func (s *Service) startUploadTask(notice uploadNotice) (isStarted bool) {
 	return true
 }
 
-// compareHistories fills the caches of manifests and comparisons for the bases of the first histories. It reads no file.
-func (s *Service) compareHistories(ctx context.Context, version *manifest.Version, histories []history) {
+// prepareHistories fills the caches of manifests and comparisons for the first histories, and calls prepareFiles for the most frequent.
+func (s *Service) prepareHistories(ctx context.Context, version *manifest.Version, histories []history) {
+	var preparations sync.WaitGroup
+	defer preparations.Wait()
 	for _, platform := range version.ListImages() {
+		isPrepared := false
 		for _, current := range histories[:min(len(histories), maxCommonHistoryCount)] {
-			for _, base := range s.predictRequest(ctx, current, version, platform).Bases {
-				_, _ = s.compareManifests(ctx, platform.Manifest, base) // The plan reports the error.
+			request := s.predictRequest(ctx, current, version, platform)
+			if len(request.Bases) == 0 || slices.Contains(request.Bases, platform.Manifest) {
+				continue
+			}
+			if _, err := s.compareBases(ctx, platform.Manifest, request.Bases); err == nil && !isPrepared { // The plan reports the error.
+				isPrepared = true
+				preparations.Go(func() {
+					_, _ = s.tasks.runTask(func(ctx context.Context) (any, error) { return nil, s.prepareFiles(ctx, request) })
+				})
 			}
 		}
 	}
