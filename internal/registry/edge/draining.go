@@ -88,6 +88,11 @@ func (c observedConnection) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+func (c observedConnection) Close() error {
+	c.core.connections.Delete(c)
+	return c.Conn.Close()
+}
+
 // isSilent reports whether no connection has received anything, not even the answer to a ping, for silenceTimeout.
 func (u *upstream) isSilent() bool {
 	return time.Since(u.creationTime)-time.Duration(u.readTime.Load()) >= silenceTimeout

@@ -72,6 +72,9 @@ type upstream struct {
 	endLifetime context.CancelFunc
 	// requests has the running results of withLifetime.
 	requests [trafficClassCount]map[*context.CancelFunc]struct{}
+
+	// connections is the set of the open observedConnection values.
+	connections sync.Map
 }
 
 type upstreamHealth struct {
@@ -122,9 +125,11 @@ func (u *upstream) dialNode(ctx context.Context, network, address string, config
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has parsed it.
 	}
-	connection := tls.Client(observedConnection{plain, u}, config)
+	observed := observedConnection{plain, u}
+	u.connections.Store(observed, true)
+	connection := tls.Client(observed, config)
 	if err := connection.HandshakeContext(ctx); err != nil {
-		_ = plain.Close() // Nothing was sent that matters.
+		_ = observed.Close() // Nothing was sent that matters.
 		return nil, err
 	}
 	return connection, nil
@@ -185,6 +190,10 @@ func (u *upstream) recordFailure(err error, otherAnswerTime time.Time) bool {
 	}
 	u.health.state = upstreamFailed
 	u.endLifetime()
+	// HTTP/2 ends a canceled stream only after it has written its reset, which waits for pingTimeout behind a full send buffer.
+	for connection := range u.connections.Range {
+		_ = connection.(observedConnection).Close() // It fails only if the connection is closed.
+	}
 	return true
 }
 
