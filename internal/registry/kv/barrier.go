@@ -81,7 +81,11 @@ func (s *Store) getBarrierRevision(ctx context.Context) int64 {
 // readRange returns the result of a get operation, and the revision whose state that has.
 func (s *Store) readRange(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, int64, error) {
 	requestedRevision := getReadRevision(ctx)
-	if revision := s.getBarrierRevision(ctx); revision != 0 && requestedRevision <= revision {
+	revision := s.getBarrierRevision(ctx)
+	if requestedRevision != 0 { // This node has had a pinned revision, so that needs no round trip either.
+		revision = max(revision, GetPinnedRevision(ctx))
+	}
+	if revision != 0 && requestedRevision <= revision {
 		if requestedRevision != 0 {
 			revision = requestedRevision
 		}

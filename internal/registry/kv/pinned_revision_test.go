@@ -15,7 +15,8 @@ func TestPinnedRevisionSyncsOtherMirrorsWithoutARead(t *testing.T) {
 	store, otherNodeTable := openBareStore(t, backend, "reader"), kv.NewTable[int](openBareStore(t, backend.Backend, "writer"), "numbers")
 	pinning, err := kv.NewMirror(t.Context(), kv.NewTable[int](store, "empty"))
 	require.NoError(t, err)
-	numbers, err := kv.NewMirror(t.Context(), kv.NewTable[int](store, "numbers"))
+	table := kv.NewTable[int](store, "numbers")
+	numbers, err := kv.NewMirror(t.Context(), table)
 	require.NoError(t, err)
 
 	ctx := t.Context()
@@ -28,6 +29,9 @@ func TestPinnedRevisionSyncsOtherMirrorsWithoutARead(t *testing.T) {
 		require.NoError(t, numbers.Sync(ctx))
 		require.NoError(t, pinning.Sync(ctx))
 		require.Equal(t, expected, numbers.Get("key").Value)
+		record, err := table.Get(kv.AtRevision(ctx, kv.GetPinnedRevision(ctx)), "key")
+		require.NoError(t, err)
+		require.Equal(t, expected, record.Value)
 		require.EqualValues(t, 1, backend.linearizableCount.Load())
 	}
 }

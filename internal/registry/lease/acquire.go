@@ -16,13 +16,13 @@ type acquisition struct {
 }
 
 // acquireLease answers a request with the site's lease or, if it asks for that, with an isolated one.
-func (s *Service) acquireLease(ctx context.Context, caller access.Principal, request protocol.LeaseRequest) (acquisition, error) {
+func (s *Service) acquireLease(ctx context.Context, caller access.Principal, request protocol.LeaseRequest, counterFloor uint64) (acquisition, error) {
 	if len(request.Addresses) > protocol.MaxLeaseAddresses || len(request.Transfers.Transfers) > protocol.MaxTransfers {
 		return acquisition{}, protocol.Errorf(protocol.CodeInvalid, "a lease request has %d addresses and %d transfers; the limits are %d and %d",
 			len(request.Addresses), len(request.Transfers.Transfers), protocol.MaxLeaseAddresses, protocol.MaxTransfers)
 	}
 
-	result, err := s.requestLease(ctx, caller, request)
+	result, err := s.requestLease(ctx, caller, request, counterFloor)
 	if decision := &result.decision; decision.IsGranted && !decision.IsContinued {
 		grant := protocol.LeaseGrant{Site: caller.Site, Leader: caller.Robot, Epoch: decision.Epoch, IsIsolated: request.IsIsolated}
 		decision.Grant, decision.IsIsolated = protocol.Sign(s.config.Signer, grant), request.IsIsolated
@@ -30,9 +30,9 @@ func (s *Service) acquireLease(ctx context.Context, caller access.Principal, req
 	return result, err
 }
 
-func (s *Service) requestLease(ctx context.Context, caller access.Principal, request protocol.LeaseRequest) (result acquisition, err error) {
+func (s *Service) requestLease(ctx context.Context, caller access.Principal, request protocol.LeaseRequest, counterFloor uint64) (result acquisition, err error) {
 	result.key = getLeaseKey(caller, request.IsIsolated)
-	if err := s.raiseEpochToFloor(ctx, result.key); err != nil {
+	if err := s.raiseEpochToFloor(ctx, result.key, counterFloor); err != nil {
 		return result, err
 	}
 

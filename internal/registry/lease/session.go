@@ -14,6 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
@@ -67,10 +68,7 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	if first.Version == 0 {
 		return protocol.Errorf(protocol.CodeInvalid, "%s", protocol.UnsupportedAgentReason)
 	}
-	pinnedContext, err := s.mirror.PinRevision(ctx)
-	if err != nil {
-		return err
-	}
+	pinnedContext := s.config.Metadata.Tokens.PinAuthenticationRevision(ctx)
 	if err := s.admitLeader(pinnedContext, caller.Site, *first.Lease); err != nil {
 		return err
 	}
@@ -85,7 +83,11 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	id := robotID{caller.Site, caller.Robot}
 	s.sessions.Store(id, current)
 	defer detach.CleanUp(ctx, func() { s.sessions.CompareAndDelete(id, current) })
-	acquired, err := s.acquireLease(ctx, caller, *first.Lease)
+	counterFloor, err := s.config.Metadata.Counters.GetCounterFloor(kv.AtRevision(pinnedContext, kv.GetPinnedRevision(pinnedContext)))
+	if err != nil {
+		return err
+	}
+	acquired, err := s.acquireLease(ctx, caller, *first.Lease, counterFloor)
 	if err != nil {
 		return err
 	}

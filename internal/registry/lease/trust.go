@@ -48,12 +48,11 @@ func (s *session) checkTrust(_ context.Context, watcher *notify.Watcher) error {
 }
 
 // raiseEpochToFloor makes a lease's next epoch higher than any that was granted before a restore.
-func (s *Service) raiseEpochToFloor(ctx context.Context, key string) error {
-	floor, err := s.config.Metadata.Counters.GetCounterFloor(ctx)
-	if err != nil || s.mirror.Get(key).Value.Epoch >= floor {
-		return err
+func (s *Service) raiseEpochToFloor(ctx context.Context, key string, floor uint64) error {
+	if s.mirror.Get(key).Value.Epoch >= floor {
+		return nil
 	}
-	_, err = s.updater.Update(ctx, key, func(record Record) Record {
+	_, err := s.updater.Update(ctx, key, func(record Record) Record {
 		record.Epoch = max(record.Epoch, floor)
 		return record
 	})

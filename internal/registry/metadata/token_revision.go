@@ -12,6 +12,11 @@ func (s *TokenStore) PinRevision(ctx context.Context) (context.Context, error) {
 	return s.tokenMirror.PinRevision(ctx)
 }
 
+// PinAuthenticationRevision is PinRevision for a request whose token has just been authenticated. It makes no read.
+func (s *TokenStore) PinAuthenticationRevision(ctx context.Context) context.Context {
+	return s.tokenMirror.PinSyncedRevision(ctx)
+}
+
 // getAuthenticationRevision returns a revision that is as current as the latest AuthenticateToken in ctx.
 func (s *TokenStore) getAuthenticationRevision(ctx context.Context) int64 {
 	return cmp.Or(kv.GetPinnedRevision(ctx), s.tokenMirror.Revision())
