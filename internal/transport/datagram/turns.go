@@ -8,9 +8,10 @@ import (
 
 const (
 	// minTurnsPerCore channels send at once even if other work fills the cores.
-	minTurnsPerCore, initialTurnsPerCore = 64, 128
-	// A node is overloaded if no core becomes idle for maxIdleCoreDelay, or a wakeup is maxLateness late.
-	maxIdleCoreDelay, maxLateness = burstStep, 2 * burstStep
+	minTurnsPerCore = 128
+	// A worker that finds due wakeups for maxBusyTime in a row is overloaded. A late wakeup alone shows no overload: the
+	// host of a virtual machine also delays an idle one.
+	maxBusyTime = burstPhaseCount * burstStep
 	// In each regulationInterval, the limit on turns changes by one of these factors. It stays above minLimitFraction of
 	// the running turns, which end only slowly.
 	regulationInterval                             = burstStep
@@ -28,8 +29,8 @@ const (
 type turnQueue struct {
 	waitForIdleCore func() error
 	minLimit        float64
-	// isLate reports a late wakeup since the last regulation.
-	isLate atomic.Bool
+	// hasBusyWorker reports an overloaded worker since the last regulation.
+	hasBusyWorker atomic.Bool
 
 	// mutex is taken after that of a Channel.
 	mutex        sync.Mutex
@@ -40,12 +41,13 @@ type turnQueue struct {
 }
 
 func newTurnQueue(coreCount int, waitForIdleCore func() error) *turnQueue {
-	return &turnQueue{waitForIdleCore: waitForIdleCore, minLimit: float64(coreCount * minTurnsPerCore), limit: float64(coreCount * initialTurnsPerCore)}
+	minLimit := float64(coreCount * minTurnsPerCore)
+	return &turnQueue{waitForIdleCore: waitForIdleCore, minLimit: minLimit, limit: minLimit}
 }
 
-func (q *turnQueue) recordLateness(lateness time.Duration) {
-	if lateness > maxLateness && !q.isLate.Load() {
-		q.isLate.Store(true)
+func (q *turnQueue) recordBusyTime(busyTime time.Duration) {
+	if busyTime > maxBusyTime {
+		q.hasBusyWorker.Store(true)
 	}
 }
 
@@ -76,12 +78,16 @@ func (q *turnQueue) needsRegulationLocked() bool {
 	return len(q.waiting) > 0 || float64(q.runningCount) > q.minLimit
 }
 
+// regulateTurns alternates between a sleep and a wait for an idle core. The node is overloaded if that wait takes longer,
+// so a pause of the whole process, which prolongs both, is tolerated.
 func (q *turnQueue) regulateTurns() {
-	q.isLate.Store(false)
-	for isNeeded := true; isNeeded; time.Sleep(regulationInterval) {
-		startTime := time.Now()
+	q.hasBusyWorker.Store(false)
+	for isNeeded := true; isNeeded; {
+		sleepTime := time.Now()
+		time.Sleep(regulationInterval)
+		wakeTime := time.Now()
 		_ = q.waitForIdleCore() // It fails only once the node closes.
-		isOverloaded := q.isLate.Swap(false) || time.Since(startTime) > maxIdleCoreDelay
+		isOverloaded := q.hasBusyWorker.Swap(false) || time.Since(wakeTime) > wakeTime.Sub(sleepTime)
 
 		var started []*Channel
 		started, isNeeded = q.updateLimit(isOverloaded)

@@ -55,7 +55,7 @@ func TestNewTransfersPrecedeLongOnesAndNeitherStarves(t *testing.T) {
 
 func TestChannelsShareOneTurnAndASilentClientDoesNotHoldIt(t *testing.T) {
 	t.Parallel()
-	listener, err := Listen(t.Context(), "127.0.0.1:0", func() error { time.Sleep(2 * maxIdleCoreDelay); return nil })
+	listener, err := Listen(t.Context(), "127.0.0.1:0", func() error { time.Sleep(2 * regulationInterval); return nil })
 	require.NoError(t, err)
 	defer listener.Close()
 	listener.turns.minLimit, listener.turns.limit = 1, 1

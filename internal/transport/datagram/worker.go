@@ -51,9 +51,10 @@ func (w *worker) setDeadlineLocked(deadline time.Duration) {
 func (w *worker) serveChannels() {
 	input := newInputBatch()
 	tryReceive, runReceive := input.receiveDatagrams, func(descriptor uintptr) { input.receiveDatagrams(descriptor) }
-	for {
+	for busyStart := readClock(); ; {
 		var err error
-		if delay := w.prepareWait(input.count == readBatchCount); delay > maxFixedSleep {
+		delay := w.prepareWait(input.count == readBatchCount)
+		if delay > maxFixedSleep {
 			input.count = 0
 			err = w.socket.raw.Read(tryReceive)
 			w.mutex.Lock()
@@ -66,6 +67,10 @@ func (w *worker) serveChannels() {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
+		if delay > 0 {
+			busyStart = readClock()
+		}
+		w.listener.turns.recordBusyTime(readClock() - busyStart)
 		w.handleReports(input)
 		w.runWakeups()
 	}
@@ -102,7 +107,6 @@ func (w *worker) runWakeups() {
 		if !isDue {
 			return
 		}
-		w.listener.turns.recordLateness(now - due.time)
 		due.channel.handleWakeup(due.time)
 	}
 }
