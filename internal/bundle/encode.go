@@ -188,7 +188,11 @@ func (e *encoder) encodeItems(ctx context.Context, output *wire.Writer, spec Spe
 	}
 
 	var hashing sync.WaitGroup
-	hashing.Go(func() { e.report.Content = object.ComputeInfo(all.content) })
+	if len(all.inputs) == 1 && all.inputs[0].Target.Length == all.inputs[0].TargetSize { // readTarget has verified the digest.
+		e.report.Content = object.Info{Digest: all.inputs[0].Target.Digest, Size: all.inputs[0].TargetSize}
+	} else {
+		hashing.Go(func() { e.report.Content = object.ComputeInfo(all.content) })
+	}
 	defer hashing.Wait()
 
 	for _, current := range all.inputs {

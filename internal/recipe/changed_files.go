@@ -47,25 +47,29 @@ func ListChangedFiles(target *manifest.Chunked, bases []*manifest.Chunked) (file
 }
 
 // ReadVersions fills the cache of source, a result of SummaryCache.WrapSource, with the summaries of the earlier contents of f.
+// It ignores errors, which the cache does not keep.
 func (f ChangedFile) ReadVersions(ctx context.Context, source object.Source) {
 	for _, version := range f.versions[:min(len(f.versions), maxVersionCount)] {
-		f.readSummaries(ctx, source, version.Object())
+		if f.Size >= minCheckedSize {
+			new(sketch).readSketch(ctx, source, version.Object())
+		}
+		if len(f.versions) > 1 {
+			_, _ = readChunks(ctx, source, version.Digest, selectVersionChunkSize(f.Size))
+		}
 	}
 }
 
-// ReadTarget is ReadVersions for the content of f.
+// ReadTarget is ReadVersions for the content of f. If its only version is dissimilar, findMovedContent needs the chunks of both.
 func (f ChangedFile) ReadTarget(ctx context.Context, source object.Source) {
-	if f.readSummaries(ctx, source, f.Info); f.Size >= minGPUFileSize {
+	var target, first sketch
+	target.readSketch(ctx, source, f.Info)
+	first.readSketch(ctx, source, f.versions[0].Object())
+	if len(f.versions) > 1 || target.measureSimilarity(&first) < minPredictedSimilarity {
+		readVersionChunks(ctx, source, []object.Info{f.Info, f.versions[0].Object()}, f.Size)
+	}
+	if f.Size >= minGPUFileSize {
 		_, _ = readFormat(ctx, source, f.Digest)
 	}
-}
-
-// readSummaries ignores errors, which the cache does not keep.
-func (f ChangedFile) readSummaries(ctx context.Context, source object.Source, info object.Info) {
-	if f.Size >= minCheckedSize {
-		new(sketch).readSketch(ctx, source, info)
-	}
-	_, _ = readChunks(ctx, source, info.Digest, selectVersionChunkSize(f.Size))
 }
 
 // PredictBundle returns the bundle that a recipe is likely to have for f, if f fills one alone. It does not if an earlier

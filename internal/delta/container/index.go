@@ -232,7 +232,7 @@ func (b *indexBuilder) addPoint(point splitPoint) {
 
 // followStream adds the split points of the stream at start, and returns its end, or zero if it is not a stream.
 func (b *indexBuilder) followStream(ctx context.Context, start int64) (end int64) {
-	cursor, initialGrowth := streamCursor{offset: start}, b.growth
+	cursor, initialGrowth := streamCursor{Inflater: deflate.Inflater{UsesRuns: true}, offset: start}, b.growth
 	for ctx.Err() == nil && !cursor.IsFinished && cursor.plainSize < min(b.plainBudget, maxSkippedSize-maxBlockPlainSize) && cursor.skipBlock(&b.window) == nil {
 		size := cursor.offset - start
 		if size < minStreamSize {

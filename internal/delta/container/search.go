@@ -2,6 +2,7 @@ package container
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 
 	"github.com/wisp-registry/wisp/internal/delta/deflate"
@@ -19,16 +20,16 @@ const (
 	maxGzipTextSize = 1024
 )
 
-// isHeaderStart is indexed by two bytes in little-endian order.
-var isHeaderStart = [1 << 16]bool{0xb528: true, 0x2204: true, 0x37fd: true, 0x8b1f: true, 'K'<<8 | 'P': true, 0x0178: true, 0x5e78: true, 0x9c78: true, 0xda78: true}
+// isHeaderStart is indexed by two bytes in little-endian order. It has numbers, which combine without branches.
+var isHeaderStart = [1 << 16]uint8{0xb528: 1, 0x2204: 1, 0x37fd: 1, 0x8b1f: 1, 'K'<<8 | 'P': 1, 0x0178: 1, 0x5e78: 1, 0x9c78: 1, 0xda78: 1}
 
 // findHeader returns the first gzip, zlib or zip member header or frame that starts in data[position:limit], and the
 // start of its stream. If there is none, headerStart is limit. Searching for signatures, rather than following a file's
 // directory, works on any range of a file and within any uncompressed archive.
 func findHeader(data []byte, position, limit int) (headerStart, streamStart int, streamFraming framing) {
 	for last := min(limit, len(data)-zipLocalSize); position < last; position++ {
-		if !isHeaderStart[uint16(data[position])|uint16(data[position+1])<<8] {
-			continue
+		if position = findHeaderStart(data, position, last); position == last {
+			break
 		}
 		switch {
 		case hasSignature(data, position, lz.ZstdSignature):
@@ -43,6 +44,21 @@ func findHeader(data []byte, position, limit int) (headerStart, streamStart int,
 		}
 	}
 	return limit, limit, framingPartial
+}
+
+// findHeaderStart returns the first position before last that isHeaderStart accepts, or last. data has 8 bytes after last.
+func findHeaderStart(data []byte, position, last int) int {
+	for ; position < last; position += 7 {
+		word := binary.LittleEndian.Uint64(data[position:])
+		if isHeaderStart[uint16(word)]|isHeaderStart[uint16(word>>8)]|isHeaderStart[uint16(word>>16)]|isHeaderStart[uint16(word>>24)]|
+			isHeaderStart[uint16(word>>32)]|isHeaderStart[uint16(word>>40)]|isHeaderStart[word>>48] != 0 {
+			for ; isHeaderStart[uint16(word)] == 0; word >>= 8 {
+				position++
+			}
+			break
+		}
+	}
+	return min(position, last)
 }
 
 // measureHeader returns the size of the header of a deflate stream, or zero. data has at least zipLocalSize bytes.
@@ -87,7 +103,9 @@ type searcher struct {
 	streamCount  int
 	// discardBudget is the number of plain bytes that rejected candidates may still yield before the search ends.
 	discardBudget int
-	isExtended    bool
+	// statedSize is the total of allocatePlain.
+	statedSize int
+	isExtended bool
 }
 
 func newSearcher(dataSize int, options Options) searcher {
@@ -122,12 +140,27 @@ func (s *searcher) findStreams(parent *layout) {
 		case streamFraming.isFrame():
 			s.addFrame(parent, streamStart, streamFraming, minSize)
 		case streamFraming.isDeflate():
-			s.addStream(parent, deflate.Inflater{BitOffset: 8 * streamStart, UsesRuns: true}, streamFraming, minSize)
+			s.addStream(parent, deflate.Inflater{Plain: s.allocatePlain(parent, streamStart, isELF), BitOffset: 8 * streamStart, UsesRuns: true}, streamFraming, minSize)
 		case s.isExtended:
 			s.addXZBlocks(parent, streamStart, minSize)
 		}
 		position = headerStart + 1
 	}
+}
+
+// allocatePlain returns a buffer of the size that the Elf64_Chdr of the deflate stream at start states, or nil. Growing one would
+// allocate three times that. All such buffers together stay within growthBudget, because the sizes may be false.
+func (s *searcher) allocatePlain(parent *layout, start int, isELF bool) []byte {
+	const sizeOffset, margin = 8, 512
+	if !isELF || s.statedSize > s.growthBudget || !parent.isInCompressedSection(start, framingZlib) {
+		return nil
+	}
+	size := binary.LittleEndian.Uint64(parent.data[start-elfStreamPrefixSize+sizeOffset:])
+	if size > uint64(s.growthBudget-s.statedSize) {
+		return nil
+	}
+	s.statedSize += int(size)
+	return make([]byte, 0, size+margin)
 }
 
 // isInCompressedSection reports whether the stream at start follows an Elf64_Chdr, or a frame of the same section.

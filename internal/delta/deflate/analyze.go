@@ -48,7 +48,9 @@ type fragment struct {
 // maxSize bytes. From it, Rebuild yields data[startBit/8 : (endBit+7)/8]. The record is not compressed, and the
 // format that contains it must have a version. Memory use is at most about 6 bytes for each plain byte.
 func (a *Analyzer) Analyze(data []byte, startBit, endBit int, history []byte, maxSize int) ([]byte, error) {
-	source := fragment{Inflater: Inflater{Plain: slices.Clone(history), HistorySize: len(history), BitOffset: startBit}}
+	const maxExpectedRatio = 8
+	plain := append(make([]byte, 0, len(history)+min(maxSize, maxExpectedRatio*(endBit-startBit)/8)+runOutputMargin), history...)
+	source := fragment{Inflater: Inflater{Plain: plain, HistorySize: len(history), BitOffset: startBit}}
 	for tokens := []token{}; source.BitOffset < endBit && !source.IsFinished; {
 		current, err := source.readBlock(data, min(maxSize, MaxPlainSize-len(history)), tokens[:0])
 		if err != nil {

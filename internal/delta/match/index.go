@@ -12,9 +12,8 @@ import (
 const (
 	seedLength      = 8
 	maxIndexEntries = 8 << 20
-	seedBatchSize   = 256
-	// minConcurrentIndexSize is the size of base from which cache misses outweigh scanning it once for each task.
-	minConcurrentIndexSize = 2 << 20
+	// From minConcurrentIndexSize bytes, indexTaskCount tasks build an index.
+	minConcurrentIndexSize, indexTaskCount = 2 << 20, 4
 )
 
 // index lists the offsets of a base by the hash of the seedLength bytes there.
@@ -26,66 +25,105 @@ type index struct {
 	stride int
 }
 
+// indexBuilder sorts the seeds of a base in two steps, each within a CPU cache: into partitions by the high bits of their hashes,
+// and then each partition by the low bits. In between, an element of offsets has those low bits above the number of its seed.
+type indexBuilder struct {
+	*index
+	base                []byte
+	numberBits, lowBits int
+	taskCount           int
+}
+
 func newIndex(base []byte) *index {
 	x := &index{stride: max(len(base)/maxIndexEntries+1, min(len(base)>>20, largeBaseStride)) | 1}
-	hashBits := max(bits.Len(uint(len(base)/x.stride))-2, 1)
-	x.hashShift, x.starts = 64-hashBits, arith.MakeTable[int32](1<<hashBits+2)
-	// A counting sort: the second pass moves each start to the preceding element of starts.
-	x.visitSeeds(base, func(seeds []hashedSeed) {
-		for _, seed := range seeds {
-			x.starts[seed.hash+2]++
-		}
-	})
-	for hash := 2; hash < len(x.starts); hash++ {
-		x.starts[hash] += x.starts[hash-1]
+	numberBits := bits.Len(uint(len(base) / x.stride))
+	hashBits := max(numberBits-2, 1)
+	b := indexBuilder{index: x, base: base, numberBits: numberBits, lowBits: min(hashBits, 32-numberBits), taskCount: 1}
+	if x.hashShift = 64 - hashBits; len(base) >= minConcurrentIndexSize {
+		b.taskCount = indexTaskCount
 	}
 
-	x.offsets = arith.MakeTable[int32](int(x.starts[len(x.starts)-1]))
-	x.visitSeeds(base, func(seeds []hashedSeed) {
-		// Two loops, because the cache misses of each overlap only if no address depends on a miss.
-		var positions [seedBatchSize]int32
-		for index, seed := range seeds {
-			positions[index] = x.starts[seed.hash+1]
-			x.starts[seed.hash+1]++
+	// positions has, for each task and partition, first the number of seeds, and then the position of the next one.
+	partitionCount, positions := 1<<(hashBits-b.lowBits), make([][]int32, b.taskCount)
+	b.runTasks(func(task int) { positions[task] = b.countSeeds(task, partitionCount) })
+	partitionStarts, seedCount := make([]int32, partitionCount+1), int32(0)
+	for partition := range partitionCount {
+		for _, counts := range positions {
+			counts[partition], seedCount = seedCount, seedCount+counts[partition]
 		}
-		for index, seed := range seeds {
-			x.offsets[positions[index]] = seed.offset
+		partitionStarts[partition+1] = seedCount
+	}
+
+	x.starts, x.offsets = arith.MakeTable[int32](1<<hashBits+1), arith.MakeTable[int32](int(seedCount))
+	x.starts[1<<hashBits] = seedCount
+	b.runTasks(func(task int) { b.distributeSeeds(task, positions[task]) })
+	b.runTasks(func(task int) {
+		var buffer []int32
+		for partition := partitionCount * task / b.taskCount; partition < partitionCount*(task+1)/b.taskCount; partition++ {
+			buffer = append(buffer[:0], x.offsets[partitionStarts[partition]:partitionStarts[partition+1]]...)
+			b.sortPartition(buffer, x.starts[partition<<b.lowBits:][:1<<b.lowBits], partitionStarts[partition])
 		}
 	})
 	return x
 }
 
-type hashedSeed struct{ hash, offset int32 }
-
-// visitSeeds calls visit concurrently for disjoint ranges of hashes, and within each in ascending order of offset.
-func (x *index) visitSeeds(base []byte, visit func([]hashedSeed)) {
-	rangeBits := 0
-	if len(base) >= minConcurrentIndexSize {
-		rangeBits = 2
-	}
-	tasks := make([]func(), 1<<rangeBits)
-	for hashRange := range tasks {
-		tasks[hashRange] = func() { x.visitHashRange(base, uint64(hashRange), 64-x.hashShift-rangeBits, visit) }
+func (b *indexBuilder) runTasks(run func(task int)) {
+	tasks := make([]func(), b.taskCount)
+	for task := range tasks {
+		tasks[task] = func() { run(task) }
 	}
 	parallel.RunTasks(tasks...)
 }
 
-// visitHashRange visits the seeds for which hash>>rangeShift is hashRange.
-func (x *index) visitHashRange(base []byte, hashRange uint64, rangeShift int, visit func([]hashedSeed)) {
-	batch, count, previous := new([seedBatchSize]hashedSeed), 0, uint64(1)
-	for offset := 0; offset+seedLength <= len(base); offset += x.stride {
-		seed := binary.LittleEndian.Uint64(base[offset:])
-		if seed == previous {
-			continue
-		}
-		hash := x.hashSeed(seed)
-		batch[count], previous = hashedSeed{int32(hash), int32(offset)}, seed
-		if count += int((hash>>(rangeShift&63) ^ hashRange - 1) >> 63); count == seedBatchSize { // Adds 1 within the range, without a branch.
-			visit(batch[:])
-			count = 0
+// selectSeeds returns the range of the numbers of the seeds of task, and the seed before it. A seed that equals its predecessor is omitted.
+func (b *indexBuilder) selectSeeds(task int) (start, end int, previous uint64) {
+	count := max(len(b.base)-seedLength+b.stride, 0) / b.stride
+	if start, end = count*task/b.taskCount, count*(task+1)/b.taskCount; start == 0 {
+		return start, end, 1
+	}
+	return start, end, binary.LittleEndian.Uint64(b.base[(start-1)*b.stride:])
+}
+
+func (b *indexBuilder) countSeeds(task, partitionCount int) []int32 {
+	counts, base, stride, shift := make([]int32, partitionCount), b.base, b.stride, b.lowBits&63
+	start, end, previous := b.selectSeeds(task)
+	for offset := start * stride; offset < end*stride; offset += stride {
+		if seed := binary.LittleEndian.Uint64(base[offset:]); seed != previous {
+			previous = seed
+			counts[b.hashSeed(seed)>>shift]++
 		}
 	}
-	visit(batch[:count])
+	return counts
+}
+
+func (b *indexBuilder) distributeSeeds(task int, positions []int32) {
+	offsets, base, stride, lowBits, numberBits := b.offsets, b.base, b.stride, b.lowBits&31, b.numberBits&31
+	start, end, previous := b.selectSeeds(task)
+	for number := start; number < end; number++ {
+		if seed := binary.LittleEndian.Uint64(base[number*stride:]); seed != previous {
+			hash := uint32(b.hashSeed(seed))
+			position := &positions[hash>>lowBits]
+			offsets[*position], previous = int32(hash&(1<<lowBits-1)<<numberBits|uint32(number)), seed
+			*position++
+		}
+	}
+}
+
+// sortPartition is a counting sort of seeds, a copy of the partition that starts at position. starts is its part of b.starts.
+func (b *indexBuilder) sortPartition(seeds, starts []int32, position int32) {
+	offsets, stride, numberBits := b.offsets, int32(b.stride), b.numberBits&31
+	for _, seed := range seeds {
+		starts[uint32(seed)>>numberBits]++
+	}
+	for hash, count := range starts {
+		position += count
+		starts[hash] = position
+	}
+	for _, seed := range slices.Backward(seeds) {
+		start := &starts[uint32(seed)>>numberBits]
+		*start--
+		offsets[*start] = seed & (1<<numberBits - 1) * stride
+	}
 }
 
 func (x *index) hashSeed(seed uint64) uint64 { return seed * 0x9E3779B97F4A7C15 >> (x.hashShift & 63) }

@@ -13,6 +13,9 @@ import (
 // ChunkSize is the maximum content size of a chunk, the unit of compression and verification.
 const ChunkSize = 1 << 20
 
+// spareCapacity is what the decoder's fastest path needs after the content.
+const spareCapacity = 16
+
 // The constructors fail only on invalid options, and these are constant.
 var (
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
@@ -23,6 +26,8 @@ var (
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(ChunkSize))
 		return decoder
 	})
+	// contentBuffers has the buffers of full chunks that a chunk list has copied.
+	contentBuffers     = sync.Pool{New: func() any { return new([ChunkSize + spareCapacity]byte) }}
 	compressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
 )
 
@@ -37,12 +42,25 @@ func EncodeChunk(content []byte) []byte {
 	return bytes.Clone(content)
 }
 
+func allocateContent(size int64) []byte {
+	if size == ChunkSize {
+		return contentBuffers.Get().(*[ChunkSize + spareCapacity]byte)[:0]
+	}
+	return make([]byte, 0, size+spareCapacity)
+}
+
+// releaseContent lets DecodeChunk reuse the memory of content, to which no other reference may exist.
+func releaseContent(content []byte) {
+	if cap(content) == ChunkSize+spareCapacity {
+		contentBuffers.Put((*[ChunkSize + spareCapacity]byte)(content[:cap(content)]))
+	}
+}
+
 // DecodeChunk returns the verified content of e from its stored form, which the result may alias.
 func (e Entry) DecodeChunk(stored []byte) (content []byte, err error) {
 	content = stored
 	if e.StoredSize != e.Size {
-		// The decoder's fastest path needs 16 bytes of spare capacity.
-		if content, err = getDecoder().DecodeAll(stored, make([]byte, 0, e.Size+16)); err != nil {
+		if content, err = getDecoder().DecodeAll(stored, allocateContent(e.Size)); err != nil {
 			return nil, fmt.Errorf("%w: decompress chunk %s: %w", object.ErrCorrupt, e.Digest, err)
 		}
 	}

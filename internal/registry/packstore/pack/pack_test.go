@@ -90,16 +90,17 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 func TestChunkListReaderMatchesBytesReader(t *testing.T) {
 	t.Parallel()
 	content := bytes.Repeat([]byte("1234567"), ChunkSize/3)
-	var chunks object.MemoryStore
-	entry := Entry{Size: int64(len(content))}
+	entry, stored := Entry{Size: int64(len(content))}, map[object.Digest][]byte{}
 	for chunk := range slices.Chunk(content, ChunkSize) {
-		entry.Chunks = append(entry.Chunks, chunks.Add(chunk).Digest)
+		digest := object.ComputeDigest(chunk)
+		entry.Chunks, stored[digest] = append(entry.Chunks, digest), EncodeChunk(chunk)
 	}
 	reader := NewChunkListReader(entry, func(digest object.Digest) ([]byte, error) {
-		return object.ReadAll(t.Context(), &chunks, digest, ChunkSize)
+		size := min(ChunkSize, entry.Size-int64(slices.Index(entry.Chunks, digest))*ChunkSize)
+		return Entry{Digest: digest, Size: size, StoredSize: int64(len(stored[digest]))}.DecodeChunk(stored[digest])
 	})
 	for _, offset := range []int64{0, ChunkSize - 1, ChunkSize, entry.Size - 3, entry.Size, entry.Size + 1} {
-		for _, length := range []int{1, 3, ChunkSize + 2, 3 * ChunkSize} {
+		for _, length := range []int{3 * ChunkSize, 1, 3, ChunkSize + 2, 3 * ChunkSize} {
 			expected, actual := make([]byte, length), make([]byte, length)
 			expectedCount, expectedError := bytes.NewReader(content).ReadAt(expected, offset)
 			actualCount, actualError := reader.ReadAt(actual, offset)

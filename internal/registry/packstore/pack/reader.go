@@ -19,7 +19,7 @@ const (
 )
 
 // NewChunkListReader returns a reader of entry, whose Size exceeds ChunkSize. loadChunk returns the verified
-// content of one chunk and must be safe for concurrent use.
+// content of one chunk, which the reader then owns, and must be safe for concurrent use.
 func NewChunkListReader(entry Entry, loadChunk func(object.Digest) ([]byte, error)) object.Reader {
 	cache, _ := lru.New[object.Digest, []byte](cachedChunkCount) // Fails only if the size is not positive.
 	return sectionReader{io.NewSectionReader(&chunkList{entry, loadChunk, cache}, 0, entry.Size)}
@@ -44,12 +44,10 @@ func (l *chunkList) ReadAt(buffer []byte, offset int64) (int, error) {
 		position, part := offset+int64(start), buffer[start:]
 		start += int(ChunkSize - position%ChunkSize)
 		readPart := func() error {
-			content, err := l.getChunk(position / ChunkSize)
-			if err != nil {
+			if err := l.copyChunk(part, position); err != nil {
 				hasFailed.Store(true)
 				return fmt.Errorf("read object %s at offset %d: %w", l.entry.Digest, position, err)
 			}
-			copy(part, content[position%ChunkSize:])
 			return nil
 		}
 		if start < len(buffer) {
@@ -65,17 +63,24 @@ func (l *chunkList) ReadAt(buffer []byte, offset int64) (int, error) {
 	return len(buffer), nil
 }
 
-func (l *chunkList) getChunk(index int64) (content []byte, err error) {
+// copyChunk copies the rest of the chunk at position to buffer, as far as it fits. It caches no chunk that buffer takes whole.
+func (l *chunkList) copyChunk(buffer []byte, position int64) (err error) {
+	index, offset := position/ChunkSize, position%ChunkSize
 	digest := l.entry.Chunks[index]
 	content, isCached := l.cache.Get(digest)
 	if !isCached {
 		if content, err = l.loadChunk(digest); err != nil {
-			return nil, err
+			return err
 		}
-		l.cache.Add(digest, content)
+		if offset == 0 && len(buffer) >= ChunkSize {
+			defer releaseContent(content)
+		} else {
+			l.cache.Add(digest, content)
+		}
 	}
 	if expected := min(ChunkSize, l.entry.Size-index*ChunkSize); int64(len(content)) != expected {
-		return nil, fmt.Errorf("%w: chunk %d: expected size %d, actual size %d", object.ErrCorrupt, index, expected, len(content))
+		return fmt.Errorf("%w: chunk %d: expected size %d, actual size %d", object.ErrCorrupt, index, expected, len(content))
 	}
-	return content, nil
+	copy(buffer, content[offset:])
+	return nil
 }
