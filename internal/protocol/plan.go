@@ -228,6 +228,8 @@ type DescriptorRequest struct {
 	Epoch uint64        `cbor:"1,keyasint,omitempty"`
 	Plan  object.Digest `cbor:"2,keyasint"`
 	Index int           `cbor:"3,keyasint"`
+	// MaxPartSize, unless zero, makes GetDescriptor return no payload for a larger bundle. Releases 3 and 4 ignore it.
+	MaxPartSize int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Descriptor fixes the bytes of one part of a plan.

@@ -52,6 +52,8 @@ type FetchDescriptor struct {
 	Epoch uint64
 	Plan  object.Digest
 	Index int
+	// MaxPartSize is as in protocol.DescriptorRequest. The action succeeds without a descriptor if the part is larger.
+	MaxPartSize int64
 }
 
 // Credit requests segments from the registry and stores them. It outlasts its download, so that bytes on the

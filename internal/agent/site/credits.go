@@ -18,6 +18,8 @@ const (
 	// smallPartLookahead replaces it while all known bundles have at most maxSmallPartSize.
 	smallPartLookahead = 32
 	maxSmallPartSize   = WindowSize / descriptorLookahead
+	// maxPrefetchedPartSize limits the descriptors of prefetchDescriptors to about 16 KB together.
+	maxPrefetchedPartSize = 512 << 10
 	// deferredLookaheadBytes shortens that for protocol.Plan.HasDeferredParts. A part of unknown size counts as half.
 	deferredLookaheadBytes = 2 << 20
 	// overheadPercent converts payload to the IP bytes that an uplink policy limits.
@@ -89,6 +91,21 @@ func (l *leader) requestDescriptors(next demand) {
 		}
 	}
 	l.fetchDescriptors(d, parts)
+	l.prefetchDescriptors(d)
+}
+
+// prefetchDescriptors requests, once, the descriptors of all small parts at the start of a new update. Learning first that its
+// bundles are small would cost a round trip.
+func (l *leader) prefetchDescriptors(d *download) {
+	p := d.progress
+	isUpdate := len(p.state.Plan.Bases) > 0 && !p.state.Plan.HasDeferredParts
+	if p.hasPrefetched || !isUpdate || d.isResumed || !d.isAdmitted() || slices.ContainsFunc(p.state.PartSizes[1:], func(size int64) bool { return size > maxSmallPartSize }) {
+		return
+	}
+	p.hasPrefetched = true
+	for segments := range p.listRequestable().Intersection(protocol.NewPartSet(1, 1+smallPartLookahead)).Ranges(p.state.PartSizes) {
+		l.fetchDescriptor(d, segments.Part, maxPrefetchedPartSize)
+	}
 }
 
 // selectLookaheadCount returns how many descriptors to request ahead, given the part sizes of a plan, which are negative if
@@ -141,13 +158,17 @@ func (l *leader) renewSignatures() {
 }
 
 func (l *leader) fetchDescriptors(d *download, parts []int) {
-	p := d.progress
 	for _, index := range parts {
-		isUnsigned := !p.state.UnsignedParts.Intersection(protocol.NewPartSet(index, index+1)).IsEmpty()
-		if (p.state.PartSizes[index] < 0 || isUnsigned) && !p.isDescriptorRequested[index] {
-			p.isDescriptorRequested[index] = true
-			l.startDownloadAction(d, FetchDescriptor{Epoch: l.lease.Epoch, Plan: d.planID, Index: index})
-		}
+		l.fetchDescriptor(d, index, 0)
+	}
+}
+
+func (l *leader) fetchDescriptor(d *download, index int, maxPartSize int64) {
+	p := d.progress
+	isUnsigned := !p.state.UnsignedParts.Intersection(protocol.NewPartSet(index, index+1)).IsEmpty()
+	if (p.state.PartSizes[index] < 0 || isUnsigned) && !p.isDescriptorRequested[index] {
+		p.isDescriptorRequested[index] = true
+		l.startDownloadAction(d, FetchDescriptor{Epoch: l.lease.Epoch, Plan: d.planID, Index: index, MaxPartSize: maxPartSize})
 	}
 }
 

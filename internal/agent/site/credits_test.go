@@ -1,6 +1,7 @@
 package site_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,26 @@ func TestSmallBundlePrecedesAnEarlierOneWithoutADescriptor(t *testing.T) {
 		}
 		require.Equal(t, expectedParts, actualParts)
 	}
+}
+
+func TestDescriptorsOfSmallPartsAreRequestedInTheFirstRoundTrip(t *testing.T) {
+	t.Parallel()
+	const bundleCount, lookaheadCount = 30, 8
+	m, described := newTestLeader(nil, newRequester("a", testTarget)), testPlan.describe()
+	decision := m.stepAt(0)
+	sizes := slices.Insert(slices.Repeat([]int64{-1}, bundleCount), 0, 0)
+	m.Plans[described.ID] = site.PlanState{Plan: described, PartSizes: sizes, Copies: map[string]site.Copy{"a": {Present: protocol.NewPartSet(0, 1)}}}
+	decision = m.finishAction(t, decision, site.Result{Plan: described.ID})
+	requests := listOperations[site.FetchDescriptor](decision)
+	require.Len(t, requests, bundleCount)
+	for _, request := range requests {
+		require.Equal(t, request.Index > lookaheadCount, request.MaxPartSize > 0, "part %d", request.Index)
+	}
+
+	// All parts are large, so the registry answers only the requests without a limit.
+	copy(sizes[1:], slices.Repeat([]int64{largePartSize}, lookaheadCount))
+	for _, action := range decision.Actions {
+		m.HandleResult(0, site.Result{ID: action.ID})
+	}
+	require.Empty(t, listOperations[site.FetchDescriptor](m.stepAt(0)))
 }

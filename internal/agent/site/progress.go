@@ -42,6 +42,8 @@ type planProgress struct {
 
 	// hasBundleCredit reports that this leader has requested more than the recipe.
 	hasBundleCredit bool
+	// hasPrefetched reports that prefetchDescriptors has run.
+	hasPrefetched bool
 	admission
 
 	// isRecorded reports that this leader maintains the record of the plan.

@@ -29,9 +29,9 @@ func (u *Updater) fetchDescriptor(ctx context.Context, operation site.FetchDescr
 		}
 	}
 
-	request := protocol.DescriptorRequest{Epoch: operation.Epoch, Plan: operation.Plan, Index: operation.Index}
+	request := protocol.DescriptorRequest{Epoch: operation.Epoch, Plan: operation.Plan, Index: operation.Index, MaxPartSize: operation.MaxPartSize}
 	signed, err := client.Call(ctx, u.config.Registry, protocol.GetDescriptor, request)
-	if err == nil {
+	if isTooLarge := operation.MaxPartSize > 0 && len(signed.Payload) == 0; err == nil && !isTooLarge {
 		err = current.PutDescriptor(operation.Index, signed)
 	}
 	if err != nil {

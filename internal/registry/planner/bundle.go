@@ -34,15 +34,11 @@ func (s *Service) getDescriptor(ctx context.Context, request protocol.Descriptor
 		return signed, protocol.Errorf(protocol.CodeInvalid, "plan %s has no part %d", request.Plan, request.Index)
 	}
 	s.startBundles(stored, request.Index)
-	return s.getBundleDescriptor(ctx, stored, request.Index)
-}
-
-func (s *Service) getBundleDescriptor(ctx context.Context, stored *storedPlan, index int) (signed protocol.Signed[protocol.Descriptor], err error) {
-	result, err := s.getArtifact(ctx, stored.newBundleJob(index))
-	if err != nil {
+	result, err := s.getArtifact(ctx, stored.newBundleJob(request.Index))
+	if err != nil || (request.MaxPartSize > 0 && result.Part.Size > request.MaxPartSize) {
 		return signed, err
 	}
-	return s.signDescriptor(ctx, result, stored.Plan.ID, index)
+	return s.signDescriptor(ctx, result, stored.Plan.ID, request.Index)
 }
 
 // listEncodedBundles returns the descriptors of the first bundles of stored, as far as they are known to be encoded.

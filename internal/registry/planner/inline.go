@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -20,6 +21,8 @@ const (
 	// A pushed plan waits for its first bundle for less than an uplink's round trip. That bundle's descriptor has a thousandth
 	// of its size, and is wasted if the site discards the plan.
 	firstBundleTimeout, maxFirstBundleSize = 400 * time.Millisecond, 16 << 20
+	// Deltas with more input than maxFirstDeltaInput take longer than that to encode.
+	maxFirstDeltaInput = 12 << 20
 	// maxCompressionRatio is more than files without a base achieve. A plan with more of those is not waited for.
 	maxCompressionRatio = 16
 )
@@ -67,6 +70,9 @@ func (s *Service) listInlineParts(ctx context.Context, stored *storedPlan, maxBy
 
 // waitForFirstBundle returns the descriptor of part 1, or nothing. With it, the first credits need no further round trip.
 func (s *Service) waitForFirstBundle(ctx context.Context, stored *storedPlan) []protocol.Signed[protocol.Descriptor] {
+	if first := stored.Bundles[0]; first.MeasureInput() > maxFirstDeltaInput && len(bundle.ListBaseDigests([]bundle.Spec{first.RemoveCopies()})) > 0 {
+		return nil
+	}
 	waitContext, cancel := context.WithTimeout(ctx, firstBundleTimeout)
 	defer cancel()
 	result, err := s.getArtifact(waitContext, stored.newBundleJob(1))

@@ -143,3 +143,13 @@ func TestUnknownBaseIsUsedOnceItIsPushed(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, servertest.CallRoute(t, f.registry, protocol.CreatePlan, request).UnknownBases)
 }
+
+func TestDescriptorOfAPartAboveTheRequestedLimitIsOmitted(t *testing.T) {
+	f := startFixture(t, 1)
+	plan, size := f.requestPlan(f.pushBuild("stable", 1))
+	for limit, isOmitted := range map[int64]bool{size: false, size - 1: true} {
+		signed, err := client.Call(f.Context(), f.registry, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: 1, MaxPartSize: limit})
+		require.NoError(t, err)
+		require.Equal(t, isOmitted, len(signed.Payload) == 0, "limit %d", limit)
+	}
+}
