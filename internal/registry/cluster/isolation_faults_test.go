@@ -189,3 +189,24 @@ func TestRejoinDuringAFenceDiscardsTheReports(t *testing.T) {
 	releaseFences()
 	require.ErrorIs(t, <-result, errSuperseded)
 }
+
+// Several tasks may form the same pair, so one of them can propose the third member's removal again as a node stops.
+func TestRepeatedRemovalInTheLogKeepsThePair(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, excludeQuickly)
+	removedID := c.members[2].instance.Load().MemberID()
+	c.stopMembers(2)
+	c.waitForPair()
+	c.execute(0, clientv3.OpPut("key", "value"))
+
+	leaderIndex := 0
+	if c.members[1].IsLeader() {
+		leaderIndex = 1
+	}
+	instance := c.members[leaderIndex].instance.Load()
+	c.stopMembers(1 - leaderIndex)
+	require.Error(t, changeMembership(t.Context(), instance, instance.RemoveMember, uint64(removedID)))
+
+	require.NoError(t, c.startMembers(testTimeout, 1-leaderIndex))
+	require.Equal(t, map[string]string{"key": "value"}, c.readAll(1-leaderIndex))
+}

@@ -25,7 +25,10 @@ func (l *Log) summarizeEntries(members []membership.Member, pendingEntries []*ra
 		leavingID = 0
 		switch id := types.ID(change.GetNodeId()); change.GetType() {
 		case raftpb.ConfChangeRemoveNode:
-			isRemoved[id], leavingID, pair = true, id, Pair{}
+			// etcd rejects the removal of an absent member, which concurrent attempts to form a pair propose.
+			if slices.ContainsFunc(members, func(member membership.Member) bool { return member.ID == id }) {
+				isRemoved[id], leavingID, pair = true, id, Pair{}
+			}
 		case raftpb.ConfChangeAddNode:
 			isPromoted[id] = true
 		case raftpb.ConfChangeUpdateNode:
