@@ -38,8 +38,8 @@ Receipts and refusals thus cost a shared channel 0.6 to 2% more bytes. The uplin
 
 ## The leader copied the bases twice
 
-The runs above had the holder as their leader, and an update that arrived with its plan. A leader without the bases obtains them before it requests any bundle, so that no uplink bytes depend on
-a robot that may leave. Its installation copied the same files at the same time into another workspace. The leader therefore finished last, and the whole site waited for it.
+The runs above had the holder as their leader, and an update that arrived with its plan. A leader without the bases obtained them before it requested any
+bundle. Its installation copied the same files at the same time into another workspace. The leader therefore finished last, and the whole site waited for it.
 Now a copy waits for a running one that consists mostly of the same files, and takes them from the local disk. The benchmark has such a leader, and 300 kB of new content:
 
 | State | Seconds | Copies that the holder sent | All copies |
@@ -49,7 +49,26 @@ Now a copy waits for a running one that consists mostly of the same files, and t
 | And one copy on the leader, two runs | 29.2, 30.4 | 1.48, 1.79 | 16.1, 16.2 |
 | The same with two holders | 27.1 | 1.76 | 15.1 |
 
-The download still follows the leader's copy. Overlapping them would save the time of the download, 0.6 to 3 s for 400 kB, and would waste its bytes whenever the holder leaves during the copy.
+## Downloading during the copy
+
+The download used to follow the leader's copy, so that no uplink byte depended on a robot that may leave. That kept the robots with the bases waiting too, and each of the others then decoded for 7 s on 2 cores with an idle LAN.
+
+| Option | Result |
+|---|---|
+| No limit | Not built: if the holder leaves, all that has crossed is useless, which can be 25 MB after 40 s |
+| No limit if two robots hold the bases | Not built: one split of the LAN can remove both |
+| Elect a robot that has the bases | Not built: the bases are known only after the plan, and releases 3 and 4 would rank differently |
+| **One window until the copy has ended** | Chosen. It holds the 280 to 670 kB of a typical build, and equals what a leader's failure may cost |
+
+The limit counts what the site has of the plan, not what one leader has requested, so takeovers do not add up. A larger update [waits with a reason, and gets another leader after a minute](bugs/leader-without-bases-stalls-site.md).
+
+The overlap had three consequences that needed code:
+
+- A plan's review had waited for the running job. It now interrupts the copy, because credits resume 30 s after a plan is outdated.
+- A `wisp pull` without an agent exits once it has the image, so it does not count as a holder of the bases.
+- The holder now finishes first, which ends the download. That cancelled the leader's copy and lost its partly received files, so a copy that the installation awaits continues.
+
+Each robot also decodes a bundle once that bundle's bases have arrived. The large executables are copied first, and they are the expensive ones. It needs twice the update's space to be free, because the exact estimate reads the bases.
 
 ## Wrong guesses
 
@@ -62,6 +81,5 @@ The download still follows the leader's copy. Overlapping them would save the ti
 - **Referrals by the holder** to the previous requester form a chain for each file. That balances perfectly, but each robot waits for one that may not have the file yet.
 - **Bitmaps of all files** need each robot to send its list of digests to every peer, also when it is the only one that copies.
 - **Forwarding a large file while it arrives** would remove the four rounds of doubling. It needs partial, unverified files to be served. This, and ports that are about 60% busy, keep the time at twice the limit.
-- **Decoding during the copy.** A robot still obtains all bases first.
 - **Preferring the base that most robots hold** when it costs at most 2% more uplink bytes would avoid the copy. The planner would have to compute both plans to know that, and the holders' counts would
   have to enter the plan's key, which [sites share](planning-many-bases.md). In the fleet's run it would not have applied: sites with only the older version downloaded 640 kB, and those with the newer one 290 kB.
