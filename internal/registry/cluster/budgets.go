@@ -14,6 +14,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 )
 
 const (
@@ -24,8 +26,9 @@ const (
 	// minHistoryAge is how long a revision stays readable, which a backup needs. Older history is limited to maxOldHistoryBytes.
 	minHistoryAge      = 2 * time.Minute
 	maxOldHistoryBytes = 32 << 20
-	// A compaction visits every row, and blocks writes for a sync after each batch. Both values are four times the default.
-	compactionBatchSize, compactionPause = 4000, 40 * time.Millisecond
+	// A compaction visits every row, and blocks the member for each batch and its sync: about 20 ms, or 70 on a busy machine.
+	// The pause keeps that near a tenth of the time, because a member that applies entries late delays its sites' releases.
+	compactionBatchSize, compactionPause = 2000, 500 * time.Millisecond
 )
 
 // compactRaftLog discards the oldest entries in memory, until those up to the latest snapshot have at most maxBytes.
@@ -82,11 +85,11 @@ func (h *historyMeter) addSample(current historySample, compactedRevision int64)
 	return 0
 }
 
-// compactHistory must not run concurrently with itself. Every member takes samples, because it may become the leader.
-func (i *etcdInstance) compactHistory(ctx context.Context, now time.Time) error {
+// compactHistory adds a sample to meter on every member, because each may become the leader.
+func (i *etcdInstance) compactHistory(ctx context.Context, meter *historyMeter, now time.Time) error {
 	current := historySample{sampleTime: now, revision: i.checksums.GetRevision(), writtenBytes: i.checksums.GetWrittenBytes()}
-	revision := i.history.addSample(current, i.KV().FirstRev())
-	if revision == 0 || i.Lead() != uint64(i.MemberID()) {
+	revision := meter.addSample(current, i.KV().FirstRev())
+	if revision == 0 || i.Lead() != uint64(i.MemberID()) || i.isCompacting() {
 		return nil
 	}
 
@@ -96,4 +99,16 @@ func (i *etcdInstance) compactHistory(ctx context.Context, now time.Time) error 
 		return err
 	}
 	return nil
+}
+
+// isCompacting reports whether rows of the latest compaction remain. A further one would be queued, and visit every row again.
+func (i *etcdInstance) isCompacting() bool {
+	compactedRevision := i.KV().FirstRev()
+	database, unlock := checksum.LockBackend(i.EtcdServer)
+	defer unlock()
+	transaction := database.ReadTx()
+	transaction.RLock()
+	defer transaction.RUnlock()
+	finishedRevision, _ := mvcc.UnsafeReadFinishedCompact(transaction)
+	return finishedRevision < compactedRevision
 }

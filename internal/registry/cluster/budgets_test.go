@@ -84,3 +84,25 @@ func TestHistoryIsCompactedOnceItIsOldAndLarge(t *testing.T) {
 	require.Zero(t, addSample(2*time.Hour, 4, 4*maxOldHistoryBytes, 3))
 	require.Len(t, meter.samples, 2)
 }
+
+func TestLeaderCompactsOldHistoryRepeatedly(t *testing.T) {
+	t.Parallel()
+	const valueSize = 1 << 20
+	c := startTestCluster(t, 1)
+	instance, now := c.members[0].instance.Load(), time.Now()
+	var meter historyMeter
+	for range 2 {
+		require.NoError(t, instance.compactHistory(t.Context(), &meter, now))
+		var revision int64
+		for range maxOldHistoryBytes/valueSize + 1 {
+			revision = c.execute(0, clientv3.OpPut("key", strings.Repeat("x", valueSize))).Put().Header.Revision
+		}
+		instance.waitForRevision(revision)
+		require.NoError(t, instance.compactHistory(t.Context(), &meter, now))
+
+		now = now.Add(minHistoryAge)
+		require.Eventually(t, func() bool {
+			return instance.compactHistory(t.Context(), &meter, now) == nil && instance.KV().FirstRev() >= revision && !instance.isCompacting()
+		}, testTimeout, stepInterval)
+	}
+}

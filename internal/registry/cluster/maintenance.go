@@ -52,7 +52,7 @@ func (m *Member) runMaintenance(ctx context.Context) {
 				defragmentedBytes, err = instance.shrinkDatabase(defragmentedBytes)
 				defragmentationTime = time.Now().Add(rand.N(maxDefragmentationInterval))
 			}
-			return struct{}{}, errors.Join(err, instance.compactHistory(ctx, time.Now()), instance.clearAlarms(ctx), m.evictRemovedNodes(ctx, instance, nodes))
+			return struct{}{}, errors.Join(err, instance.compactHistory(ctx, &instance.history, time.Now()), instance.clearAlarms(ctx), m.evictRemovedNodes(ctx, instance, nodes))
 		})
 		if err != nil && ctx.Err() == nil {
 			m.config.Logger.Warn("metadata maintenance failed and will be repeated", "error", err)
