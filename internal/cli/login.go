@@ -2,14 +2,16 @@ package cli
 
 import (
 	"crypto/rand"
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"log/slog"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/login"
 )
 
 func init() { registerCommand(newLoginCommand) }
@@ -33,7 +35,7 @@ func newLoginCommand() *cobra.Command {
 					return err
 				}
 			}
-			config.LoginIssuer = new(login.ReadIssuer(request.IDToken))
+			config.LoginIssuer = new(readIssuer(request.IDToken))
 			registry, err := client.New(config)
 			if err != nil {
 				return err
@@ -55,6 +57,20 @@ func newLoginCommand() *cobra.Command {
 	flags.Uint16Var(&browser.port, "port", 0, "port on 127.0.0.1 to which the browser returns (default: any free one)")
 	flags.BoolVar(&browser.printsURLOnly, "no-browser", false, "print the URL of the login, but start no browser")
 	return command
+}
+
+// readIssuer returns the unverified issuer of idToken, or "" if that is malformed. A robot's build has no library for JWTs.
+func readIssuer(idToken string) string {
+	parts := strings.Split(idToken, ".")
+	if len(parts) != 3 {
+		return ""
+	}
+	var claims map[string]any
+	if payload, err := base64.RawURLEncoding.DecodeString(parts[1]); err != nil || json.Unmarshal(payload, &claims) != nil {
+		return ""
+	}
+	issuer, _ := claims["iss"].(string)
+	return issuer
 }
 
 // exchangeLogin prints a new token for the identity of request.

@@ -144,9 +144,3 @@ func (c claims) selectAcceptingRules(rules []metadata.LoginRule, requiredName st
 	}
 	return accepting, nil
 }
-
-// ReadIssuer returns the unverified issuer of idToken, or "" if that is malformed.
-func ReadIssuer(idToken string) string {
-	unverified, _, _ := parseIDToken(idToken) // The registry reports the error.
-	return unverified.getText("iss")
-}
