@@ -89,10 +89,17 @@ func (h *historyMeter) addSample(current historySample, compactedRevision int64)
 func (i *etcdInstance) compactHistory(ctx context.Context, meter *historyMeter, now time.Time) error {
 	current := historySample{sampleTime: now, revision: i.checksums.GetRevision(), writtenBytes: i.checksums.GetWrittenBytes()}
 	revision := meter.addSample(current, i.KV().FirstRev())
-	if revision == 0 || i.Lead() != uint64(i.MemberID()) || i.isCompacting() {
+	if revision == 0 || i.Lead() != uint64(i.MemberID()) {
 		return nil
 	}
+	return i.startCompaction(ctx, revision)
+}
 
+// startCompaction does nothing while another compaction runs. It does not wait for the deletion of the rows, which can take minutes.
+func (i *etcdInstance) startCompaction(ctx context.Context, revision int64) error {
+	if i.isCompacting() {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 	if _, err := i.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: revision}); !errors.Is(err, mvcc.ErrCompacted) {

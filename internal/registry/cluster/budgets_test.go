@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
 func measureRaftLog(instance *etcdInstance) (byteCount int) {
@@ -105,4 +107,27 @@ func TestLeaderCompactsOldHistoryRepeatedly(t *testing.T) {
 			return instance.compactHistory(t.Context(), &meter, now) == nil && instance.KV().FirstRev() >= revision && !instance.isCompacting()
 		}, testTimeout, stepInterval)
 	}
+}
+
+func TestRestartDuringACompactionKeepsEveryRecord(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	var revision int64
+	for round := range 4 * compactionBatchSize / kv.MaxTransactionSize {
+		var writes []clientv3.Op
+		for index := range kv.MaxTransactionSize {
+			writes = append(writes, clientv3.OpPut(fmt.Sprint("key-", round%10, "-", index), fmt.Sprint(round)))
+		}
+		revision = c.execute(0, clientv3.OpTxn(nil, writes, nil)).Txn().Header.Revision
+	}
+	expected, instance := c.readAll(0), c.members[0].instance.Load()
+	require.Eventually(t, func() bool { return instance.startCompaction(t.Context(), revision) == nil }, testTimeout, stepInterval)
+
+	c.stopAll()
+	c.startStopped()
+	instance = c.members[0].instance.Load()
+	require.NoError(t, instance.scrubFiles(t.Context()))
+	require.Eventually(t, func() bool { return instance.KV().FirstRev() == revision && !instance.isCompacting() }, testTimeout, stepInterval)
+	require.NoError(t, instance.scrubFiles(t.Context()))
+	require.Equal(t, expected, c.readAll(0))
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -28,7 +27,6 @@ const (
 	maxDatabaseFactor = 2
 	// quotaRetryInterval separates two early compactions.
 	quotaRetryInterval = 5 * time.Second
-	compactionTimeout  = 5 * time.Minute
 )
 
 // runMaintenance evicts the members of removed nodes and bounds the database file and Raft's log, until ctx ends.
@@ -46,7 +44,7 @@ func (m *Member) runMaintenance(ctx context.Context) {
 		nodes := m.ListNodes()
 		_, err := callEtcd(ctx, instance, func(ctx context.Context) (_ struct{}, err error) {
 			if instance.Backend().SizeInUse() > maxDatabaseFactor*m.getQuotaBytes() && time.Now().After(quotaCheckTime) {
-				err, quotaCheckTime = instance.discardHistory(ctx), time.Now().Add(quotaRetryInterval)
+				err, quotaCheckTime = instance.startCompaction(ctx, instance.checksums.GetRevision()), time.Now().Add(quotaRetryInterval)
 			}
 			if err == nil && time.Now().After(defragmentationTime) {
 				defragmentedBytes, err = instance.shrinkDatabase(defragmentedBytes)
@@ -120,18 +118,6 @@ func (m *Member) IsFull() bool {
 }
 
 func (m *Member) getQuotaBytes() int64 { return cmp.Or(m.config.QuotaBytes, defaultQuotaBytes) }
-
-// discardHistory compacts up to the current revision.
-func (i *etcdInstance) discardHistory(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, compactionTimeout)
-	defer cancel()
-	request := &etcdserverpb.CompactionRequest{Revision: i.checksums.GetRevision(), Physical: true}
-	if _, err := i.Compact(ctx, request); err != nil && !errors.Is(err, mvcc.ErrCompacted) {
-		return err
-	}
-
-	return nil
-}
 
 // clearAlarms allows writes again after a member of release 1 has reached etcd's own quota.
 func (i *etcdInstance) clearAlarms(ctx context.Context) error {

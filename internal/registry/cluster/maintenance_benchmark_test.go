@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
@@ -34,7 +35,10 @@ func BenchmarkCommitDuringMaintenance(b *testing.B) {
 	}{
 		{"none", func() error { time.Sleep(3 * time.Second); return nil }},
 		{"scrub", func() error { return instance.scrubFiles(b.Context()) }},
-		{"compaction", func() error { return instance.discardHistory(b.Context()) }},
+		{"compaction", func() error {
+			_, err := instance.Compact(b.Context(), &etcdserverpb.CompactionRequest{Revision: instance.checksums.GetRevision(), Physical: true})
+			return err
+		}},
 		{"defragmentation", func() error { return instance.defragmentDatabase(-1) }},
 	} {
 		b.Run(task.name, func(b *testing.B) {
