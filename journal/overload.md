@@ -54,4 +54,4 @@ and the lease records that of its latest grant.
 ## What remains
 
 A core node's live heap was 2.5 GB, or 250 KB for each of its sessions, against a target of 100 KB. Most of it does not depend on the sessions: 0.4 GB is the planner's cache,
-and every node holds the mirrors, etcd's index and the activity of all 50,000 sites. The cause of the idle fleet's slow commits is unknown.
+and every node holds the mirrors, etcd's index and the activity of all 50,000 sites. [A later entry](metadata-budgets.md) limits the heap, replaces the rule for `GOGC`, and has the likely cause of the idle fleet's slow commits.
