@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -33,19 +34,27 @@ func TestPlanWithBasesFromACancelledBuildIsResumedAfterARestartWithCorruptSegmen
 		cancelledFiles[fmt.Sprint("empty-", index)] = 0
 	}
 	cancelled := s.pushImage("app:cancelled", cancelledFiles)
+	cancelledContent := testenv.GenerateContent("z-dump", cancelledFiles["z-dump"])
+	neededContent := slices.Concat(testenv.GenerateContent("a-library", files["a-library"]), testenv.GenerateContent("added", files["added"]))
 	s.uplinkBytes.Store(0)
 	s.isUplinkSlow.Store(true)
 	s.moveTag(cancelled)
 	s.waitForUplinkBytes(mebibyte)
 	s.moveTag(digest)
 	s.waitUntil("a plan with inputs is open", func() bool { return strings.Contains(readLog(), "inputs=1") })
-	s.waitForUplinkBytes(s.uplinkBytes.Load() + 2*mebibyte)
+	killOffset := s.uplinkBytes.Load() + 2*mebibyte
 
-	// How much of z-dump arrives depends on how soon the robot switches, so both limits start from what it has stored.
-	r.stopAgent(syscall.SIGKILL)
+	// How much of z-dump arrives depends on how soon the robot switches, so the limits start from what it has stored.
 	partPattern := filepath.Join(r.directory, "agent/transfers/*/parts/*")
-	storedBytes := countStoredBytes(t, partPattern, files)
-	s.requireUplinkBytes(storedBytes + countStoredBytes(t, partPattern, fileSizes{"z-dump": cancelledFiles["z-dump"]}) + mebibyte)
+	s.waitUntil("the cancelled plan has stopped", func() bool { return strings.Contains(readLog(), "site.ReviewPlan") })
+	partsAtSwitch := readFiles(t, partPattern)
+	s.waitForUplinkBytes(killOffset)
+
+	r.stopAgent(syscall.SIGKILL)
+	parts := readFiles(t, partPattern)
+	storedBytes, cancelledBytes := countStoredBytes(parts, neededContent), countStoredBytes(parts, cancelledContent)
+	require.LessOrEqual(t, cancelledBytes, countStoredBytes(partsAtSwitch, cancelledContent)+site.WindowSize)
+	s.requireUplinkBytes(storedBytes + cancelledBytes + mebibyte)
 
 	corruptCount := testenv.CorruptFiles(t, partPattern)
 	s.isUplinkSlow.Store(false)
@@ -54,18 +63,21 @@ func TestPlanWithBasesFromACancelledBuildIsResumedAfterARestartWithCorruptSegmen
 	s.requireUplinkBytes((3+12)*mebibyte - storedBytes + corruptCount*protocol.SegmentSize)
 }
 
-// countStoredBytes returns the size of the whole segments, in the parts that match partPattern, that have content of files.
-func countStoredBytes(t *testing.T, partPattern string, files fileSizes) (byteCount int64) {
+func readFiles(t *testing.T, pattern string) (contents [][]byte) {
 	t.Helper()
-	var content []byte
-	for path, size := range files {
-		content = append(content, testenv.GenerateContent(path, size)...)
-	}
-	paths, err := filepath.Glob(partPattern)
+	paths, err := filepath.Glob(pattern)
 	require.NoError(t, err)
 	for _, path := range paths {
-		part, err := os.ReadFile(path)
+		content, err := os.ReadFile(path)
 		require.NoError(t, err)
+		contents = append(contents, content)
+	}
+	return contents
+}
+
+// countStoredBytes returns the size of the whole segments of parts that come from content.
+func countStoredBytes(parts [][]byte, content []byte) (byteCount int64) {
+	for _, part := range parts {
 		for segment := range slices.Chunk(part, protocol.SegmentSize) {
 			if len(segment) == protocol.SegmentSize && bytes.Contains(content, segment[protocol.SegmentSize/2:][:32]) {
 				byteCount += protocol.SegmentSize

@@ -13,4 +13,6 @@ The highest had the slowest switch of the five runs whose logs were read, 80 ms.
 the kill wastes at most 1 MiB, counted from the start of the cancelled build, and the restarted agent downloads only what is missing or corrupt.
 The second has 0.22 MB to spare in each of 18 runs at a load average above 100. The old limit had 0.09 to 0.81 MB, and 0.27 MB at the median.
 
+An independent model's review found that nothing then limited the cancelled build after the switch. A third limit now allows it one window from there.
+
 **Not changed:** the leader could stop crediting a build as soon as it accepts its successor. That would save the switch's duration, 20 kB on an uplink of 2 Mbit/s, but needs a timeout for robots that do not switch.

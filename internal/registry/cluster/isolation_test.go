@@ -143,6 +143,7 @@ func TestPairFormationResumesAtOnceAfterAStall(t *testing.T) {
 
 	require.Equal(t, []string{"", ""}, trackComparisons(statusMap{"a": {}, "b": {}, "c": {}}, healthy), "c has answered")
 	require.Equal(t, []string{"c", "c"}, trackComparisons(stalled, unreachable, healthy))
+	require.Equal(t, []string{"c", "c"}, trackComparisons(statusMap{}, healthy), "c is isolated")
 	require.Eventually(t, func() bool {
 		c.members[0].isolateSilentNode(t.Context())
 		return instance.getPairState().IsValid
