@@ -132,7 +132,7 @@ func readMessage(input *bufio.Reader, message any) (encoded cbor.RawMessage, err
 }
 
 func (s *session) readLeaderMessage(input *bufio.Reader) (cbor.RawMessage, error) {
-	var message protocol.LeaderMessage
+	var message protocol.RelayedLeaderMessage
 	encoded, err := readMessage(input, &message)
 	s.heartbeats.SetMode(message.Heartbeats)
 	update := message.Transfers

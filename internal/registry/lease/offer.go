@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/delivery"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
@@ -30,7 +31,7 @@ type standingOffer struct {
 
 // Planner is what a session needs to answer an offer.
 type Planner interface {
-	// StreamPlan must check the request's epoch. It may pass parts to sendParts instead of returning them.
+	// StreamPlan leaves the checks of the request's epoch and version to its caller. It may pass parts to sendParts instead of returning them.
 	StreamPlan(ctx context.Context, request protocol.PlanRequest, sendParts func([][]byte)) (protocol.PlanResponse, error)
 	OpenPart(ctx context.Context, request protocol.PartRequest) (delivery.Part, error)
 }
@@ -95,7 +96,8 @@ func (o *standingOffer) takeBytes(byteCount int64) bool {
 	return true
 }
 
-// sendRelease sends a tag record, and then the plans that the offer asks for.
+// sendRelease sends a tag record, and then the plans that the offer asks for. ctx has the pinned revision of
+// metadata.TagStore.NewTagCheck, so a move that follows a takeover yields no plan. push_model_test.go has the model.
 func (s *session) sendRelease(ctx context.Context, record protocol.TagRecord, resolution protocol.Resolution) error {
 	release, err := releaseLimiter.AcquireSlot(ctx)
 	if err != nil {
@@ -140,7 +142,12 @@ func (s *session) pushPlan(ctx context.Context, request protocol.PlanRequest) {
 		}
 	}
 
-	if response, err := s.service.planner.StreamPlan(ctx, request, sendParts); err == nil { // The leader's own request gets the error.
+	var response protocol.PlanResponse
+	err := s.service.CheckEpoch(ctx, request.Epoch)
+	if ctx = kv.WithoutPinnedRevision(ctx); err == nil { // The planner reads what other nodes write for its request.
+		response, err = s.service.planner.StreamPlan(ctx, request, sendParts)
+	}
+	if err == nil { // The leader's own request gets the error.
 		if !s.offer.takeBytes(response.CountInlineBytes()) {
 			response.Parts = nil
 		}

@@ -40,10 +40,7 @@ func (s *session) newTagCheck(ctx context.Context, watch protocol.TagWatch, chec
 			return err
 		}
 		if current.Sequence > known.Sequence {
-			if err := s.service.config.Fleet.SyncUplinkSettings(pinnedContext); err != nil {
-				return err
-			}
-			return s.sendRelease(ctx, current, resolution) // The planner reads what other nodes write for its request.
+			return s.sendRelease(pinnedContext, current, resolution)
 		}
 		if conflict := current.CheckFollows(known); conflict != nil {
 			return s.handleLostWrites(ctx, watch.Known, protocol.TagConflict{Reference: watch.Reference, Sequence: known.Sequence, Reason: conflict.Error()})

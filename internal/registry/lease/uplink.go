@@ -48,8 +48,11 @@ func (s *session) sendPolicyChange(ctx context.Context) error {
 	return s.sendMessage(ctx, protocol.RegistryMessage{Uplink: &policy})
 }
 
-// sendTag sends the current policy first, so that a limit set before a release applies to all of it. The caller has synced the settings.
+// sendTag sends the current policy first, so that a limit set before a release applies to all of it.
 func (s *session) sendTag(ctx context.Context, message protocol.RegistryMessage) error {
+	if err := s.service.config.Fleet.SyncUplinkSettings(ctx); err != nil {
+		return err
+	}
 	if err := s.sendPolicyChange(ctx); err != nil {
 		return err
 	}

@@ -150,17 +150,17 @@ func (s *TagStore) IsCachedRecord(record protocol.TagRecord) bool {
 
 // NewTagCheck returns a check that calls report with the tag's resolution for site, once the tag exists, and then whenever its
 // sequence increases; it may skip intermediate sequences. It opens no etcd watch of its own. It fails
-// when report fails, or the node loses quorum and would therefore miss updates. The context of report has a revision that
-// kv.Mirror.PinRevision has read after the tag's change, so all sites that one move wakes share their reads.
+// when report fails, or the node loses quorum and would therefore miss updates. The context of report has a pinned revision
+// that includes the tag's change and all writes before the first check. A move therefore needs no read, which would wait for all later writes.
 func (s *TagStore) NewTagCheck(reference protocol.Reference, site string, report func(context.Context, protocol.Resolution) error) notify.Check {
 	s.startQuorumChecks.Do(func() { s.db.StartTask(s.checkQuorum) })
 	var reportedSequence uint64
 	initialLossCount, isSynced := s.quorumLossCount.Load(), false
 
-	return func(ctx context.Context, watcher *notify.Watcher) (err error) {
+	return func(ctx context.Context, watcher *notify.Watcher) error {
 		watcher.Subscribe(&s.quorumLost)
 		if !isSynced {
-			if ctx, err = s.tagMirror.PinRevision(ctx); err != nil {
+			if err := s.tagMirror.Sync(ctx); err != nil {
 				return err
 			}
 			isSynced = true
@@ -168,22 +168,17 @@ func (s *TagStore) NewTagCheck(reference protocol.Reference, site string, report
 		if s.quorumLossCount.Load() != initialLossCount {
 			return fmt.Errorf("watch tag %s: %w", reference, kv.ErrUnavailable)
 		}
-		record := s.tagMirror.WatchRecord(watcher, reference.String())
-		if !record.Value.isLive() || record.Value.Event.Sequence <= reportedSequence {
+		state := s.tagMirror.WatchRecord(watcher, reference.String()).Value
+		if !state.isLive() || state.Event.Sequence <= reportedSequence {
 			return nil
 		}
-		if kv.GetPinnedRevision(ctx) < record.Revision {
-			if ctx, err = s.tagMirror.PinRevision(ctx); err != nil {
-				return err
-			}
-		}
-		reportedSequence = record.Value.Event.Sequence
-		return s.reportResolution(ctx, record.Value, site, report)
+		reportedSequence = state.Event.Sequence
+		return s.reportResolution(s.tagMirror.PinCurrentRevision(ctx), state, site, report)
 	}
 }
 
 func (s *TagStore) reportResolution(ctx context.Context, stored tagState, site string, report func(context.Context, protocol.Resolution) error) error {
-	state, err := s.loadTag(ctx, stored)
+	state, err := s.loadTag(kv.AtRevision(ctx, kv.GetPinnedRevision(ctx)), stored)
 	if err != nil {
 		return err
 	}

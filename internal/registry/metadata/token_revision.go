@@ -14,7 +14,7 @@ func (s *TokenStore) PinRevision(ctx context.Context) (context.Context, error) {
 
 // PinAuthenticationRevision is PinRevision for a request whose token has just been authenticated. It makes no read.
 func (s *TokenStore) PinAuthenticationRevision(ctx context.Context) context.Context {
-	return s.tokenMirror.PinSyncedRevision(ctx)
+	return s.tokenMirror.PinCurrentRevision(ctx)
 }
 
 // getAuthenticationRevision returns a revision that is as current as the latest AuthenticateToken in ctx.

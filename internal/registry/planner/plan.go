@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,10 +52,12 @@ func (p *storedPlan) countItems() (itemCount int) {
 }
 
 func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, sendParts func([][]byte)) (response protocol.PlanResponse, err error) {
-	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
-		return response, err
+	if isPushed := sendParts != nil; isPushed { // The session has checked the epoch, and has taken the manifest from its tag's version.
+		ctx, err = withMirroredRecords(ctx), validateRequest(request)
+	} else {
+		err = s.checkRequest(ctx, request)
 	}
-	if err := s.validateRequest(ctx, request); err != nil {
+	if err != nil {
 		return response, err
 	}
 	if len(selectCodecs(request.Codecs)) < len(bundle.SupportedCodecs()) {
@@ -141,7 +144,7 @@ func (s *Service) getPlan(ctx context.Context, request protocol.DescriptorReques
 	return stored.getSigned(), nil
 }
 
-func (s *Service) validateRequest(ctx context.Context, request protocol.PlanRequest) error {
+func validateRequest(request protocol.PlanRequest) error {
 	switch {
 	case len(request.Bases) > protocol.MaxPlanBases:
 		return protocol.Errorf(protocol.CodeInvalid, "plan request has %d bases; the limit is %d", len(request.Bases), protocol.MaxPlanBases)
@@ -154,7 +157,12 @@ func (s *Service) validateRequest(ctx context.Context, request protocol.PlanRequ
 		return protocol.Errorf(protocol.CodeInvalid, "plan request has the codecs %d, expected codec %d: %s", request.Codecs, bundle.CodecZstd,
 			bundle.DescribeMismatch(append(request.Codecs, uint8(bundle.CodecStored))))
 	}
-	if err := validateDescription(request); err != nil {
+	return validateDescription(request)
+}
+
+// checkRequest is validateRequest, and also checks the epoch and the version of request by linearizable reads.
+func (s *Service) checkRequest(ctx context.Context, request protocol.PlanRequest) error {
+	if err := cmp.Or(s.config.CheckEpoch(ctx, request.Epoch), validateRequest(request)); err != nil {
 		return err
 	}
 	version, err := s.resolveVersion(ctx, protocol.Reference{Repository: request.Repository, Digest: request.Version})

@@ -274,9 +274,20 @@ func (s *Service) newArtifactWrites(key string, result artifact) []kv.Operation 
 	return writes
 }
 
+type mirroredRecordsKey struct{}
+
+// withMirroredRecords lets getRecordedArtifact return a record of this node's mirror, without a read. If that has just expired,
+// the client requests the plan again.
+func withMirroredRecords(ctx context.Context) context.Context {
+	return context.WithValue(ctx, mirroredRecordsKey{}, true)
+}
+
 // getRecordedArtifact is s.artifacts.get, except that its result was the record of jobKey, and therefore a root,
 // at some time during the call. The objects of an expired record may have been collected.
 func (s *Service) getRecordedArtifact(ctx context.Context, jobKey, cacheKey object.Digest, load func(context.Context) (artifact, error)) (artifact, error) {
+	if record := s.recordedPlans.artifacts.Get(jobKey.Hex()); record.Exists() && ctx.Value(mirroredRecordsKey{}) != nil {
+		return record.Value, nil
+	}
 	for {
 		if _, err := s.artifacts.getValue(ctx, cacheKey, load); err != nil {
 			return artifact{}, err
