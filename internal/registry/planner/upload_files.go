@@ -29,10 +29,11 @@ func (s *Service) prepareFiles(ctx context.Context, request protocol.PlanRequest
 	if err != nil || len(files) == 0 {
 		return err
 	}
-	var reads errgroup.Group
-	reads.SetLimit(countPlanWorkers())
-	startRead := func(read func(context.Context, object.Source)) {
-		reads.Go(func() error {
+	polled, codecs := files[:min(len(files), maxPolledFileCount)], selectCodecs(request.Codecs)
+	var tasks, summaryReads errgroup.Group
+	summaryReads.SetLimit(countPlanWorkers())
+	startRead := func(group *errgroup.Group, read func(context.Context, object.Source)) {
+		group.Go(func() error {
 			_, err := searchSource(ctx, s, func(ctx context.Context, source object.Source) (any, error) {
 				read(ctx, source)
 				return nil, ctx.Err()
@@ -41,26 +42,33 @@ func (s *Service) prepareFiles(ctx context.Context, request protocol.PlanRequest
 		})
 	}
 
-	var versionReads errgroup.Group
-	versionReads.Go(func() error {
+	uploaded := make(chan recipe.ChangedFile, len(polled))
+	tasks.Go(func() error {
 		for index := 0; index < len(files) && ctx.Err() == nil; index++ {
-			startRead(files[index].ReadVersions)
+			startRead(&summaryReads, files[index].ReadVersions)
 		}
 		return nil
 	})
-	codecs := selectCodecs(request.Codecs)
-	s.visitUploadedFiles(ctx, files[:min(len(files), maxPolledFileCount)], func(index int) {
-		startRead(func(ctx context.Context, source object.Source) {
-			if index < maxPredictedBundleCount {
-				if spec, found := files[index].PredictBundle(ctx, source, codecs); found && ctx.Err() == nil {
+	tasks.Go(func() error {
+		for file := range uploaded {
+			startRead(&summaryReads, func(ctx context.Context, source object.Source) {
+				file.ReadTarget(ctx, source)
+				_, _ = s.loadHoleSize(ctx, source, file.Digest)
+			})
+		}
+		return nil
+	})
+	s.visitUploadedFiles(ctx, polled, func(index int) {
+		if uploaded <- polled[index]; index < maxPredictedBundleCount { // A prediction does not wait for the summaries of other files.
+			startRead(&tasks, func(ctx context.Context, source object.Source) {
+				if spec, found := polled[index].PredictBundle(ctx, source, codecs); found && ctx.Err() == nil {
 					s.startPredictedBundle(spec, codecs)
 				}
-			}
-			files[index].ReadTarget(ctx, source)
-			_, _ = s.loadHoleSize(ctx, source, files[index].Digest)
-		})
+			})
+		}
 	})
-	return errors.Join(versionReads.Wait(), reads.Wait())
+	close(uploaded)
+	return errors.Join(tasks.Wait(), summaryReads.Wait())
 }
 
 // listChangedFiles returns none if only another node will read them. Every node reads files to select among several bases.
