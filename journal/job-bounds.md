@@ -25,7 +25,7 @@ If the memory is not free, the job returns to the queue: two jobs that waited fo
   250 ms, so small updates pay one read and no write.
 
 Falling back to zstd after one death would send whole files to every site whenever a node loses power during a release. So the first
-fallback keeps deltas and runs alone, and only the second reads no base.
+fallback keeps deltas and runs alone, and only the second reads no base. On a large node, it [later](pushed-build.md) came to exclude only other such jobs.
 
 A watchdog on the heap was rejected: Go cannot attribute memory to a job, so a node that is large for other reasons would cache
 fallbacks. The time limit counts 100 sleeps instead of one deadline, so a paused process does not exceed it.

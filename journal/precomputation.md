@@ -7,6 +7,8 @@ Each part was also a pack of its own, with a catalog record and about four Raft 
 
 ## Design
 
+[Later changes](pushed-build.md) overlap the common plans, and start the largest bundles during the upload.
+
 The 8 common plans are computed as before, one at a time in the loop over tag updates. The histories of 99% of the repository's sites follow as *rare* jobs, outside that loop,
 so that hundreds of plans do not delay the first plan of the next build.
 
