@@ -6,6 +6,6 @@
 
 **Cause.** That fix ran the repeated checks of different references concurrently, which release 4 never did.
 
-**Fix.** The checks run one at a time again. A stalled stage is safer than a wrong rollback. other-reference-blocks-soak describes the overlap that remains.
+**Fix.** The checks run one at a time again. A stalled stage is safer than a wrong rollback, so other-reference-blocks-soak is open again.
 
 **Test.** `TestRepeatedChecksOfTwoReferencesDoNotOverlap`.

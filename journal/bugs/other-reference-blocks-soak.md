@@ -9,13 +9,10 @@
 **Failed fix.** Running the repeated checks of different references concurrently closed the gap, but a shared check collided with itself: see concurrent-checks-revert-good-build.
 Tolerating the gap was rejected, because the image may have been down in it.
 
-**Fix.** A check whose failure can reject nothing, that is a repeated one outside a soak or that of an image which has already failed without a fallback, may be overlapped.
-Once it has taken twice its usual duration and a second, the due checks of passing soaks run beside it. A pass counts. A failure restarts the soak and ends the overlap, but does not count
-against the image. So a collision reverts neither build. Overlapping every check that outlasts its usual duration was rejected, because the slow one could then fail by the collision.
+**Second failed fix.** Commit 3f78f370 let a soak's check overlap one that had outlasted twice its usual duration, and did not count the collision against the image.
+It stalled the soak of healthy builds, and is reverted: see overlapped-check-blocks-healthy-soak.
 
-**Cost.** A collision can prolong the reported failure of the slow check. Two checks that need one device still block the soak.
+**Still open.** A step of another reference, that is its hook or its first check, also suspends all repeated checks. One that is slow and recurs within each soak blocks the stage.
+Steps share the update lock, the restart slot and the pending write, and the manual promises no check during a hook.
 
-**Still open.** Another reference's hook, and the checks that can reject its image, still suspend all repeated checks. One that is slow and recurs within each soak blocks the stage.
-The manual promises no check during a hook, which holds the update lock.
-
-**Test.** `TestSoakContinuesDuringTheSlowCheckOfAFailingReference`, `TestKnownIssueStepOfAnotherReferenceSuspendsTheRepeatedCheck`.
+**Test.** `TestKnownIssueStepOfAnotherReferenceSuspendsTheRepeatedCheck`.

@@ -374,7 +374,7 @@ func (s *Supervisor) checkHealth(ctx context.Context, step store.Activation) err
 	output := &lastLineWriter{copy: os.Stderr} // An attempt that the timeout interrupts may have no output of its own.
 	var successor backgroundCopy
 	for checkCount := 1; ; checkCount++ {
-		failure := s.runFirstCheck(ctx, checkContext, step, output)
+		failure := s.runCheck(checkContext, step.Active, output)
 		if failure == nil {
 			s.recordFirstPass(step)
 		}

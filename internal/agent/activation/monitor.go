@@ -20,8 +20,6 @@ type monitor struct {
 	hasPassed bool
 	// isRunning is set during a check.
 	isRunning bool
-	// isInterrupted is set from recordInterruption until the next recordCheck.
-	isInterrupted bool
 	// shortestCheckDuration is that of the passed checks, or zero.
 	shortestCheckDuration time.Duration
 	// failureCount counts the failures since HealthyDuration last reached checkRules.recoveryDuration.
@@ -58,11 +56,6 @@ func (m *monitor) computeExpiryTime(roundDuration time.Duration) time.Time {
 	return m.lastCheckTime.Add(min(m.Interval+maxCheckLateness+4*roundDuration, m.computeMaxGap(roundDuration)))
 }
 
-// recordInterruption applies a failure that another check may have caused. It restarts the soak, but does not count against the image.
-func (m *monitor) recordInterruption() {
-	m.HealthyDuration, m.storedDuration, m.isInterrupted = 0, 0, true
-}
-
 // recordCheck applies result, and reports whether the image has failed.
 func (m *monitor) recordCheck(result checkResult, rules checkRules) (hasFailed bool) {
 	m.firstCheckTime = cmp.Or(m.firstCheckTime, result.startTime)
@@ -72,12 +65,12 @@ func (m *monitor) recordCheck(result checkResult, rules checkRules) (hasFailed b
 	}
 	gap := result.startTime.Sub(m.lastCheckTime)
 	// After a longer gap, as with a hung check, a stopped process or a hook, the image may have been down in between.
-	if result.isPassed && m.hasPassed && !m.IsFailing && !m.isInterrupted && gap+result.duration <= m.computeMaxGap(rules.roundDuration) {
+	if result.isPassed && m.hasPassed && !m.IsFailing && gap+result.duration <= m.computeMaxGap(rules.roundDuration) {
 		m.HealthyDuration += gap
 	} else {
 		m.HealthyDuration, m.storedDuration = 0, 0
 	}
-	m.lastCheckTime, m.IsFailing, m.isInterrupted = result.startTime, !result.isPassed, false
+	m.lastCheckTime, m.IsFailing = result.startTime, !result.isPassed
 
 	if result.isPassed {
 		m.hasPassed, m.isSoakConfirmed = true, false

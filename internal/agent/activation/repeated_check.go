@@ -83,22 +83,8 @@ func (s *Supervisor) recordFirstPass(step store.Activation) {
 	s.passedActivations[step.Active.Reference] = step.Number
 }
 
-// mayCheckImage reports whether image may start, which a check may do.
-func (s *Supervisor) mayCheckImage(ctx context.Context, image store.Image) bool {
-	return s.verifyImage(ctx, image) == nil && s.Store.CheckActivation(ctx, image) == nil
-}
-
-func (s *Supervisor) getCheckRules(status store.ReferenceStatus) checkRules {
-	// An application that crashes repeatedly passes some checks, so during a soak only a whole soak ends a series of failures.
-	rules := checkRules{Options: s.Options, roundDuration: s.sumCheckDurations()}
-	if status.IsSoaking && !status.IsSoakDoubtful() {
-		rules.recoveryDuration = status.StageSoakDuration
-	}
-	return rules
-}
-
 func (s *Supervisor) repeatHealthCheck(ctx context.Context, current *monitor, status store.ReferenceStatus, statuses map[string]store.ReferenceStatus) {
-	if !s.mayCheckImage(ctx, status.Active) {
+	if s.verifyImage(ctx, status.Active) != nil || s.Store.CheckActivation(ctx, status.Active) != nil { // A check may start the image.
 		return
 	}
 	checkContext, cancel := context.WithCancel(ctx)
@@ -108,16 +94,10 @@ func (s *Supervisor) repeatHealthCheck(ctx context.Context, current *monitor, st
 	current.isRunning = true
 	defer func() { current.isRunning = false }()
 	s.publishHealth()
-	result := checkResult{startTime: time.Now()}
-	check := func() error { return s.runCheck(checkContext, status.Active, &lastLineWriter{}) }
-	var failure error
-	if status.IsSoaking { // A failure may reject the image.
-		failure = check()
-		result.duration = time.Since(result.startTime)
-	} else {
-		result.duration, failure = s.runOverlappableCheck(checkContext, check, current.shortestCheckDuration)
-	}
-	if result.isPassed = failure == nil; failure != nil {
+	startTime := time.Now()
+	failure := s.runCheck(checkContext, status.Active, &lastLineWriter{})
+	result := checkResult{startTime: startTime, duration: time.Since(startTime), isPassed: failure == nil}
+	if failure != nil {
 		waitWhileShuttingDown(ctx)
 	}
 	if checkContext.Err() != nil {
@@ -127,8 +107,14 @@ func (s *Supervisor) repeatHealthCheck(ctx context.Context, current *monitor, st
 		s.Logger.Warn("a repeated health check has failed", "reference", current.Reference, "error", failure)
 	}
 
+	// An application that crashes repeatedly passes some checks, so during a soak only a whole soak ends a series of failures.
+	rules := checkRules{Options: s.Options, roundDuration: s.sumCheckDurations()}
+	if status.IsSoaking && !status.IsSoakDoubtful() {
+		rules.recoveryDuration = status.StageSoakDuration
+	}
+
 	// Only a change is stored and reported, even if the output differs at each failure.
-	hasFailed, isStoredAsFailed := current.recordCheck(result, s.getCheckRules(status)), status.RepeatedFailure != ""
+	hasFailed, isStoredAsFailed := current.recordCheck(result, rules), status.RepeatedFailure != ""
 	s.storeSoakedDuration(current, status)
 	needsConfirmation := hasFailed && status.IsSoakDoubtful() && !current.isSoakConfirmed
 	if needsConfirmation {

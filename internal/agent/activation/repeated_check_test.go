@@ -164,55 +164,6 @@ func TestKnownIssueStepOfAnotherReferenceSuspendsTheRepeatedCheck(t *testing.T) 
 	testenv.ExpectFailure(t, r.readFile("passed") != "", "the application had no check during the camera's first one")
 }
 
-// blockCameraCheck makes the camera's check last until the application's, which exits with status, has passed three times or failed.
-func (r *testRobot) blockCameraCheck(status int) {
-	r.supervisor.HealthCheck = fmt.Sprintf(`cd %s; case $WISP_REFERENCE in
-		camera*) touch blocked; until test -e unblock; do sleep 0.05; done; rm blocked; exit 1;;
-		*) test -e blocked || exit 0; echo >>overlaps; test %d = 0 && test $(wc -l <overlaps) -lt 3 || touch unblock; exit %[2]d;;
-	esac`, r.directory, status)
-	r.supervisor.Timeout = time.Minute
-	r.supervisor.HealthInterval, r.supervisor.monitors = time.Nanosecond, nil
-}
-
-func TestSoakContinuesDuringTheSlowCheckOfAFailingReference(t *testing.T) {
-	t.Parallel()
-	for _, isFirstImage := range []bool{false, true} {
-		for _, status := range []int{0, 1} {
-			t.Run(fmt.Sprint("first=", isFirstImage, " status=", status), func(t *testing.T) {
-				r := newSoakingRobotWithCamera(t)
-				r.supervisor.HealthFailureCount = 1
-				if isFirstImage {
-					r.supervisor.HealthCheck = "false"
-				}
-				r.runSteps(4)
-				r.blockCameraCheck(status)
-				statuses, err := r.store.ListReferences()
-				require.NoError(t, err)
-				r.supervisor.updateMonitors(statuses)
-				application, camera := r.supervisor.monitors[followedTag], statuses["camera:stable"]
-				if isFirstImage {
-					require.NotEmpty(t, camera.Failure)
-					r.runSteps(1)
-				} else {
-					r.supervisor.repeatHealthCheck(t.Context(), r.supervisor.monitors["camera:stable"], camera, statuses)
-				}
-
-				require.False(t, application.IsFailing)
-				require.Zero(t, application.failureCount)
-				require.Empty(t, r.getStatus().HealthFailure)
-				if status == 0 {
-					require.GreaterOrEqual(t, len(r.readFile("overlaps")), 3)
-					require.False(t, application.isInterrupted)
-				} else {
-					require.Equal(t, "\n", r.readFile("overlaps"))
-					require.True(t, application.isInterrupted)
-					require.Zero(t, application.HealthyDuration)
-				}
-			})
-		}
-	}
-}
-
 func TestRepeatedChecksOfTwoReferencesDoNotOverlap(t *testing.T) {
 	r := newSoakingRobotWithCamera(t)
 	r.runSteps(10)
@@ -221,6 +172,20 @@ func TestRepeatedChecksOfTwoReferencesDoNotOverlap(t *testing.T) {
 	r.supervisor.HealthCheck = fmt.Sprintf(`cd %s; mkdir lock && sleep 0.3 && rmdir lock && echo >>passed`, r.directory)
 	r.supervisor.repeatHealthChecks(t.Context())
 	require.Equal(t, "\n\n", r.readFile("passed"))
+}
+
+func TestSoakCheckDoesNotOverlapAnUnusuallySlowCheck(t *testing.T) {
+	r := newSoakingRobotWithCamera(t)
+	r.runSteps(10)
+	r.supervisor.HealthInterval, r.supervisor.monitors, r.supervisor.Timeout = time.Nanosecond, nil, time.Minute
+	r.supervisor.repeatHealthChecks(t.Context())
+
+	r.supervisor.HealthCheck = fmt.Sprintf(`cd %s; case $WISP_REFERENCE in
+		camera*) touch busy; sleep 4; rm busy; echo camera >>results;;
+		*) if test -e busy; then echo collision; else echo application; fi >>results;;
+	esac`, r.directory)
+	r.supervisor.repeatHealthChecks(t.Context())
+	require.ElementsMatch(t, []string{"camera", "application"}, strings.Fields(r.readFile("results")))
 }
 
 func TestCrashLoopDuringASoakRevertsTheRobot(t *testing.T) {
