@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -45,16 +46,13 @@ func TestInstalledCommandOfRelease4ActivatesThroughTheAgent(t *testing.T) {
 		require.Equal(t, second, robot.pullImage(followedTag).Digest)
 		require.Equal(t, first, robot.getActiveDigest())
 		s.runAdmin("activate", followedTag, "--data-dir", robot.directory)
-		s.waitUntil("the command starts the second version", func() bool {
-			images := robot.getStatus().Images
-			return len(images) > 0 && images[0].Digest == second
-		})
+		require.Empty(t, robot.waitForActivationResult(second))
 		require.Equal(t, second, robot.getActiveDigest())
 		require.FileExists(t, directory+"/current/second")
 	})
 }
 
-func TestAgentOfRelease4TakesOverAHiddenImage(t *testing.T) {
+func TestAgentOfRelease4TakesOverAWaitingImage(t *testing.T) {
 	s := startSite(t)
 	robot, directory, _ := s.startDirectoryRobot("--manual-activation")
 	second := s.pushImage(followedTag, fileSizes{"second": 100})
@@ -89,7 +87,7 @@ func TestManualActivationOfAnAgentOfRelease4Applies(t *testing.T) {
 	require.Equal(t, first, statuses[followedTag].Selected.Version)
 }
 
-func TestKnownIssuePullAndActivateOfRelease4WithoutAnAgentStartAnImageWithoutItsFiles(t *testing.T) {
+func TestPullOfRelease4WithoutAnAgentActivatesNoImageWithoutItsFiles(t *testing.T) {
 	s := startSite(t)
 	robot, _, first := s.startDirectoryRobot()
 	robot.stopAgent(syscall.SIGTERM)
@@ -97,7 +95,29 @@ func TestKnownIssuePullAndActivateOfRelease4WithoutAnAgentStartAnImageWithoutIts
 	s.runAsRelease4(func() {
 		robot.pullImage(followedTag)
 		require.Equal(t, first, robot.getActiveDigest())
-		s.runAdmin("activate", followedTag, "--data-dir", robot.directory)
-		testenv.ExpectFailure(t, robot.getActiveDigest() == first, "starts of release 4 get the image before its files")
 	})
+}
+
+func TestPullOfRelease4DoesNotRetryAnImageWhoseRollbackWaits(t *testing.T) {
+	s := startSite(t)
+	robot, _, first := s.startDirectoryRobot()
+	robot.stopAgent(syscall.SIGTERM)
+	second := s.pushImage(followedTag, fileSizes{"second": 100})
+	robot.pullImage(followedTag)
+	imageStore, err := store.OpenExisting(robot.directory)
+	require.NoError(t, err)
+	getStatus := func() store.ReferenceStatus {
+		statuses, err := imageStore.ListReferences()
+		require.NoError(t, err)
+		return statuses[followedTag]
+	}
+	_, err = imageStore.Activate(t.Context(), followedTag)
+	require.NoError(t, err)
+	require.NoError(t, imageStore.FinishStep(getStatus().Activation, nil))
+	require.NoError(t, imageStore.FinishStep(getStatus().Activation, errors.New("unhealthy")))
+	require.Equal(t, second, getStatus().Active.Version)
+
+	s.runAsRelease4(func() { robot.pullImage(followedTag) })
+	require.True(t, getStatus().IsCurrentRejected())
+	require.Equal(t, first, getStatus().Selected.Version)
 }

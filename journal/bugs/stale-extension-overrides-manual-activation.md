@@ -6,7 +6,7 @@
 
 **Cause.** `state-extension.json` said that the state selected manual activation only for earlier commands. An earlier agent leaves that file, and its writes look like a command's.
 
-**Fix.** The real setting is an entry of `checked_references`, which an earlier command keeps and an earlier agent replaces at its start.
+**Fix.** Automatic activation is marked by an entry of `checked_references`, which an earlier command keeps and an earlier agent replaces at its start.
 Assuming manual activation after every earlier write was rejected: it would stop rollbacks until the agent has written again.
 
 **Cost.** None.

@@ -144,7 +144,6 @@ func (d *Directory) publishImage(ctx context.Context, imageStore *store.Store, i
 	if err == nil {
 		d.unpublishedImage = store.Image{}
 		d.failure.Store(nil)
-		_ = imageStore.RefreshHiddenPointers() // Until Maintain has repeated it, a command of an earlier release refuses the start.
 	}
 	return d.wrapError(err)
 }

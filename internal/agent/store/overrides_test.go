@@ -143,7 +143,7 @@ func (r *scriptedRobot) rewriteAsRelease4(modify func()) {
 	dropFields := func() {
 		record := r.state.Tags[modelReference]
 		record.OverrideVersions, record.FormerVersions = nil, nil
-		r.state.Tags[modelReference], r.state.IsExtended, r.state.HiddenPointers = record, false, nil
+		r.state.Tags[modelReference], r.state.IsExtended = record, false
 	}
 	dropFields()
 	modify()

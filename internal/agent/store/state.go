@@ -50,11 +50,9 @@ type state struct {
 	Directories map[string]PublishedDirectory `json:"directories,omitempty"`
 	// IsExtended is false after a write by release 3 or 4. It is described in state_extension.go.
 	IsExtended bool `json:"is_extended,omitempty"`
-	// HiddenPointers has those that the latest write has hidden: see hidden_pointers.go. Pointers is complete after a read.
-	HiddenPointers map[string]hiddenPointer `json:"hidden_pointers,omitempty"`
 
 	// publishedImages has, by reference, the image that a directory still shows in place of the active one. That image is zero
-	// if the directory has no files of a held image. Only readState and writeExtension set it.
+	// if the directory has no files of a held image. Only readState sets it.
 	publishedImages map[string]Image
 }
 

@@ -19,19 +19,15 @@ import (
 
 const extensionFile = "state-extension.json"
 
-// While the state files select manual activation for that reason, their CheckedReferences end with one of these, which has the real
-// setting. An earlier command keeps it. An earlier agent replaces the list at its start, and the state is then what that agent sees.
-const (
-	automaticMarker = "(automatic activation)"
-	manualMarker    = "(manual activation)"
-)
+// automaticMarker ends CheckedReferences while the state files select manual activation only for that reason. An earlier command
+// keeps it. An earlier agent replaces the list at its start, so that its own setting applies.
+const automaticMarker = "(automatic activation)"
 
 // stateExtension is the content of extensionFile. Its fields are as in state.
 type stateExtension struct {
 	Directories map[string]PublishedDirectory `json:"directories,omitempty"`
 	// Tags has the records with OverrideVersions or FormerVersions, and of those only what setOverrideVersions reads.
-	Tags           map[string]TagRecord     `json:"tags,omitempty"`
-	HiddenPointers map[string]hiddenPointer `json:"hidden_pointers,omitempty"`
+	Tags map[string]TagRecord `json:"tags,omitempty"`
 }
 
 // readExtension returns the zero value if the file is absent or damaged.
@@ -50,12 +46,8 @@ func (s *state) restoreExtension(storeDirectory string) {
 		saved = readExtension(storeDirectory)
 		s.Directories = saved.Directories
 	}
-	if index := slices.IndexFunc(s.CheckedReferences, func(name string) bool { return name == automaticMarker || name == manualMarker }); index >= 0 {
-		s.IsActivationManual, s.CheckedReferences = s.CheckedReferences[index] == manualMarker, s.CheckedReferences[:index]
-		if !s.IsExtended {
-			s.HiddenPointers = saved.HiddenPointers
-		}
-		s.revealPointers()
+	if index := slices.Index(s.CheckedReferences, automaticMarker); index >= 0 {
+		s.IsActivationManual, s.CheckedReferences = false, s.CheckedReferences[:index]
 	}
 
 	for reference, savedRecord := range saved.Tags {
@@ -77,9 +69,7 @@ func (s *state) restoreExtension(storeDirectory string) {
 // writeExtension updates extensionFile, and returns the form of s for the state files. It requires the state lock. Its failure must
 // not prevent a rollback on a full disk, and the next write repeats it.
 func (s *state) writeExtension(storeDirectory string) *state {
-	stored := *s
-	stored.readPublishedImages()
-	extension := stateExtension{Directories: s.Directories, Tags: map[string]TagRecord{}, HiddenPointers: stored.listHiddenPointers()}
+	extension := stateExtension{Directories: s.Directories, Tags: map[string]TagRecord{}}
 	for reference, r := range s.Tags {
 		if r.OverrideVersions != nil || r.FormerVersions != nil {
 			extension.Tags[reference] = TagRecord{
@@ -88,16 +78,12 @@ func (s *state) writeExtension(storeDirectory string) *state {
 		}
 	}
 
-	stored.IsExtended, stored.HiddenPointers = true, nil
+	stored := *s
+	stored.IsExtended = true
 	if err := extension.writeIfChanged(filepath.Join(storeDirectory, extensionFile)); err != nil {
 		slog.Warn("a command of an earlier release could drop a part of the state", "error", err)
-	} else if s.needsExtensionForActivation() {
-		marker := automaticMarker
-		if s.IsActivationManual {
-			marker = manualMarker
-		}
-		stored.IsActivationManual, stored.CheckedReferences = true, append(slices.Clone(s.CheckedReferences), marker)
-		stored.hidePointers(extension.HiddenPointers)
+	} else if !s.IsActivationManual && s.needsExtensionForActivation() {
+		stored.IsActivationManual, stored.CheckedReferences = true, append(slices.Clone(s.CheckedReferences), automaticMarker)
 	}
 	return &stored
 }
