@@ -21,6 +21,6 @@ Once the disk is writable, the repair unmounts the mask and renames the symlink,
 **Still open.** Both means need `CAP_SYS_ADMIN`; without it, the kernel offers no way to change what another process reads from a read-only filesystem. While no agent runs, only
 the mount remains. Open files stay readable, as after a removal.
 
-**Cost.** One mount, which has to be unmounted before the filesystem.
+**Cost.** One mount. A plain `umount` of the disk, as before an `fsck`, fails with `EBUSY`; `umount --recursive` succeeds. The mount stays, because only it outlasts the agent.
 
-**Test.** `TestCorruptFilesAreWithheldOnAReadOnlyDisk`, `TestKnownIssueContainerReadsCorruptFilesOfAReadOnlyDiskWithoutAnAgent`.
+**Test.** `TestCorruptFilesAreWithheldOnAReadOnlyDisk`, `TestDiskWithAMaskedSymlinkNeedsARecursiveUnmount`, `TestKnownIssueContainerReadsCorruptFilesOfAReadOnlyDiskWithoutAnAgent`.

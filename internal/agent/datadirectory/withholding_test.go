@@ -2,6 +2,7 @@ package datadirectory_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -56,4 +57,20 @@ func TestCorruptFilesAreWithheldOnAReadOnlyDisk(t *testing.T) {
 	actual, err := os.ReadFile(filepath.Join(containerPath, "current/floor/map"))
 	require.NoError(t, err)
 	require.Equal(t, content, string(actual))
+}
+
+// It is not parallel, because a process that another test forks could briefly inherit a file of the disk.
+func TestDiskWithAMaskedSymlinkNeedsARecursiveUnmount(t *testing.T) {
+	filesystem := testenv.CreateLoopFilesystem(t, "8M")
+	f := newFixture(t, filesystem.MountPoint+"/maps")
+	f.publishMap("the map of the first floor")
+	testenv.CorruptFiles(t, filepath.Join(f.Path, "current/floor/map"))
+	filesystem.MakeReadOnly()
+	f.RequestVerification()
+	require.Error(t, f.Maintain(t.Context(), f.store, time.Now()))
+
+	require.ErrorIs(t, unix.Unmount(filesystem.MountPoint, 0), unix.EBUSY)
+	output, err := exec.Command("umount", "--recursive", filesystem.MountPoint).CombinedOutput()
+	require.NoError(t, err, string(output))
+	require.NoError(t, unix.Mount("tmpfs", filesystem.MountPoint, "tmpfs", 0, "")) // The cleanup requires a mount.
 }
