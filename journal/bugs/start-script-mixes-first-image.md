@@ -13,6 +13,6 @@ snapshotter derives one for the fallback.
 importer removes existing ones before its imports. The registration that follows the symlink's rename adds them.
 
 **Cost.** `on_ready` cannot start a first release in an engine. After a crash between the rename and the registration, the names are absent until the agent or `--before-start` runs.
-A reference without a directory that has the same release still gives it its names.
+For a second reference to the same release, see second-reference-mixes-first-release.
 
 **Test.** `TestFirstReleaseHasNoVersionNamesBeforeItsFiles`, `TestReleaseLosesItsVersionNamesWithItsFiles`, `TestFirstImageWithoutItsFilesFailsTheStartCheckAndHidesNoWait`.

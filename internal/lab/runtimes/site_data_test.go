@@ -125,6 +125,28 @@ func TestFirstReleaseHasNoVersionNamesBeforeItsFiles(t *testing.T) {
 	})
 }
 
+func TestSecondReferenceGivesNoVersionNamesBeforeTheFiles(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		e.startDaemon("containerd")
+		e.writeFile("maps/current/former", "") // The agent cannot replace a directory with its symlink.
+		versionTag := e.createRelease("1", "arm", "map")
+		e.writeFile("wisp.toml", fmt.Sprintf(
+			"[[agent.reference]]\nfollow = 'stack:stable'\nsite_data = false\ndirectory = '%s/maps'\nmember = 'map'\n", e.directory))
+		e.startAgent("--config-file=wisp.toml", "--follow=stack:other", "--"+e.name+"-address", e.socketPath)
+		e.waitForOutput(`"is_site_leader":true`, "wisp", "status", "--json")
+		e.waitForOutput("is not a symlink", "wisp", "status")
+		e.runProgram("wisp", "--token-file", "token", "tag", "set", "stack:stable", "stack:other")
+		e.runProgram("wisp", "pull", "stack:other")
+		e.waitForOutput("stack/arm:other", "ctr", "images", "list")
+		require.NotContains(t, e.runProgram(e.name, "images"), "wisp-versions")
+		require.NotContains(t, e.runProgram("ctr", "images", "list"), "wisp-versions")
+
+		require.NoError(t, os.RemoveAll(e.directory+"/maps/current"))
+		e.waitForOutput(versionTag, e.name, "images")
+		e.waitForOutput("arm:"+versionTag, "ctr", "images", "list")
+	})
+}
+
 func TestReleaseLosesItsVersionNamesWithItsFiles(t *testing.T) {
 	t.Parallel()
 	e := newFixture(t).startEngine("docker")
