@@ -21,7 +21,7 @@ if [ "$role" = edge ]; then
 else
 	nodes=(1 2 3) measured_nodes=(1 2) endpoints=https://192.0.2.1:7443,https://192.0.2.2:7443
 fi
-taskset -cp $((reader_core + 1))-$last_core $$ > /dev/null
+taskset -cp $((reader_core + 1))-"$last_core" $$ > /dev/null
 
 mount -t tmpfs tmpfs /run
 ip link add switch up type bridge
@@ -32,11 +32,11 @@ done
 wisp registry init --output-dir cluster "${node_flags[@]}" --role "n1=$role" > /dev/null
 for index in "${nodes[@]}"; do
 	masks[index]=$(printf %x $(((2 ** node_cores - 1) << first_core + (index - 1) % 2 * node_cores)))
-	ip netns add n$index
-	ip link add port$index up master switch type veth peer name lan0 netns n$index
-	ip -n n$index -batch - <<< "address add 192.0.2.$index/24 dev lan0"$'\nlink set lan0 up\nlink set lo up'
-	GOMAXPROCS=$((2 * node_cores)) ip netns exec n$index nice -n -10 wisp-lab fleet gateway 192.0.2.$index:7460 2> gateway$index.log &
-	ip netns exec n$index taskset "${masks[index]}" wisp registry serve --config cluster/n$index/config.toml --data-dir n$index 2> n$index.log &
+	ip netns add "n$index"
+	ip link add "port$index" up master switch type veth peer name lan0 netns "n$index"
+	ip -n "n$index" -batch - <<< "address add 192.0.2.$index/24 dev lan0"$'\nlink set lan0 up\nlink set lo up'
+	GOMAXPROCS=$((2 * node_cores)) ip netns exec "n$index" nice -n -10 wisp-lab fleet gateway "192.0.2.$index:7460" 2> "gateway$index.log" &
+	ip netns exec "n$index" taskset "${masks[index]}" wisp registry serve --config "cluster/n$index/config.toml" --data-dir "n$index" 2> "n$index.log" &
 	pids[index]=$!
 done
 
@@ -61,7 +61,7 @@ read_counters() {
 	for index in "${measured_nodes[@]}"; do
 		files+=("/proc/${pids[index]}/stat" "/proc/${pids[index]}/net/snmp")
 	done
-	awk -v first=$first_core -v end=$((first_core + ${#measured_nodes[@]} * node_cores)) -v reader=$reader_core -v last=$last_core '
+	awk -v first="$first_core" -v end=$((first_core + ${#measured_nodes[@]} * node_cores)) -v reader=$reader_core -v last="$last_core" '
 		FILENAME ~ /uptime/ {now = 100 * $1} FILENAME ~ /[0-9].stat/ {process += $14 + $15}
 		/^Udp: [0-9]/ {dropped += $6} /^Tcp: [0-9]/ {accepted += $7}
 		/^cpu[0-9]/ {core = substr($1, 4) + 0; if (core >= first && core < end) node_idle += $5 + $6; if (core > reader && core <= last) lab_idle += $5 + $6}
@@ -73,7 +73,7 @@ steer_packets() {
 	for index in "${measured_nodes[@]}"; do
 		for ((tunnel = 0; tunnel < shard_count; tunnel++)); do
 			printf 'echo %x > /sys/class/net/wisplab%d/queues/rx-0/rps_cpus\n' $((1 << first_core + (index - 1) * node_cores + tunnel % node_cores)) $tunnel
-		done | ip netns exec n$index sh -e
+		done | ip netns exec "n$index" sh -e
 	done
 }
 
