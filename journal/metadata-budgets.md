@@ -54,6 +54,10 @@ They now pause for 500 ms after 2,000 rows, and none is queued behind another. O
 With 20,000 sites, a core node's live heap was 0.6 to 0.8 GB after these changes, and its RSS 3.0 GiB. No allocation site has more than 9%: Raft's log has 50 MB, etcd's index 45, the row
 checksums 35, and the rest is mirrors and sessions. Garbage collection took 10% of the core nodes' CPU time in the first ten seconds of a promoted release.
 
+With 50,000 sites, in one run before the longer pauses of compactions, the live heap was 1.4 GB, and RSS 4.1 to 4.3 GiB, or 4.6 after the loss of a zone. A release wrote 1,196 bytes in 3.8 puts for each site.
+**That misses 4 GiB.** RSS is the live heap, 1.75 GiB of garbage, stacks and the mapped database. No allocation site has more than 6% of the heap. A smaller budget for garbage would meet the target,
+but collections already took 17% of the CPU time of the nodes that remained without a zone, whose release missed its own target. A real gain needs mirrors that each hold only a part of the sites.
+
 `BenchmarkTargetFleet`, 50,000 sites without sessions, three alternating runs on an idle machine:
 
 | Measure | Before | After | Change |
