@@ -17,8 +17,9 @@ const (
 	regulationInterval                             = burstStep
 	limitIncrease, limitDecrease, minLimitFraction = 1.015, 0.97, 0.8
 
-	// The first quantum of a transfer covers a small update. Later ones are larger, because the start of a turn costs probes.
-	firstQuantumBytes, quantumBytes, maxQuantumDuration = 256 << 10, 1 << 20, 10 * time.Second
+	// The first quantum of a transfer covers a small update. Later ones are larger, because the start of a turn costs probes,
+	// and because a client of release 4 takes a low rate for throttled UDP unless it has pauses of 10 s.
+	firstQuantumBytes, quantumBytes, maxQuantumDuration = 256 << 10, 2 << 20, 20 * time.Second
 	// A transfer is new after newTransferDelay without content. It precedes the quanta of the last newTransferAdvance.
 	newTransferDelay, newTransferAdvance = 3 * time.Second, time.Minute
 )
