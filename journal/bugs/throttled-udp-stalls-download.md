@@ -1,0 +1,13 @@
+# UDP that was throttled to 16 kbit/s never led to TCP
+
+**Found by** a tester.
+
+**How it showed.** A download of 7 MB had delivered 0.3 MB after 150 s, on an uplink that carried TCP at 5 Mbit/s.
+
+**Cause.** The trial counted whole segments, and took a gap of 10 s for a pause. Below 26 kbit/s, every gap is longer.
+
+**Fix.** The channel's watchdog counts the bytes of its packets every 100 ms. Two periods below 180 kbit/s start a trial even if they are unsteady.
+
+**Cost.** None measured.
+
+**Test.** `TestTrialKeepsTCPOnlyIfUDPIsThrottled` covers the decision, and no test the watchdog's counting. The tester's script, with real processes, passes.
