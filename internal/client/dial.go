@@ -102,8 +102,9 @@ func (o dialOptions) runHandshake(ctx context.Context, dialed dialedSocket) (*co
 	startTime := time.Now()
 	var tlsState tls.ConnectionState
 	dialed.tlsState = &tlsState
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{TLSHandshakeDone: func(state tls.ConnectionState, _ error) { tlsState = state }})
-	httpConnection, err := o.newTransport(dialed).NewClientConn(ctx, "https", dialed.target.address)
+	// Only this handshake may get tracedContext: the hook would also run for each connection that a check below dials.
+	tracedContext := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{TLSHandshakeDone: func(state tls.ConnectionState, _ error) { tlsState = state }})
+	httpConnection, err := o.newTransport(dialed).NewClientConn(tracedContext, "https", dialed.target.address)
 	if err != nil {
 		dialed.abortSocket()
 		return nil, fmt.Errorf("connect to %s: %w", dialed.target, cmp.Or(context.Cause(ctx), err))

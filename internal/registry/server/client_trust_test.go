@@ -95,6 +95,33 @@ func TestEdgeDoesNotSeeAnAdminToken(t *testing.T) {
 	}
 }
 
+func TestRemovalQueryLeavesTheEdgesCertificateOnItsConnection(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 3)
+	unmarkedToken := cluster.CreateToken(protocol.ScopeAdmin, "")
+	var seenHeaders sync.Map
+	edge := startModifiedEdge(t, cluster, func(_ *credentials.Node, proxy http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			seenHeaders.Store(request.Header.Get("Authorization"), true)
+			proxy.ServeHTTP(writer, request)
+		})
+	})
+	for _, token := range []string{cluster.AdminToken, unmarkedToken} {
+		for range 16 { // Each client has another order of the endpoints.
+			registry, err := client.New(client.Config{
+				Endpoints: append([]string{edge, edge, edge}, cluster.Endpoints...), Token: token, Roots: cluster.Roots,
+				ProtectsAdminToken: true, IsCommand: true, QueriesRemovals: true,
+			})
+			require.NoError(t, err)
+			_, err = client.Call(t.Context(), registry, protocol.ListTags, protocol.ListRequest{})
+			registry.Close()
+			require.NoError(t, err)
+		}
+		_, isSeen := seenHeaders.Load("Bearer " + token)
+		require.False(t, isSeen)
+	}
+}
+
 func TestAdminTokenWaitsOnlyForEndpointsThatMayBeCoreNodes(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)
