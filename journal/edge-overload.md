@@ -15,7 +15,7 @@ There were three causes:
 ## The limit
 
 One Gbit/s is 86,000 packets and about 16,000 bursts a second. On the measured machine, `sendmsg` takes 0.16 cores for that, on a device without offloads, and copying and sealing 0.07.
-With the reports' reception, the limit is about 0.3 cores. The 0.8 of earlier plans came from a slower machine and a busier one.
+With the reports' reception, the limit is about 0.3 cores.
 
 ## Design
 
@@ -23,7 +23,7 @@ With the reports' reception, the limit is about 0.3 cores. The 0.8 of earlier pl
 |---|---|
 | Workers | One goroutine and one `SO_REUSEPORT` socket for each core. It alternates between `recvmmsg` and the due bursts, which are in a heap and spread over four phases of 5 ms |
 | Turns | A limited number of channels send, each at the whole rate of its link. The limit grows by 1.5% or falls by 3% every 5 ms or more, by whether a core has become idle |
-| Order | A new transfer's first 256 KiB come first, then quanta of QUANTUM by the start of the previous one. A channel holds no turn while it waits for a report or a credit |
+| Order | A new transfer's first 256 KiB come first, then quanta of 2 MiB or 20 s by the start of the previous one. A channel holds no turn while it waits for a report or a credit |
 | Waiting | A ping every 1.5 s, with a flag that keeps the client silent until the next. Clients of release 4 report regardless, and get one every 0.4 s |
 | Trials of TCP | The same flag marks fragments while the node leaves the path unused for over a quarter of the time, for any reason. Such a period starts no trial |
 | Rate control | A probe that the node itself has interrupted is discarded |
@@ -39,7 +39,7 @@ With the reports' reception, the limit is about 0.3 cores. The 0.8 of earlier pl
 
 ## Results
 
-[The benchmarks](../docs/benchmarks/registry.md#serving-sites) have the runs on an idle machine. The first of them had up to 13 cores' time taken by its host, and are listed there too.
+[The benchmarks](../docs/benchmarks/registry.md#serving-sites) have the runs on an idle machine.
 Shares of the samples of one 1-core edge, on a loaded machine:
 
 | Share | Before: 1,800 sites, 0.24 Gbit/s | After: 1,000 sites, 1.83 Gbit/s |
@@ -59,9 +59,10 @@ The machine's load differed between those runs, so their rates are not comparabl
 | Workers | 350 sites, which need no turns: 0.82-0.86 to 0.71-0.74 cores for each Gbit/s. That includes the smaller history |
 | Turns | Clients of release 4 ignore the flag. 2,400 of them got 2.2-2.3 Gbit/s; without turns, 1,950 got 0.8 |
 | The flag | 2,400 sites: 2.2-2.3 to 2.5-2.6 Gbit/s, and 6-128 sites on TCP to none |
+| Quanta of 2 MiB instead of 1 MiB, which all other rows used | 1,600 clients of release 4 on one core of a loaded machine, alternately: 1.06 and 1.02 to 1.14 and 1.07 Gbit/s, and 105 and 31 sites on TCP to none. A pause of 10 s restarts their measurement |
 | Repair packets from a pooled buffer, by eight sums of XORs instead of a table lookup for each byte | 11% to 2-3% of the samples with updates of 200 KB |
 | A sleep of up to 2 ms is not interrupted | Each change of the read deadline made the runtime scan all timers, for 5 to 9% of the samples with updates of 200 KB. The gain was within the noise |
-| The history keeps one second and the running measurements | About a quarter of the records at 5 Mbit/s. Not measured alone. All simulated results stayed identical |
+| The history keeps one second and the running measurements | By calculation, a quarter of the records at 5 Mbit/s. Not measured. All simulated results stayed identical |
 
 ## A wrong guess: late wakeups
 
@@ -75,13 +76,14 @@ With a real-time process that took 46% of two cores in random slices, in single 
 | Kept | 0.98, 1.18 | 0.41, 0.45 |
 | Three times the tolerance for pauses; its effect on tag reads without pauses is unmeasured | 1.30 | 0.49 |
 
-Halving the tolerated wait for an idle core cost a quarter of the rate. It halved the p90 of tag reads, and left their p99 at 150 ms.
+In a single run, halving the tolerated wait for an idle core cost a quarter of the rate. It halved the p90 of tag reads, and left their p99 at 150 ms.
 
 ## What stands in the way
 
 - **At 3.5 times its capacity, an edge keeps 0.85 to 0.93 of its best rate** (target 0.9). A byte then costs 0.73 to 0.76 cores for each Gbit/s instead of 0.60 to 0.65. The measurement covers each site's first 6 MB, which
-  include the search for its rate, and three times as many sites need more cache and heap. Those shares were not separated.
+  include the search for its rate, and three times as many sites need more cache and heap. Those shares were not separated, and the larger quanta came after that measurement.
 - **Updates of 200 KB cost 2.3 cores for each Gbit/s,** or 3.6 ms each. They leave at an unverified 1 Mbit/s and in probes, so 145 packets take 70 to 80 system calls instead of 25, each with cold caches.
   Larger bursts would cost bytes on short queues. The figure includes the idle connections of 1,500 sites.
+- An agent of release 4 still tries TCP if its share is below 0.7 Mbit/s and its pauses are under 10 s, which a link of 1 Mbit/s can have.
 - Tag reads through a saturated edge have a p99 of 0.1 s. Garbage collection is the likely cause, and is untested.
 - The pacer's sampling and the handshakes of additional connections are unchanged. They only no longer occur for sites that can use UDP.
