@@ -1,7 +1,6 @@
 package telemetry
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +9,9 @@ import (
 	"net/http/pprof"
 	"os"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
 // ServeDebugSocket serves Go's profiles below /debug/pprof/, and this process's counters at /metrics, on a Unix socket at path
@@ -29,7 +31,7 @@ func ServeDebugSocket(path string) (*http.Server, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.Handle(MetricsPattern, NewMetricsHandler(func(context.Context, *Gauges) {}, "wisp_site_"))
+	mux.Handle(MetricsPattern, promhttp.HandlerFor(prometheus.DefaultGatherer, promhttp.HandlerOpts{}))
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
 	return server, nil

@@ -4,6 +4,7 @@ package telemetry
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -21,6 +22,9 @@ const (
 	LivenessPattern  = "GET /healthz"
 	ReadinessPattern = "GET /readyz"
 )
+
+// SiteCounters has the counters with a value for each site. Gathering 50,000 of them takes half a CPU second, so the debug socket omits them.
+var SiteCounters = prometheus.NewRegistry()
 
 // Gauges collects the gauges of one scrape. A node has several for each site, so they bypass the checks of a prometheus.Registry.
 type Gauges struct {
@@ -58,7 +62,7 @@ func (g *Gauges) AddFlag(name, help string, isSet bool, labels prometheus.Labels
 	g.Add(name, help, value, labels)
 }
 
-// NewMetricsHandler serves the gauges that readGauges adds, and the metrics of the default registry whose names
+// NewMetricsHandler serves the gauges that readGauges adds, and the metrics of the default registry and SiteCounters whose names
 // have none of omittedPrefixes.
 func NewMetricsHandler(readGauges func(context.Context, *Gauges), omittedPrefixes ...string) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -66,6 +70,8 @@ func NewMetricsHandler(readGauges func(context.Context, *Gauges), omittedPrefixe
 		readGauges(request.Context(), &gauges)
 		gatherMetrics := func() ([]*dto.MetricFamily, error) {
 			families, err := prometheus.DefaultGatherer.Gather()
+			siteFamilies, siteErr := SiteCounters.Gather()
+			families, err = append(families, siteFamilies...), errors.Join(err, siteErr)
 			families = slices.DeleteFunc(families, func(family *dto.MetricFamily) bool {
 				return slices.ContainsFunc(omittedPrefixes, func(prefix string) bool { return strings.HasPrefix(family.GetName(), prefix) })
 			})

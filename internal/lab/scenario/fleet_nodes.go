@@ -141,9 +141,15 @@ func (s FleetStepResult) sumUsage(firstSecond, endSecond int) (cores, edges Node
 	return cores, edges
 }
 
-func computePercent(part, total float64) float64 {
-	return 100 * part / max(total, math.SmallestNonzeroFloat64)
+// computeRatio returns zero if divisor is zero.
+func computeRatio(dividend, divisor float64) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return dividend / divisor
 }
+
+func computePercent(part, total float64) float64 { return 100 * computeRatio(part, total) }
 
 func (u NodeUsage) computeBusyPercent() float64 {
 	busySeconds := u[usageHostBusy] + u[usageHostSteal]
@@ -164,7 +170,7 @@ func (s FleetStepResult) writeNodeRow(w io.Writer) {
 		}
 	}
 	siteCount := float64(max(1, len(s.Sites)))
-	fmt.Fprintf(w, "%q\t%.0f\t%.0f\t%.2f\t%.0f%%\t%.0f%%\t%.0f\t%.0f\t%.0f\t%.1f\t%.0f\t%.0f\n", s.Name, cores[usageCPU], edges[usageCPU], edges[usageCPU]/max(1e-9, 8e-9*edges[usageSegmentBytes]),
+	fmt.Fprintf(w, "%q\t%.0f\t%.0f\t%.2f\t%.0f%%\t%.0f%%\t%.0f\t%.0f\t%.0f\t%.1f\t%.0f\t%.0f\n", s.Name, cores[usageCPU], edges[usageCPU], computeRatio(edges[usageCPU], 8e-9*edges[usageSegmentBytes]),
 		computePercent(edges[usageHostBusy]-edges[usageCPU], edges[usageHostBusy]), computePercent(edges[usageHostSteal], edges[usageHostBusy]+edges[usageHostSteal]+edges[usageHostIdle]),
 		residentBytes[false]/(1<<20), residentBytes[true]/(1<<20), largest[usageTransactions], largest[usagePuts]/siteCount, largest[usagePutBytes]/siteCount, databaseBytes/1e6)
 }

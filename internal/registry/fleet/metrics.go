@@ -10,7 +10,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-var uplinkByteCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+var uplinkByteCounter = promauto.With(telemetry.SiteCounters).NewCounterVec(prometheus.CounterOpts{
 	Name: "wisp_site_uplink_bytes_total", Help: "IP bytes between this node and a site, in both directions.",
 }, []string{"site"})
 
