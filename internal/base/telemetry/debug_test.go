@@ -1,11 +1,14 @@
 package telemetry
 
 import (
+	"context"
 	"io/fs"
 	"net"
+	"net/http"
 	"os"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 )
 
@@ -27,4 +30,18 @@ func TestDebugSocketIsPrivateAndReplacesOnlyASocket(t *testing.T) {
 	info, err := os.Lstat("socket")
 	require.NoError(t, err)
 	require.Equal(t, fs.ModeSocket|0o600, info.Mode())
+}
+
+func TestOnlyTheFullHandlerServesSiteCounters(t *testing.T) {
+	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "site_counter_total"})
+	require.NoError(t, SiteCounters.Register(counter))
+	defer SiteCounters.Unregister(counter)
+	t.Chdir(t.TempDir())
+	server, err := ServeDebugSocket("socket")
+	require.NoError(t, err)
+	defer server.Close()
+
+	require.HTTPBodyContains(t, NewMetricsHandler(func(context.Context, *Gauges) {}).ServeHTTP, http.MethodGet, "/metrics", nil, "site_counter_total")
+	require.HTTPBodyContains(t, server.Handler.ServeHTTP, http.MethodGet, "/metrics", nil, "process_cpu_seconds_total")
+	require.HTTPBodyNotContains(t, server.Handler.ServeHTTP, http.MethodGet, "/metrics", nil, "site_counter_total")
 }
