@@ -9,9 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// slotsPerCore covers operations that mostly wait for round trips.
-const slotsPerCore = 64
-
 // Limiter spreads a burst of operations, which it starts in order of arrival. An operation loses its slot after
 // maxHoldDuration, so those that wait for something else cannot stop the others. It is safe for concurrent use.
 type Limiter struct {
@@ -20,7 +17,7 @@ type Limiter struct {
 }
 
 // NewLimiter returns a Limiter with slotsPerCore slots for each core.
-func NewLimiter(maxHoldDuration time.Duration) *Limiter {
+func NewLimiter(slotsPerCore int, maxHoldDuration time.Duration) *Limiter {
 	return &Limiter{slots: semaphore.NewWeighted(int64(slotsPerCore * runtime.GOMAXPROCS(0))), maxHoldDuration: maxHoldDuration}
 }
 

@@ -12,7 +12,8 @@ import (
 func TestLimiterDelaysABurstByAtMostTheHoldDuration(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		limiter, startTime := NewLimiter(time.Second), time.Now()
+		const slotsPerCore = 64
+		limiter, startTime := NewLimiter(slotsPerCore, time.Second), time.Now()
 		for _, expectedDelay := range []time.Duration{0, time.Second, 2 * time.Second} {
 			for range slotsPerCore * runtime.GOMAXPROCS(0) {
 				release, err := limiter.AcquireSlot(t.Context())

@@ -29,7 +29,7 @@ import (
 
 // routesWithoutDigest take no digest. A session passes its bases to the handler of "plan", and answers no other digest.
 var routesWithoutDigest = []string{
-	"ping", "node/readiness", "identity/renew", "enroll", "session", "lease/check", "standby", "channel", "trust", "trust/chain", "trust/return", "tags/return-withdrawals",
+	"ping", "node/readiness", "identity/renew", "enroll", "session", "lease/check", "standby", "standby/heartbeats", "channel", "trust", "trust/chain", "trust/return", "tags/return-withdrawals",
 	"login/begin", "login/exchange", "login/renew", "login/cache-secret", "tokens/classify",
 	"activation/permit", "trust/revoked-nodes", "tags/list", "images/list", "fleet/status", "uplink/usage", "events", "jobs/poll", "push/site-data",
 }

@@ -15,11 +15,11 @@ import (
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
-// maxReleaseDuration lets a node announce a tag to at least 320 sites a second for each core, even if all wait for their plans.
-const maxReleaseDuration = 200 * time.Millisecond
+// These limits let a node announce a tag to at least 320 sites a second for each core, even if all wait for their plans.
+const releasesPerCore, maxReleaseDuration = 64, 200 * time.Millisecond
 
 // releaseLimiter shares the process's cores among the sessions that one move of a tag wakes.
-var releaseLimiter = batch.NewLimiter(maxReleaseDuration)
+var releaseLimiter = batch.NewLimiter(releasesPerCore, maxReleaseDuration)
 
 // standingOffer is what remains of a session's protocol.PlanOffer.
 type standingOffer struct {
