@@ -100,7 +100,7 @@ A restored registry refuses it until it has a site token.
 
 - Lease grants are verified with retired and revoked keys, because a lease outlives both. A forged one needs an enrolled robot to present it, and only delays the site.
 - A client without state that reaches no other node [accepts a removed node's certificate](bugs/commands-trust-a-removed-node.md) at an address that it was given, until a rotation and a new `ca.pem`.
-- Directories from `--keys-from` that no node and no command has used are unknown to the cluster, so a removal does not revoke them until one does. [A restore supersedes earlier ones, and an upgrade revokes no key](bugs/keys-that-only-a-rotation-ends.md).
+- Directories from `--keys-from` that no node and no command has used are unknown to the cluster, so a removal does not revoke them until one does. [Neither a restore nor an upgrade revokes a key](bugs/keys-that-only-a-rotation-ends.md).
 - A node with an empty disk ignores the numbers in its own directory until it has joined, because other nodes may not have started with them.
 - A machine that was removed after a loss of writes, together with the key of a robot that has had no contact since that loss, [can revoke tokens and that site's robots once](bugs/removed-node-revokes-tokens.md).
 - An agent of release 3 that enrolls after a removal accepts the node again from the next key change until the retirement.

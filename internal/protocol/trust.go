@@ -72,15 +72,13 @@ type RevocationList struct {
 	Names map[string]uint64 `cbor:"6,keyasint,omitempty"`
 	// Access is set once an operator has stated the site's patterns, which a backup may lack.
 	Access SiteAccess `cbor:"12,keyasint,omitzero"`
-	// NodeKeys are the keys of removed and replaced nodes, and of those from before a restore, until they are retired.
+	// NodeKeys are the keys of removed and replaced nodes, until they are retired.
 	NodeKeys []NodeKey `cbor:"20,keyasint,omitempty"`
 	// EnrolledKeys comes with NodeKeys. It has the site's robots, whose certificates a removed node may have endorsed.
 	EnrolledKeys []RobotKeyPrefix `cbor:"21,keyasint,omitempty"`
 	// RotationID identifies the rotation that created the signing node's key. With it, a robot's TrustVersion is outdated
 	// exactly when its list needs a newer signature.
 	RotationID [4]byte `cbor:"22,keyasint,omitzero"`
-	// SupersededNumbers are those of NodeKeys that only a restore has ended. They matter to a registry that gets the list back.
-	SupersededNumbers []int `cbor:"23,keyasint,omitempty"`
 }
 
 // IsNewerThan reports whether the registry issued l after other.

@@ -2,7 +2,7 @@
 
 **Found by.** An independent model's review of the documented limits.
 
-**How it showed.** Three kinds of directory can still sign tags: those of the old cluster after a restore, unused ones from `--keys-from`, and that of a removed node of release 3. The first is fixed.
+**How it showed.** Three kinds of directory can still sign tags: those of the old cluster after a restore, unused ones from `--keys-from`, and that of a removed node of release 3. None is fixed.
 
 ## The old cluster's machines
 
@@ -12,14 +12,12 @@ with `is not enrolled in this registry`. `TestRobotThatTheSnapshotLacksReturnsAf
 **Why.** That robot has only a certificate from an old node, and so has whoever holds the old machine. The registry accepts both or neither. Every restore can have such robots, and a lost machine is
 rarely a stolen one. The same holds for the withdrawals that robots return, and for archives, which old nodes have signed. Only the operator knows when the robots have returned, and a retirement is that statement.
 
-**Fix.** The confirmation supersedes the old keys: robots, archives and commands treat them as revoked, but the registry still accepts the certificates, lists and records that they have signed.
-That covers every number below those of the new nodes, and every other that the snapshot knew as assigned. A list says which of its keys are only superseded, because a repeated restore would otherwise
-take them for removals, and lock out the same robots. The hold keeps the old keys, so that an operator who finds the old disks can still return to them.
+**Second attempt (df779d95), reverted.** The confirmation superseded the old keys: robots, archives and commands treated them as revoked, but the registry still accepted the certificates, lists and records that they have signed.
+That voided all archives at each restore, and [a later restore with earlier directories or secrets reached no robot](restore-into-superseded-keys.md).
 
-**Cost.** Each restore with `--keys-from` voids the archives that were saved before it, at robots that have heard of it. A site's list grows by about 40 bytes for each old or skipped number and 16 for each robot, until a retirement.
-A robot that has heard a confirmation never returns to the old cluster, so a drill must reach no robot that is in use.
+**Not tried.** An option of `backup confirm` with which the operator states that the old directories will never be used again.
 
-**What no fix can cover.** By the argument above, an old machine can still pose as a robot that the snapshot lacks: it can read that site's images, and return revocations. It releases nothing.
+**What no fix can cover.** By the argument above, an old machine can still pose as a robot that the snapshot lacks: it can read that site's images, and return revocations.
 If both the secrets and the snapshot precede a machine's directory, its number is that of a new node or a spare one, as below.
 
 ## Directories from `--keys-from`
@@ -29,7 +27,7 @@ directory has exactly the numbers that the next restore takes. Revoking unclaime
 two sets of three nodes overlap in a third of the cases, and no removal could know it either. Such a directory is as secret as the copy from which it came.
 
 Could robots accept only the numbers that the cluster has in use? They must also follow a restore, for which the lost cluster can announce nothing. An unused directory is byte for byte what that restore
-would start with, so a robot that refuses one refuses the other. A restore from a later copy supersedes it, and so does a rotation.
+would start with, so a robot that refuses one refuses the other. A rotation ends it.
 
 ## The shared key of release 3
 
@@ -42,5 +40,5 @@ second root of trust beside the chain of key changes, in enrollments, archives a
 
 `cluster remove` and `replace` name it. Making `cluster status` fail until then would protect nothing, and would break the health check between the rotation's own restarts.
 
-**Test.** `TestRobotRefusesTheOldMachinesAfterTheConfirmation`, `TestRobotOutlastsARepeatedRestoreThatAnotherRobotReports`, `TestRestoreWithOutdatedSecretsEndsTheKeysThatTheSnapshotKnows`,
+**Test.** `TestKnownIssueRestoreRevokesNoMachineOfTheOldCluster`, `TestRobotOutlastsARepeatedRestoreThatAnotherRobotReports`,
 `TestKnownIssueUnusedDirectoryForARestoreCanSignTags`, `TestKnownIssueRemovedNodeOfRelease3KeepsTheSharedKey`, `TestClusterOfRelease3GetsOwnKeysWithItsFirstRotation`.

@@ -53,7 +53,7 @@ func (s *session) newTagCheck(ctx context.Context, watch protocol.TagWatch, chec
 // record again: that may be an old version, and only an operator can tell.
 func (s *session) handleLostWrites(ctx context.Context, proof protocol.Signed[protocol.TagRecord], conflict protocol.TagConflict) error {
 	config := s.service.config
-	trust := config.Metadata.Trust.GetTrustForRobots()
+	trust := config.Metadata.Trust.GetTrust()
 
 	if known, err := proof.Verify(trust); err == nil && known.Reference() == conflict.Reference {
 		config.Logger.Error("a robot has a later tag record than the registry", "site", s.caller.Site, "reason", conflict.Reason)

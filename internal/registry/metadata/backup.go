@@ -55,8 +55,7 @@ func (s *BackupStore) ExportRecords(ctx context.Context) (exported []protocol.Me
 	if kv.FindValue[int](exported, formatVersionRecordKey) >= Release3FormatVersion {
 		exported = slices.Insert(exported, 0, earlierReleaseGuard)
 	}
-	exported, numberErr := s.store.Nodes.setExportedKeyNumber(ctx, exported)
-	return exported, errors.Join(recordsErr, versionsErr, numberErr)
+	return exported, errors.Join(recordsErr, versionsErr)
 }
 
 // findSupersededEnrollments returns the keys of the enrollments that release 1 left under the former names of robots.

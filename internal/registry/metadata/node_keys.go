@@ -21,13 +21,11 @@ const formerKeyTableName = "former-node-keys"
 // earlier. No record is deleted, and IsRevoked is never cleared.
 type formerKey struct {
 	Number int `cbor:"1,keyasint"`
-	// NodeName is empty if only a robot or a restore has reported the number.
+	// NodeName is empty if only a robot has reported the revocation.
 	NodeName  string `cbor:"2,keyasint,omitempty"`
 	IsRevoked bool   `cbor:"3,keyasint,omitempty"`
 	// LastCounterFloor is nil until the revocation has survived a loss of writes. It is then the floor from before that loss.
 	LastCounterFloor *uint64 `cbor:"4,keyasint,omitempty"`
-	// IsSuperseded is set for a key from before a restore, and is never cleared. See superseded_keys.go.
-	IsSuperseded bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (s *NodeStore) openFormerKeyMirror(ctx context.Context) (err error) {
@@ -41,7 +39,7 @@ func (s *NodeStore) openFormerKeyMirror(ctx context.Context) (err error) {
 func (k formerKey) mergeWith(stored formerKey) formerKey {
 	return formerKey{
 		Number: k.Number, NodeName: cmp.Or(k.NodeName, stored.NodeName), IsRevoked: k.IsRevoked || stored.IsRevoked,
-		LastCounterFloor: cmp.Or(k.LastCounterFloor, stored.LastCounterFloor), IsSuperseded: k.IsSuperseded || stored.IsSuperseded,
+		LastCounterFloor: cmp.Or(k.LastCounterFloor, stored.LastCounterFloor),
 	}
 }
 
@@ -137,7 +135,7 @@ func (s *NodeStore) ListKeyNumbers(ctx context.Context, name string) (numbers []
 // SyncRevokedKeys makes this node's view of the revoked key numbers include every revocation that completed before the call.
 func (s *NodeStore) SyncRevokedKeys(ctx context.Context) error { return s.formerKeyMirror.Sync(ctx) }
 
-// ListRevokedNumbers returns this node's possibly stale view of the revoked key numbers, including superseded ones.
+// ListRevokedNumbers returns this node's possibly stale view of the revoked key numbers.
 func (s *NodeStore) ListRevokedNumbers() []int {
 	numbers, _ := s.listRevokedNumbers()
 	return numbers
@@ -146,7 +144,7 @@ func (s *NodeStore) ListRevokedNumbers() []int {
 // listRevokedNumbers returns this node's possibly stale view. revision rises with each revocation.
 func (s *NodeStore) listRevokedNumbers() (numbers []int, revision int64) {
 	for _, record := range s.formerKeyMirror.List() {
-		if record.Value.IsRevoked || record.Value.IsSuperseded {
+		if record.Value.IsRevoked {
 			numbers, revision = append(numbers, record.Value.Number), max(revision, record.Revision)
 		}
 	}
@@ -189,8 +187,7 @@ func (s *NodeStore) recoverRevokedKeys(ctx context.Context, list protocol.Revoca
 		if key.Number == protocol.SharedKeyNumber || !protocol.ContainsKey(list.NodeKeys, key.Key) {
 			continue
 		}
-		isSuperseded := slices.Contains(list.SupersededNumbers, key.Number)
-		if _, err := s.formerKeys.Update(ctx, strconv.Itoa(key.Number), formerKey{Number: key.Number, IsRevoked: !isSuperseded, IsSuperseded: isSuperseded}.mergeWith); err != nil {
+		if _, err := s.formerKeys.Update(ctx, strconv.Itoa(key.Number), formerKey{Number: key.Number, IsRevoked: true}.mergeWith); err != nil {
 			return err
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
@@ -51,9 +50,6 @@ func (s *BackupStore) ConfirmRestore(ctx context.Context, request protocol.Confi
 			return response, err
 		}
 		if err := prepare(ctx); err != nil || request.IsDryRun {
-			return response, err
-		}
-		if err := s.store.Nodes.supersedeOldKeys(access.WithPrincipal(fenced, access.Principal{})); err != nil {
 			return response, err
 		}
 		transaction.Then = []kv.Operation{s.restores.Put(holdKey, restoreState{Hold: holdConfirmed})}

@@ -48,10 +48,10 @@ func MarkSurvivingRevocations(records []protocol.MetadataRecord) {
 	}
 }
 
-// ListRevokedKeysWithLostWrites returns the keys of removed nodes that may have signed a write which the cluster lost when its
+// ListRevokedKeysWithLostWrites returns those of ListRevokedKeys that may have signed a write which the cluster lost when its
 // counter floor rose above counterFloor.
 func (s *TrustStore) ListRevokedKeysWithLostWrites(counterFloor uint64) []protocol.NodeKey {
-	return slices.DeleteFunc(s.listRemovedKeys(), func(key protocol.NodeKey) bool {
+	return slices.DeleteFunc(s.ListRevokedKeys(), func(key protocol.NodeKey) bool {
 		lastFloor := s.store.Nodes.getCachedFormerKey(key.Number).LastCounterFloor
 		return lastFloor != nil && *lastFloor <= counterFloor
 	})

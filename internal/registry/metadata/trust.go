@@ -116,10 +116,10 @@ func (s *TrustStore) IsOwnKeyRevoked() bool {
 // VerifyEndorsement refuses a robot's certificate that a revoked node may have issued. It accepts any certificate while
 // no key is revoked, because those of release 3 have no endorsement.
 func (s *TrustStore) VerifyEndorsement(certificate *x509.Certificate) error {
-	if len(s.listRemovedKeys()) == 0 {
+	if len(s.ListRevokedKeys()) == 0 {
 		return nil
 	}
-	return protocol.VerifyEndorsement(certificate, s.GetTrustForRobots())
+	return protocol.VerifyEndorsement(certificate, s.GetTrust())
 }
 
 // GetTrustUpdate returns this node's possibly stale view of the trust chain and of the revocations that site holds.
@@ -129,7 +129,6 @@ func (s *TrustStore) GetTrustUpdate(site string) protocol.TrustUpdate {
 	s.store.Sites.addAccess(&list)
 	keys, revision := s.listRevokedKeys()
 	list.NodeKeys, list.Revision = keys, list.Revision+revision // A sum rises with each of the mirrors.
-	list.SupersededNumbers = s.store.Nodes.listSupersededNumbers(keys)
 	if len(keys) > 0 {
 		for _, robot := range s.store.Robots.ListRobots(site) {
 			if robot.IsActive() {

@@ -147,7 +147,7 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 // isCertified reports whether a current robot CA has issued leaf, and a current node vouches for its key: by an endorsement,
 // or by listing it for the site in one of signedLists.
 func (n *Node) isCertified(leaf *x509.Certificate, signedLists []signedList) (bool, error) {
-	trust := n.Metadata.Trust.GetTrustForRobots()
+	trust := n.Metadata.Trust.GetTrust()
 	roots, err := transport.ParseAuthorities(trust.Authorities)
 	if err != nil {
 		return false, err

@@ -47,7 +47,7 @@ func (n *Node) receiveWithdrawals(ctx context.Context, signed protocol.Signed[pr
 	if err := n.Metadata.Nodes.SyncRevokedKeys(ctx); err != nil {
 		return err
 	}
-	record, err := verifyReturnedRecord(signed, n.Metadata.Trust.GetTrustForRobots())
+	record, err := verifyReturnedRecord(signed, n.Metadata.Trust.GetTrust())
 	if err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func (n *Node) recoverWithdrawalsOfRevokedNode(ctx context.Context, robot metada
 // recoverRevocations applies the lists that a current key has signed, and returns the result of RecoverRevocations.
 // The caller has synced the revoked keys.
 func (n *Node) recoverRevocations(ctx context.Context, signedLists []signedList) (counterFloor uint64, err error) {
-	trust := n.Metadata.Trust.GetTrustForRobots()
+	trust := n.Metadata.Trust.GetTrust()
 	lists := selectValidLists(signedLists, trust)
 	if len(lists) < len(slices.DeleteFunc(slices.Clone(signedLists), signedList.IsZero)) && refusalLogLimiter.Allow() {
 		n.logger.Warn("a retired or revoked key has signed a robot's revocation list, so not all of it applies")
