@@ -13,4 +13,4 @@ The receiver reads their age from its kernel. An edge's polls of core nodes use 
 
 **Test.** `TestLatePingIsAFailureOnlyWithoutHeartbeats`. In the run above, 0 and 53 sites then reconnected, and p99 fell from 17 and 22 s to 11 s.
 
-**Cost.** Four messages a second for each pair of nodes, on a route that needs no token and accepts 512 streams. A node of release 4 sends none, and is judged as before.
+**Cost.** Four messages a second from each node to each other, on a route that needs no token and accepts 512 streams. A node of release 4 sends none, and is judged as before.
