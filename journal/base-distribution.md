@@ -70,6 +70,9 @@ The overlap had three consequences that needed code:
 
 Each robot also decodes a bundle once that bundle's bases have arrived. The large executables are copied first, and they are the expensive ones. It needs twice the update's space to be free, because the exact estimate reads the bases.
 
+The benchmark above shows no gain: its last robot was ready after 35.9, 38.2 and 30.9 s, against 30.7, 40.5 and 29.1 s before, alternately on a loaded machine, with the same bytes on both networks.
+Its download and decoding take under a second, and the LAN bounds the rest. A real build with a leader that lacks the bases was not timed at a single site.
+
 ## Wrong guesses
 
 - A switch was expected to count as idle. Busy ports have round trips of 50 to 120 ms, so robots ran the single request that is meant for congested Wi-Fi.

@@ -36,7 +36,7 @@ The bundles' last two figures are from the arrival of their descriptors. This ru
 ## Changes that followed
 
 They were measured in two groups. Each gain is that of the phase that the change affects, in the third build, except that the last figure of the second group is from a fourth build.
-The totals of the three builds were 14.7, 15.1 and 15.4 s after the first group, and [18.1 (on a busy host), 13.9 and 13.5 s](../docs/benchmarks/updates.md#from-a-push-to-the-start) after the second.
+The totals of the three builds were 14.7, 15.1 and 15.4 s after the first group, and 18.1 (on a busy host), 13.9 and 13.5 s after the second, against release 3's 23.5, 27.0 and 23.4 s.
 None was meant to change a plan. The uplink carried 401, 441 and 280 kB before, and 401, 441 and 281 kB after the first group.
 
 | Group | Change | Phase | Before, s | After, s |
@@ -60,7 +60,7 @@ None was meant to change a plan. The uplink carried 401, 441 and 280 kB before, 
 With both changes, the application's longest `fdatasync` on the eMMC throttle was 56, 68, 43 and 75 ms, against 25, 75, 43 and 109 ms before, alternately on a loaded machine.
 That was the 1.2 GB image with 135 MB of writes; the 12 GB image was not repeated on that throttle.
 
-## Where the time goes now
+## Where the time went in release 4
 
 A fourth build at 817a11e2, traced in the same way: **14.3 s**. It cost 501 kB, so its limit is 6.1 s. That is 2.3 times the limit, and the aim was 2.
 
@@ -86,18 +86,62 @@ A fourth build at 817a11e2, traced in the same way: **14.3 s**. It cost 501 kB, 
 
 The robots were ready within 0.4 s of each other. All wait for the same chain: the largest Go programs are encoded last, sent last and decoded last.
 
-## What stands in the way
+## Bundles in the order of their arrival
 
-The push is near its limit, and no longer on the critical path. The plan and its bundles are ready 4.8 s after the tag has moved.
+The changes were traced with one node on a machine with a load average of 40 to 280, so only intervals that depend on the uplink, and counts, are reliable. They were not timed one by one on an idle machine.
+
+| Change | Measurement | Before | After |
+|---|---|--:|--:|
+| Small bundles are credited ahead of one without a descriptor | Last descriptor to last segment, three builds on tmpfs | 1.90, 1.37, 1.30 s | 0.72, 0.72, 1.44 s |
+| All small descriptors are requested with the first 8; the plan does not wait 0.4 s for a large first delta | Plan computed to last descriptor, in the table below | 3.7 s | 2.6 s, with faster encoding |
+| A robot starts the bundles that have arrived, and decodes alone while an earlier descriptor is missing | Last segment to last file, below | 1.8 s | 1.5 s |
+| Commits run in the background, and one starts when 128 files remain | The commit after the last file, one loaded run each | 0.87 s | 0.20 s. **Not confirmed below** |
+| Only the missing pages of the manifest are written | Bytes that a robot writes, below | 587-633 MB | 557-579 MB |
+
+The fixes of safety since release 4 did not slow a start: `wisp run` of the 12 GB image took 0.31 to 0.40 s before and 0.30 to 0.43 s after them, in five alternating runs, with 210,292 and 210,587 system calls.
+By reading, they add a few small file reads to an installation. A robot was ready 0.41 s after the push of one file, against 0.46 to 0.62 s with release 4.
+
+## Where the time goes now
+
+[Four builds](../docs/benchmarks/updates.md#from-a-push-to-the-start) took 15.8, 11.9, 14.3 and 13.8 s, and with release 4, in turn, 14.6, 15.9, 13.7 and 15.3 s. **The target of 11.4 s is missed, and the ranges overlap.**
+The fourth was traced. It cost 510 kB, so its limit is 6.1 s. The times are seconds from the start of the push.
+
+| Phase: start; half; 90%; last | Release 4 | 2f9840c77 |
+|---|---|---|
+| Push | Until 4.7 | Until 5.1 |
+| The site's plan | 3.6 to 5.7 | 3.4 to 5.4 |
+| Robots: descriptors arrive | 6.5; 8.5; 8.9; 9.4 | 5.8; 7.3; 7.7; 7.9 |
+| Robots: recipe arrives; is decoded | 7.1; 8.2; 8.4; 8.4 | 6.5; 7.5; 7.5; 7.5 |
+| Robots: segments arrive | 7.1; 10.9; 11.6; 11.8 | 6.5; 8.8; 9.7; 9.9 |
+| Robots: files are decoded or copied | 8.2; 13.4; 13.6; 13.6 | 7.5; 11.0; 11.4; 11.4 |
+| Robots: pages, commit, layers, state | 13.2; 14.6; 14.7; 14.7 | 11.0; 13.1; 13.2; 13.2 |
+| Start on one robot | Until 15.3 | Until 13.8 |
+
+| Seconds of each robot | Computing | On disk | Sending | Waiting, mostly for the tag and the plan | CPU seconds |
+|---|--:|--:|--:|--:|--:|
+| Release 4 | 5.8-6.2 | 0.2-0.4 | 0.2-0.3 | 7.8-8.2 | 14-16 |
+| 2f9840c77 | 6.2-6.6 | 0-0.2 | 0-0.1 | 6.3-6.6 | 17-18 |
+
+The files are complete 2.2 s sooner, but the step after them grew from 1.1 to 1.8 s. The last robots were last because of their commits.
+
+**Wrong guess:** that the early commit would end before the last file. It did on tmpfs and in one run on a disk. Here the commits of the four robots took 8.5 s in all, and ended 1.6 s after the last file.
+The robots share one ext4 without a journal, so each syncs all 5,400 files, and all wait for one lock to rename. Those syncs may also lower the writeback's rate. The runs of 15.8 and 14.3 s have no trace, so it is unknown whether they had the same cause.
+
+## What stands in the way
 
 | Obstacle | Measurement | What it would take |
 |---|---|---|
-| No bundle is encoded before the plan, nor the plan before the last file | 2.1 s of planning, 1.3 s of it reading files and their versions; then 3.6 s of encoding | Bundle keys that do not depend on the grouping of all files, which is a new plan format |
-| The three nodes share 32 cores | A 6 MB library takes 1.1 to 2.2 s beside 30 other bundles, and the 32 MB Go program 2.9 s | A machine for each node, or a faster codec. Neither was measured |
-| Segments are credited in the order of parts, one round trip after their descriptor | In the second build, bundles that were encoded at 6.9 s arrived at 10.0 s, behind a part that was encoded at 8.2 s. The uplink was nearly idle until then | Credits out of order, for an estimated 0.9 s. That changes what a new leader must withhold, and was not tried |
-| A robot has four bundles in progress, in order, and applies a peer's patch twice | The files are complete 1.5 s after the last segment | More temporary space, or less CPU time than a robot of 4 cores has to spare |
-| Pages, renames, layers and the final check follow the last file | 1.2 s | A recipe that names digests, which costs uplink bytes |
-| The lab's robots share inodes, so their stores cannot be sealed | A start takes 0.4 s | 12 GB of disk for each robot |
+| The commit of 5,400 files | 1.6 s after the last file | A trace of the slow runs, and a disk for each robot. With a journal, a commit needs one sync |
+| The push and the plan | No descriptor before 5.8 s, against 3.7 in the limit | See [the push](push-confirmation.md) |
+| The uplink | 2.1 s for 510 kB, beginning only after the first bundles are encoded | Encoding that ends before the tag moves |
+| A credit follows its descriptor | One round trip, 0.6 s, for every bundle that is not encoded with the plan | Credits for parts of unknown size. Nodes, edges and the window would all change; not tried |
+| A robot's CPU time rose | 57 decodings at the site instead of 42, and 3 CPU seconds more. On the loaded machine it was from 2% less to 29% more | Not separated from the nodes' use of the same cores |
+| The codec has no hot spot | Of 10 CPU seconds on a robot that shares its decoding, the largest function of the codec has 4%, and system calls 36% | Another codec, at a cost in bytes |
+| A robot applies a peer's patch twice | 0.45 CPU seconds | Storing the content instead costs about as much; not built |
+| The recipe takes 1.0 s to decode | It ends before most segments arrive | Nothing, until the rest is faster |
+| The lab's robots share inodes, so their stores cannot be sealed | A start takes 0.4 s, and looks up 170,000 files | 12 GB of disk for each robot |
+
+The builds cost 1.9 to 4.4 kB more than with release 4, or 0.69 to 1.04%. The cause was not found. Credits that are spread over time may need more packets and reports.
 
 The 1.2 GB image is bound by one file. In one traced build on 8 cores of a loaded machine, the robots were ready 2.75 s after the push: 0.2 s of planning, 1.3 s to encode
 the 20 MB Go program, 0.45 s on the uplink, 0.6 s to decode and copy it, and 0.2 s to sync. None of the changes above shortens that chain; only [a faster codec](encoding-latency.md) would.
