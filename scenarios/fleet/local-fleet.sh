@@ -50,6 +50,7 @@ mkdir markers
 wisp registry init --output-dir cluster "${init_flags[@]}" > /dev/null
 for name in "${names[@]}"; do
 	sh "start-$name"
+	timeout 60 ip netns exec "$name" sh -c 'until ss -Hltn sport = 7460 | grep -q .; do sleep 0.1; done' # A shard dials each gateway only once.
 done
 
 join_words() { tr ' ' , <<< "$*"; }
