@@ -38,7 +38,6 @@ func (s *Service) StartPrecomputation(listSiteVersions ListSiteVersionsFunc, lis
 	events := make(chan protocol.TagEvent, maxEventBatchLength)
 	s.tasks.startTask(func(ctx context.Context) { s.precomputeFirstPulls(ctx, &firstPulls) })
 	s.tasks.startTask(func(ctx context.Context) {
-		defer close(events)
 		for {
 			event, err := waitForTagUpdate(ctx)
 			if err != nil {
@@ -59,8 +58,12 @@ func (s *Service) StartPrecomputation(listSiteVersions ListSiteVersionsFunc, lis
 		}
 	})
 	s.tasks.startTask(func(ctx context.Context) {
-		for event := range events {
-			s.precomputeTags(ctx, takeLatestEvents(event, events))
+		for ctx.Err() == nil { // The sending task may never start, so its end is no signal.
+			select {
+			case event := <-events:
+				s.precomputeTags(ctx, takeLatestEvents(event, events))
+			case <-ctx.Done():
+			}
 		}
 	})
 }
