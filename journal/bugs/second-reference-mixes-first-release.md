@@ -6,9 +6,10 @@
 
 **Cause.** Version names were withheld by reference, but all references share them.
 
-**Fix.** No reference names the ready or active version of one whose starts are refused. A reference with a directory owns the names that it shares, so the registration after its rename adds them.
+**Failed attempt.** In 8cc5f435, no reference named the ready or active version of one whose starts are refused. An independent model's test then moved two tags to one healthy release, without any fault.
+The reference with the directory was waiting for its first files, so the other's hook found no version name, and the release was rejected for good, in 5 of 5 runs.
+That takes only plain use. The mix takes an empty store beside old files, and `wisp verify --before-start` refuses it. The change was therefore reverted, and the bug is open.
 
-**Cost.** Meanwhile the other reference starts only by its tags, and its hook fails if it needs a version name. If it has the release first, its names remain until the registration
-that follows the first reference's pull; `wisp verify --before-start` fails in that interval.
+**Not tried.** The other reference's hook and health check could wait for the names, as for an activation window. A directory without old files could keep its names.
 
-**Test.** `TestSecondReferenceGivesNoVersionNamesBeforeTheFiles`.
+**Test.** `TestKnownIssueSecondReferenceGivesVersionNamesBeforeTheFiles`.

@@ -106,13 +106,3 @@ func (s *state) getStartImage(reference string) Image {
 	}
 	return s.Pointers[reference].Active
 }
-
-// listVersionsWithoutFiles returns the ready and active versions of the references whose starts are refused, in a stable order.
-func (s *state) listVersionsWithoutFiles() (versions []object.Digest) {
-	for _, reference := range slices.Sorted(maps.Keys(s.publishedImages)) {
-		if p := s.Pointers[reference]; s.publishedImages[reference] == (Image{}) {
-			versions = append(versions, p.Current.Version, p.Active.Version)
-		}
-	}
-	return versions
-}

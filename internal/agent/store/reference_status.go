@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/wisp-registry/wisp/internal/object"
 )
 
 // ReferenceStatus is a Pointer and what follows from the rest of the store's state.
@@ -39,10 +37,6 @@ type ReferenceStatus struct {
 	IsHealthCheckPending bool
 	// ActiveFailure is as in protocol.ImageStatus.
 	ActiveFailure string
-
-	hasDirectory bool
-	// versionsWithoutFiles is the result of listVersionsWithoutFiles, which covers all references.
-	versionsWithoutFiles []object.Digest
 }
 
 // NeedsStep reports whether the hook or the health check of the active image is due, and may run.
@@ -102,8 +96,6 @@ func (s *state) describeReference(reference string) ReferenceStatus {
 	status := ReferenceStatus{Pointer: p, Selected: s.selectActive(p), HealthFailure: p.findRejection(p.Current)}
 	status.CurrentRefusal, status.ActiveRefusal = s.checkEligibility(p.Current), s.checkEligibility(p.Active)
 	status.StartImage = s.getStartImage(reference)
-	_, status.hasDirectory = s.Directories[reference]
-	status.versionsWithoutFiles = s.listVersionsWithoutFiles()
 	status.IsStartImageUsable = s.isUsableFallback(&p, status.StartImage)
 	status.ChangeConditions = s.listChangeConditions(status.Selected, s.selectExemption(p, status.Selected))
 	status.StepConditions = s.listConditions(reference, p.getStepExemption())
