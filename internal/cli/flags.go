@@ -64,7 +64,7 @@ func loadClientConfig(command *cobra.Command) (client.Config, error) {
 // loadCommandConfig is loadRegistryConfig for a command without an enrollment, which would tell it of removed nodes.
 func loadCommandConfig(command *cobra.Command) (client.Config, error) {
 	config, err := loadRegistryConfig(command)
-	config.IsCommand, config.QueriesRemovals = true, true
+	config.IsCommand, config.RemovalQueryTimeout = true, client.DefaultRemovalQueryTimeout
 	if revoked := openRevokedNodes(getSetting(command, "ca-file"), config.Endpoints); revoked != nil {
 		config.VerifyNode, config.RecordRevokedNodes = revoked.verifyNode, revoked.recordNumbers
 	}

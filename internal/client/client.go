@@ -37,8 +37,9 @@ type Config struct {
 	VerifyNode func(*x509.Certificate) error
 	// RecordRevokedNodes, unless nil, receives the revoked key numbers that a core node states in a response.
 	RecordRevokedNodes func(keyNumbers []int)
-	// QueriesRemovals asks the other endpoints whether a node was removed, before that node gets a request.
-	QueriesRemovals bool
+	// RemovalQueryTimeout, unless zero, is how long beyond their round trips the other endpoints may take to answer whether a node
+	// was removed, before that node gets a request.
+	RemovalQueryTimeout time.Duration
 	// ProtectsAdminToken keeps Token from edges unless a core node attests that it is no admin token.
 	ProtectsAdminToken bool
 	// LoginIssuer, unless nil, applies that protection to a login instead, whose ID token or code an edge could exchange
@@ -110,7 +111,7 @@ func newOrderedClient(config Config) (*Client, error) {
 	}
 
 	client := &Client{endpoints: endpointList{lookupHost: net.DefaultResolver.LookupHost}}
-	if config.QueriesRemovals {
+	if config.RemovalQueryTimeout > 0 {
 		config.removalCheck = &removalCheck{endpoints: &client.endpoints}
 	}
 	client.config, client.path = config, dialOptions{config: config}

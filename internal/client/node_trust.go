@@ -33,17 +33,14 @@ func (c *connection) sendCheckedRequest(request *http.Request) (*http.Response, 
 	if err != nil {
 		return nil, err
 	}
-	config.RecordRevokedNodes(parseRevokedNumbers(response.Header))
-	return response, nil
-}
-
-func parseRevokedNumbers(header http.Header) (keyNumbers []int) {
-	for text := range strings.SplitSeq(header.Get(protocol.RevokedNodesHeader), ",") {
+	var keyNumbers []int
+	for text := range strings.SplitSeq(response.Header.Get(protocol.RevokedNodesHeader), ",") {
 		if number, err := strconv.Atoi(text); err == nil {
 			keyNumbers = append(keyNumbers, number)
 		}
 	}
-	return keyNumbers
+	config.RecordRevokedNodes(keyNumbers)
+	return response, nil
 }
 
 func (c *connection) sendAttestedRequest(request *http.Request) (*http.Response, error) {

@@ -5,11 +5,10 @@ package client
 // that the node is current outweighs all others. If none answers, the node may be the last one, and is accepted.
 
 import (
-	"bytes"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -20,8 +19,8 @@ import (
 const (
 	// maxRemovalQueryCount covers the other nodes of a cluster of five.
 	maxRemovalQueryCount = 4
-	// removalQueryTimeout is added to the round trips of a query.
-	removalQueryTimeout = time.Second
+	// DefaultRemovalQueryTimeout is the Config.RemovalQueryTimeout of commands. It delays one only if no other endpoint denies a removal.
+	DefaultRemovalQueryTimeout = time.Second
 )
 
 // removalCheck is safe for concurrent use.
@@ -58,7 +57,7 @@ func (r *removalCheck) checkConnection(ctx context.Context, dialed *connection) 
 
 // isRemoved reports whether some of targets list number as revoked, and none denies that.
 func isRemoved(ctx context.Context, dialed *connection, number int, targets []target) (isListed bool) {
-	ctx, cancel := context.WithTimeout(ctx, removalQueryTimeout+4*dialed.getRoundTrip())
+	ctx, cancel := context.WithTimeout(ctx, dialed.options.config.RemovalQueryTimeout+4*dialed.getRoundTrip())
 	defer cancel()
 	type answer struct {
 		revokedNumbers []int
@@ -81,32 +80,28 @@ func isRemoved(ctx context.Context, dialed *connection, number int, targets []ta
 	return isListed
 }
 
-// queryRevokedNumbers sends no token. It fails unless destination is a core node that states its numbers, and has another one than excludedNumber.
+// queryRevokedNumbers sends no token. It fails unless a core node attests its numbers, and neither that node nor destination has excludedNumber.
 func (o dialOptions) queryRevokedNumbers(ctx context.Context, destination target, excludedNumber int) ([]int, error) {
+	verifyNode := o.config.VerifyNode
 	o.config.edgeGuard, o.config.removalCheck = nil, nil
+	o.config.VerifyNode = func(leaf *x509.Certificate) error {
+		if protocol.ParseKeyNumber(leaf) == excludedNumber {
+			return fmt.Errorf("expected another key number than %d", excludedNumber)
+		}
+		if verifyNode == nil {
+			return nil
+		}
+		return verifyNode(leaf)
+	}
 	other, err := o.dialConnection(ctx, destination)
 	if err != nil {
 		return nil, err
 	}
 	defer other.close(context.Canceled)
-	if isEdgeConnection(other.tlsState) || protocol.ParseKeyNumber(other.tlsState.PeerCertificates[0]) == excludedNumber {
-		return nil, errors.New("expected another core node")
-	}
 
-	// This public route needs a quorum, so a node that is cut off from the removal does not answer.
-	body := bytes.NewReader(protocol.Marshal(protocol.CredentialQuery{}))
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, other.baseURL+protocol.ClassifyCredential.Path, body)
-	if err != nil {
-		return nil, err
+	class, err := other.classifyCredential(ctx, protocol.CredentialQuery{})
+	if err == nil && !class.HasRevokedNumbers {
+		err = errors.New("the node has a revoked key itself")
 	}
-	request.Header.Set(protocol.RevokedNodesHeader, "?")
-	response, err := other.http.RoundTrip(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK || response.Header.Values(protocol.RevokedNodesHeader) == nil {
-		return nil, errors.New("the node has no quorum, or is of an earlier release")
-	}
-	return parseRevokedNumbers(response.Header), nil
+	return class.RevokedNumbers, err
 }

@@ -43,6 +43,10 @@ type CredentialClass struct {
 	IsAdmin bool `cbor:"2,keyasint,omitempty"`
 	// IsUnknown means that the registry has no token with the hash.
 	IsUnknown bool `cbor:"3,keyasint,omitempty"`
+	// RevokedNumbers are those of RevokedNodesHeader, in a form that an edge can relay but not forge.
+	RevokedNumbers []int `cbor:"4,keyasint,omitempty"`
+	// HasRevokedNumbers is false if the node would omit that header.
+	HasRevokedNumbers bool `cbor:"5,keyasint,omitempty"`
 }
 
 // ErrUnknownToken refuses a token of which the registry has no record.

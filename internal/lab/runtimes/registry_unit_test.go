@@ -36,6 +36,8 @@ func (f *fixture) installRegistryUnit(nodeDirectory string) {
 	replacer := strings.NewReplacer("/etc/wisp", machineRoot+"/etc", "/var/lib", machineRoot+"/lib", "/usr/bin/wisp", machineRoot+"/wisp", "-o wisp-registry", "")
 	f.writeFile("units/registry.service", replacer.Replace(hostSettingsPattern.ReplaceAllString(string(unit), "")))
 	require.NoError(f.t, os.CopyFS(f.directory+"/etc/node", os.DirFS(nodeDirectory)))
+	// The node is on another machine than the permit's original, which the unit could overwrite if TMPDIR is below /dev.
+	require.NoError(f.t, os.Remove(filepath.Join(nodeDirectory, "first-start-permit")))
 	f.runProgram("cp", f.prefixes["wisp"][0], "wisp")
 
 	// StateDirectory is below the first variable until systemd 253, and then below the second.

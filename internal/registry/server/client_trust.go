@@ -45,6 +45,18 @@ func (n *Node) addTrustHeaders(next http.Handler) http.Handler {
 	})
 }
 
+// classifyCredential implements protocol.ClassifyCredential. It needs a quorum, so a node that is cut off from a removal does not deny it.
+func (n *Node) classifyCredential(ctx context.Context, query protocol.CredentialQuery) (protocol.CredentialClass, error) {
+	if err := n.Metadata.Nodes.SyncRevokedKeys(ctx); err != nil {
+		return protocol.CredentialClass{}, err
+	}
+	class, err := n.Metadata.Tokens.ClassifyCredential(ctx, query)
+	if class.HasRevokedNumbers = n.checkOwnKey() == nil; class.HasRevokedNumbers {
+		class.RevokedNumbers = n.Metadata.Nodes.ListRevokedNumbers()
+	}
+	return class, err
+}
+
 func (n *Node) serveAttested(next http.Handler, writer http.ResponseWriter, request *http.Request) {
 	response := &bufferedResponse{ResponseWriter: writer, status: http.StatusOK}
 	next.ServeHTTP(response, request)

@@ -12,6 +12,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -110,7 +111,7 @@ func TestRemovalQueryLeavesTheEdgesCertificateOnItsConnection(t *testing.T) {
 		for range 16 { // Each client has another order of the endpoints.
 			registry, err := client.New(client.Config{
 				Endpoints: append([]string{edge, edge, edge}, cluster.Endpoints...), Token: token, Roots: cluster.Roots,
-				ProtectsAdminToken: true, IsCommand: true, QueriesRemovals: true,
+				ProtectsAdminToken: true, IsCommand: true, RemovalQueryTimeout: time.Minute,
 			})
 			require.NoError(t, err)
 			_, err = client.Call(t.Context(), registry, protocol.ListTags, protocol.ListRequest{})
@@ -199,8 +200,15 @@ func startRemovedMachine(t *testing.T) (cluster *servertest.Cluster, endpoint st
 		require.NoError(t, node.Metadata.Nodes.SyncRevokedKeys(t.Context()))
 	}
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		hasSeenToken.CompareAndSwap(false, request.Header.Get("Authorization") != "")
-		writer.Header().Set(protocol.RevokedNodesHeader, "1,2,3")
+		hasSeenToken.CompareAndSwap(false, strings.Contains(request.Header.Get("Authorization"), cluster.AdminToken))
+		if request.URL.Path == protocol.ClassifyCredential.Path {
+			body := protocol.Marshal(protocol.CredentialClass{RevokedNumbers: []int{1, 2, 3}, HasRevokedNumbers: true})
+			attestation, err := removed.credentials.AttestResponse(protocol.AttestedResponse{Path: request.URL.Path, Nonce: request.Header.Get(protocol.AttestationNonceHeader), Body: body})
+			assert.NoError(t, err)
+			writer.Header().Set(protocol.AttestationHeader, attestation)
+			_, _ = writer.Write(body)
+			return
+		}
 		protocol.WriteError(writer, protocol.Errorf(protocol.CodeForbidden, "removed"))
 	}))
 	server.TLS, server.EnableHTTP2, server.Config.ErrorLog = removed.credentials.NewServerTLSConfig(), true, log.New(io.Discard, "", 0)
@@ -210,7 +218,7 @@ func startRemovedMachine(t *testing.T) (cluster *servertest.Cluster, endpoint st
 }
 
 func listTagsWithoutState(t *testing.T, cluster *servertest.Cluster, endpoints ...string) error {
-	registry, err := client.New(client.Config{Endpoints: endpoints, Token: cluster.AdminToken, Roots: cluster.Roots, IsCommand: true, QueriesRemovals: true})
+	registry, err := client.New(client.Config{Endpoints: endpoints, Token: cluster.AdminToken, Roots: cluster.Roots, IsCommand: true, RemovalQueryTimeout: time.Minute})
 	require.NoError(t, err)
 	defer registry.Close()
 	_, err = client.Call(t.Context(), registry, protocol.ListTags, protocol.ListRequest{})
@@ -224,6 +232,40 @@ func TestCommandWithoutStateLearnsOfARemovalFromItsOtherEndpoints(t *testing.T) 
 		require.NoError(t, listTagsWithoutState(t, cluster, removed, removed, cluster.Endpoints[0], cluster.Endpoints[1]))
 	}
 	require.False(t, hasSeenToken.Load())
+}
+
+func TestCommandWithoutStateLearnsOfARemovalThroughAnEdge(t *testing.T) {
+	t.Parallel()
+	cluster, removed, hasSeenToken := startRemovedMachine(t)
+	edge := cluster.AddEdge("edge1").Endpoint
+	for range 16 {
+		require.NoError(t, listTagsWithoutState(t, cluster, removed, removed, edge))
+	}
+	require.False(t, hasSeenToken.Load())
+}
+
+func TestEdgeCannotReportACoreNodeAsRemoved(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	edge := startModifiedEdge(t, cluster, func(keys *credentials.Node, _ http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != protocol.ClassifyCredential.Path {
+				protocol.WriteError(writer, protocol.Errorf(protocol.CodeForbidden, "expected only queries"))
+				return
+			}
+			body := protocol.Marshal(protocol.CredentialClass{RevokedNumbers: []int{1}, HasRevokedNumbers: true})
+			attestation, _ := keys.AttestResponse(protocol.AttestedResponse{Path: request.URL.Path, Nonce: request.Header.Get(protocol.AttestationNonceHeader), Body: body})
+			writer.Header().Set(protocol.AttestationHeader, attestation)
+			_, _ = writer.Write(body)
+		})
+	})
+	registry, err := client.New(client.Config{
+		Endpoints: []string{edge, cluster.Endpoints[0]}, Token: cluster.AdminToken, Roots: cluster.Roots, ProtectsAdminToken: true, IsCommand: true, RemovalQueryTimeout: time.Minute,
+	})
+	require.NoError(t, err)
+	defer registry.Close()
+	_, err = client.Call(t.Context(), registry, protocol.ListTags, protocol.ListRequest{})
+	require.NoError(t, err)
 }
 
 // The command has the inputs that it had before the removal, or that it has beside the last node of a forced quorum.

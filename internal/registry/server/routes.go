@@ -31,7 +31,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 		return access.SelectAllowed(ctx, images, func(image protocol.ImageInfo) string { return image.Repository }), err
 	})
 	access.Register(router, protocol.CreateToken, store.Tokens.CreateToken)
-	access.Register(router, protocol.ClassifyCredential, store.Tokens.ClassifyCredential)
+	access.Register(router, protocol.ClassifyCredential, n.classifyCredential)
 	access.Register(router, protocol.ConfirmTokens, store.Backups.ConfirmTokens)
 	access.Register(router, protocol.RevokeToken, withEmptyResponse(store.Tokens.RevokeToken))
 	access.Register(router, protocol.ListTokens, func(ctx context.Context, _ protocol.Empty) ([]protocol.TokenInfo, error) {
