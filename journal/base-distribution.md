@@ -60,7 +60,7 @@ The download used to follow the leader's copy, so that no uplink byte depended o
 | Elect a robot that has the bases | Not built: the bases are known only after the plan, and releases 3 and 4 would rank differently |
 | **One window until the copy has ended** | Chosen. It holds the 280 to 670 kB of a typical build, and equals what a leader's failure may cost |
 
-The limit counts what the site has of the plan, not what one leader has requested, so takeovers do not add up. A larger update [waits with a reason, and gets another leader after a minute](bugs/leader-without-bases-stalls-site.md).
+The limit counts what the site has of the plan, not what one leader has requested, so takeovers do not add up. A larger update [waits, with a reason in the status](bugs/leader-without-bases-stalls-site.md).
 
 The overlap had three consequences that needed code:
 

@@ -6,8 +6,8 @@
 
 **Cause.** Bundles were requested only after that copy, so that none could lose its base.
 
-**Fix.** The leader [requests one window during the copy](../base-distribution.md#downloading-during-the-copy), which holds a typical build. If a larger update waits for 10 s, the status says why. After a minute the leader yields.
+**Fix.** The leader [requests one window during the copy](../base-distribution.md#downloading-during-the-copy), which holds a typical build. If a larger update waits for 10 s, the status says why. The wait itself remains a known issue, because [a yield did harm](base-copy-moves-update-to-modem.md).
 
-**Cost.** If every robot with the bases fails during the copy, up to 960 KiB have crossed in vain. A yield counts among the two that a site allows its slow leaders in an hour.
+**Cost.** If every robot with the bases fails during the copy, up to 960 KiB have crossed in vain.
 
-**Test.** `TestSimulatedLeaderDownloadsOneWindowWhileItCopiesBases`, `TestSimulatedLeaderThatCopiesBasesSlowlyYields`, `TestSimulatedFaultsDuringCopiesOfBasesCostOneWindowEach`.
+**Test.** `TestSimulatedLeaderDownloadsOneWindowWhileItCopiesBases`, `TestSimulatedFaultsDuringCopiesOfBasesCostOneWindowEach`.

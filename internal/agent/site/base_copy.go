@@ -12,12 +12,8 @@ import (
 // A leader that lacks the bases of a plan copies them from its peers in an OpenPlan. The bundles are useless if those peers leave
 // before that ends, so the site gets at most WindowSize of them meanwhile: what the failure of a leader may cost too.
 
-const (
-	// baseWaitReportDelay is how long a download waits for that copy before it has a Stall.
-	baseWaitReportDelay = 10 * time.Second
-	// maxBaseWait is how long it waits before the leader counts as slow.
-	maxBaseWait = time.Minute
-)
+// baseWaitReportDelay is how long a download waits for that copy before it has a Stall.
+const baseWaitReportDelay = 10 * time.Second
 
 // isCopyingBases reports whether the running job of d is an OpenPlan that needs files from peers.
 func (l *leader) isCopyingBases(d *download) bool {
@@ -50,8 +46,8 @@ func limitBytesDuringCopy(next demand, freeBytes int64) int64 {
 	return min(freeBytes, max(0, WindowSize-p.state.countBundleBytes(p.held.Union(p.inFlight).Union(p.withheld))))
 }
 
-// measureBaseWaits records since when each download has waited only for the copy of its bases. Another robot takes over after
-// maxBaseWait, because the cause may be this robot's LAN link.
+// measureBaseWaits records since when each download has waited only for the copy of its bases. The leader keeps the lease: it
+// cannot tell whether a peer has an uplink, and a yield would restart the copy.
 func (l *leader) measureBaseWaits() {
 	for _, d := range l.downloads {
 		p := d.progress
@@ -60,10 +56,6 @@ func (l *leader) measureBaseWaits() {
 			continue
 		}
 		d.baseWaitTime = cmp.Or(d.baseWaitTime, l.now)
-		if l.view.hasFasterCandidate() && l.isDue(d.baseWaitTime+maxBaseWait) {
-			l.isSlow = true
-			l.isDue(l.now + time.Millisecond) // The next step yields.
-		}
 	}
 }
 

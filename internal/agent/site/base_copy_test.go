@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -69,13 +70,24 @@ func TestSimulatedLeaderDownloadsOneWindowWhileItCopiesBases(t *testing.T) {
 	}
 }
 
-func TestSimulatedLeaderThatCopiesBasesSlowlyYields(t *testing.T) {
+// The leader may have the site's only unmetered uplink, or its only one.
+func TestSimulatedLeaderKeepsTheLeaseDuringALongCopyOfBases(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
-		s := startDownloadWithoutBases(seed, time.Hour)
-		require.Less(t, s.advanceUntilReady(t, s.robots[1:]...), 100*time.Second, "seed %d", seed)
+		s := startDownloadWithoutBases(seed, 3*time.Minute)
+		s.advanceBy(3 * time.Minute)
+		s.advanceUntilReady(t, s.robots...)
+		require.EqualValues(t, 1, s.registry.record.Epoch, "seed %d", seed)
 		require.Zero(t, s.repeatedCount, "seed %d", seed)
 	}
+}
+
+func TestKnownIssueLeaderThatCopiesBasesSlowlyStallsItsSite(t *testing.T) {
+	t.Parallel()
+	s := startDownloadWithoutBases(0, time.Hour)
+	s.advanceBy(10 * time.Minute)
+	follower := s.robots[1]
+	testenv.ExpectFailure(t, slices.Contains(follower.ready, firstImage), follower.published.StallReason)
 }
 
 // The copies are no longer than an idle uplink may last, so the limits of the other schedules apply.
