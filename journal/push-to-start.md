@@ -95,7 +95,7 @@ The changes were traced with one node on a machine with a load average of 40 to 
 | Small bundles are credited ahead of one without a descriptor | Last descriptor to last segment, three builds on tmpfs | 1.90, 1.37, 1.30 s | 0.72, 0.72, 1.44 s |
 | All small descriptors are requested with the first 8; the plan does not wait 0.4 s for a large first delta | Plan computed to last descriptor, in the table below | 3.7 s | 2.6 s, with faster encoding |
 | A robot starts the bundles that have arrived, and decodes alone while an earlier descriptor is missing | Last segment to last file, below | 1.8 s | 1.5 s |
-| Commits run in the background, and one starts when 128 files remain | The commit after the last file, one loaded run each | 0.87 s | 0.20 s. **Not confirmed below** |
+| Commits run in the background, and one starts when 128 files remain | The commit after the last file, one loaded run each | 0.87 s | 0.20 s. **Not confirmed below; the early commit is removed** |
 | Only the missing pages of the manifest are written | Bytes that a robot writes, below | 587-633 MB | 557-579 MB |
 
 The fixes of safety since release 4 did not slow a start: `wisp run` of the 12 GB image took 0.31 to 0.40 s before and 0.30 to 0.43 s after them, in five alternating runs, with 210,292 and 210,587 system calls.
@@ -126,6 +126,7 @@ The files are complete 2.2 s sooner, but the step after them grew from 1.1 to 1.
 
 **Wrong guess:** that the early commit would end before the last file. It did on tmpfs and in one run on a disk. Here the commits of the four robots took 8.5 s in all, and ended 1.6 s after the last file.
 The robots share one ext4 without a journal, so each syncs all 5,400 files, and all wait for one lock to rename. Those syncs may also lower the writeback's rate. The runs of 15.8 and 14.3 s have no trace, so it is unknown whether they had the same cause.
+The early commit of 2c322069 was therefore removed, since no run on an idle machine showed a gain. The four builds were not repeated without it, so it is not proven to be the cause.
 
 ## What stands in the way
 

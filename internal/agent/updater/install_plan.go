@@ -22,9 +22,6 @@ const (
 	abandonTimeout = time.Second
 	// replicationTimeout is how long it waits for one that a peer stores, if it could copy the files instead.
 	replicationTimeout = 15 * time.Second
-	// finalCommitFileCount is the number of files that remain to be decoded when the others are committed. A commit takes time
-	// for each file, and the last ones of a build are large executables.
-	finalCommitFileCount = 128
 )
 
 // applyPlan decodes a plan into output while its segments arrive.
@@ -148,9 +145,6 @@ func (i *installation) decodeUpdate(ctx context.Context, update *recipe.Update, 
 	sink, err := output.reserveSpace(ctx, usage)
 	if err != nil {
 		return err
-	}
-	if fileCount := usage.files.Inodes; fileCount >= 2*finalCommitFileCount {
-		sink.earlyCommitCount = fileCount - finalCommitFileCount
 	}
 	i.decodedPlans.Store(source.ID(), usage)
 	defer i.decodedPlans.Delete(source.ID())

@@ -82,9 +82,7 @@ func (s spaceUsage) buildRequest() store.SpaceRequest {
 type reservedSink struct {
 	workspace            *workspace
 	byteCount, fileCount atomic.Int64
-	// earlyCommitCount, unless zero, is the fileCount at which the workspace starts a commit.
-	earlyCommitCount int64
-	release          func()
+	release              func()
 }
 
 // reserveSpace returns the sink for the files of usage. The caller must call its release function.
@@ -114,9 +112,7 @@ func (w *workspace) reserveSpace(ctx context.Context, usage spaceUsage) (*reserv
 
 // PutObject implements object.Sink.
 func (s *reservedSink) PutObject(ctx context.Context, content io.Reader) (object.Info, error) {
-	if s.fileCount.Add(1) == s.earlyCommitCount {
-		s.workspace.StartCommit(ctx)
-	}
+	s.fileCount.Add(1)
 	meter := &allocationMeter{HashingReader: object.NewHashingReader(content), byteCount: &s.byteCount}
 	info, err := s.workspace.PutObject(ctx, meter)
 	s.byteCount.Add(store.ComputeSpace([]int64{info.Size}).Bytes - info.Size)
