@@ -3,11 +3,15 @@ package localcluster_test
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/credentials"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 )
 
@@ -93,6 +97,27 @@ func TestKnownIssueRestoreRevokesNoMachineOfTheOldCluster(t *testing.T) {
 	_, err := cluster.restoreWithKeysFrom(oldDirectory, backupDirectory)
 	require.NoError(t, err)
 	testenv.ExpectFailure(t, !cluster.canSignTags(server.ClusterDirectory(oldDirectory), "node1"), "robots accept the tags of the old machine")
+}
+
+func TestKnownIssueMachineOfTheOldClusterRevokesTheRestoredNode(t *testing.T) {
+	t.Parallel()
+	root, backupDirectory := t.TempDir(), t.TempDir()
+	cluster, oldDirectory := startCluster(t, root, "--nodes", "1"), filepath.Join(root, "config")
+	cluster.requireSuccess("backup", "create", backupDirectory)
+	directory, err := cluster.restoreWithKeysFrom(oldDirectory, backupDirectory)
+	require.NoError(t, err)
+	trust, err := client.Call(t.Context(), cluster.newClient(), protocol.GetTrust, protocol.Empty{})
+	require.NoError(t, err)
+	old, err := credentials.LoadNode(filepath.Join(oldDirectory, "node1"), trust.ClusterID)
+	require.NoError(t, err)
+	require.True(t, cluster.canSignTags(server.ClusterDirectory(directory), "node1"))
+
+	keys := slices.DeleteFunc(trust.ListNodeKeys(), func(key protocol.NodeKey) bool { return key.Number == old.KeyNumber })
+	list := protocol.Sign(old.Signer, protocol.RevocationList{Site: "depot", NodeKeys: keys})
+	_, returnErr := client.Call(t.Context(), cluster.newClient(), protocol.ReturnRevocations, []protocol.Signed[protocol.RevocationList]{list})
+	_, statusErr := cluster.runWisp("cluster", "status")
+	t.Log(returnErr, statusErr)
+	testenv.ExpectFailure(t, statusErr == nil, "the old machine's list revokes the restored node's key")
 }
 
 // The next restore from the same copy of the secrets gets exactly these keys.

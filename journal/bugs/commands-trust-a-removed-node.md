@@ -23,4 +23,16 @@ The same holds for the key that would sign a revocation list for such clients.
 An empty file for each revoked number and endpoint. If a restore from outdated secrets repeats a revoked number, the user deletes the directory that the error names.
 A removed machine that a command reaches first can make it refuse current nodes in the same way.
 
+Median (maximum) milliseconds without and with the query, run alternately on loopback on a loaded machine; 10 runs with three endpoints, 3 with two:
+
+| Endpoints | `push` without | `push` with | `tag set` without | `tag set` with |
+|---|---|---|---|---|
+| Three, all up | 136 (217) | 164 (217) | 120 (164) | 117 (163) |
+| Three, one down | 127 (153) | 125 (180) | 53 (65) | 61 (73) |
+| Three, one hung | 66 (347) | 85 (346) | 95 (348) | 95 (334) |
+| Two, one down | 70 (100) | 95 (96) | 66 (101) | 56 (59) |
+| Two, one hung | 340 (392) | 1,405 (1,462) | 391 (456) | 1,373 (1,443) |
+
+In the last row, the command cannot tell the hung node from a current one that is about to report the other's removal.
+
 **Test.** `TestCommandsSendNoTokenToAReplacedMachine`, `TestCommandWithoutStateLearnsOfARemovalFromItsOtherEndpoints`. `TestKnownIssueRemovedMachineAtTheOnlyAnsweringEndpointGetsTheToken` shows the limit.

@@ -15,6 +15,9 @@ rarely a stolen one. The same holds for the withdrawals that robots return, and 
 **Second attempt (df779d95), reverted.** The confirmation superseded the old keys: robots, archives and commands treated them as revoked, but the registry still accepted the certificates, lists and records that they have signed.
 That voided all archives at each restore, and [a later restore with earlier directories or secrets reached no robot](restore-into-superseded-keys.md).
 
+A later test found that attempt incomplete too: the registry applied a list of a superseded key in full, so an old machine could revoke the current nodes. It still can. Limiting such lists as for removed nodes
+needs the registry to know the old keys, and a restore into the existing directories has no old keys at all.
+
 **Not tried.** An option of `backup confirm` with which the operator states that the old directories will never be used again.
 
 **What no fix can cover.** By the argument above, an old machine can still pose as a robot that the snapshot lacks: it can read that site's images, and return revocations.
@@ -40,5 +43,5 @@ second root of trust beside the chain of key changes, in enrollments, archives a
 
 `cluster remove` and `replace` name it. Making `cluster status` fail until then would protect nothing, and would break the health check between the rotation's own restarts.
 
-**Test.** `TestKnownIssueRestoreRevokesNoMachineOfTheOldCluster`, `TestRobotOutlastsARepeatedRestoreThatAnotherRobotReports`,
+**Test.** `TestKnownIssueRestoreRevokesNoMachineOfTheOldCluster`, `TestKnownIssueMachineOfTheOldClusterRevokesTheRestoredNode`, `TestRobotOutlastsARepeatedRestoreThatAnotherRobotReports`,
 `TestKnownIssueUnusedDirectoryForARestoreCanSignTags`, `TestKnownIssueRemovedNodeOfRelease3KeepsTheSharedKey`, `TestClusterOfRelease3GetsOwnKeysWithItsFirstRotation`.
