@@ -22,13 +22,14 @@ func TestEachCreditStatesTheBytesThatNoEarlierOneHasRequested(t *testing.T) {
 	}
 }
 
-func TestSmallBundlePrecedesAnEarlierOneWithoutADescriptor(t *testing.T) {
+// A credit for each arriving descriptor would cost about 1% of a build in reports and pings.
+func TestBundlesWaitForAnEarlierOneWithoutADescriptor(t *testing.T) {
 	t.Parallel()
-	for size, expectedParts := range map[int64][]int{segmentSize: {2, 3}, site.WindowSize: nil} {
+	for firstSize, expectedParts := range map[int64][]int{segmentSize: {1, 2, 3}, -1: nil} {
 		m, described := newTestLeader(nil, newRequester("a", testTarget)), testPlan.describe()
 		decision := m.stepAt(0)
 		m.Plans[described.ID] = site.PlanState{
-			Plan: described, PartSizes: []int64{0, -1, size, size}, Copies: map[string]site.Copy{"a": {Present: protocol.NewPartSet(0, 1)}},
+			Plan: described, PartSizes: []int64{0, firstSize, segmentSize, segmentSize}, Copies: map[string]site.Copy{"a": {Present: protocol.NewPartSet(0, 1)}},
 		}
 		decision = m.finishAction(t, decision, site.Result{Plan: described.ID})
 		require.IsType(t, site.OpenPlan{}, decision.Actions[0].Operation)

@@ -110,17 +110,11 @@ func (l *leader) findOldestDemand(demands []demand) demand {
 	})
 }
 
-// findCreditableRange returns the next segments of a demand, if they may be requested now. Small bundles precede an earlier one
-// that the registry is still encoding. Large ones would occupy the window, and delay the segments that robots decode first.
+// findCreditableRange returns the next segments of a demand, if they may be requested now.
 func (next demand) findCreditableRange() (protocol.SegmentRange, bool) {
-	p, skippedCount := next.download.progress, 0
+	p := next.download.progress
 	for segments := range next.segments.Intersection(p.listRequestable()).Ranges(p.state.PartSizes) {
-		if size := p.state.PartSizes[segments.Part]; size >= 0 {
-			return segments, next.allowsPart(segments.Part) && (skippedCount == 0 || size <= maxSmallPartSize)
-		}
-		if skippedCount++; segments.Part == 0 || skippedCount == smallPartLookahead {
-			break
-		}
+		return segments, next.allowsPart(segments.Part) && p.state.PartSizes[segments.Part] >= 0
 	}
 	return protocol.SegmentRange{}, false
 }
