@@ -64,7 +64,7 @@ The limit counts what the site has of the plan, not what one leader has requeste
 
 The overlap had three consequences that needed code:
 
-- A plan's review had waited for the running job. It now interrupts the copy, because credits resume 30 s after a plan is outdated.
+- A plan's review waits for the copy, but credits resume 30 s after a plan is outdated. Such a plan therefore gets none until the copy ends. Interrupting the copy instead [could stall an update without end](bugs/other-updates-restart-base-copy.md).
 - A `wisp pull` without an agent exits once it has the image, so it does not count as a holder of the bases.
 - The holder now finishes first, which ends the download. That cancelled the leader's copy and lost its partly received files, so a copy that the installation awaits continues.
 

@@ -160,9 +160,6 @@ func (l *leader) stepAdmission(d *download) {
 		} else if isOutdated {
 			p.pauseEndTime = cmp.Or(p.pauseEndTime, l.now+maxReviewPause)
 		}
-		if l.mayDownloadDuringCopy(d) { // The copy may outlast the pause. It continues after the review.
-			l.abandonActions(d)
-		}
 		if !d.hasJob {
 			l.startReview(d, claims)
 		}

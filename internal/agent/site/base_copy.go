@@ -28,9 +28,9 @@ func (l *leader) listLackedBases(d *download) []object.Digest {
 }
 
 // mayDownloadDuringCopy reports whether the leader copies the bases of d, and each is an image of a peer that is expected to stay.
-// A transient peer exits as soon as it has decoded the plan.
+// A transient peer exits as soon as it has decoded the plan. A paused plan waits for its review, which follows the copy.
 func (l *leader) mayDownloadDuringCopy(d *download) bool {
-	return l.isCopyingBases(d) && !slices.ContainsFunc(l.listLackedBases(d), func(base object.Digest) bool {
+	return l.isCopyingBases(d) && d.progress.getPauseEndTime() == 0 && !slices.ContainsFunc(l.listLackedBases(d), func(base object.Digest) bool {
 		return !slices.ContainsFunc(l.view[1:], func(peer Member) bool {
 			return peer.HasManifest(base) && !peer.IsTransient && !peer.IsSuspect && !peer.IsDistrusted && peer.ReadFailure == ""
 		})

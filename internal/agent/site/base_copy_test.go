@@ -128,11 +128,25 @@ func TestLeaderDownloadsDuringItsCopyOnlyIfTheHolderOfTheBasesStays(t *testing.T
 	}
 }
 
-func TestReviewInterruptsTheCopyOfBases(t *testing.T) {
+// A cancelled copy loses its partly received files, so recurring reviews would keep it from ending.
+func TestReviewAndFurtherCreditsWaitForTheCopyOfBases(t *testing.T) {
 	t.Parallel()
-	m, _ := startBaseCopyAtLeader(t, site.Member{})
+	described := testPlan.describe()
+	m := newTestLeader(nil, newRequester("a", testTarget), site.Member{Name: "b", Manifests: described.Bases})
+	decision := m.stepAt(0)
+	// The unknown size of part 1 leaves the window unused until the plan is outdated.
+	state := site.PlanState{Plan: described, PartSizes: testPlan.listPartSizes(), Copies: map[string]site.Copy{"a": {Present: protocol.NewPartSet(0, 1)}}}
+	state.PartSizes[1] = -1
+	m.Plans[described.ID] = state
+	opening := m.finishAction(t, decision, site.Result{Plan: described.ID}).Actions[0]
+	require.IsType(t, site.OpenPlan{}, opening.Operation)
+
 	m.View[1].Manifests = append(slices.Clone(m.View[1].Manifests), object.Digest{0xaa})
-	decision := m.stepAt(time.Second)
-	require.Len(t, listOperations[site.ReviewPlan](decision), 1)
-	require.Len(t, listOperations[site.OpenPlan](m.finishAction(t, decision, site.Result{})), 1)
+	state.PartSizes = testPlan.listPartSizes()
+	m.Plans[described.ID] = state
+	for _, now := range []time.Duration{time.Second, time.Minute} {
+		require.Empty(t, m.stepAt(now).Actions)
+	}
+	m.HandleResult(time.Minute, site.Result{ID: opening.ID})
+	require.Len(t, listOperations[site.ReviewPlan](m.stepAt(time.Minute)), 1)
 }
