@@ -92,7 +92,7 @@ The changes were traced with one node on a machine with a load average of 40 to 
 
 | Change | Measurement | Before | After |
 |---|---|--:|--:|
-| Small bundles are credited ahead of one without a descriptor | Last descriptor to last segment, three builds on tmpfs | 1.90, 1.37, 1.30 s | 0.72, 0.72, 1.44 s |
+| Small bundles are credited ahead of one without a descriptor | Last descriptor to last segment, three builds on tmpfs | 1.90, 1.37, 1.30 s | 0.72, 0.72, 1.44 s. **Reverted: it cost bytes** |
 | All small descriptors are requested with the first 8; the plan does not wait 0.4 s for a large first delta | Plan computed to last descriptor, in the table below | 3.7 s | 2.6 s, with faster encoding |
 | A robot starts the bundles that have arrived, and decodes alone while an earlier descriptor is missing | Last segment to last file, below | 1.8 s | 1.5 s |
 | Commits run in the background, and one starts when 128 files remain | The commit after the last file, one loaded run each | 0.87 s | 0.20 s. **Not confirmed below; the early commit is removed** |
@@ -142,7 +142,20 @@ The early commit of 2c322069 was therefore removed, since no run on an idle mach
 | The recipe takes 1.0 s to decode | It ends before most segments arrive | Nothing, until the rest is faster |
 | The lab's robots share inodes, so their stores cannot be sealed | A start takes 0.4 s, and looks up 170,000 files | 12 GB of disk for each robot |
 
-The builds cost 1.9 to 4.4 kB more than with release 4, or 0.69 to 1.04%. The cause was not found. Credits that are spread over time may need more packets and reports.
+The builds cost 1.9 to 4.4 kB more than with release 4, or 0.69 to 1.04%. The credits of bb09a154, which preceded a bundle without a descriptor, were the cause in a smaller test, so 5e43c089 reverts them.
+They followed each arriving descriptor, and the site sent 121 packets for the first build instead of 75.
+
+That test pushed three builds that edit 200 MB of programs and up to 5,000 source files to one node, for two sites of one robot at 2 Mbps and 600 ms, on a loaded machine. The table has the range of uplink IP bytes, in kB.
+
+| Version | Runs | First build | Second | Third |
+|---|--:|--:|--:|--:|
+| Release 4 | 3 | 318.2-321.3 | 3,571.3-3,572.8 | 560.1-561.1 |
+| With those credits | 1 | 323.8 | 3,580.5-3,580.7 | 562.4-562.9 |
+| With them, but without the early descriptors of 82006600 | 1 | 322.2-322.4 | 3,574.4 | 560.5-561.0 |
+| **Without them** | 3 | 318.5-321.6 | 3,570.6-3,572.0 | 560.5-560.8 |
+| Without both | 1 | 318.4 | 3,570.1-3,570.5 | 558.5-559.3 |
+
+The first build varies by 1% between runs of one version. The 12 GB builds were not repeated after the revert, which gives up the gain of up to 1.2 s above.
 
 The 1.2 GB image is bound by one file. In one traced build on 8 cores of a loaded machine, the robots were ready 2.75 s after the push: 0.2 s of planning, 1.3 s to encode
 the 20 MB Go program, 0.45 s on the uplink, 0.6 s to decode and copy it, and 0.2 s to sync. None of the changes above shortens that chain; only [a faster codec](encoding-latency.md) would.
