@@ -117,8 +117,9 @@ func TestApplyDecodesLaterBundlesWhileEarlierOnesAreNotReady(t *testing.T) {
 		built.Bundles = append(built.Bundles, bundle.Spec{Items: []bundle.Item{item}})
 	}
 
+	update := newDownload(t.Context(), t, built, registry) // Other tests reuse its zstd encoders, whose channels must not belong to the bubble.
 	synctest.Test(t, func(t *testing.T) {
-		update, arrived, robot := newDownload(t.Context(), t, built, registry), make(chan struct{}), &object.MemoryStore{}
+		arrived, robot := make(chan struct{}), &object.MemoryStore{}
 		update.WaitForBundles = func(_ context.Context, firstIndex, _ int) error {
 			if firstIndex < delayedCount {
 				<-arrived
