@@ -149,3 +149,98 @@ What stands in the way is the codec's 14 CPU seconds on each robot, and 15 s unt
 2. With 20,000 sites on 60 versions, where does the time go after the first changes to credits, reports and planning? One machine holds a tenth of the sessions whose heap, reports and checks caused the waiting.
 3. With the final code, do 20,000 and 50,000 sites meet their targets, also as a node or a zone fails, and what limits a release of 10 MB?
 4. With the 12 GB image and 300 sites, when are robots with their own cores ready? The other sites can be emulated, because they affect those robots only through the registry.
+
+## Version 0.5.0: results
+
+The product is that of 3bfe1564, before 6de4290b, 5e43c089, b446ceed and 1ad4d374 removed the robots' early commit, out-of-order credits, and a leader's yield during a copy of bases. No fleet run followed those.
+**Each fleet figure is from one run**, on virtual machines whose hosts took 8 to 17% of the edges' time, and over half of some nodes'. Old and new were not alternated, and ran on different hosts.
+Every robot was verified after every step, except where stated.
+
+| Measure | Release 4 | Limit | Target | Now | Result |
+|---|--:|--:|--:|--:|---|
+| One edge at 3.5 times its capacity: share of its best rate; sites on TCP | A tenth; most | 1; none | 0.9; none | 0.85 to 0.93; none | [Missed in two of three runs](edge-overload.md); met |
+| Edge cores for each Gbit/s, without the lab's | 1.2 | 0.8 | 1.0 | 0.6 to 0.8 on an idle machine; 1.2 to 1.5 in the fleet | Met on one machine; missed in the fleet |
+| 20,000 sites, 200 KB pushed, a core node killed: p99 | 30 s | 7 s | 14 s | 11.7 s | Met |
+| 50,000 sites, 200 KB promoted: p99 | 27 s | 2.1 s | 8 s | 10.4 s | Missed |
+| The same as a zone is lost | 51 s | 2.1 s | 15 s | 39.8 s | Missed |
+| The same fleet and 84 edge cores, 10 MB | 8.9 Gbit/s | The edges' CPUs, less the lab's share | Over half | 15.5 Gbit/s with **56 cores**, or 35 to 46% of their limit | Not measured with 84; missed with 56. Not fully verified |
+| Metadata for each site and release | 2.9 kB | | 0.7 kB | 1.08 kB | [Missed](metadata-budgets.md) |
+| A core node's RSS at 50,000 sites | 6.5 GiB | | 4 GiB | 4.1 GiB; 5.1 after the faults and 10 MB | [Missed](metadata-budgets.md#the-heap) |
+| A 12 GB build, from the push until it runs at one site | 13.9 s | 5.7 s | 11.4 s | 11.9 to 15.8 s | [Missed](push-to-start.md#what-stands-in-the-way) |
+| The same among 2,400 robots, with their own cores: p99 | 44 s | 14 s | 28 s | 36.6 s | Missed |
+
+These conditions differ from release 4's:
+
+- The 50,000 sites had the 50 MB image instead of 1.2 GB, which saves minutes of seeding and verification. The steps of random bytes send the same. No collection or push ran during the zone's loss.
+- The zone's nodes and gateways got SIGSTOP, instead of a partition. A core node's kernel therefore still acknowledged packets.
+- Those sites ran on 66 machines instead of 40, chosen as the 66 of 71 with the least steal in a test of 5 s. The registry's machines were not chosen.
+- After the zone's return, its seven gateways failed to listen, which I noticed too late. **The edges' restart and the 10 MB therefore had 14 edges,** and sites also dialed the seven silent ones.
+- The 10 MB step was interrupted after 583 s. 64 of 66 machines had verified their sites, but the controller had not compared the real robots' trees with containerd's. Its figures omit the two slowest machines.
+- Of the 2,400 robots, only 44 were real. The same setup took 50.3 s with 64c009ad.
+
+### The lab's limits
+
+One machine with 800 sites and an idle registry had a p99 of 5.1 s for 200 KB, and no saturated second. At 1.15 Gbit/s it used 5.8 of 8 cores, mostly in the agent's own code and the links' system calls.
+So 60 such machines can take about 70 Gbit/s, which is more than the edges send. A host can still starve one: in an intermediate run, one such machine moved the fleet's p99 from about 10 to 22 s.
+In the final run, leaving out those with more than one saturated second changes the p99 without a fault, and that of the zone's loss, by at most 0.1 s. With 10 MB, the median machine had none, and the worst 144. At 20,000 sites, leaving them out gives 10.4 s instead of 11.7.
+
+The gateway and the test network take 46 to 55% of the busy time of an edge's machine. The node's own time also includes segmentation that a network card would do.
+
+### Where the time goes
+
+| Seconds from the move: half; 90%; 99%; last | First message | A tenth of the bytes | 98% of the bytes | Ready | Tail |
+|---|---|---|---|---|--:|
+| 20,000 sites, pushed: release 4 | 1.3; 2.1; 2.3; 2.5 | 11; 16; 26; 29 | | 17; 27; 30; 33 | 6 |
+| The same at 11cd4eaf | 0.9; 2.2; 4.3; 7.0 | 6.2; 11; 13; 13 | 7.6; 12; 14; 15 | 8.0; 12.4; 14.6; 17 | 4 |
+| The same now | 1.0; 2.9; 4.1; 11 | 4.7; 7.7; 10; 12 | 6.1; 9.1; 11; 14 | 6.9; 9.6; 11.7; 14 | 5 |
+| 50,000 sites, 200 KB: release 4 | 3.0; 4.8; 6.9; 8.7 | 7.7; 17; 19; 21 | 12; 22; 27; 35 | 12; 22; 27; 36 | 14 |
+| The same at 23b3acd3 | 1.6; 3.1; 4.0; 24 | 3.5; 6.6; 23; 29 | 4.9; 8.3; 24; 34 | 5.2; 8.7; 22; 35 | 27 |
+| The same now | 1.0; 1.6; 2.5; 5.0 | 3.8; 6.6; 8.3; 11 | 5.3; 8.1; 10; 12 | 5.6; 8.4; 10.4; 13 | 4 |
+| A zone is lost: release 4 | 0.3; 0.6; 0.9; 66 | 20; 34; 44; 68 | 35; 46; 51; 69 | 35; 47; 51; 69 | 23 |
+| The same at 23b3acd3, 5 s before the move | 2.0; 5.9; 9.6; 56 | 13; 21; 28; 58 | 15; 23; 29; 60 | 15; 23; 29; 60 | 37 |
+| The same now, at the move | 2.2; 5.1; 6.6; 54 | 11; 23; 35; 56 | 17; 27; 40; 58 | 18; 27; 40; 58 | 31 |
+| All edges restart: release 4 | 2.7; 4.0; 6.7; 32 | 17; 26; 33; 44 | 22; 33; 39; 46 | 23; 34; 39; 46 | 12 |
+| The same now | 4.0; 6.4; 8.5; 21 | 12; 19; 25; 27 | 15; 21; 27; 29 | 15; 21; 27; 30 | 9 |
+| 10 MB now, 48,362 sites | 1.3; 2.8; 7.0; 20 | 41; 73; 195; 306 | 256; 315; 490; 555 | 257; 317; 492; 556 | Over 239 |
+
+| Now, until 90% were ready | Uplink | Waiting for the announcement | For the download | After it | Edges' machines, at their busiest | Core nodes' machines then | Gbit/s, at most |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 20,000 sites, pushed (release 4: 4%, 7%, 87%) | 10% | 19% | 65% | 5% | 76 to 79% | 57 to 71% | 5.5 |
+| 50,000 sites, 200 KB | 12% | 19% | 65% | 4% | 86 to 87% | 69 to 70% | 15.9 |
+| A zone is lost | 4% | 16% | 78% | 1% | 88 to 90% | 66 to 69% | 4.0 |
+| All edges restart; the mean includes seven idle edges | 5% | 29% | 65% | 2% | 68 to 71% | 69 to 71% | 7.6 |
+| 10 MB; the 14 reachable edges | 14% | 1% | 86% | 0% | 88 to 91% | 42 to 48% | 16.5 |
+
+Computing and disks are under 1%, because most robots are emulated. The busy shares include steal. The last 1% waited for their downloads, for 74 to 91% of the time.
+At 20,000 sites, sending begins after 2 s instead of 10, no datagram is dropped, and 4,000 sessions end, which are those of the killed node. Each change's own gain is in the entries on
+[planning](pushed-build.md), [credits and sessions](control-path.md), [overload](edge-overload.md) and [metadata](metadata-budgets.md). They were not separated on many machines.
+
+| The 40 robots with their own cores | Push | A tenth of the bytes | 98% | Ready: half; 90%; last | Computing | Waiting for a CPU | Disk | For the announcement | For the download | For peers |
+|---|--:|--:|--:|---|--:|--:|--:|--:|--:|--:|
+| 64c009ad | 5.3 | 9.3 | 15 | 22.7; 27.6; 50.3 | 31% | 13% | 6% | 4% | 43% | 0% |
+| Now | 8.8 | 5.3 | 12.3 | 23.1; 35.0; 36.6 | 39% | 28% | 10% | 6% | 15% | 2% |
+
+The bytes' times are those of sites with the previous build. All sites together paid 0.86% more IP bytes, and 0.33% more payload, with the out-of-order credits that were later removed. A node's RSS reached 3.3 GiB instead of 1.7; the cause was not examined.
+
+### What stands in the way
+
+| Miss | Measurement | Not known or tried |
+|---|---|---|
+| 200 KB to 50,000 sites | The edges' machines are 86% busy from 2 to 6 s, at 10 to 16 Gbit/s. Until 10 s, the nodes use 234 CPU seconds for 80 Gbit, or 4.7 ms for each site, and the lab about as much again. With 84 cores that alone takes over 5 s, after 1 s of announcements and before 2 s of round trips | Edges without the lab's tunnels. [Larger bursts](edge-overload.md#what-stands-in-the-way) would cost bytes |
+| A zone is lost | The 14 remaining edges are 88 to 90% busy until 20 s, but send only 3.4 to 4.0 Gbit/s, since 32,000 sessions and their standby connections move at the same time. Datagram workers have only a third of their samples, and 265,000 reports are dropped. A credit check takes 0.41 s. The last 1% waited for downloads while one edge, whose host took 60% of its time, was the only one still sending much | Postponing standby connections during a release. Moving sites off a slow edge. Why the last few sites hear nothing for 54 s |
+| Sites on TCP after those faults | 907 after the zone's loss and 1,494 after the edges' restart, against none without a fault. At 23b3acd3, whose edges dropped 616 datagrams, there were 2 | The cause. Dropped datagrams may look like blocked UDP, but the restart dropped none, and its count includes sites that kept TCP |
+| 10 MB | From 10 to 110 s, the 56 cores of the 14 edges went to the nodes (20.4), the lab (20.2), steal (8.7) and idleness (6.3). At 0.8 cores for each Gbit/s, the cores without the lab's could send 45 Gbit/s, or 34 without steal too. The nodes needed 1.3 instead. Edges sent 0.9 to 1.7 Gbit/s each, but two whose hosts took half of their time sent 0.3 and 0.45. The first edge finished after 146 s, and the last after 514. 360,000 datagrams were dropped in the first 30 s, 5,000 sites reconnected, and 2,743 used TCP for 3% of the bytes | Why a byte costs more than the 0.78 of an edge without steal in the run of 20,000 sites, which had 2,500 sites instead of about 3,600. Nothing moves a running download from a slow edge to an idle one |
+| 2,400 robots | Three nodes of 4 cores are saturated until 12 s, and 17 to 42% of their busy time was steal. The last site is ready after 36.6 s instead of 50.3: its download no longer waits, but three robots copy the bases from the fourth. One other site needed 36 s with 40% of its time in the CPU queue, and had needed 22 s before | Whether that site's host, or the [higher CPU time of robots](push-to-start.md#what-stands-in-the-way), made it slower. The median did not improve |
+| Fleet status | After 200 KB without a fault, it listed 86% of the robots as up to date 41 s after the move, and all after 58 s | Whether the deferred or the batched reports cause that |
+
+### What the intermediate runs found
+
+| Run | Finding | Change |
+|---|---|---|
+| 800 sites | A pushed build took 14.6 s here too, so planning and not the fleet's size caused the first ten seconds. A leader yielded behind a slow node, and then reviewed its plan | [Planning](pushed-build.md); [the lab's panic](bugs/lab-emulated-leader-panics-at-a-review.md) |
+| 20,000 sites at 11cd4eaf, promoted | One node announced 7 s late, so p99 was 14.9 s. A compaction held its database for 77 to 90% of each second | [Pauses in compactions](metadata-budgets.md#budgets); [announcements without a read](control-path.md) |
+| The same, 5 MB | 11 to 12 Gbit/s from 32 cores, no dropped datagram, 44 sites on TCP. Edges with steal took their late wakeups for overload, and finished 70 s later | [Turns](edge-overload.md) |
+| 50,000 sites at 23b3acd3 | After a zone's loss, sessions started in bursts of 512 | Four times as many start at once. The edges now limit that step instead, and it did not get faster |
+
+**My mistakes:** twice the zone froze 5 s before the move, because the controller first waited for a sample of the frozen nodes. The kill command now waits for the fault's time, after that sample.
+In the run at 23b3acd3, the monitor's requests took 9% of the core nodes' CPU time.
