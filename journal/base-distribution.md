@@ -51,6 +51,9 @@ Now a copy waits for a running one that consists mostly of the same files, and t
 
 ## Downloading during the copy
 
+**This overlap was removed before any release had it.** Its gain was never measured, and it needed an exception to Single transfer that release 4 does not have: 960 KiB in vain if the holders
+of the bases failed. No variant avoids that, because any bundle that precedes the copy depends on them. A leader with a slow copy [yields instead](bugs/leader-without-bases-stalls-site.md). Robots still decode during their copies.
+
 The download used to follow the leader's copy, so that no uplink byte depended on a robot that may leave. That kept the robots with the bases waiting too, and each of the others then decoded for 7 s on 2 cores with an idle LAN.
 
 | Option | Result |

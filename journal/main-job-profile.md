@@ -152,7 +152,7 @@ What stands in the way is the codec's 14 CPU seconds on each robot, and 15 s unt
 
 ## Version 0.5.0: results
 
-The product is that of 3bfe1564, before 6de4290b, 5e43c089, b446ceed and 1ad4d374 removed the robots' early commit, out-of-order credits, and a leader's yield during a copy of bases. No fleet run followed those.
+The product is that of 3bfe1564, before 6de4290b, 5e43c089, b446ceed and 1ad4d374 removed the robots' early commit, out-of-order credits, and a leader's yield during a copy of bases. No fleet run followed those, nor the [removal of the download during a copy of bases](base-distribution.md#downloading-during-the-copy).
 **Each fleet figure is from one run**, on virtual machines whose hosts took 8 to 17% of the edges' time, and over half of some nodes'. Old and new were not alternated, and ran on different hosts.
 Every robot was verified after every step, except where stated.
 

@@ -9,6 +9,6 @@ A leader with the site's only uplink yielded too, got the lease back, and restar
 
 **Fix.** The leader no longer yields for that wait. Excluding unmetered leaders would not cover the second case: followers test their uplinks only while the leader is disconnected, so it cannot tell whether any has one.
 
-**Cost.** As in release 4, an update above 960 KiB waits for the whole copy, although a peer with the bases might download it at once. That is a known issue again, now with a reason in the status.
+**Cost.** As in release 4, an update waited for the whole copy, until [followers tested their uplinks for it](leader-without-bases-stalls-site.md).
 
-**Test.** `TestSimulatedLeaderKeepsTheLeaseDuringALongCopyOfBases`. `TestKnownIssueLeaderThatCopiesBasesSlowlyStallsItsSite` replaces the test of the yield.
+**Test.** `TestSimulatedLeaderWithTheOnlyUplinkKeepsTheLeaseDuringALongCopyOfBases`, `TestLeaderYieldsDuringItsCopyOnlyToASuitableHolderOfTheBases`.

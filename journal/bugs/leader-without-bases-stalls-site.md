@@ -6,8 +6,11 @@
 
 **Cause.** Bundles were requested only after that copy, so that none could lose its base.
 
-**Fix.** The leader [requests one window during the copy](../base-distribution.md#downloading-during-the-copy), which holds a typical build. If a larger update waits for 10 s, the status says why. The wait itself remains a known issue, because [a yield did harm](base-copy-moves-update-to-modem.md).
+**Fix.** After 10 s the status says why the site waits. After 30 s the leader publishes the plan's bases. Followers that hold them test their uplinks, as they do for a disconnected leader,
+and the leader yields to one that succeeds, unless that would leave an unmetered uplink. Such a follower already ranks first in releases 3 and 4.
 
-**Cost.** If every robot with the bases fails during the copy, up to 960 KiB have crossed in vain.
+Two attempts were removed: [a yield without that test](base-copy-moves-update-to-modem.md), and [one window during the copy](../base-distribution.md#downloading-during-the-copy), which weakened Single transfer.
 
-**Test.** `TestSimulatedLeaderDownloadsOneWindowWhileItCopiesBases`, `TestSimulatedFaultsDuringCopiesOfBasesCostOneWindowEach`.
+**Cost.** The site waits for up to 30 s and a takeover. The test and the takeover cost two handshakes. If no holder of the bases has a suitable uplink, the site waits for the copy.
+
+**Test.** `TestSimulatedLeaderThatCopiesBasesSlowlyYieldsToAHolderWithAnUplink`, `TestLeaderYieldsDuringItsCopyOnlyToASuitableHolderOfTheBases`, `TestSimulatedLeaderRequestsNoBundleWhileItCopiesBases`.

@@ -35,7 +35,7 @@ type (
 	// CopyPlan stores a plan of a peer or of the registry. This robot then copies the segments that its peers have of it.
 	CopyPlan struct{ Plan object.Digest }
 	// OpenPlan is CopyPlan, and also obtains the disk space for the plan's bundles and the bases that are no inputs. It may
-	// wait for part 0. The first bundles may be requested before it ends.
+	// wait for part 0.
 	OpenPlan struct{ Plan object.Digest }
 	// DecodeInputs obtains the inputs of an open plan, from where all robots can copy them. Its Result has LostInputs.
 	DecodeInputs struct{ Plan object.Digest }

@@ -9,45 +9,23 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// A leader that lacks the bases of a plan copies them from its peers in an OpenPlan. The bundles are useless if those peers leave
-// before that ends, so the site gets at most WindowSize of them meanwhile: what the failure of a leader may cost too.
+// A leader that lacks the bases of a plan copies them from its peers in an OpenPlan. It requests no bundle until that ends, because
+// the bundles are useless if those peers leave. If the copy is slow, it yields to a follower that has the bases and reaches the registry.
 
-// baseWaitReportDelay is how long a download waits for that copy before it has a Stall.
-const baseWaitReportDelay = 10 * time.Second
+const (
+	// baseWaitReportDelay is how long a download waits for that copy before it has a Stall.
+	baseWaitReportDelay = 10 * time.Second
+	// baseWaitTimeout is how long it waits before the leader publishes LeaseState.RequiredBases.
+	baseWaitTimeout = 30 * time.Second
+)
 
 // isCopyingBases reports whether the running job of d is an OpenPlan that needs files from peers.
 func (l *leader) isCopyingBases(d *download) bool {
 	isOpening := d.progress != nil && d.hasJob && !d.isReviewing && !d.isOpen && d.isRunning()
-	return isOpening && len(l.view) > 1 && len(l.listLackedBases(d)) > 0
+	return isOpening && len(l.view) > 1 && !l.view[0].HasBaseImages(d.progress.state.Plan)
 }
 
-// listLackedBases returns the base images of the plan of d that this robot does not hold.
-func (l *leader) listLackedBases(d *download) []object.Digest {
-	plan := d.progress.state.Plan
-	return slices.DeleteFunc(slices.Clone(plan.ListImageBases()), func(base object.Digest) bool { return base == plan.Manifest || l.view[0].HasManifest(base) })
-}
-
-// mayDownloadDuringCopy reports whether the leader copies the bases of d, and each is an image of a peer that is expected to stay.
-// A transient peer exits as soon as it has decoded the plan. A paused plan waits for its review, which follows the copy.
-func (l *leader) mayDownloadDuringCopy(d *download) bool {
-	return l.isCopyingBases(d) && d.progress.getPauseEndTime() == 0 && !slices.ContainsFunc(l.listLackedBases(d), func(base object.Digest) bool {
-		return !slices.ContainsFunc(l.view[1:], func(peer Member) bool {
-			return peer.HasManifest(base) && !peer.IsTransient && !peer.IsSuspect && !peer.IsDistrusted && peer.ReadFailure == ""
-		})
-	})
-}
-
-// limitBytesDuringCopy returns how much of freeBytes a demand may request.
-func limitBytesDuringCopy(next demand, freeBytes int64) int64 {
-	p := next.download.progress
-	if segments, _ := next.findCreditableRange(); next.download.isOpen || next.isInput || segments.Part == 0 {
-		return freeBytes
-	}
-	return min(freeBytes, max(0, WindowSize-p.state.countBundleBytes(p.held.Union(p.inFlight).Union(p.withheld))))
-}
-
-// measureBaseWaits records since when each download has waited only for the copy of its bases. The leader keeps the lease: it
-// cannot tell whether a peer has an uplink, and a yield would restart the copy.
+// measureBaseWaits records since when each download has waited only for the copy of its bases.
 func (l *leader) measureBaseWaits() {
 	for _, d := range l.downloads {
 		p := d.progress
@@ -65,4 +43,44 @@ func (l *leader) describeBaseWait(d *download) string {
 		return ""
 	}
 	return fmt.Sprintf("site leader %s is copying the previous versions of this update's files from other robots", l.view[0].Name)
+}
+
+// listRequiredBases returns the value of LeaseState.RequiredBases. It is empty until preferenceTime, because the followers cannot
+// tell meanwhile whether this robot has an unmetered uplink.
+func (l *leader) listRequiredBases() []object.Digest {
+	for _, d := range l.downloads {
+		if d.baseWaitTime != 0 && l.isDue(max(d.baseWaitTime+baseWaitTimeout, l.election.baseYieldTime, l.preference.preferenceTime)) {
+			plan := d.progress.state.Plan
+			return slices.DeleteFunc(slices.Clone(plan.ListImageBases()), func(base object.Digest) bool { return base == plan.Manifest })
+		}
+	}
+	return nil
+}
+
+// listBaseHolders returns the members that may take the lease because they hold the RequiredBases of leader, in the order of v.
+// The download must not move from an unmetered uplink to a metered one.
+func (v View) listBaseHolders(leader Member) (holders View) {
+	if len(leader.Lease.RequiredBases) == 0 {
+		return nil
+	}
+	hasUnmeteredUplink := slices.ContainsFunc(v, func(member Member) bool { return member.Lease.HasUnmeteredUplink })
+	for _, member := range v {
+		lacksBase := slices.ContainsFunc(leader.Lease.RequiredBases, func(base object.Digest) bool { return !member.HasManifest(base) })
+		isHealthy := !member.IsTransient && !member.IsSuspect && !member.Lease.WasSlow && v.canSupplySite(member)
+		if !lacksBase && isHealthy && member.Lease.HasUnmeteredUplink == hasUnmeteredUplink {
+			holders = append(holders, member)
+		}
+	}
+	return holders
+}
+
+// canYieldToBaseHolder reports whether the uplink is idle, and a follower with the RequiredBases has reached the registry. That
+// follower ranks first in the election, also for agents of releases 3 and 4.
+func (l *leader) canYieldToBaseHolder() bool {
+	return !l.hasRunningCredit() && l.view.selectGroup().listBaseHolders(l.view[0]).HasRegistryContact()
+}
+
+func (l *leader) yieldToBaseHolder() {
+	l.election.baseYieldTime = l.now + minYieldInterval
+	l.endLease()
 }

@@ -1,7 +1,6 @@
 package site_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
-	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -52,16 +50,15 @@ func startDownloadWithoutBases(seed uint64, copyDuration time.Duration) *simulat
 	return s
 }
 
-func TestSimulatedLeaderDownloadsOneWindowWhileItCopiesBases(t *testing.T) {
+func TestSimulatedLeaderRequestsNoBundleWhileItCopiesBases(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
-		s := startDownloadWithoutBases(seed, 40*time.Second)
+		s := startDownloadWithoutBases(seed, 25*time.Second)
 		s.advanceBy(10 * time.Second)
-		require.Equal(t, windowSegments, s.crossed.countSegments(), "seed %d", seed)
 		require.Empty(t, s.robots[1].published.StallReason, "seed %d", seed)
 
-		s.advanceBy(25 * time.Second)
-		require.Equal(t, windowSegments, s.crossed.countSegments(), "seed %d", seed)
+		s.advanceBy(12 * time.Second)
+		require.Zero(t, s.crossed.countSegments(), "seed %d", seed)
 		require.Contains(t, s.robots[1].published.StallReason, "site leader robot-0 is copying", "seed %d", seed)
 
 		s.advanceUntilReady(t, s.robots...)
@@ -70,11 +67,11 @@ func TestSimulatedLeaderDownloadsOneWindowWhileItCopiesBases(t *testing.T) {
 	}
 }
 
-// The leader may have the site's only unmetered uplink, or its only one.
-func TestSimulatedLeaderKeepsTheLeaseDuringALongCopyOfBases(t *testing.T) {
+func TestSimulatedLeaderWithTheOnlyUplinkKeepsTheLeaseDuringALongCopyOfBases(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
 		s := startDownloadWithoutBases(seed, 3*time.Minute)
+		s.injectFault(uplinkFailure, s.robots[1:], forever)
 		s.advanceBy(3 * time.Minute)
 		s.advanceUntilReady(t, s.robots...)
 		require.EqualValues(t, 1, s.registry.record.Epoch, "seed %d", seed)
@@ -82,12 +79,16 @@ func TestSimulatedLeaderKeepsTheLeaseDuringALongCopyOfBases(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLeaderThatCopiesBasesSlowlyStallsItsSite(t *testing.T) {
+func TestSimulatedLeaderThatCopiesBasesSlowlyYieldsToAHolderWithAnUplink(t *testing.T) {
 	t.Parallel()
-	s := startDownloadWithoutBases(0, time.Hour)
-	s.advanceBy(10 * time.Minute)
-	follower := s.robots[1]
-	testenv.ExpectFailure(t, slices.Contains(follower.ready, firstImage), follower.published.StallReason)
+	for seed := range uint64(10) {
+		s := startDownloadWithoutBases(seed, time.Hour)
+		s.injectFault(uplinkFailure, s.robots[1:2], forever)
+		s.advanceBy(2 * time.Minute)
+		require.Contains(t, s.robots[1].ready, firstImage, "seed %d", seed)
+		require.EqualValues(t, 2, s.registry.record.Epoch, "seed %d", seed)
+		require.Zero(t, s.repeatedCount, "seed %d", seed)
+	}
 }
 
 // The copies are no longer than an idle uplink may last, so the limits of the other schedules apply.
@@ -117,14 +118,28 @@ func startBaseCopyAtLeader(t *testing.T, holder site.Member) (*testMachine, site
 	return m, decision
 }
 
-func TestLeaderDownloadsDuringItsCopyOnlyIfTheHolderOfTheBasesStays(t *testing.T) {
+func TestLeaderYieldsDuringItsCopyOnlyToASuitableHolderOfTheBases(t *testing.T) {
 	t.Parallel()
-	_, decision := startBaseCopyAtLeader(t, site.Member{})
-	require.Positive(t, countCreditedBytes(decision))
+	for name, test := range map[string]struct {
+		holder                               site.Member
+		isLeaderUnmetered, isHolderUnmetered bool
+		expected                             site.Role
+	}{
+		"both metered":     {expected: site.RoleFollower},
+		"both unmetered":   {isLeaderUnmetered: true, isHolderUnmetered: true, expected: site.RoleFollower},
+		"metered holder":   {isLeaderUnmetered: true, expected: site.RoleLeader},
+		"transient holder": {holder: site.Member{IsTransient: true}, expected: site.RoleLeader},
+		"stalled holder":   {holder: site.Member{ReadFailure: "input/output error"}, expected: site.RoleLeader},
+	} {
+		m, decision := startBaseCopyAtLeader(t, test.holder)
+		require.Zero(t, countCreditedBytes(decision), name)
+		m.HasUnmeteredUplink, m.View[1].Lease.HasUnmeteredUplink = test.isLeaderUnmetered, test.isHolderUnmetered
+		m.stepAt(time.Second)
+		require.Equal(t, testPlan.describe().Bases, m.stepAt(time.Minute).Lease.RequiredBases, name)
+		require.Equal(t, site.RoleLeader, m.stepAt(time.Minute).Lease.Role, name)
 
-	for _, holder := range []site.Member{{IsTransient: true}, {IsSuspect: true}, {IsDistrusted: true}, {ReadFailure: "the disk fails"}} {
-		_, decision := startBaseCopyAtLeader(t, holder)
-		require.Zero(t, countCreditedBytes(decision), fmt.Sprintf("%+v", holder))
+		m.View[1].Lease.RegistryDelay = time.Second
+		require.Equal(t, test.expected, m.stepAt(time.Minute).Lease.Role, name)
 	}
 }
 

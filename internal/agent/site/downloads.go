@@ -282,6 +282,7 @@ func (l *leader) canProceed(d *download) bool {
 // publishDownloads states which plans this robot downloads, and why it does not download the other manifests.
 func (l *leader) publishDownloads() {
 	l.lease.clearDownloads()
+	l.lease.RequiredBases = l.listRequiredBases()
 	if l.policy.AreTagsWithheld {
 		l.lease.TagHoldReason = l.policy.HoldReason
 	}
@@ -318,7 +319,7 @@ func (l *leader) publishDownloads() {
 }
 
 func (s *LeaseState) clearDownloads() {
-	s.UnopenedPlans = nil
+	s.UnopenedPlans, s.RequiredBases = nil, nil
 	s.Downloads, s.DroppedPlans, s.AcceptedManifests, s.ObsoleteManifests, s.FoundManifests, s.Stalls = nil, nil, nil, nil, nil, nil
 	s.TagHoldReason = ""
 }

@@ -42,11 +42,13 @@ type election struct {
 	// wasRefused reports that the site's lease has been refused to this group since it last reached the leader.
 	wasRefused bool
 
-	// checkTime, unless zero, is when a follower of a disconnected leader starts, or has started, a CheckRegistry.
+	// checkTime, unless zero, is when a follower starts, or has started, a CheckRegistry.
 	checkTime time.Duration
 	checkID   uint64
 	// slowEndTime ends LeaseState.WasSlow, and failureYieldTime allows the next yield for a RobotFailed.
 	slowEndTime, failureYieldTime time.Duration
+	// baseYieldTime allows the next yield to a follower with the bases of a download.
+	baseYieldTime time.Duration
 }
 
 // BuildLeaseRequest returns the request that opens a session. A leader requests no segments until it is answered.
@@ -170,9 +172,14 @@ func (m *Machine) stepLease() {
 		m.election.checkTime = 0
 		m.challengeWhenDue()
 	case leader.Lease.IsDisconnected:
-		m.checkRegistryWhenDue(leader)
+		m.checkRegistryWhenDue(m.view.omitPeer(leader.Name))
 	default:
-		m.election.attemptCount, m.election.lastAttempt, m.election.checkTime, m.lease.RegistryDelay = 0, Attempt{}, 0, 0
+		m.election.attemptCount, m.election.lastAttempt = 0, Attempt{}
+		if holders := m.view.listBaseHolders(leader); holders.hasMember(m.view[0].Name) {
+			m.checkRegistryWhenDue(holders)
+		} else {
+			m.election.checkTime, m.lease.RegistryDelay = 0, 0
+		}
 		if !leader.Lease.IsIsolated {
 			m.election.wasRefused = false
 		}
@@ -185,23 +192,23 @@ func (m *Machine) challengeWhenDue() {
 	}
 }
 
-// checkRegistryWhenDue makes the followers of a disconnected leader test their uplinks in turn. A lease request
+// checkRegistryWhenDue makes candidates, which are followers and begin with this robot, test their uplinks in turn. A lease request
 // would take the lease from a healthy leader whenever it is the first to arrive after an outage.
-func (m *Machine) checkRegistryWhenDue(leader Member) {
+func (m *Machine) checkRegistryWhenDue(candidates View) {
 	e := &m.election
 	if m.leader != nil || m.view[0].IsStalled() || e.checkID != 0 || m.view.HasRegistryContact() {
 		return
 	}
 
 	if e.checkTime == 0 {
-		e.checkTime = m.now + reconnectDelay + time.Duration(computeRank(m.view.omitPeer(leader.Name)))*challengeInterval
+		e.checkTime = m.now + reconnectDelay + time.Duration(computeRank(candidates))*challengeInterval
 	}
 	if m.isDue(e.checkTime) {
 		e.checkTime, e.checkID = m.now, m.startAction(object.Digest{}, CheckRegistry{})
 	}
 }
 
-// HasRegistryContact reports whether a follower of a disconnected leader has reached the registry.
+// HasRegistryContact reports whether a follower has reached the registry in a CheckRegistry.
 func (v View) HasRegistryContact() bool {
 	return slices.ContainsFunc(v, func(member Member) bool { return member.Lease.RegistryDelay != 0 })
 }

@@ -97,6 +97,8 @@ func (l *leader) checkLeaderEligibility() {
 		l.HandleFailure(fmt.Sprintf("robot %s does not reach the registry", self.Name))
 	case l.needsHandover() && !l.hasRunningCredit():
 		l.handOverLease()
+	case l.canYieldToBaseHolder():
+		l.yieldToBaseHolder()
 	case l.isSlow && !l.hasRunningCredit():
 		l.lease.WasSlow, l.election.slowEndTime = true, l.now+slowLeaderPeriod
 		l.HandleFailure(fmt.Sprintf("robot %s needs more than %s for one download window", self.Name, slowWindowDuration))

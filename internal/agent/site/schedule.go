@@ -18,8 +18,6 @@ type demand struct {
 	remainingBytes int64
 	// isInput marks segments that another download waits for.
 	isInput bool
-	// hasBases reports that this robot has the bases of the plan, or that bundles may arrive while it copies them.
-	hasBases bool
 }
 
 // listDemands returns what the downloads need, with the fewest remaining bytes first. The segments that another
@@ -31,10 +29,9 @@ func (l *leader) listDemands() (demands []demand) {
 			continue
 		}
 
-		hasBases := d.isOpen || l.mayDownloadDuringCopy(d)
 		addDemand := func(segments protocol.SegmentSet, isInput bool) {
 			if !segments.Intersection(p.listRequestable()).IsEmpty() {
-				demands = append(demands, demand{d, segments, estimateBytes(p.state, segments.Intersection(p.listMissing())), isInput, hasBases})
+				demands = append(demands, demand{d, segments, estimateBytes(p.state, segments.Intersection(p.listMissing())), isInput})
 			}
 		}
 		addDemand(l.listRequiredSegments(d), true)
@@ -85,7 +82,7 @@ func (l *leader) issueCredits() {
 		if l.bypassedBytes > WindowSize {
 			next, next.remainingBytes = oldest, 0
 		}
-		allowedBytes := limitBytesDuringCopy(next, l.limitUnrecordedBytes(next.download, freeBytes))
+		allowedBytes := l.limitUnrecordedBytes(next.download, freeBytes)
 		byteCount := l.issueCredit(next, allowedBytes, totalBytes, unrequestedBytes)
 		if byteCount == 0 && allowedBytes == freeBytes {
 			return
@@ -132,7 +129,7 @@ func (next demand) allowsPart(index int) bool {
 		return d.isOpen || (d.hasJob && !d.isReviewing)
 	default:
 		isCheckingInputs := d.lacksInputs() && d.hasJob && !d.isReviewing && !d.progress.hasBundleCredit
-		return next.hasBases && d.isAdmitted() && !isCheckingInputs
+		return d.isOpen && d.isAdmitted() && !isCheckingInputs
 	}
 }
 

@@ -102,7 +102,7 @@ type LeaseState struct {
 	Grant protocol.Signed[protocol.LeaseGrant] `cbor:"8,keyasint,omitzero"`
 	// IsDisconnected reports that a leader does not reach the registry.
 	IsDisconnected bool `cbor:"9,keyasint,omitempty"`
-	// RegistryDelay, unless zero, is how long a follower of such a leader needed to reach the registry.
+	// RegistryDelay, unless zero, is how long a follower of such a leader, or of one with RequiredBases, needed to reach the registry.
 	RegistryDelay time.Duration `cbor:"10,keyasint,omitempty"`
 	// FailureCount rises above that of every peer when the robot fails as leader. Robots with a lower one request the lease first.
 	FailureCount int `cbor:"3,keyasint,omitempty"`
@@ -124,6 +124,9 @@ type LeaseState struct {
 	DroppedPlans []Download `cbor:"15,keyasint,omitempty"`
 	// FoundManifests are those of which the leader's search has found every file at the site.
 	FoundManifests []object.Digest `cbor:"20,keyasint,omitempty"`
+	// RequiredBases are the base images of a download that has waited for the leader's copy of them. The followers that hold them
+	// test their uplinks, and report the result in RegistryDelay.
+	RequiredBases []object.Digest `cbor:"120,keyasint,omitempty"`
 	// Stalls lists the requested manifests that a leader does not download.
 	Stalls []Stall `cbor:"5,keyasint,omitempty"`
 	// TagHoldReason, unless empty, is why the registry sends a leader no tag record.

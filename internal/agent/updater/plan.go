@@ -80,13 +80,11 @@ func (d *download) openPlan(ctx context.Context, planID object.Digest) error {
 	d.config.Logger.Info("downloading", "manifest", plan.Manifest, "plan", plan.ID, "mode", plan.Mode,
 		"output_bytes", plan.OutputSize, "inputs", len(plan.Inputs.Objects), "received_bytes", current.Progress().LocalBytes)
 
-	// A robot that holds the base images need not wait for the recipe. Another one checks its space first, because bundles
-	// arrive during its copy.
-	if err := d.ensureSegmentSpace(ctx, current); err != nil || (self.HasBaseImages(plan) && plan.Mode != protocol.PlanManifestOnly) {
-		return err
-	}
-	if err := d.obtainBases(ctx, current); err != nil {
-		return markUnusable(err)
+	// A robot that holds the base images need not wait for the recipe.
+	if !self.HasBaseImages(plan) || plan.Mode == protocol.PlanManifestOnly {
+		if err := d.obtainBases(ctx, current); err != nil {
+			return markUnusable(err)
+		}
 	}
 	return d.ensureSegmentSpace(ctx, current)
 }
