@@ -2,9 +2,11 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
+	"time"
 )
 
 type connectionLifetimeKey struct{}
@@ -21,20 +23,60 @@ func WithConnectionLifetime(ctx, lifetime context.Context) context.Context {
 	return context.WithValue(ctx, connectionLifetimeKey{}, lifetime)
 }
 
-// connectionTracker maps each open net.Conn to the context.CancelFunc of its lifetime.
-type connectionTracker struct{ cancels sync.Map }
+// http1IdleTimeout is how long an HTTP/1.1 connection, which has no pings, may wait for its next request.
+// http.Server.IdleTimeout would also close the idle HTTP/2 connections of sites.
+const http1IdleTimeout = ServerPingInterval
+
+type trackedConnection struct {
+	endLifetime context.CancelFunc
+	// idleTimer is nil unless this is an idle HTTP/1.1 connection. Only the goroutine that serves the connection uses it.
+	idleTimer *time.Timer
+}
+
+// connectionTracker maps each open net.Conn to its *trackedConnection.
+type connectionTracker struct{ connections sync.Map }
 
 func (t *connectionTracker) startLifetime(ctx context.Context, connection net.Conn) context.Context {
 	lifetime, cancel := context.WithCancel(context.Background())
-	t.cancels.Store(connection, cancel)
+	t.connections.Store(connection, &trackedConnection{endLifetime: cancel})
 	return WithConnectionLifetime(ctx, lifetime)
 }
 
 func (t *connectionTracker) observeState(connection net.Conn, state http.ConnState) {
-	if state != http.StateClosed && state != http.StateHijacked {
+	value, found := t.connections.Load(connection)
+	if !found {
 		return
 	}
-	if cancel, found := t.cancels.LoadAndDelete(connection); found {
-		cancel.(context.CancelFunc)()
+	tracked := value.(*trackedConnection)
+	if tracked.idleTimer != nil {
+		tracked.idleTimer.Stop()
+		tracked.idleTimer = nil
 	}
+
+	switch {
+	case state == http.StateClosed, state == http.StateHijacked:
+		t.connections.Delete(connection)
+		tracked.endLifetime()
+	case state == http.StateIdle && !isHTTP2(connection):
+		tracked.idleTimer = time.AfterFunc(http1IdleTimeout, func() { _ = connection.Close() }) // The server's read reports it.
+	}
+}
+
+func isHTTP2(connection net.Conn) bool {
+	tlsConnection, isTLS := connection.(*tls.Conn)
+	return isTLS && tlsConnection.ConnectionState().NegotiatedProtocol == "h2"
+}
+
+// limitHTTP1Connections ends the connection of an HTTP/1.1 client that disappears during a request, and keeps none that is over
+// the listener's limit.
+func limitHTTP1Connections(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if socket := GetSocket(request.Context()); socket != nil && request.ProtoMajor == 1 {
+			_ = socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: MaxHeartbeatInterval}) // It fails only on a closed socket.
+			if socket.IsOverLimit {
+				writer.Header().Set("Connection", "close")
+			}
+		}
+		next.ServeHTTP(writer, request)
+	})
 }

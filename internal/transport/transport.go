@@ -68,7 +68,7 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 			return withSocket(connections.startLifetime(ctx, connection), connection)
 		},
 		ConnState:         connections.observeState,
-		Handler:           detachIdleStreams(withRequestedHeartbeats(withParallelHeader(handler))),
+		Handler:           limitHTTP1Connections(detachIdleStreams(withRequestedHeartbeats(withParallelHeader(handler)))),
 		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: time.Minute,
 		MaxHeaderBytes:    64 << 10,
