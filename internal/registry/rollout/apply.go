@@ -17,7 +17,7 @@ func (s *State) ApplyChange(change Change) {
 func (t *transition) applyChange() {
 	s, movesTag := t.state, t.movesTag()
 
-	// These steps read the stage, the tag's sequences and the ranks from before the change.
+	// These steps read the stage and the tag's sequences from before the change.
 	releases := t.updateSites()
 	s.sequences = t.advanceSequences(s.sequences, t.describeSite(noSite))
 	t.recordMove()
@@ -48,13 +48,13 @@ func (t *transition) applyChange() {
 // updateSites updates the affected sites, and returns for each version the sites that get it in place of another.
 func (t *transition) updateSites() (releases map[VersionIndex]IndexSet[SiteIndex]) {
 	s, releases := t.state, map[VersionIndex]IndexSet[SiteIndex]{}
-	for site := range t.listAffectedSites().listIndexes() {
-		effect := t.describeSite(site)
+	for _, effect := range t.effects {
+		site := effect.index
 		if effect.changesVersion() && s.withdrawnVersions.hasIndex(effect.after.version) {
 			addToGroup(releases, effect.after.version, site)
 		}
-		sequences, updated := t.advanceSequences(s.getSequences(site), effect), s.updateSite(site)
-		updated.ranks, updated.sequences, updated.updateSequence = t.extendRanks(updated.ranks, effect), sequences, t.change.Sequence
+		sequences, updated := t.advanceSequences(s.getSequences(site, effect.before.source), effect), s.updateSite(site)
+		updated.sequences, updated.updateSequence = sequences, t.change.Sequence
 	}
 
 	// The effect on a robot depends on the earlier pin of its site.
@@ -95,15 +95,15 @@ func (s *State) applyWithdrawal(withdrawal Withdrawal, sequence uint64) {
 	}
 
 	for index := range withdrawal.Versions.listIndexes() {
-		version := &s.versions[index]
+		version, losingSites := &s.versions[index], sites.computeDifference(holders[index])
 		version.withdrawalSequence = sequence
 		if withdrawal.Scope.IsZero() {
 			version.isWithdrawn, version.exceptions = true, holders[index]
 		} else {
-			version.setWithdrawn(sites.computeDifference(holders[index]), true)
+			version.setWithdrawn(losingSites, true)
 		}
+		s.removeRanks(index, losingSites)
 	}
-	s.removeRanks(sites, withdrawal.Versions)
 }
 
 // endTagWithdrawal ends the withdrawal of the tag's version from every site but those that have another version.

@@ -43,6 +43,10 @@ func (s IndexSet[Index]) isEqual(other IndexSet[Index]) bool {
 	return s.getBitmap().Equals(other.getBitmap())
 }
 
+func (s IndexSet[Index]) intersects(other IndexSet[Index]) bool {
+	return s.getBitmap().Intersects(other.getBitmap())
+}
+
 func (s IndexSet[Index]) computeUnion(other IndexSet[Index]) IndexSet[Index] {
 	return IndexSet[Index]{roaring.Or(s.getBitmap(), other.getBitmap())}
 }

@@ -4,21 +4,28 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/stretchr/testify/require"
+
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// The test is not parallel, because it counts the allocations of the process.
-func TestKnownIssueReplayOfReplacedRolloutsIsQuadratic(t *testing.T) {
-	measureReplayBytes := func(rolloutCount int) uint64 {
-		tag := newTestTag(t, makeSiteNames(50)...)
-		tag.pushVersion(1)
-		for index := range rolloutCount {
-			tag.runCommand(protocol.RolloutStart, 2+index, 50)
-			if index%6 == 5 {
-				tag.runCommand(protocol.RolloutExpand, 0, 100)
-			}
+// runReplacedRollouts completes every sixth rollout, and replaces the others.
+func runReplacedRollouts(t testing.TB, siteCount, rolloutCount int) *testTag {
+	tag := newTestTag(t, makeSiteNames(siteCount)...)
+	tag.pushVersion(1)
+	for index := range rolloutCount {
+		tag.runCommand(protocol.RolloutStart, 2+index, 50)
+		if index%6 == 5 {
+			tag.runCommand(protocol.RolloutExpand, 0, 100)
 		}
+	}
+	return tag
+}
+
+// The test is not parallel, because it counts the allocations of the process.
+func TestReplayOfReplacedRolloutsIsLinear(t *testing.T) {
+	measureReplayBytes := func(rolloutCount int) uint64 {
+		tag := runReplacedRollouts(t, 50, rolloutCount)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		replayChanges(t, tag.state.GetDirectory(), tag.log)
@@ -26,5 +33,12 @@ func TestKnownIssueReplayOfReplacedRolloutsIsQuadratic(t *testing.T) {
 		return after.TotalAlloc - before.TotalAlloc
 	}
 	ratio := float64(measureReplayBytes(800)) / float64(measureReplayBytes(100))
-	testenv.ExpectFailure(t, ratio < 12, "8 times the rollouts multiply the allocated bytes by", ratio)
+	require.Less(t, ratio, 12.0, "growth of the allocated bytes for 8 times the rollouts")
+}
+
+func BenchmarkReplayOfReplacedRollouts(b *testing.B) {
+	tag := runReplacedRollouts(b, 5000, 1460)
+	for b.Loop() {
+		replayChanges(b, tag.state.GetDirectory(), tag.log)
+	}
 }

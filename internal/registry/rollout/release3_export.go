@@ -69,7 +69,7 @@ func (s *State) BuildRelease3Table(sequence uint64) *Release3Table {
 
 func (s *State) exportSite(name string) release3Site {
 	var ranks []string
-	for _, rank := range keepLast(s.getSite(s.findSite(name)).ranks.listRanks(), release3VersionCount) {
+	for _, rank := range keepLast(s.listRanks(s.findSite(name)), release3VersionCount) {
 		if rank.isRepeated {
 			continue
 		}

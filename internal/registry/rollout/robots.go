@@ -35,7 +35,7 @@ func (s *State) forkRobots(scopes IndexSet[SiteIndex]) {
 		forked.addIndex(robot)
 		site := s.updateSite(s.directory.getParent(robot))
 		site.robots = append(slices.Clip(site.robots), robot)
-		state := siteState{sequences: site.sequences, updateSequence: site.updateSequence, ranks: site.ranks, isForked: true}
+		state := siteState{sequences: site.sequences, updateSequence: site.updateSequence, isForked: true}
 		*s.updateSite(robot) = state
 	}
 	if forked.IsZero() {
@@ -43,16 +43,25 @@ func (s *State) forkRobots(scopes IndexSet[SiteIndex]) {
 	}
 
 	for index := range s.withdrawnVersions.listIndexes() {
-		if version := &s.versions[index]; !version.exceptions.IsZero() {
-			exceptions := version.exceptions.computeDifference(forked)
-			for robot := range forked.listIndexes() {
-				if exceptions.hasIndex(s.directory.getParent(robot)) {
-					exceptions.addIndex(robot)
-				}
-			}
-			version.exceptions = exceptions
+		s.versions[index].exceptions = s.inheritMembership(s.versions[index].exceptions, forked)
+	}
+	for index := range s.ranks {
+		s.ranks[index].sites = s.inheritMembership(s.ranks[index].sites, forked)
+	}
+}
+
+// inheritMembership returns scopes with exactly those of robots whose sites it has.
+func (s *State) inheritMembership(scopes, robots IndexSet[SiteIndex]) IndexSet[SiteIndex] {
+	var members IndexSet[SiteIndex]
+	for robot := range robots.listIndexes() {
+		if scopes.hasIndex(s.directory.getParent(robot)) {
+			members.addIndex(robot)
 		}
 	}
+	if members.IsZero() && !scopes.intersects(robots) {
+		return scopes
+	}
+	return scopes.computeDifference(robots).computeUnion(members)
 }
 
 // includeRobots returns a new set of scopes and the forked robots of its sites.
@@ -79,16 +88,11 @@ func (s *State) findSharedWithdrawals(site SiteIndex) (shared IndexSet[VersionIn
 		return shared
 	}
 
-	var usable IndexSet[VersionIndex]
-	for _, scope := range append([]SiteIndex{site}, robots...) {
-		usable.addIndex(s.getAssignment(scope).version)
-		for _, rank := range s.getSite(scope).ranks.listRanks() {
-			usable.addIndex(rank.version)
-		}
-	}
+	scopes := append([]SiteIndex{site}, robots...)
 	for index := range s.withdrawnVersions.listIndexes() {
 		version := &s.versions[index]
-		if version.rank == 0 && !usable.hasIndex(index) && slices.ContainsFunc(robots, version.isWithdrawnFrom) {
+		mayUseVersion := func(scope SiteIndex) bool { return s.getAssignment(scope).version == index || s.hasRank(scope, index) }
+		if version.rank == 0 && slices.ContainsFunc(robots, version.isWithdrawnFrom) && !slices.ContainsFunc(scopes, mayUseVersion) {
 			shared.addIndex(index)
 		}
 	}

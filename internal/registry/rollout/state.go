@@ -31,6 +31,8 @@ type State struct {
 	moves []move
 	// rolledBackVersion is zero unless the latest change of the newest version was a rollback.
 	rolledBackVersion VersionIndex
+	// ranks has the ranks of all sites, oldest first. An element remains when its last site is removed.
+	ranks []sharedRank
 
 	// sequences are those of a site that was never selected or pinned.
 	sequences protocol.SiteSequences
@@ -51,6 +53,8 @@ type versionState struct {
 	digest object.Digest
 	// rank is the version's position in State.namedVersions, starting at 1, or zero.
 	rank int
+	// rankIndexes lists the version's elements of State.ranks, and is immutable.
+	rankIndexes []int
 	// The version is withdrawn from a site if exactly one of these holds: isWithdrawn, and that exceptions has the site.
 	isWithdrawn bool
 	exceptions  IndexSet[SiteIndex]
@@ -72,7 +76,6 @@ type siteState struct {
 	// sequences were current at updateSequence. See State.getSequences.
 	sequences      protocol.SiteSequences
 	updateSequence uint64
-	ranks          *siteRanks
 	// isForked is set for a robot that the tag has ever selected or pinned. robots lists those of a site, and is immutable.
 	isForked bool
 	robots   []SiteIndex
@@ -91,7 +94,7 @@ func (s *State) Clone(directory *Directory) *State {
 	clone := *s
 	clone.directory, clone.versionIndexes = directory, maps.Clone(s.versionIndexes)
 	clone.versions, clone.namedVersions = slices.Clone(s.versions), slices.Clone(s.namedVersions)
-	clone.moves, clone.sites = slices.Clone(s.moves), slices.Clone(s.sites)
+	clone.moves, clone.ranks, clone.sites = slices.Clone(s.moves), slices.Clone(s.ranks), slices.Clone(s.sites)
 	return &clone
 }
 
@@ -167,7 +170,8 @@ func (s *State) getAssignment(site SiteIndex) assignment {
 }
 
 // getSequences adds the tag's later moves to the stored sequences of site, so that a move need not update every site.
-func (s *State) getSequences(site SiteIndex) protocol.SiteSequences {
+// source is that of its current assignment.
+func (s *State) getSequences(site SiteIndex, source assignmentSource) protocol.SiteSequences {
 	stored := s.getSite(site)
 	selectLater := func(siteSequence, tagSequence uint64) uint64 {
 		if tagSequence > stored.updateSequence {
@@ -177,7 +181,7 @@ func (s *State) getSequences(site SiteIndex) protocol.SiteSequences {
 	}
 	sequences := stored.sequences
 	sequences.Retry = selectLater(sequences.Retry, s.sequences.Retry)
-	if s.getAssignment(site).source == sourceTag {
+	if source == sourceTag {
 		sequences.Change = selectLater(sequences.Change, s.sequences.Change)
 		sequences.Rollback = selectLater(sequences.Rollback, s.sequences.Rollback)
 	}
@@ -186,7 +190,8 @@ func (s *State) getSequences(site SiteIndex) protocol.SiteSequences {
 
 // GetSiteSequences implements protocol.SiteRecordSource.
 func (s *State) GetSiteSequences(site string) protocol.SiteSequences {
-	return s.getSequences(s.findScope(site))
+	index := s.findScope(site)
+	return s.getSequences(index, s.getAssignment(index).source)
 }
 
 // IsWithdrawn reports whether version is withdrawn from site, however long ago that happened.

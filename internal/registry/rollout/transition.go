@@ -14,11 +14,11 @@ type transition struct {
 	next stage
 	// pins has the sites of change.Pins and, with the zero Pin, those of change.Unpinned.
 	pins map[SiteIndex]Pin
-	// extendedRanks lets the sites that share their ranks before the change share them after it.
-	extendedRanks map[rankExtension]*siteRanks
+	// effects describes each of listAffectedSites.
+	effects []siteTransition
 }
 
-// newTransition forks the robots that change selects or pins for the first time, which alters no record.
+// newTransition forks the robots that change selects or pins for the first time, and extends the ranks.
 func (s *State) newTransition(change Change) *transition {
 	s.forkRobots(change.Selected.Sites)
 	for _, pin := range change.Pins {
@@ -35,12 +35,19 @@ func (s *State) newTransition(change Change) *transition {
 		next.reached = change.Reached.Sites
 	}
 
-	t := &transition{state: s, change: change, next: next, pins: map[SiteIndex]Pin{}, extendedRanks: map[rankExtension]*siteRanks{}}
+	t := &transition{state: s, change: change, next: next, pins: map[SiteIndex]Pin{}}
 	for _, pin := range slices.Concat(change.Pins, []Pin{{Scope: change.Unpinned}}) {
 		for site := range pin.Scope.Sites.listIndexes() {
 			t.pins[site] = pin
 		}
 	}
+
+	affected := t.listAffectedSites()
+	t.effects = make([]siteTransition, 0, affected.getBitmap().GetCardinality())
+	for site := range affected.listIndexes() {
+		t.effects = append(t.effects, t.describeSite(site))
+	}
+	t.extendRanks()
 	return t
 }
 
@@ -66,6 +73,7 @@ func (t *transition) listChangedScopes() (sites IndexSet[SiteIndex]) {
 
 // siteTransition is the effect of a change on one site.
 type siteTransition struct {
+	index         SiteIndex
 	before, after assignment
 	// isPinRelease is Pin.IsRelease, if the change pins the site.
 	isPinRelease bool
@@ -80,7 +88,7 @@ func (t *transition) describeSite(site SiteIndex) siteTransition {
 	if pin.Version == 0 && parent != noSite {
 		pin = t.getNextPin(parent)
 	}
-	return siteTransition{before: t.state.getAssignment(site), after: t.next.assignVersion(site, parent, pin.Version), isPinRelease: pin.IsRelease}
+	return siteTransition{index: site, before: t.state.getAssignment(site), after: t.next.assignVersion(site, parent, pin.Version), isPinRelease: pin.IsRelease}
 }
 
 // getNextPin returns the own pin of site after the change.

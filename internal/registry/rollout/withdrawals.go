@@ -1,7 +1,7 @@
 package rollout
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -20,149 +20,64 @@ import (
 // rank, which does not reorder the site's versions. A move back passes it, unless the tag's order puts the version before the
 // move's target and the tag has not withdrawn it: such a version remains a fallback.
 
-// siteRanks has the versions that a site got apart from the tag, oldest first. It is immutable, and nil is empty.
-type siteRanks []siteRank
-
-type siteRank struct {
-	version VersionIndex
-	// namedCount is the number of versions that the tag had named before.
-	namedCount int
-	// isRepeated is set if version was one of them.
-	isRepeated bool
-}
-
-func (r *siteRanks) listRanks() []siteRank {
-	if r == nil {
-		return nil
-	}
-	return *r
-}
-
-// findFirstRank returns the index of the rank of version that is not repeated, or -1.
-func findFirstRank(ranks []siteRank, version VersionIndex) int {
-	return slices.IndexFunc(ranks, func(rank siteRank) bool { return rank.version == version && !rank.isRepeated })
-}
-
-type rankExtension struct {
-	ranks   *siteRanks
-	version VersionIndex
-}
-
-// extendRanks ranks a candidate that ends at the site without becoming the tag's version, and then a new pin.
-func (t *transition) extendRanks(ranks *siteRanks, site siteTransition) *siteRanks {
-	if site.before.source == sourceCandidate && site.changesVersion() {
-		ranks = t.appendRank(ranks, site.before.version)
-	}
-	pinned := &t.state.versions[site.after.version]
-	isReleasedByTag := pinned.rank != 0 && !pinned.isWithdrawn
-	if site.after.source == sourcePin && site.changesPin() && !isReleasedByTag {
-		ranks = t.appendRank(ranks, site.after.version)
-	}
-	return ranks
-}
-
-func (t *transition) appendRank(ranks *siteRanks, version VersionIndex) *siteRanks {
-	added := siteRank{version: version, namedCount: len(t.state.namedVersions), isRepeated: t.state.versions[version].rank != 0}
-	if !added.isRepeated && findFirstRank(ranks.listRanks(), version) >= 0 {
-		return ranks
-	}
-	key := rankExtension{ranks, version}
-	if t.extendedRanks[key] == nil {
-		isReplaced := func(rank siteRank) bool { return rank.version == version && rank.isRepeated }
-		t.extendedRanks[key] = new(siteRanks(append(slices.DeleteFunc(slices.Clone(ranks.listRanks()), isReplaced), added)))
-	}
-	return t.extendedRanks[key]
-}
-
-// removeRanks removes the ranks of withdrawn at sites, except that of a site's own version.
-func (s *State) removeRanks(sites IndexSet[SiteIndex], withdrawn IndexSet[VersionIndex]) {
-	remainingRanks := map[rankExtension]*siteRanks{}
-	for site := range sites.listIndexes() {
-		key := rankExtension{s.getSite(site).ranks, s.getAssignment(site).version}
-		if key.ranks == nil {
-			continue
+// extendRanks ranks a candidate that ends at a site without becoming the tag's version, and then a new pin.
+func (t *transition) extendRanks() {
+	var endedSites IndexSet[SiteIndex]
+	pinnedSites := map[VersionIndex]IndexSet[SiteIndex]{}
+	for _, site := range t.effects {
+		if site.before.source == sourceCandidate && site.changesVersion() {
+			endedSites.addIndex(site.index)
 		}
-		remaining, found := remainingRanks[key]
-		if !found {
-			isRemoved := func(rank siteRank) bool { return withdrawn.hasIndex(rank.version) && rank.version != key.version }
-			if ranks := slices.DeleteFunc(slices.Clone(*key.ranks), isRemoved); len(ranks) > 0 {
-				remaining = &ranks
-			}
-			remainingRanks[key] = remaining
+		pinned := &t.state.versions[site.after.version]
+		isReleasedByTag := pinned.rank != 0 && !pinned.isWithdrawn
+		if site.after.source == sourcePin && site.changesPin() && !isReleasedByTag {
+			addToGroup(pinnedSites, site.after.version, site.index)
 		}
-		s.updateSite(site).ranks = remaining
 	}
-}
 
-// position orders the versions of a site. The tag's version of rank n has {n, 0}. Versions of the site alone follow it.
-type position struct{ namedCount, siteRank int }
-
-func (p position) isAfter(other position) bool {
-	return cmp.Or(cmp.Compare(p.namedCount, other.namedCount), cmp.Compare(p.siteRank, other.siteRank)) > 0
-}
-
-func (s *State) findPosition(version VersionIndex, ranks []siteRank) (_ position, found bool) {
-	if index := findFirstRank(ranks, version); index >= 0 {
-		return position{ranks[index].namedCount, 1 + index}, true
+	t.state.appendRank(t.state.stage.candidate, endedSites)
+	for _, version := range slices.Sorted(maps.Keys(pinnedSites)) {
+		t.state.appendRank(version, pinnedSites[version])
 	}
-	return position{namedCount: s.versions[version].rank}, s.versions[version].rank != 0
 }
 
 // listWithdrawals returns Change.Withdrawals.
 func (t *transition) listWithdrawals() (withdrawals []Withdrawal) {
-	s, tagVersions := t.state, t.findWithdrawnVersions(t.describeSite(noSite), nil)
+	tagVersions := t.findWithdrawnVersions(t.describeSite(noSite))
 	if !tagVersions.IsZero() {
 		withdrawals = append(withdrawals, Withdrawal{Versions: tagVersions})
 	}
 
 	sites := t.listAffectedSites()
-	for site, state := range s.sites {
-		if state.ranks != nil && t.movesTag() {
-			sites.addIndex(SiteIndex(site))
-		}
+	if t.movesTag() {
+		sites = sites.computeUnion(t.state.listRankedSites())
 	}
 
-	// Most sites have one of a few histories, and the sites that lose the same versions share a Withdrawal.
-	type siteHistory struct {
-		effect siteTransition
-		ranks  *siteRanks
-	}
-	const noWithdrawal = -1
-	indexesByHistory, indexesByVersions := map[siteHistory]int{}, map[string]int{}
-	findWithdrawal := func(history siteHistory) int {
-		versions := t.findWithdrawnVersions(history.effect, t.extendRanks(history.ranks, history.effect).listRanks()).computeDifference(tagVersions)
+	// The sites that lose the same versions share a Withdrawal.
+	indexesByVersions := map[string]int{}
+	for site := range sites.listIndexes() {
+		versions := t.findWithdrawnVersions(t.describeSite(site)).computeDifference(tagVersions)
 		if versions.IsZero() {
-			return noWithdrawal
+			continue
 		}
 		key := string(protocol.Marshal(versions))
 		if _, found := indexesByVersions[key]; !found {
 			indexesByVersions[key], withdrawals = len(withdrawals), append(withdrawals, Withdrawal{Versions: versions})
 		}
-		return indexesByVersions[key]
-	}
-	for site := range sites.listIndexes() {
-		history := siteHistory{t.describeSite(site), s.getSite(site).ranks}
-		index, found := indexesByHistory[history]
-		if !found {
-			index = findWithdrawal(history)
-			indexesByHistory[history] = index
-		}
-		if index != noWithdrawal {
-			withdrawals[index].Scope.Sites.addIndex(site)
-		}
+		withdrawals[indexesByVersions[key]].Scope.Sites.addIndex(site)
 	}
 	return withdrawals
 }
 
 // findWithdrawnVersions returns the versions that the move of one site withdraws.
-func (t *transition) findWithdrawnVersions(site siteTransition, ranks []siteRank) (withdrawn IndexSet[VersionIndex]) {
+func (t *transition) findWithdrawnVersions(site siteTransition) (withdrawn IndexSet[VersionIndex]) {
 	action := t.change.Action
 	receivesCandidate := site.after.source == sourceCandidate
 	if !site.changesVersion() || (receivesCandidate && action != protocol.RolloutUnpin) {
 		return withdrawn
 	}
 
-	for _, version := range t.listPassedVersions(site, ranks) {
+	for _, version := range t.listPassedVersions(site) {
 		isFallback := receivesCandidate && version == t.next.version
 		if !isFallback && version != site.after.version {
 			withdrawn.addIndex(version)
@@ -180,31 +95,61 @@ func (t *transition) isNamed(version VersionIndex) bool {
 	return t.state.versions[version].rank != 0 || version == t.next.version
 }
 
-// listPassedVersions returns the versions that follow the site's next one, up to its previous one.
-func (t *transition) listPassedVersions(site siteTransition, ranks []siteRank) (passed []VersionIndex) {
-	s := t.state
-	if t.isNamed(site.before.version) && t.isNamed(site.after.version) {
-		ranks = slices.DeleteFunc(slices.Clone(ranks), func(rank siteRank) bool { return !rank.isRepeated && t.isNamed(rank.version) })
+// siteOrder orders the versions of one site for one move.
+type siteOrder struct {
+	*transition
+	site SiteIndex
+	// usesTagOrder is set for a move between two versions of the tag. The site's first ranks of such versions do not count then.
+	usesTagOrder bool
+}
+
+// includesRank reports whether the site has the element index of State.ranks, and that counts.
+func (o siteOrder) includesRank(index int) bool {
+	rank := &o.state.ranks[index]
+	isIgnored := o.usesTagOrder && !rank.isRepeated && o.isNamed(rank.version)
+	return !isIgnored && rank.sites.hasIndex(o.site)
+}
+
+// findFirstRank returns the position of the site's rank of version that is not repeated.
+func (o siteOrder) findFirstRank(version VersionIndex) (_ position, found bool) {
+	for _, index := range o.state.versions[version].rankIndexes {
+		if !o.state.ranks[index].isRepeated && o.includesRank(index) {
+			return o.state.getRankPosition(index), true
+		}
 	}
-	start, hasStart := s.findPosition(site.after.version, ranks)
-	end, hasEnd := s.findPosition(site.before.version, ranks)
+	return position{}, false
+}
+
+func (o siteOrder) findPosition(version VersionIndex) (_ position, found bool) {
+	if first, found := o.findFirstRank(version); found {
+		return first, true
+	}
+	rank := o.state.versions[version].rank
+	return position{namedCount: rank}, rank != 0
+}
+
+// listPassedVersions returns the versions that follow the site's next one, up to its previous one.
+func (t *transition) listPassedVersions(site siteTransition) (passed []VersionIndex) {
+	s, order := t.state, siteOrder{t, site.index, t.isNamed(site.before.version) && t.isNamed(site.after.version)}
+	start, hasStart := order.findPosition(site.after.version)
+	end, hasEnd := order.findPosition(site.before.version)
 	if !hasStart || !hasEnd || !end.isAfter(start) {
 		return nil
 	}
 
 	passesTagVersions := t.change.Action != protocol.RolloutRollBack
 	for _, version := range s.namedVersions[start.namedCount:end.namedCount] {
-		if passesTagVersions && findFirstRank(ranks, version) < 0 {
+		if _, hasFirstRank := order.findFirstRank(version); passesTagVersions && !hasFirstRank {
 			passed = append(passed, version)
 		}
 	}
-	for index, rank := range ranks {
-		current := position{rank.namedCount, 1 + index}
+	for index, endIndex := s.countRanksUpTo(start), s.countRanksUpTo(end); index < endIndex; index++ {
+		rank := &s.ranks[index]
 		isExempt := !passesTagVersions && t.isNamed(rank.version)
 		if version := &s.versions[rank.version]; rank.isRepeated {
 			isExempt = !version.isWithdrawn && !(position{namedCount: version.rank}).isAfter(start)
 		}
-		if current.isAfter(start) && !current.isAfter(end) && !isExempt {
+		if !isExempt && order.includesRank(index) {
 			passed = append(passed, rank.version)
 		}
 	}
