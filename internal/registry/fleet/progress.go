@@ -22,7 +22,8 @@ type tagAssessor struct {
 	readFailures func(protocol.TagEvent) ([]rollout.Failure, error)
 
 	mutex sync.RWMutex
-	tags  map[protocol.Reference]*assessedTag
+	// tags has a result of sync.OnceValue for each tag, so that different tags load concurrently.
+	tags map[protocol.Reference]func() *assessedTag
 	// readErr has the errors of loadTag. Those tags seem to be missing.
 	readErr error
 }
@@ -45,20 +46,32 @@ func (s *Service) newAssessor(ctx context.Context, counterFloor uint64) *tagAsse
 // getTag returns a status without counts, which the caller must not modify.
 func (t *tagAssessor) getTag(tag protocol.Reference) *assessedTag {
 	t.mutex.RLock()
-	status := t.tags[tag]
+	getStatus := t.tags[tag]
 	t.mutex.RUnlock()
-	if status != nil {
-		return status
+	if getStatus != nil {
+		return getStatus()
 	}
 
+	return t.addTag(tag, sync.OnceValue(func() *assessedTag {
+		loaded, err := t.loadTag(tag)
+		if err != nil {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			t.readErr = cmp.Or(t.readErr, err)
+		}
+		return loaded
+	}))()
+}
+
+// addTag returns the element of t.tags for tag, which is getStatus unless there was one.
+func (t *tagAssessor) addTag(tag protocol.Reference, getStatus func() *assessedTag) func() *assessedTag {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.tags == nil {
-		t.tags = map[protocol.Reference]*assessedTag{}
+		t.tags = map[protocol.Reference]func() *assessedTag{}
 	}
 	if t.tags[tag] == nil {
-		loaded, err := t.loadTag(tag)
-		t.tags[tag], t.readErr = loaded, cmp.Or(t.readErr, err)
+		t.tags[tag] = getStatus
 	}
 	return t.tags[tag]
 }
@@ -82,12 +95,7 @@ func (t *tagAssessor) loadTag(tag protocol.Reference) (*assessedTag, error) {
 
 // setTag adds a result of another assessor's getTag.
 func (t *tagAssessor) setTag(status *assessedTag) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.tags == nil {
-		t.tags = map[protocol.Reference]*assessedTag{}
-	}
-	t.tags[status.Tag] = status
+	t.addTag(status.Tag, func() *assessedTag { return status })
 }
 
 func (t *tagAssessor) getError() error {

@@ -146,7 +146,11 @@ func (s *Service) summarizeFleet(ctx context.Context) (fleetSummary, error) {
 	table := &s.summaries
 	table.updateMutex.Lock()
 	defer table.updateMutex.Unlock()
-	next := s.updateSummary(table.latest, table.takeChanges(), s.newAssessor(ctx, counterFloor))
+	if err := context.Cause(ctx); err != nil {
+		return fleetSummary{}, err
+	}
+	// The result serves later callers too, so it must not be discarded when this one cancels.
+	next := s.updateSummary(table.latest, table.takeChanges(), s.newAssessor(context.WithoutCancel(ctx), counterFloor))
 	if err := next.assessor.getError(); err != nil {
 		table.observeListing("")
 		return fleetSummary{}, err

@@ -78,8 +78,23 @@ func (s *Store) getBarrierRevision(ctx context.Context) int64 {
 	return s.progress.revision
 }
 
+type staleReadsKey struct{}
+
+// WithStaleReads returns a context in which Table.ReadPage reads this node's copy, however old that is, and ignores AtRevision.
+// It is for immutable records whose content the caller verifies.
+func WithStaleReads(ctx context.Context) context.Context {
+	return context.WithValue(ctx, staleReadsKey{}, true)
+}
+
 // readRange returns the result of a get operation, and the revision whose state that has.
 func (s *Store) readRange(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, int64, error) {
+	if ctx.Value(staleReadsKey{}) != nil {
+		response, err := s.executeOperation(ctx, clientv3.OpGet(key, append(options, clientv3.WithSerializable())...))
+		if err != nil {
+			return nil, 0, err
+		}
+		return response.Get(), response.Get().Header.Revision, nil
+	}
 	requestedRevision := getReadRevision(ctx)
 	revision := s.getBarrierRevision(ctx)
 	if requestedRevision != 0 { // This node has had a pinned revision, so that needs no round trip either.

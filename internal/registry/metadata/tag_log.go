@@ -81,8 +81,17 @@ func (t logTable) storeChunk(ctx context.Context, digest object.Digest, chunk []
 	return err
 }
 
-// readEntries returns the decoded entries between two positions, and the position after each.
+// readEntries returns the decoded entries between two positions, and the position after each. The digest of end verifies
+// them, so it needs no round trip to the Raft leader unless this node's copy lags.
 func readEntries[Value any](ctx context.Context, t logTable, name string, start, end logPosition) (values []Value, positions []logPosition, err error) {
+	values, positions, err = readVerifiedEntries[Value](kv.WithStaleReads(ctx), t, name, start, end)
+	if errors.Is(err, errLogDiverged) {
+		return readVerifiedEntries[Value](ctx, t, name, start, end)
+	}
+	return values, positions, err
+}
+
+func readVerifiedEntries[Value any](ctx context.Context, t logTable, name string, start, end logPosition) (values []Value, positions []logPosition, err error) {
 	position := start
 	for position.Length < end.Length {
 		remainingCount := end.Length - position.Length
