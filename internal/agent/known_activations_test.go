@@ -5,44 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/base/testenv"
-	"github.com/wisp-registry/wisp/internal/object"
 )
-
-// newRobotWithDeferredUpdate returns a stopped robot on which first is active, and second waits for reason.
-func (s *testSite) newRobotWithDeferredUpdate(token, reason string, flags ...string) (robot *testRobot, first, second object.Digest) {
-	robot, first = s.newRobot(), s.pushImage(followedTag, fileSizes{"first": 100})
-	robot.token = token
-	require.Empty(s, robot.startAgent(append(flags, "--follow", followedTag)...).waitForActivationResult(first))
-	second = s.pushImage(followedTag, fileSizes{"second": 100})
-	robot.waitForDeferral(second, reason)
-	robot.stopAgent(syscall.SIGTERM)
-	require.Equal(s, first, robot.getActiveDigest())
-	return robot, first, second
-}
-
-// runAsRelease3 calls run while the site's commands and agents are those of release 3.
-func (s *testSite) runAsRelease3(run func()) {
-	defer func(current string) { s.executable = current }(s.executable)
-	s.executable = testenv.BuildRelease3(s)
-	run()
-}
-
-func TestKnownIssueLockOfRelease3ActivatesOutsideTheWindow(t *testing.T) {
-	s := startSite(t)
-	s.closeWindow()
-	robot, first, _ := s.newRobotWithDeferredUpdate(s.siteToken, "outside the activation window")
-
-	s.runAsRelease3(func() { s.runAdmin("lock", "--data-dir", robot.directory, "--", "true") })
-	testenv.ExpectFailure(t, robot.getActiveDigest() == first, "the update is active outside the window")
-}
 
 func TestKnownIssueReturnToAnAgentOfRelease3ActivatesOutsideTheWindow(t *testing.T) {
 	s := startSite(t)
@@ -55,40 +24,6 @@ func TestKnownIssueReturnToAnAgentOfRelease3ActivatesOutsideTheWindow(t *testing
 		isActivated = robot.getActiveDigest() != first
 	}
 	testenv.ExpectFailure(t, !isActivated, "the update is active outside the window")
-}
-
-func TestKnownIssuePullOfRelease3IgnoresThePinOfItsRobot(t *testing.T) {
-	s := startSite(t)
-	pinned := s.pushImage(followedTag, fileSizes{"pinned": 100})
-	robot := s.newRobot().startAgent("--name", "picker", "--follow", followedTag)
-	s.runAdmin("rollout", "wait", followedTag)
-	s.requireVersionAt(s.changeRollout("pin", followedTag, "--site", "depot", "--robot", "picker"), pinned, robot)
-	robot.stopAgent(syscall.SIGTERM)
-
-	s.pushImage(followedTag, fileSizes{"later": 100})
-	s.runAsRelease3(func() { _, _ = robot.runCommand("pull", followedTag) }) // A refusal would be correct.
-	testenv.ExpectFailure(t, robot.getActiveDigest() == pinned, "the pinned robot has activated the tag's version")
-}
-
-func TestKnownIssueMovedRobotActivatesOutsideTheWindowOfItsNewSite(t *testing.T) {
-	s := startSite(t)
-	s.closeWindow()
-	s.pushImage("tools:stable", fileSizes{"tool": 100})
-	robot, first, _ := s.newRobotWithDeferredUpdate(s.createToken("--site", "harbor"), "the activation check", "--activation-check", "false")
-
-	// The robot has enrolled at its new site, whose policy and tag record have not yet arrived.
-	robot.token = s.siteToken
-	robot.pullImage("tools:stable")
-	imageStore, err := store.OpenExisting(robot.directory)
-	require.NoError(t, err)
-	require.NoError(t, imageStore.SetActivationPolicy(store.ActivationPolicy{}))
-	robot.isUplinkDown.Store(true)
-
-	robot.startAgent("--follow", followedTag, "--activation-check", "true")
-	s.waitUntil("the robot has decided", func() bool {
-		return robot.getActiveDigest() != first || strings.Contains(robot.getStatus().Images[0].WaitReason, "activation policy")
-	})
-	testenv.ExpectFailure(t, robot.getActiveDigest() == first, "the update is active outside the window")
 }
 
 func TestKnownIssueArchiveActivatesOutsideAWindowThatTheSiteHasNotReceived(t *testing.T) {

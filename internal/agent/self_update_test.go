@@ -139,3 +139,13 @@ func TestLauncherOfRelease2IsRefusedAndKeepsItsAgent(t *testing.T) {
 	require.Contains(t, robot.waitForActivationResult(robot.pushAgent(current)), "the installed binary is of release 2")
 	require.True(t, robot.isRunningBinary(installed))
 }
+
+func TestAgentDoesNotReturnToRelease3AtASiteWithAPolicy(t *testing.T) {
+	s := startSite(t)
+	earlier, err := os.ReadFile(testenv.BuildRelease3(t))
+	require.NoError(t, err)
+	s.runAdmin("activation", "set", "depot", "--max-concurrent", "1")
+	robot := s.newRobot().startAgent("--self-update", agentTag)
+	require.Contains(t, robot.waitForActivationResult(robot.pushAgent(earlier)), "would ignore the site's activation policy")
+	require.False(t, robot.isRunningBinary(earlier))
+}

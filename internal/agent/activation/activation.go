@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/permit"
@@ -60,6 +61,7 @@ type Store interface {
 	ConfigureActivation(isManual bool, checkedReferences []string) error
 	SetActivationCheck(isRequired bool) error
 	SetDeferralReason(reference, reason string) error
+	RevertChange(step store.Activation, reason string) error
 	SetUnpreparedManifest(reference string, root object.Digest) error
 	SetPermit(permit store.Permit)
 	ListReferences() (map[string]store.ReferenceStatus, error)
@@ -188,12 +190,18 @@ func (s *Supervisor) advanceAll(ctx context.Context) (hasAdvanced bool, err erro
 }
 
 // listSteps returns what is due. A change of the active image precedes the steps of the image that it replaces. While the
-// update lock is held, the urgent steps precede the others, which release it.
+// update lock is held, the urgent steps precede the others, which release it. A StepFunc may restart the agent, so an update
+// of its reference follows every other step.
 func (s *Supervisor) listSteps(statuses map[string]store.ReferenceStatus) []func(context.Context) error {
-	var urgentSteps, steps []func(context.Context) error
-	for _, status := range statuses {
-		if status.Selected != status.Active {
-			urgentSteps = append(urgentSteps, func(ctx context.Context) error { return s.activateSelected(ctx, status) })
+	var urgentSteps, steps, lastSteps []func(context.Context) error
+	for reference, status := range statuses {
+		change := func(ctx context.Context) error { return s.activateSelected(ctx, status) }
+		switch {
+		case status.Selected == status.Active:
+		case s.StepFuncs[reference] != nil && status.Phase == store.PhaseHealthy:
+			lastSteps = append(lastSteps, change)
+		default:
+			urgentSteps = append(urgentSteps, change)
 		}
 	}
 
@@ -222,7 +230,7 @@ func (s *Supervisor) listSteps(statuses map[string]store.ReferenceStatus) []func
 			steps = append(steps, step)
 		}
 	}
-	return append(urgentSteps, steps...)
+	return slices.Concat(urgentSteps, steps, lastSteps)
 }
 
 // isUrgent reports whether step needs the update lock, or is a StepFunc that can proceed, which may have a deadline.

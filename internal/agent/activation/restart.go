@@ -1,6 +1,7 @@
 package activation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -34,10 +35,22 @@ func (s *Supervisor) admitHook(ctx context.Context, step store.Activation) (hasS
 		return nil, err
 	}
 	status := statuses[step.Active.Reference]
-	if err := s.admitRestart(ctx, step.Active, status.StepConditions); err != nil || !status.StepConditions.NeedsSlot {
+	err = s.admitRestart(ctx, step.Active, status.StepConditions)
+	if err != nil && !errors.Is(err, store.ErrUpdatesLocked) && status.CanRevertChange && ctx.Err() == nil {
+		return nil, s.revertChange(step, err)
+	}
+	if err != nil || !status.StepConditions.NeedsSlot {
 		return nil, err
 	}
 	return s.Gate.NewSlotEndCheck(), nil
+}
+
+// revertChange returns cause, which has deferred the hook of step, or else why the change remains.
+func (s *Supervisor) revertChange(step store.Activation, cause error) error {
+	if err := s.acquireLock(); err != nil {
+		return err
+	}
+	return cmp.Or(s.Store.RevertChange(step, cause.Error()), cause)
 }
 
 // admitRestart returns nil once it holds the update lock, and has given the store a permit for conditions. It records any

@@ -64,7 +64,7 @@ func (c *Coordinator) loadActivationPolicy() error {
 	if err != nil || policy.Site != c.config.Site || stored.ClusterID != c.config.Trust.GetTrust().ClusterID {
 		return c.config.Store.SetActivationPolicy(store.ActivationPolicy{})
 	}
-	c.activation.policy, c.activation.signed, c.activation.storedRevision = policy, stored.Signed, policy.Revision
+	c.activation.policy, c.activation.signed = policy, stored.Signed // storeActivationPolicy lets it outlast a rebuilt state.
 	c.config.Mesh.SetState(policyTopic, protocol.Marshal(stored.Signed))
 	return nil
 }

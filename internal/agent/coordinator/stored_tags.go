@@ -10,6 +10,9 @@ import (
 // loadTags resets the tags whose records are invalid or of another cluster. A record that was read for another site
 // does not apply, even if it names no site, because this site may be pinned. It stays as a lower bound until it is replaced.
 func (c *Coordinator) loadTags() (map[protocol.Reference]Release, error) {
+	if c.config.Site != "" {
+		_ = c.config.Store.SetIdentity(c.config.Site, c.config.RobotKey) // The store's next write repeats it.
+	}
 	records, err := c.config.Store.ListTags()
 	if err != nil {
 		return nil, err

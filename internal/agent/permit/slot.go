@@ -43,7 +43,9 @@ const (
 type queue struct {
 	// isSlotNeeded is set by AcquireSlot, and cleared by MaintainSlot.
 	isSlotNeeded bool
-	// timeoutTime is zero unless the robot waits for a slot.
+	// isAwaited is set while the robot could restart if it had a slot.
+	isAwaited bool
+	// timeoutTime is zero from a grant until the next attempt. It outlasts isAwaited, which the update lock may end at each task.
 	timeoutTime time.Duration
 	refusals    retryDelay
 }
@@ -85,7 +87,7 @@ func (g *Gate) MaintainSlot(ctx context.Context, isRestarting bool) {
 	defer g.publishSlotState()
 
 	if !isRestarting {
-		g.queue.timeoutTime = 0
+		g.queue.isAwaited = false
 		g.releaseSlot(ctx)
 	} else if g.slot.ID != 0 && !g.hasSlotFor(g.config.RestartDuration+Lifetime) && g.config.ReadClock() >= g.queue.refusals.endTime {
 		_ = g.requestSlot(ctx) // The next call repeats it.
@@ -130,7 +132,7 @@ func (g *Gate) shouldRequestSlot(slotCount int) bool {
 	now := g.config.ReadClock()
 	// The robots of a site become ready together, so the first attempt assumes that all are about to wait.
 	isFirstAttempt := g.queue.timeoutTime == 0
-	if isFirstAttempt {
+	if g.queue.isAwaited = true; isFirstAttempt {
 		g.queue.timeoutTime = now + queueTimeout
 	}
 	for name, state := range g.config.Site.ListSlotStates() {
@@ -165,7 +167,7 @@ func (g *Gate) requestSlot(ctx context.Context) error {
 		return errSlotUnanswered
 	}
 
-	if slot.ReleasedID = 0; permit.IsSlotGranted {
+	if slot.ReleasedID, g.queue.isAwaited = 0, !permit.IsSlotGranted; permit.IsSlotGranted {
 		slot.EndTime, g.queue.timeoutTime, g.queue.refusals = sendTime+duration, 0, retryDelay{}
 	} else {
 		slot.EndTime, g.queue.timeoutTime = 0, sendTime+queueTimeout
@@ -198,7 +200,7 @@ func (g *Gate) publishSlotState() {
 	switch {
 	case g.hasSlotFor(0):
 		g.config.Site.PublishSlotState(SlotHeld)
-	case g.queue.timeoutTime != 0:
+	case g.queue.isAwaited:
 		g.config.Site.PublishSlotState(SlotAwaited)
 	default:
 		g.config.Site.PublishSlotState(SlotUnused)

@@ -1,11 +1,15 @@
 package selfupdate
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -19,6 +23,9 @@ const (
 	maxBinarySize = 512 << 20
 	// retryDelay is how long an agent runs before it repeats the trial of a binary that has failed.
 	retryDelay = time.Minute
+	// release4Flag is in the help of the agents from release 4 on, which take far less than helpTimeout to print it.
+	release4Flag = "--activation-check"
+	helpTimeout  = 30 * time.Second
 )
 
 // binaryPaths are the locations of the agent in its image.
@@ -79,11 +86,18 @@ func (i Installer) RunStep(ctx context.Context, step store.Activation) (failure,
 	directory := newBinaryDirectory(i.DataDirectory)
 	current, _ := directory.readSelection() // A damaged selection is replaced.
 	hasFailed := current.Trial.Binary == binary && current.Trial.ActivationNumber == step.Number
+	// A restarted agent finds no leader while the uplink or the registry is down, although its predecessor still had one.
+	mayHaveLackedLeader := hasFailed && step.Phase == store.PhaseChecking && current.Trial.NeedsLeader && current.Trial.hasTimedOut()
 	switch hasLeader := i.HasLeader(); {
 	case running == binary && step.Phase == store.PhaseApplying:
 		return nil, nil
 	case running == binary:
 		return nil, i.confirmBinary(ctx, directory, current, binary)
+	case mayHaveLackedLeader && !hasLeader:
+		return nil, errors.New("the new agent has found no site leader, and is started again once the site has one")
+	case mayHaveLackedLeader && current.Trial.StartCount < store.MaxAttemptCount:
+		current.Trial.Failure = ""
+		return i.startTrial(ctx, directory, current)
 	case hasFailed && (step.Failure == "" || current.Trial.isInterrupted()):
 		return fmt.Errorf("the new agent: %w", current.Trial.getFailure()), nil
 	case (hasFailed || (current.Confirmed == binary && !current.Trial.isRunning())) && time.Since(i.StartTime) < retryDelay:
@@ -92,7 +106,7 @@ func (i Installer) RunStep(ctx context.Context, step store.Activation) (failure,
 		return nil, errors.New("the agent's binary has failed, and is started again once the site has a leader")
 	default:
 		current.Trial = trial{Binary: binary, ActivationNumber: step.Number, NeedsLeader: hasLeader}
-		return nil, i.startTrial(ctx, directory, current)
+		return i.startTrial(ctx, directory, current)
 	}
 }
 
@@ -105,16 +119,44 @@ func findBinary(image *manifest.Manifest) object.Digest {
 	return object.Digest{}
 }
 
-func (i Installer) startTrial(ctx context.Context, directory binaryDirectory, updated selection) error {
-	if err := i.storeBinary(ctx, directory, updated.Trial.Binary, updated); err != nil {
-		return err
+func (i Installer) startTrial(ctx context.Context, directory binaryDirectory, updated selection) (failure, err error) {
+	if err := i.storeBinary(ctx, directory, updated.Trial.Binary); err != nil {
+		return nil, err
+	}
+	if failure, err := i.checkRelease(ctx, directory.getPath(updated.Trial.Binary.Hex())); failure != nil || err != nil {
+		return failure, err
+	}
+	if err := directory.writeSelection(updated); err != nil {
+		return nil, err
 	}
 	i.Restart()
-	return ErrRestart
+	return nil, ErrRestart
 }
 
-// storeBinary copies binary out of the store, and then writes updated.
-func (i Installer) storeBinary(ctx context.Context, directory binaryDirectory, binary object.Digest, updated selection) error {
+// checkRelease refuses a binary of release 3 that would activate the wrong image, or at the wrong time. The binaries of releases 3
+// and 4 state the same version, so their flags tell them apart.
+func (i Installer) checkRelease(ctx context.Context, path string) (failure, err error) {
+	feature, err := i.Store.FindRelease4Feature()
+	if feature == "" {
+		return nil, err
+	}
+	helpContext, cancel := notify.WithPausableTimeout(ctx, helpTimeout)
+	defer cancel()
+	command := exec.CommandContext(helpContext, path, "agent", "--help")
+	command.WaitDelay = time.Second
+	switch help, err := command.Output(); {
+	case ctx.Err() != nil, errors.Is(err, syscall.ETXTBSY), errors.Is(err, syscall.EAGAIN), errors.Is(err, syscall.ENOMEM):
+		return nil, cmp.Or(ctx.Err(), err)
+	case err != nil:
+		return fmt.Errorf("the new agent: list its flags: %w", err), nil
+	case !bytes.Contains(help, []byte(release4Flag)):
+		return fmt.Errorf("the new agent is of release 3 or earlier, and would ignore %s", feature), nil
+	}
+	return nil, nil
+}
+
+// storeBinary copies binary out of the store.
+func (i Installer) storeBinary(ctx context.Context, directory binaryDirectory, binary object.Digest) error {
 	path := directory.getPath(binary.Hex())
 	if actual, _ := hashFile(path); actual != binary { // An error also means that a copy is needed.
 		content, err := object.ReadAll(ctx, i.Store, binary, maxBinarySize)
@@ -125,7 +167,7 @@ func (i Installer) storeBinary(ctx context.Context, directory binaryDirectory, b
 			return fmt.Errorf("install the agent's binary: %w", err)
 		}
 	}
-	return directory.writeSelection(updated)
+	return nil
 }
 
 // confirmBinary waits until the running binary has proved itself. The launcher ends the wait if that takes too long.
@@ -140,5 +182,8 @@ func (i Installer) confirmBinary(ctx context.Context, directory binaryDirectory,
 			}
 		}
 	}
-	return i.storeBinary(ctx, directory, binary, selection{Confirmed: binary})
+	if err := i.storeBinary(ctx, directory, binary); err != nil {
+		return err
+	}
+	return directory.writeSelection(selection{Confirmed: binary})
 }

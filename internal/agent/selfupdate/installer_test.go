@@ -39,3 +39,36 @@ func TestReportedTrialIsRepeatedAfterADelay(t *testing.T) {
 		})
 	}
 }
+
+func TestTrialWithoutALeaderIsRepeatedOnceTheSiteHasOne(t *testing.T) {
+	t.Parallel()
+	dataDirectory, hasLeader := t.TempDir(), true // A leader keeps its lease during an outage, but a restarted agent acquires none.
+	imageStore, err := store.Open(dataDirectory)
+	require.NoError(t, err)
+	step := store.Activation{Active: storetest.NewImage("wisp").MakeReady(t, imageStore, "agent:stable", 1), Number: 1, Phase: store.PhaseApplying}
+	installer := Installer{
+		DataDirectory: dataDirectory, Store: imageStore, StartTime: time.Now(),
+		HasLeader: func() bool { return hasLeader }, Restart: func() { hasLeader = false },
+	}
+
+	for range store.MaxAttemptCount {
+		_, err = installer.RunStep(t.Context(), step)
+		require.ErrorIs(t, err, ErrRestart)
+
+		// The new agent finishes its first step. The launcher ends the trial, and the previous binary finds no leader either.
+		directory := newBinaryDirectory(dataDirectory)
+		current, err := directory.readSelection()
+		require.NoError(t, err)
+		require.True(t, current.Trial.isRunning())
+		step.Phase, current.Trial.StartCount, current.Trial.Failure = store.PhaseChecking, current.Trial.StartCount+1, "it was not healthy within 40s"
+		require.NoError(t, directory.writeSelection(current))
+
+		failure, err := installer.RunStep(t.Context(), step)
+		require.NoError(t, failure)
+		require.ErrorContains(t, err, "no site leader")
+		hasLeader = true
+	}
+	failure, err := installer.RunStep(t.Context(), step)
+	require.NoError(t, err)
+	require.ErrorContains(t, failure, "not healthy within")
+}

@@ -131,7 +131,7 @@ func (l Launcher) runTrial(ctx context.Context, directory binaryDirectory, curre
 	defer stopTimeout()
 	stopCheck := context.AfterFunc(timeout, func() {
 		if isUnconfirmed() {
-			cancel(fmt.Errorf("it was not healthy within %s", minUptime+l.TrialTimeout))
+			cancel(fmt.Errorf("%s %s", timeoutPrefix, minUptime+l.TrialTimeout))
 		}
 	})
 

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/base/durable"
@@ -26,6 +27,8 @@ const (
 	currentLauncherVersion = "2"
 	// RestartExitCode makes the launcher select a binary again.
 	RestartExitCode = 75
+	// timeoutPrefix starts the failure of a trial whose agent still ran at the timeout.
+	timeoutPrefix = "it was not healthy within"
 
 	directoryName = "binaries"
 	selectionFile = "selection.json"
@@ -50,6 +53,8 @@ type trial struct {
 }
 
 func (t trial) isRunning() bool { return !t.Binary.IsZero() && t.Failure == "" }
+
+func (t trial) hasTimedOut() bool { return strings.HasPrefix(t.Failure, timeoutPrefix) }
 
 func (t trial) isInterrupted() bool { return t.StartCount > store.MaxAttemptCount }
 

@@ -60,6 +60,8 @@ type Activation struct {
 	UnpreparedManifest object.Digest `json:"unprepared_manifest,omitzero"`
 	// HookExemption is that of the change to Active, until its hook has succeeded.
 	HookExemption Exemption `json:"hook_exemption,omitempty"`
+	// Replaced is set from a change of a healthy image until the first step of Active begins.
+	Replaced replacedImage `json:"replaced,omitzero"`
 	// IsOnTrial is set from the start of the first step of Active until PhaseHealthy.
 	IsOnTrial bool `json:"is_on_trial,omitempty"`
 	// WasDamaged means that Active has lacked an object since its steps began.
@@ -131,7 +133,7 @@ func (a *Activation) getRejection(image Image) Rejection {
 
 func (a *Activation) restartSteps() {
 	a.Number, a.Phase, a.AttemptCount, a.Failure, a.WaitReason = a.Number+1, PhaseApplying, 0, "", ""
-	a.WasDamaged, a.RepeatedFailure, a.SoakedDuration = false, "", 0
+	a.WasDamaged, a.RepeatedFailure, a.SoakedDuration, a.Replaced = false, "", 0, replacedImage{}
 }
 
 // removeRejection lets image be activated again.
@@ -158,7 +160,7 @@ func (s *state) finishStep(p *Pointer, failure error) {
 		s.confirmActive(p)
 		s.updateFallback(p)
 	}
-	p.AttemptCount, p.WaitReason = 0, ""
+	p.AttemptCount, p.WaitReason, p.Replaced = 0, "", replacedImage{}
 	p.IsOnTrial = p.IsOnTrial && p.Phase != PhaseHealthy
 }
 

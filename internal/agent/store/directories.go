@@ -35,9 +35,7 @@ func (d PublishedDirectory) FormatCopyID(root object.Digest) string {
 
 // SetPublishedDirectories durably replaces the directories, by reference. This Store uses them even if that fails.
 func (s *Store) SetPublishedDirectories(directories map[string]PublishedDirectory) error {
-	s.directories.Store(nil)
-	defer s.directories.Store(&directories)
-	return s.updateState(func(current *state) (isModified bool) {
+	return s.storeSetting("directories", func(current *state) (isModified bool) {
 		isModified, current.Directories = !maps.Equal(current.Directories, directories), directories
 		return isModified
 	})
@@ -58,13 +56,6 @@ func (s *Store) SetUnpreparedManifest(reference string, root object.Digest) erro
 		p.UnpreparedManifest = root
 		return nil
 	})
-}
-
-// restoreDirectories applies a SetPublishedDirectories that the disk has refused.
-func (s *Store) restoreDirectories(current *state) {
-	if directories := s.directories.Load(); directories != nil {
-		current.Directories = *directories
-	}
 }
 
 // readPublishedImages sets s.publishedImages. It reads a symlink only in PhaseApplying, which ends after its rename.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -41,31 +40,6 @@ func TestKnownIssueFlippedBitOfAFileSizeBlocksItsRepair(t *testing.T) {
 	expectUndetectedDamage(t, 2*time.Second, func(path string) error { return os.Truncate(path, 1<<40|int64(len("file"))) })
 }
 
-// modifyLatestRecord stores the latest record of the tag again, with the changes of modify.
-func (r *guardedRobot) modifyLatestRecord(modify func(*protocol.TagRecord)) {
-	record := &r.records[len(r.records)-1]
-	modify(record)
-	resolution := protocol.Resolution{Record: protocol.Signed[protocol.TagRecord]{Payload: protocol.Marshal(record)}}
-	_, err := r.store.RecordTag(guardedTag, store.TagRecord{
-		Sequence: record.Sequence, RetrySequence: record.RetrySequence, Version: record.Version, Signed: protocol.Marshal(resolution),
-	})
-	require.NoError(r, err)
-}
-
-func TestKnownIssueFixOfAFailedFirstImageWaitsForTheWindow(t *testing.T) {
-	t.Parallel()
-	r := newGuardedRobot(t)
-	r.setPolicy(1)
-	r.installVersion("broken")
-	r.runStep(nil)
-	r.runStep(assert.AnError)
-	require.NotEmpty(t, r.getStatus().HealthFailure)
-
-	r.installVersion("fixed")
-	require.Equal(t, "fixed", r.names[r.getStatus().Selected.Version])
-	testenv.ExpectFailure(t, !r.getStatus().ChangeConditions.NeedsWindow, "the restart needs the window")
-}
-
 func TestKnownIssueEarlierUrgentRollbackExemptsALaterRollbackFromTheWindow(t *testing.T) {
 	r := newRestrictedRobot(t)
 	r.installVersion("second")
@@ -87,25 +61,4 @@ func TestKnownIssueEarlierUrgentRollbackExemptsALaterRollbackFromTheWindow(t *te
 	require.NoError(t, r.installRecord(len(r.records)-1))
 	require.Equal(t, "first", r.names[r.getStatus().Selected.Version])
 	testenv.ExpectFailure(t, r.getStatus().ChangeConditions.NeedsWindow, "the restart needs no window")
-}
-
-func TestKnownIssueCandidateOfAnEarlierManualRolloutStaysAfterFailingItsSoak(t *testing.T) {
-	t.Parallel()
-	r := newGuardedRobot(t)
-	r.installVersion("stable")
-	r.superviseUntilIdle()
-	r.releaseVersion("candidate")
-	r.modifyLatestRecord(func(record *protocol.TagRecord) { record.Site = "lab" })
-	require.NoError(t, r.installRecord(1))
-	r.superviseUntilIdle()
-
-	r.recordLatestRelease()
-	r.modifyLatestRecord(func(record *protocol.TagRecord) {
-		record.Site, record.Soaking = "lab", protocol.FormatVersionPrefix(record.Version)+" "
-	})
-	require.Equal(t, "candidate", r.getActiveName())
-	require.True(t, r.getStatus().IsSoaking)
-	require.NoError(t, r.store.FinishRepeatedCheck(r.getStatus().Activation, assert.AnError, true))
-	r.superviseUntilIdle()
-	testenv.ExpectFailure(t, r.getActiveName() == "stable", "active version:", r.getActiveName())
 }

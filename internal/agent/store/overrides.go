@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // A rollout or pin gives a version only to some sites and robots, and withdraws it only from those. A robot that changes its site
@@ -13,6 +14,13 @@ import (
 func (r TagRecord) hasOverride() bool {
 	_, signed := decodeTagRecord(r.Signed)
 	return (signed.Site != "" && !signed.IsTagVersion) || (signed.Version != r.Version && !signed.Version.IsZero())
+}
+
+// hasRobotOverride reports whether the record has a part for r.RobotKey, which release 3 ignores.
+func (r TagRecord) hasRobotOverride() bool {
+	_, signed := decodeTagRecord(r.Signed)
+	hasKey := func(override protocol.RobotOverride) bool { return slices.Contains(override.Keys, r.RobotKey) }
+	return signed.Robots != nil && slices.ContainsFunc(*signed.Robots, hasKey)
 }
 
 // setOverrideVersions sets that field and FormerVersions of next, which replaces stored. held is from listHeldVersions.

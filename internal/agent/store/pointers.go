@@ -29,7 +29,8 @@ func (s *Store) ListCheckedReferences(ctx context.Context) (map[string]Reference
 // ConfigureActivation durably selects whether an image that replaces another waits for Activate, and which
 // references have a hook or health check that can fail.
 func (s *Store) ConfigureActivation(isManual bool, checkedReferences []string) error {
-	return s.updateState(func(current *state) (isModified bool) {
+	return s.storeSetting("activation", func(current *state) (isModified bool) {
+		current.hasCurrentAgent = true // The next write stores it, so that an upgraded agent starts on a read-only disk.
 		isModified = current.IsActivationManual != isManual || !slices.Equal(current.CheckedReferences, checkedReferences)
 		current.restartReplacingReferences(checkedReferences)
 		current.IsActivationManual, current.CheckedReferences = isManual, checkedReferences
@@ -74,7 +75,7 @@ func (s *Store) BeginStep(ctx context.Context, step Activation) error {
 		if err := current.checkRestart(p.Active, current.listConditions(p.Active.Reference, p.getStepExemption()), present); err != nil {
 			return err
 		}
-		p.AttemptCount, p.WaitReason, p.IsOnTrial = p.AttemptCount+1, "", true
+		p.AttemptCount, p.WaitReason, p.IsOnTrial, p.Replaced = p.AttemptCount+1, "", true, replacedImage{}
 		if p.Phase == PhaseApplying {
 			p.DeferralReason = ""
 		}

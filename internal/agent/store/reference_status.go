@@ -20,6 +20,8 @@ type ReferenceStatus struct {
 	ChangeConditions, StepConditions Conditions
 	// HookConditions are the StepConditions that RestartSteps would cause.
 	HookConditions Conditions
+	// CanRevertChange means that RevertChange applies.
+	CanRevertChange bool
 	// CurrentRefusal and ActiveRefusal, unless nil, state why no hook runs for that image. They are from checkEligibility.
 	CurrentRefusal, ActiveRefusal error
 	// UnsignedImages are those of Current, Active, Fallback and StartImage that must not start, because they lack a required signature.
@@ -100,6 +102,7 @@ func (s *state) describeReference(reference string) ReferenceStatus {
 	status.ChangeConditions = s.listChangeConditions(status.Selected, s.selectExemption(p, status.Selected))
 	status.StepConditions = s.listConditions(reference, p.getStepExemption())
 	status.HookConditions = s.listConditions(reference, p.HookExemption)
+	status.CanRevertChange = s.canRevertChange(p)
 	status.IsDamaged = !s.isComplete(p.Current) || !s.isComplete(p.Active)
 	status.IsSoaking = s.isSoaking(p.Active)
 	status.SoakDuration, status.StageSoakDuration = s.getSoakDurations(reference)

@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,7 +36,8 @@ const (
 type Conditions struct {
 	Reference string
 	Policy    protocol.ActivationPolicy
-	// NeedsPolicy means that the record of Reference names a later policy than Policy. No Permit replaces that.
+	// NeedsPolicy means that the record of Reference names a later policy than Policy, or is of a former site. No Permit
+	// replaces that.
 	NeedsPolicy                        bool
 	NeedsWindow, NeedsCheck, NeedsSlot bool
 	// Files, unless zero, is the manifest whose copy must be in the reference's published directory.
@@ -84,10 +87,11 @@ func (s *state) selectExemption(p Pointer, image Image) Exemption {
 	isRejected := p.findRejection(p.Active) != ""
 	// The check of such an image cannot finish, and so cannot reject it.
 	isTrialCancelled := p.IsOnTrial && p.Failure == "" && !s.isEligible(p.Active)
+	hasOnlyFailed := p.Failure != "" && !slices.ContainsFunc(p.PassedImages, p.Active.hasContentOf)
 	switch {
-	case p.Active.Version.IsZero(), image.hasContentOf(p.Active):
+	case p.Active.Version.IsZero(), image.hasContentOf(p.Active), s.isUnpublishedFirstImage(p):
 		return ExemptFromAll
-	case isRejected && p.Phase != PhaseHealthy, isTrialCancelled:
+	case isRejected && p.Phase != PhaseHealthy, isTrialCancelled, hasOnlyFailed:
 		return ExemptFromCheck
 	case isRejected:
 		return ExemptFromWindow
@@ -98,22 +102,39 @@ func (s *state) selectExemption(p Pointer, image Image) Exemption {
 	}
 }
 
-// getStepExemption returns that of the step of a.Phase. Only the activation hook restarts the application.
+// isUnpublishedFirstImage reports whether no image of the reference has been able to start, because p.Active still lacks its files.
+func (s *state) isUnpublishedFirstImage(p Pointer) bool {
+	_, hasDirectory := s.Directories[p.Active.Reference]
+	return hasDirectory && p.Phase == PhaseApplying && p.HookExemption == ExemptFromAll && !p.IsOnTrial
+}
+
+// getStepExemption returns that of the step of a.Phase. Only the activation hook restarts the application. After an interrupted
+// attempt or a boot, the application may run the unchecked image, so its restart has begun.
 func (a *Activation) getStepExemption() Exemption {
-	if a.Phase == PhaseApplying {
+	switch {
+	case a.Phase != PhaseApplying:
+		return ExemptFromAll
+	case a.AttemptCount > 0, a.Replaced.BootID != "" && a.Replaced.BootID != readBootID():
+		return max(a.HookExemption, ExemptFromCheck)
+	default:
 		return a.HookExemption
 	}
-	return ExemptFromAll
+}
+
+func (s *state) getPolicy() protocol.ActivationPolicy {
+	policy, _ := s.ActivationPolicy.Signed.DecodeUnverified() // It is absent, or was verified before it was stored.
+	return policy
 }
 
 func (s *state) listConditions(reference string, exemption Exemption) Conditions {
 	if exemption == ExemptFromAll {
 		return Conditions{}
 	}
-	policy, _ := s.ActivationPolicy.Signed.DecodeUnverified() // It is absent, or was verified before it was stored.
+	policy := s.getPolicy()
+	mayLackPolicy := s.Tags[reference].decodeSigned().PolicyRevision > policy.Revision || s.hasRecordOfOtherSite(reference)
 	return Conditions{
 		Reference: reference, Policy: policy,
-		NeedsPolicy:   exemption < ExemptFromCheck && s.Tags[reference].decodeSigned().PolicyRevision > policy.Revision,
+		NeedsPolicy:   exemption < ExemptFromCheck && mayLackPolicy,
 		NeedsWindow:   exemption < ExemptFromWindow && len(policy.Windows) > 0,
 		NeedsCheck:    exemption < ExemptFromCheck && s.HasActivationCheck,
 		NeedsSlot:     policy.MaxConcurrent > 0,
@@ -149,9 +170,50 @@ func (r ReferenceStatus) IsRestarting() bool {
 	if isRollbackDue := r.ChangeConditions.IsLastRestart; isRollbackDue {
 		return true
 	}
-	isHookWaiting := r.Phase == PhaseApplying && r.AttemptCount == 0 && r.HookExemption < ExemptFromCheck &&
-		(r.DeferralReason != "" || r.WaitReason != "")
+	isHookWaiting := r.Phase == PhaseApplying && r.getStepExemption() < ExemptFromCheck && (r.DeferralReason != "" || r.WaitReason != "")
 	return r.NeedsStep() && r.Failure == "" && !isHookWaiting
+}
+
+// replacedImage is the healthy image that a change has replaced. Its other fields are as in Activation.
+type replacedImage struct {
+	Image           Image         `json:"image"`
+	RepeatedFailure string        `json:"repeated_failure,omitempty"`
+	SoakedDuration  time.Duration `json:"soaked_duration,omitempty"`
+	// BootID is that of the change. It is empty if a published directory keeps starts on Image.
+	BootID string `json:"boot_id,omitempty"`
+}
+
+// describeReplacement returns Activation.Replaced for a change from p.Active.
+func (s *state) describeReplacement(p Pointer) replacedImage {
+	if p.Phase != PhaseHealthy {
+		return p.Replaced
+	}
+	replaced := replacedImage{Image: p.Active, RepeatedFailure: p.RepeatedFailure, SoakedDuration: p.SoakedDuration}
+	if _, hasDirectory := s.Directories[p.Active.Reference]; !hasDirectory {
+		replaced.BootID = readBootID()
+	}
+	return replaced
+}
+
+// canRevertChange reports whether the application still runs p.Replaced, and starts may use that again. Manual activation
+// would not select p.Active again.
+func (s *state) canRevertChange(p Pointer) bool {
+	return p.getStepExemption() < ExemptFromCheck && !s.IsActivationManual && s.isUsableFallback(&p, p.Replaced.Image)
+}
+
+// RevertChange makes the replaced image active again, without a restart, because the hook of step has to wait for reason. Starts
+// would otherwise use an unchecked image meanwhile. The caller must hold an ExclusiveLock.
+func (s *Store) RevertChange(step Activation, reason string) error {
+	return s.updateStep(step, func(current *state, p *Pointer) error {
+		if !current.canRevertChange(*p) {
+			return ErrStepObsolete
+		}
+		replaced := p.Replaced
+		p.restartSteps()
+		p.Active, p.RepeatedFailure, p.SoakedDuration = replaced.Image, replaced.RepeatedFailure, replaced.SoakedDuration
+		p.Phase, p.HookExemption, p.DeferralReason = PhaseHealthy, ExemptFromNothing, reason
+		return nil
+	})
 }
 
 // SetDeferralReason stores Activation.DeferralReason.
@@ -164,7 +226,7 @@ func (s *Store) SetDeferralReason(reference, reason string) error {
 
 // SetActivationCheck durably selects whether restarts need the robot's activation check.
 func (s *Store) SetActivationCheck(isRequired bool) error {
-	return s.updateState(func(current *state) (isModified bool) {
+	return s.storeSetting("activation check", func(current *state) (isModified bool) {
 		isModified, current.HasActivationCheck = current.HasActivationCheck != isRequired, isRequired
 		return isModified
 	})
@@ -187,9 +249,9 @@ func (s *Store) GetActivationPolicy() (ActivationPolicy, error) {
 
 // SetActivationPolicy durably stores policy, whose signature the caller has verified.
 func (s *Store) SetActivationPolicy(policy ActivationPolicy) error {
-	return s.updateState(func(current *state) bool {
-		current.ActivationPolicy = policy
-		return true
+	return s.storeSetting("activation policy", func(current *state) (isModified bool) {
+		isModified, current.ActivationPolicy = !reflect.DeepEqual(current.ActivationPolicy, policy), policy
+		return isModified
 	})
 }
 

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -65,7 +66,7 @@ func TestNoPathRestartsWithoutAMatchingPermit(t *testing.T) {
 	require.Equal(t, "first", r.getActiveName())
 
 	require.NoError(t, r.activateWithPermit(required))
-	r.restartAgent() // A boot between the change and its hook.
+	r.restartAgent() // The agent exits between the change and its hook.
 	r.verifyImages()
 	require.ErrorIs(t, r.store.BeginStep(t.Context(), r.getStatus().Activation), store.ErrDeferred)
 }
@@ -120,4 +121,78 @@ func TestOperatorActivatesAtOnceAndTheHookNeedsASlot(t *testing.T) {
 	require.Equal(t, "second", r.getActiveName())
 	r.requireSlotOnly(r.getStatus().StepConditions)
 	require.ErrorIs(t, r.store.BeginStep(t.Context(), r.getStatus().Activation), store.ErrDeferred)
+}
+
+// modifyLatestRecord stores the latest record of the tag again, with the changes of modify.
+func (r *guardedRobot) modifyLatestRecord(modify func(*protocol.TagRecord)) {
+	record := &r.records[len(r.records)-1]
+	modify(record)
+	resolution := protocol.Resolution{Record: protocol.Signed[protocol.TagRecord]{Payload: protocol.Marshal(record)}}
+	_, err := r.store.RecordTag(guardedTag, store.TagRecord{
+		Sequence: record.Sequence, RetrySequence: record.RetrySequence, Version: record.Version, Signed: protocol.Marshal(resolution),
+	})
+	require.NoError(r, err)
+}
+
+func TestFixOfAFailedFirstImageNeedsOnlyASlot(t *testing.T) {
+	t.Parallel()
+	r := newGuardedRobot(t)
+	r.setPolicy(1)
+	r.installVersion("broken")
+	r.runStep(nil)
+	r.runStep(assert.AnError)
+	require.NotEmpty(t, r.getStatus().HealthFailure)
+
+	r.installVersion("fixed")
+	require.Equal(t, "fixed", r.names[r.getStatus().Selected.Version])
+	r.requireSlotOnly(r.getStatus().ChangeConditions)
+}
+
+func TestCandidateOfAnEarlierManualRolloutIsRejectedDuringItsSoak(t *testing.T) {
+	t.Parallel()
+	r := newGuardedRobot(t)
+	r.installVersion("stable")
+	r.superviseUntilIdle()
+	r.releaseVersion("candidate")
+	r.modifyLatestRecord(func(record *protocol.TagRecord) { record.Site = "lab" })
+	require.NoError(t, r.installRecord(1))
+	r.superviseUntilIdle()
+
+	r.recordLatestRelease()
+	r.modifyLatestRecord(func(record *protocol.TagRecord) {
+		record.Site, record.Soaking = "lab", protocol.FormatVersionPrefix(record.Version)+" "
+	})
+	require.Equal(t, "candidate", r.getActiveName())
+	require.True(t, r.getStatus().IsSoaking)
+	require.NoError(t, r.store.FinishRepeatedCheck(r.getStatus().Activation, assert.AnError, true))
+	r.superviseUntilIdle()
+	require.Equal(t, "stable", r.getActiveName())
+}
+
+func TestSuccessorOfAFirstImageWithoutItsFilesNeedsNoConditions(t *testing.T) {
+	t.Parallel()
+	r := newGuardedRobot(t)
+	r.setPolicy(1)
+	require.NoError(t, r.store.SetPublishedDirectories(map[string]store.PublishedDirectory{guardedTag: {LinkPath: filepath.Join(t.TempDir(), "current")}}))
+	r.installVersion("large")
+	require.Zero(t, r.getStatus().StartImage)
+
+	r.installVersion("small")
+	require.Equal(t, "small", r.getActiveName())
+	require.True(t, r.getStatus().StepConditions.IsEmpty())
+
+	r.runStep(nil)
+	r.installVersion("later")
+	require.True(t, r.getStatus().ChangeConditions.NeedsWindow)
+}
+
+func TestBootBetweenAChangeAndItsHookBeginsTheRestart(t *testing.T) {
+	r := newRestrictedRobot(t)
+	r.installVersion("second")
+	require.NoError(t, r.activateWithPermit(r.getStatus().ChangeConditions))
+	require.True(t, r.getStatus().CanRevertChange)
+
+	require.NoError(t, r.store.SetBootOfChange(guardedTag, "earlier boot"))
+	require.False(t, r.getStatus().CanRevertChange)
+	r.requireSlotOnly(r.getStatus().StepConditions)
 }

@@ -64,8 +64,8 @@ func (s *state) selectFallback(p Pointer) (_ Image, found bool) {
 	return p.Fallback, p.Fallback != Image{} && p.findRejection(p.Fallback) == ""
 }
 
-// setActive makes starts use image, and is the only function that changes the content of p.Active. The steps begin anew
-// for other content, and for a failing one that the registry has released again. Other new sequences concern other sites or robots.
+// setActive makes starts use image. Apart from RevertChange, nothing else changes the content of p.Active. The steps begin
+// anew for other content, and for a failing one that the registry has released again. Other new sequences concern other sites or robots.
 func (s *state) setActive(p *Pointer, image Image, present preconditions) error {
 	if image.hasContentOf(p.Active) {
 		retrySequence := cmp.Or(s.Tags[image.Reference].RetrySequence, image.Sequence) // A registry of release 2 may leave it 0.
@@ -85,8 +85,9 @@ func (s *state) setActive(p *Pointer, image Image, present preconditions) error 
 		p.Fallback = p.Active
 	}
 	s.recordReplacement(p, image)
+	replaced := s.describeReplacement(*p)
 	p.restartSteps()
-	p.Active = image
+	p.Active, p.Replaced = image, replaced
 	return nil
 }
 

@@ -113,19 +113,22 @@ func (s *state) isUnsigned(image Image) bool {
 	return !image.Version.IsZero() && s.Publishers.checkStatement(image.getStatement()) != nil
 }
 
-// setPublisherKeys also accepts the signatures that came with the stored tag records, so that a robot needs no network to
-// start a version that was signed before its release.
 func (s *state) setPublisherKeys(keys PublisherKeys) (isModified bool) {
-	if !s.Publishers.setKeys(keys) {
-		return false
+	if isModified = s.Publishers.setKeys(keys); isModified {
+		s.addRecordSignatures()
 	}
+	return isModified
+}
+
+// addRecordSignatures accepts the signatures that came with the stored tag records, so that a robot needs no network to
+// start a version that was signed before its release.
+func (s *state) addRecordSignatures() {
 	for reference, tag := range s.Tags {
 		var resolution protocol.Resolution
 		if protocol.Unmarshal(tag.Signed, &resolution) == nil {
 			s.addValidSignatures(Image{Reference: reference, Version: tag.Version}.getStatement(), resolution.Signatures)
 		}
 	}
-	return true
 }
 
 // addValidSignatures keeps one signature of each key, so that the removal of a key needs no network.
@@ -157,21 +160,16 @@ func (s *state) addSignature(record signatureRecord) {
 // SetAllPublisherKeys durably replaces the keys that every process requires signatures of. It is one write, so that a key which
 // moves between the fields of keys keeps its signatures.
 func (s *Store) SetAllPublisherKeys(keys PublisherKeys) error {
-	s.publisherKeys.Store(nil)
-	defer s.publisherKeys.Store(&keys)
-	return s.updateState(func(current *state) bool { return current.setPublisherKeys(keys) })
+	const name = "publisher keys"
+	if keys.IsEmpty() { // The keys that another process adds must apply.
+		defer s.settings.Delete(name)
+	}
+	return s.storeSetting(name, func(current *state) bool { return current.setPublisherKeys(keys) })
 }
 
 // SetPublisherKeys is SetAllPublisherKeys with the same keys for all repositories.
 func (s *Store) SetPublisherKeys(keys []publisher.Key) error {
 	return s.SetAllPublisherKeys(PublisherKeys{Keys: keys})
-}
-
-// restorePublisherKeys keeps a rebuilt state, or a write by a command of release 3, from removing the keys of a running agent.
-func (s *Store) restorePublisherKeys(current *state) {
-	if keys := s.publisherKeys.Load(); keys != nil && !keys.IsEmpty() {
-		current.setPublisherKeys(*keys)
-	}
 }
 
 // GetPublisherKeys returns the argument of the last SetAllPublisherKeys of any process.

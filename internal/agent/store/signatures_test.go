@@ -7,7 +7,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
-	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/publisher"
@@ -116,8 +115,8 @@ func TestRemovalOfAKeyKeepsTheSignaturesOfTheOthers(t *testing.T) {
 	}
 }
 
-// startsAfterAWriteOfRelease3 reports whether a signed image starts after the loss of the stored keys and signatures.
-func startsAfterAWriteOfRelease3(t *testing.T, hasSignatureInRecord bool) bool {
+func TestSignatureOfTheTagRecordOutlastsTheLossOfTheStoredKeys(t *testing.T) {
+	t.Parallel()
 	directory, signer := t.TempDir(), publishertest.NewSigner(t)
 	agentStore, err := store.Open(directory)
 	require.NoError(t, err)
@@ -126,26 +125,14 @@ func startsAfterAWriteOfRelease3(t *testing.T, hasSignatureInRecord bool) bool {
 	signatures := []publisher.Signature{signer.SignStatement(statement)}
 	require.NoError(t, agentStore.SetPublisherKeys([]publisher.Key{signer.Key}))
 	require.NoError(t, agentStore.RecordSignature(statement, signatures))
-	if hasSignatureInRecord {
-		_, err = agentStore.RecordTag(active.Reference, store.TagRecord{Sequence: 1, Version: active.Version, Signed: protocol.Marshal(protocol.Resolution{Signatures: signatures})})
-		require.NoError(t, err)
-	}
+	_, err = agentStore.RecordTag(active.Reference, store.TagRecord{Sequence: 1, Version: active.Version, Signed: protocol.Marshal(protocol.Resolution{Signatures: signatures})})
+	require.NoError(t, err)
 
 	commandStore, err := store.OpenExisting(directory)
 	require.NoError(t, err)
 	require.NoError(t, commandStore.SetPublisherKeys(nil))
 	_, err = agentStore.ResolveImage(active.Reference)
-	return err == nil
-}
-
-func TestSignatureOfTheTagRecordOutlastsAWriteOfRelease3(t *testing.T) {
-	t.Parallel()
-	require.True(t, startsAfterAWriteOfRelease3(t, true))
-}
-
-func TestKnownIssueWriteOfRelease3DeletesALaterSignature(t *testing.T) {
-	t.Parallel()
-	testenv.ExpectFailure(t, startsAfterAWriteOfRelease3(t, false), "the signed image does not start")
+	require.NoError(t, err)
 }
 
 func TestDigestReferenceNeedsASignatureForItsRepository(t *testing.T) {

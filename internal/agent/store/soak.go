@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -47,6 +48,19 @@ func (s *state) confirmActive(p *Pointer) {
 	if s.hasPassed(p) {
 		p.Fallback = p.Active
 		s.recordPass(p)
+	}
+}
+
+// revokePass undoes confirmActive for an image whose soak begins after it has passed, if another one can be its fallback.
+func (s *state) revokePass(p *Pointer) {
+	if !p.Fallback.hasContentOf(p.Active) {
+		return
+	}
+	others := slices.DeleteFunc(slices.Clone(p.PassedImages), p.Active.hasContentOf)
+	for _, image := range others {
+		if s.isUsableFallback(p, image) {
+			p.Fallback, p.PassedImages = image, others
+		}
 	}
 }
 

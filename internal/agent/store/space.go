@@ -87,7 +87,7 @@ func (s *Store) measureFilesystem() (free, defaultMinFree Space, err error) {
 
 // SetLimits durably stores limits for all processes that use the store.
 func (s *Store) SetLimits(limits Limits) error {
-	return s.updateState(func(current *state) (isModified bool) {
+	return s.storeSetting("limits", func(current *state) (isModified bool) {
 		if isModified = !reflect.DeepEqual(current.Limits, limits); isModified {
 			current.Limits, current.ReplacedBytes = limits, unknownReplacedBytes
 		}

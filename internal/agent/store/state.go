@@ -6,6 +6,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/base/durable"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
@@ -48,9 +49,14 @@ type state struct {
 	Publishers       publisherPolicy `json:"publishers,omitzero"`
 	// Directories is the argument of the last SetPublishedDirectories.
 	Directories map[string]PublishedDirectory `json:"directories,omitempty"`
+	// Site and RobotKey are the arguments of the last SetIdentity.
+	Site     string            `json:"site,omitempty"`
+	RobotKey protocol.RobotKey `json:"robot_key,omitempty"`
 	// IsExtended is false after a write by release 3 or 4. It is described in state_extension.go.
 	IsExtended bool `json:"is_extended,omitempty"`
 
+	// hasCurrentAgent means that the latest agent to start was of this release.
+	hasCurrentAgent bool
 	// publishedImages has, by reference, the image that a directory still shows in place of the active one. That image is zero
 	// if the directory has no files of a held image. Only readState sets it.
 	publishedImages map[string]Image

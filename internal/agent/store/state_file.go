@@ -111,8 +111,7 @@ func (s *Store) readState() (*state, error) {
 		// A writer may not have synced the newer copy yet. A disk that refuses the sync must still start its images.
 		_ = errors.Join(syncFile(copies[0].path), durable.SyncDirectory(s.directory))
 	}
-	s.restorePublisherKeys(copies[0].state)
-	s.restoreDirectories(copies[0].state)
+	s.applySettings(copies[0].state)
 	copies[0].state.readPublishedImages()
 	return copies[0].state, nil
 }
@@ -129,8 +128,7 @@ func (s *Store) updateState(modify func(*state) (isModified bool)) error {
 	if err := copies.getError(); err != nil {
 		return err
 	}
-	s.restorePublisherKeys(copies[0].state)
-	s.restoreDirectories(copies[0].state)
+	s.applySettings(copies[0].state)
 	if !modify(copies[0].state) {
 		return nil
 	}
@@ -169,6 +167,7 @@ func (s *Store) repairState() error {
 func (s *Store) rebuildState(copies stateCopies, cause error) error {
 	rebuilt := newState()
 	rebuilt.restoreExtension(s.directory)
+	s.applySettings(rebuilt)
 	for shard := 0; shard < shardCount && !rebuilt.HasUnreferencedContent; shard++ {
 		names, err := s.listNames(formatShardPath(shard))
 		rebuilt.HasUnreferencedContent = len(names) > 0 || err != nil

@@ -81,10 +81,8 @@ type Store struct {
 	verifiedImages sync.Map
 	// permit is the argument of SetPermit.
 	permit atomic.Pointer[Permit]
-	// publisherKeys is the argument of SetAllPublisherKeys.
-	publisherKeys atomic.Pointer[PublisherKeys]
-	// directories is the argument of SetPublishedDirectories.
-	directories atomic.Pointer[map[string]PublishedDirectory]
+	// settings holds the latest setting of each name.
+	settings sync.Map
 }
 
 // Open opens the store of dataDirectory, and creates, migrates or repairs its directories and state files as necessary.

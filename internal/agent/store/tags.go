@@ -36,6 +36,20 @@ type TagRecord struct {
 	FormerVersions []object.Digest `json:"former_versions,omitempty"`
 }
 
+// SetIdentity durably stores the robot's site and key. This Store uses them even if that fails.
+func (s *Store) SetIdentity(site string, key protocol.RobotKey) error {
+	return s.storeSetting("identity", func(current *state) (isModified bool) {
+		isModified, current.Site, current.RobotKey = current.Site != site || current.RobotKey != key, site, key
+		return isModified
+	})
+}
+
+// hasRecordOfOtherSite reports whether the robot has moved since it stored the record of reference.
+func (s *state) hasRecordOfOtherSite(reference string) bool {
+	recordSite := s.Tags[reference].Site
+	return s.Site != "" && recordSite != "" && recordSite != s.Site
+}
+
 // RecordTag durably stores record unless reference has a record of the same site with a higher sequence.
 // It returns the highest record, which is the one to show and act on.
 func (s *Store) RecordTag(reference string, record TagRecord) (TagRecord, error) {
@@ -66,6 +80,9 @@ func (s *state) storeTag(reference string, record TagRecord) {
 	if found {
 		if wasSoaking && !s.isWithdrawn(p.Active) {
 			s.confirmActive(&p)
+		}
+		if s.isSoaking(p.Active) {
+			s.revokePass(&p)
 		}
 		s.updateFallback(&p)
 		s.Pointers[reference] = p

@@ -10,7 +10,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/permit"
 	"github.com/wisp-registry/wisp/internal/agent/store"
-	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -27,7 +26,7 @@ func (idleSite) ListSlotStates() map[string]permit.SlotState {
 	return map[string]permit.SlotState{"picker-1": permit.SlotUnused}
 }
 
-func TestKnownIssueRobotWithConsecutiveTasksNeverGetsAFreeSlot(t *testing.T) {
+func TestRobotWithConsecutiveTasksGetsAFreeSlotAfterOneTask(t *testing.T) {
 	t.Parallel()
 	imageStore, err := store.Open(t.TempDir())
 	require.NoError(t, err)
@@ -45,5 +44,6 @@ func TestKnownIssueRobotWithConsecutiveTasksNeverGetsAFreeSlot(t *testing.T) {
 			gate.MaintainSlot(t.Context(), false)
 		}
 	}
-	testenv.ExpectFailure(t, err == nil, "after", now, err)
+	require.NoError(t, err)
+	require.Less(t, now, 2*taskDuration)
 }

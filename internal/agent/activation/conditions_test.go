@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,14 +28,7 @@ func (r *testRobot) addActivationCheck() (setDocked func(bool)) {
 	}
 }
 
-// expectUncheckedImage runs all possible steps, after which starts should use healthy.
-func (r *testRobot) expectUncheckedImage(healthy store.Image) {
-	r.Helper()
-	status := r.runSteps(20)
-	testenv.ExpectFailure(r, status.StartImage == healthy, "starts use the broken image, which waits because", status.DeferralReason)
-}
-
-func TestKnownIssueInterruptedHookLeavesAnUncheckedImageActive(t *testing.T) {
+func TestInterruptedHookIsRepeatedWithoutTheActivationCheck(t *testing.T) {
 	t.Parallel()
 	r := newTestRobot(t)
 	setDocked, healthy := r.addActivationCheck(), r.releaseImage("healthy")
@@ -50,10 +44,10 @@ func TestKnownIssueInterruptedHookLeavesAnUncheckedImageActive(t *testing.T) {
 	}
 	endReboots()
 	setDocked(false)
-	r.expectUncheckedImage(healthy)
+	require.NotEmpty(t, r.requireRunning(healthy).HealthFailure)
 }
 
-func TestKnownIssueSelfUpdateLeavesAnUncheckedImageActive(t *testing.T) {
+func TestSelfUpdateFollowsTheRestartOfTheApplication(t *testing.T) {
 	t.Parallel()
 	r, agentTag := newTestRobot(t), protocol.Reference{Repository: "agent", Tag: "stable"}
 	setDocked, healthy := r.addActivationCheck(), r.releaseImage("healthy")
@@ -75,21 +69,40 @@ func TestKnownIssueSelfUpdateLeavesAnUncheckedImageActive(t *testing.T) {
 	setDocked(true)
 	r.runSteps(20)
 	require.True(t, hasRestarted)
-	r.expectUncheckedImage(healthy)
+	require.NotEmpty(t, r.requireRunning(healthy).HealthFailure)
 }
 
-func TestKnownIssueRebuiltStateLacksTheActivationCheck(t *testing.T) {
+func TestRebuiltStateKeepsTheActivationCheck(t *testing.T) {
 	t.Parallel()
 	r := newTestRobot(t)
 	r.addActivationCheck()
 	r.requireRunning(r.releaseImage("first"))
 
-	require.EqualValues(t, 2, testenv.CorruptFiles(t, filepath.Join(store.GetDirectory(r.directory), "state*.json")))
+	require.EqualValues(t, 3, testenv.CorruptFiles(t, filepath.Join(store.GetDirectory(r.directory), "state*.json")))
 	_, err := r.store.RepairLocally(t.Context())
 	require.NoError(t, err)
 	first := r.releaseImage("first")
 	r.requireRunning(first)
 
 	r.releaseImage("second")
-	testenv.ExpectFailure(t, r.getStatus().Active == first, "the update is active although the activation check fails")
+	r.requireRunning(first)
+}
+
+func TestChangeIsRevertedWhileItsHookIsDeferred(t *testing.T) {
+	t.Parallel()
+	r := newTestRobot(t)
+	setDocked, first := r.addActivationCheck(), r.releaseImage("first")
+	r.requireRunning(first)
+
+	second := r.releaseImage("second")
+	setDocked(true)
+	require.Equal(t, second, r.runSteps(1).Active)
+	setDocked(false)
+	status := r.requireRunning(first)
+	require.True(t, status.IsDeferred())
+	require.False(t, status.IsRestarting())
+	require.Equal(t, 1, strings.Count(r.readFile("log"), "activate"))
+
+	setDocked(true)
+	r.requireRunning(second)
 }

@@ -1,0 +1,14 @@
+# An interrupted or deferred hook left an unchecked image active
+
+**Found by.** An independent model's test.
+
+**How it showed.** After a reboot during the hook, or a self-update between the change and the hook, starts used a broken image until the next window, without check or rollback.
+
+**Cause.** The change and its hook each need the window and the activation check, but only the change selects what starts use. The agent's own restart could also come between them.
+
+**Fix.** A hook with an interrupted attempt, or after a boot since the change, needs only a slot. Any other deferred hook reverts the change: `Activation.Replaced` keeps the healthy image until the hook begins.
+The change of the agent's own reference is the supervisor's last step. Exempting every hook after its change was rejected, because a slow engine would then restart a robot that has left its dock.
+
+**Cost.** A hook that a reboot has interrupted can run while the activation check fails. A reverted change repeats the registration with the runtimes.
+
+**Test.** `TestInterruptedHookIsRepeatedWithoutTheActivationCheck`, `TestChangeIsRevertedWhileItsHookIsDeferred`, `TestBootBetweenAChangeAndItsHookBeginsTheRestart`, `TestSelfUpdateFollowsTheRestartOfTheApplication`.
