@@ -77,3 +77,21 @@ func TestMovedRobotWaitsForThePolicyOfItsNewSite(t *testing.T) {
 	})
 	require.Equal(t, first, robot.getActiveDigest())
 }
+
+func TestUrgentRollbackAtAnotherSiteExemptsNoLaterRollback(t *testing.T) {
+	s := startSite(t)
+	s.createToken("--site", "harbor")
+	first := s.pushImage(followedTag, fileSizes{"first": 100})
+	robot := s.newRobot().startAgent("--follow", followedTag)
+	second := s.pushImage(followedTag, fileSizes{"second": 100})
+	require.Empty(t, robot.waitForActivationResult(second))
+	s.closeWindow()
+	robot.waitForDeferral(s.pushImage(followedTag, fileSizes{"third": 100}), "outside the activation window")
+
+	s.pushImage("app:candidate", fileSizes{"candidate": 100})
+	s.runAdmin("rollout", "start", "app:candidate", followedTag, "--site", "harbor")
+	s.runAdmin("rollout", "rollback", followedTag, "--ignore-window")
+	s.runAdmin("tag", "set", "app@"+first.String(), followedTag)
+	robot.waitForDeferral(first, "outside the activation window")
+	require.Equal(t, second, robot.getActiveDigest())
+}

@@ -45,6 +45,8 @@ type TagRecord struct {
 	// UrgentSequence is that of the latest rollback that ignores activation windows. It applies to the robots whose active
 	// version is withdrawn, and has a lower sequence.
 	UrgentSequence uint64 `cbor:"40,keyasint,omitempty" json:"-"`
+	// UrgentVersions, unless empty, limits UrgentSequence to the versions from which such rollbacks have returned. Release 4 drops it.
+	UrgentVersions VersionPrefixes `cbor:"42,keyasint,omitempty" json:"-"`
 	// PolicyRevision is that of the site's ActivationPolicy, if it is restrictive. A robot that has an earlier one does not
 	// activate Version. It is never stored in the registry.
 	PolicyRevision uint64 `cbor:"41,keyasint,omitempty" json:"-"`

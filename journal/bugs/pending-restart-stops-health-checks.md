@@ -8,7 +8,8 @@
 
 **Fix.** The monitor only reports. The supervisor restarts the steps once it has the window, the activation check, the update lock and a slot. No request is stored, so none outlasts its instance.
 
-**Cost.** The activation check runs once more. By reading, the importer for Docker and podman still restarts the steps at once for a container with a damaged copy, as in release 4.
+**Cost.** The activation check runs once more.
+The importer for Docker and podman stores a request, `is_hook_requested`, which the supervisor treats alike. If that container ends meanwhile, the hook still runs once.
 
 **Test.** `TestDamagedInstanceRestartsTheStepsOnlyOnceTheHookMayRun`. `TestDamagedInstanceRestartsTheStepsOnceAfterTheRepair` and `TestHookReplacesADamagedMountOnceAndAfterTheRepair` cover the wait for the repair and the agent's wiring.
-`TestHealthChecksContinueWhileADamagedInstanceAwaitsTheUpdateLock` shows that the wait for the update lock stops no check.
+`TestHealthChecksContinueWhileADamagedInstanceAwaitsTheUpdateLock` shows that the wait for the update lock stops no check, and `TestRequestedHookKeepsTheImageHealthyUntilItMayRun` covers the request.

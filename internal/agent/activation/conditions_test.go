@@ -106,3 +106,16 @@ func TestChangeIsRevertedWhileItsHookIsDeferred(t *testing.T) {
 	setDocked(true)
 	r.requireRunning(second)
 }
+
+func TestRequestedHookKeepsTheImageHealthyUntilItMayRun(t *testing.T) {
+	t.Parallel()
+	r := newTestRobot(t)
+	setDocked, image := r.addActivationCheck(), r.releaseImage("first")
+	require.NoError(t, r.store.RequestHook(r.requireRunning(image).Activation))
+	require.True(t, r.requireRunning(image).NeedsRepeatedCheck())
+	require.Equal(t, 1, strings.Count(r.readFile("log"), "activate"))
+
+	setDocked(true)
+	r.requireRunning(image)
+	require.Equal(t, 2, strings.Count(r.readFile("log"), "activate"))
+}

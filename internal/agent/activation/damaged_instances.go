@@ -7,19 +7,20 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 )
 
-// listInstanceReplacements returns a step for each reference whose repaired image has damaged instances for which its hook has not run.
+// listInstanceReplacements returns a step for each reference whose repaired image has damaged instances for which its hook has not run,
+// also in a container runtime's copy.
 func (s *Supervisor) listInstanceReplacements(ctx context.Context, statuses map[string]store.ReferenceStatus) (steps []func(context.Context) error) {
-	if s.ListDamagedInstances == nil {
-		return nil
+	var damaged []store.DamagedInstance
+	if s.ListDamagedInstances != nil {
+		damaged = s.ListDamagedInstances(ctx)
 	}
-	damaged := s.ListDamagedInstances(ctx)
 	for _, reference := range s.Followed {
 		name := reference.String()
 		status := statuses[name]
 		instances := slices.DeleteFunc(slices.Clone(damaged), func(instance store.DamagedInstance) bool {
 			return instance.IsRestartRequested || instance.Manifest != status.Active.Manifest
 		})
-		if len(instances) > 0 && status.CanRepeatHook() && s.getActions(name).ActivationHook != "" && s.StepFuncs[name] == nil {
+		if (len(instances) > 0 || status.IsHookRequested) && status.CanRepeatHook() && s.getActions(name).ActivationHook != "" && s.StepFuncs[name] == nil {
 			steps = append(steps, func(ctx context.Context) error { return s.replaceInstances(ctx, status, instances) })
 		}
 	}

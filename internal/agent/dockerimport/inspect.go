@@ -80,6 +80,10 @@ func inspectContent(ctx context.Context, reader *layerdiff.StackReader, director
 }
 
 func (i *Importer) inspectDirectories(ctx context.Context, reader *layerdiff.StackReader, directories []string, record imageRecord, entries []manifest.Entry) (result findings, err error) {
+	defer func() { reader.MaxSparseFileSize = 0 }()
+	for _, entry := range entries {
+		reader.MaxSparseFileSize = max(reader.MaxSparseFileSize, entry.Size)
+	}
 	stack, err := reader.ReadStack(ctx, directories)
 	if err != nil {
 		return result, err

@@ -160,7 +160,7 @@ func (i *Importer) checkCorruptImageUses(ctx context.Context, pointers map[strin
 	statuses, restartErr := i.config.Store.ListReferences()
 	for reference, status := range statuses {
 		if needsRestart[reference] {
-			restartErr = errors.Join(restartErr, i.config.Store.RestartSteps(status.Activation))
+			restartErr = errors.Join(restartErr, i.config.Store.RequestHook(status.Activation))
 		}
 	}
 	if restartErr == nil && len(requestedIDs) > 0 {

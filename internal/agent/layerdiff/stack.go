@@ -52,7 +52,10 @@ type StackReader struct {
 	SkipsContent bool
 	// HasUserXattrs is set if the layers are mounted with the option userxattr. Otherwise user.overlay.opaque has no effect.
 	HasUserXattrs bool
-	digests       map[inodeID]*object.Digest
+	// MaxSparseFileSize, unless zero, is the size above which a file that is mostly holes counts as unreadable. A flipped bit of a size
+	// would otherwise take hours to hash.
+	MaxSparseFileSize int64
+	digests           map[inodeID]*object.Digest
 }
 
 // ReadStack returns the tree that directories show, of which the base is first, in manifest order and without the root.
@@ -195,6 +198,8 @@ func (w *stackWalk) readName(ctx context.Context, treePath string, parents []lay
 	switch {
 	case err != nil:
 		return ignoreDamage(err)
+	case entry.HasObject() && w.reader.hasInflatedSize(info):
+		return nil
 	case entry.HasObject():
 		return w.startHash(ctx, filePath, entry.inode)
 	case entry.Type != manifest.TypeDirectory:
@@ -212,6 +217,11 @@ func (w *stackWalk) readName(ctx context.Context, treePath string, parents []lay
 		directories = append(directories, layerPath{parent.index, parent.path + "/" + name})
 	}
 	return w.readDirectory(ctx, treePath, directories)
+}
+
+func (r *StackReader) hasInflatedSize(info fs.FileInfo) bool {
+	const statBlockSize, minHoleBytes = 512, 1 << 30
+	return r.MaxSparseFileSize > 0 && info.Size() > r.MaxSparseFileSize && info.Size()-info.Sys().(*syscall.Stat_t).Blocks*statBlockSize >= minHoleBytes
 }
 
 // startHash sets the digest of inode by the end of w.reads, unless the file is unreadable.

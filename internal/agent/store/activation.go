@@ -64,6 +64,8 @@ type Activation struct {
 	Replaced replacedImage `json:"replaced,omitzero"`
 	// IsOnTrial is set from the start of the first step of Active until PhaseHealthy.
 	IsOnTrial bool `json:"is_on_trial,omitempty"`
+	// IsHookRequested is set from a RequestHook that has to wait until the steps begin anew.
+	IsHookRequested bool `json:"is_hook_requested,omitempty"`
 	// WasDamaged means that Active has lacked an object since its steps began.
 	WasDamaged bool `json:"was_damaged,omitempty"`
 
@@ -133,7 +135,7 @@ func (a *Activation) getRejection(image Image) Rejection {
 
 func (a *Activation) restartSteps() {
 	a.Number, a.Phase, a.AttemptCount, a.Failure, a.WaitReason = a.Number+1, PhaseApplying, 0, "", ""
-	a.WasDamaged, a.RepeatedFailure, a.SoakedDuration, a.Replaced = false, "", 0, replacedImage{}
+	a.WasDamaged, a.RepeatedFailure, a.SoakedDuration, a.Replaced, a.IsHookRequested = false, "", 0, replacedImage{}, false
 }
 
 // removeRejection lets image be activated again.

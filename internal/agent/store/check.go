@@ -226,7 +226,7 @@ func (s *Store) statObjects(ctx context.Context, digests []object.Digest, visit 
 		for _, index := range indexesByShard[shard] {
 			err := openErr
 			if err == nil {
-				err = unix.Fstatat(int(directory.Fd()), digests[index].Hex(), &stat, 0)
+				err = unix.Fstatat(int(directory.Fd()), digests[index].Hex(), &stat, unix.AT_SYMLINK_NOFOLLOW)
 			}
 			if err == nil {
 				err = visit(index, &stat)
@@ -241,8 +241,11 @@ func (s *Store) statObjects(ctx context.Context, digests []object.Digest, visit 
 	})
 }
 
+// isAbsent also accepts a path whose directory has become a file, which createLayout replaces.
+func isAbsent(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) }
+
 func ignoreAbsence(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, object.ErrNotFound) {
+	if isAbsent(err) || errors.Is(err, object.ErrNotFound) {
 		return nil
 	}
 	return err

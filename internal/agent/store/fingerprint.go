@@ -25,13 +25,32 @@ import (
 // No inode shows what happened to an unmounted disk. So a fingerprint also covers the mount ID, and updates test
 // fingerprints too until verifiedFile matches.
 
+// A verified mtime is one of the verifiedSizeModulus seconds from firstVerifiedSecond on: the years 1978 to 1995.
+const firstVerifiedSecond, verifiedSizeModulus = 1 << 28, 1 << 29
+
 func computeVerifiedModTime(digest object.Digest, size int64) time.Time {
-	const firstSecond, secondCount = 1 << 28, 1 << 29 // The years 1978 to 1995.
-	return time.Unix(firstSecond+(int64(binary.LittleEndian.Uint32(digest[:]))+size)%secondCount, 0)
+	return time.Unix(firstVerifiedSecond+(int64(binary.LittleEndian.Uint32(digest[:]))+size)%verifiedSizeModulus, 0)
+}
+
+// decodeVerifiedSize returns the size, modulo verifiedSizeModulus, for which stat has the verified mtime.
+func decodeVerifiedSize(digest object.Digest, stat *unix.Stat_t) int64 {
+	seconds, _ := stat.Mtim.Unix()
+	return (seconds - firstVerifiedSecond - int64(binary.LittleEndian.Uint32(digest[:]))) & (verifiedSizeModulus - 1)
+}
+
+// isReadableFile is false after damage to the mode of an object.
+func isReadableFile(stat *unix.Stat_t) bool {
+	return stat.Mode&unix.S_IFMT == unix.S_IFREG && stat.Mode&unix.S_IRUSR != 0
+}
+
+// mayHaveInflatedSize reports holes so large that the size may have a flipped bit which the mtime does not cover.
+func mayHaveInflatedSize(stat *unix.Stat_t) bool {
+	const statBlockSize = 512
+	return stat.Size-stat.Blocks*statBlockSize >= verifiedSizeModulus/2
 }
 
 func hasVerifiedModTime(digest object.Digest, stat *unix.Stat_t) bool {
-	return time.Unix(stat.Mtim.Unix()).Equal(computeVerifiedModTime(digest, stat.Size))
+	return isReadableFile(stat) && time.Unix(stat.Mtim.Unix()).Equal(computeVerifiedModTime(digest, stat.Size))
 }
 
 func setVerifiedModTime(path string, info object.Info) error {

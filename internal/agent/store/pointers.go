@@ -99,6 +99,19 @@ func (s *Store) RestartSteps(step Activation) error {
 	})
 }
 
+// RequestHook is RestartSteps, but leaves that to the supervisor if the hook has Conditions, so that the health check is repeated
+// while it waits.
+func (s *Store) RequestHook(step Activation) error {
+	return s.updateStep(step, func(current *state, p *Pointer) error {
+		if p.Phase == PhaseApplying || current.listConditions(p.Active.Reference, p.HookExemption).IsEmpty() {
+			p.restartSteps()
+		} else {
+			p.IsHookRequested = true
+		}
+		return nil
+	})
+}
+
 // RemoveRejection lets image be activated again, because its failure may not have been that of the version.
 func (s *Store) RemoveRejection(image Image) error {
 	return s.updatePointer(image.Reference, func(_ *state, p *Pointer) error {

@@ -82,10 +82,12 @@ func openObjectFile(path string, digest object.Digest, handleDamage func(error) 
 
 func (f *objectFile) convertError(err error) error {
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case isAbsent(err):
 		return fmt.Errorf("%w: %s", object.ErrNotFound, f.digest)
 	case isDiskError(err):
 		return f.handleDamage(err)
+	case errors.Is(err, unix.EISDIR), errors.Is(err, unix.ENXIO), errors.Is(err, unix.ELOOP): // The inode is no regular file.
+		return f.handleDamage(errDigestMismatch)
 	}
 	return err
 }
@@ -155,7 +157,7 @@ func (s *Store) rehashObject(ctx context.Context, digest object.Digest, source r
 		return 0, s.quarantineObject(digest, stat.Ino)
 	case isDiskError(err):
 		return 0, s.markSuspect(digest, err)
-	case errors.Is(err, fs.ErrNotExist):
+	case isAbsent(err):
 		s.clearSuspect(digest)
 		return 0, fmt.Errorf("%w: %s", object.ErrNotFound, digest)
 	case err != nil:
@@ -172,8 +174,11 @@ func (s *Store) rehashObject(ctx context.Context, digest object.Digest, source r
 
 // hashFile returns errDigestMismatch unless path has the expected content. It sets stat before it reads.
 func hashFile(ctx context.Context, path string, expected object.Digest, source readSource, stat *unix.Stat_t) (err error) {
-	if err := unix.Stat(path, stat); err != nil {
+	if err := unix.Lstat(path, stat); err != nil {
 		return &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	if !isReadableFile(stat) || stat.Size > object.MaxSize {
+		return errDigestMismatch
 	}
 	var reader io.ReadCloser
 	if source == readFromDisk {
@@ -189,11 +194,23 @@ func hashFile(ctx context.Context, path string, expected object.Digest, source r
 	buffer, _ := readBufferPool.Get().(*[copyBufferSize]byte)
 	defer readBufferPool.Put(buffer)
 	hasher := object.NewHasher()
-	for count := 0; err == nil; {
-		if err = ctx.Err(); err == nil {
-			count, err = reader.Read(buffer[:])
-			_, _ = hasher.Write(buffer[:count]) // Hasher.Write never fails.
+	// If a prefix has the digest, the inode's size is wrong, and the holes after that prefix could take hours to hash.
+	prefixSize := decodeVerifiedSize(expected, stat)
+	for offset := int64(0); err == nil; {
+		if err = ctx.Err(); err != nil {
+			break
 		}
+		var count int
+		count, err = reader.Read(buffer[:])
+		chunk := buffer[:count]
+		if offset += int64(count); prefixSize < offset {
+			prefixLength := count - int(offset-prefixSize)
+			if _, _ = hasher.Write(chunk[:prefixLength]); hasher.Info().Digest == expected {
+				return errDigestMismatch
+			}
+			chunk, prefixSize = chunk[prefixLength:], prefixSize+verifiedSizeModulus
+		}
+		_, _ = hasher.Write(chunk) // Hasher.Write never fails.
 	}
 
 	switch {
@@ -210,11 +227,13 @@ func hashFile(ctx context.Context, path string, expected object.Digest, source r
 func (s *Store) quarantineObject(digest object.Digest, inodeNumber uint64) error {
 	path := s.GetObjectPath(digest)
 	var current unix.Stat_t
-	err := unix.Stat(path, &current)
+	err := unix.Lstat(path, &current)
 	if err == nil && current.Ino == inodeNumber {
 		s.markObjectUsers(digest)
 		_ = os.Mkdir(s.getPath(quarantineDirectory), privateMode) // The rename reports a directory that is absent.
-		err = immutable.RunUnprotected(path, func() error { return os.Rename(path, s.getPath(quarantineDirectory, digest.Hex())) })
+		quarantinePath := s.getPath(quarantineDirectory, digest.Hex())
+		_ = immutable.RemoveAll(quarantinePath) // A rename cannot replace an inode of another type.
+		err = immutable.RunUnprotected(path, func() error { return os.Rename(path, quarantinePath) })
 		if err == nil {
 			slog.Warn("quarantined a corrupt object", "digest", digest)
 			s.clearSuspect(digest)
@@ -222,7 +241,7 @@ func (s *Store) quarantineObject(digest object.Digest, inodeNumber uint64) error
 		}
 	}
 
-	if err != nil && !errors.Is(unix.Stat(path, &current), fs.ErrNotExist) {
+	if err != nil && !isAbsent(unix.Lstat(path, &current)) {
 		return s.markSuspect(digest, fmt.Errorf("%w, and it cannot be quarantined: %s", errDigestMismatch, err.Error()))
 	}
 	return &unusableObjectError{digest, errDigestMismatch}

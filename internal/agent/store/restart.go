@@ -95,11 +95,18 @@ func (s *state) selectExemption(p Pointer, image Image) Exemption {
 		return ExemptFromCheck
 	case isRejected:
 		return ExemptFromWindow
-	case p.Active.Sequence < s.Tags[image.Reference].decodeSigned().UrgentSequence && s.isWithdrawn(p.Active):
+	case s.isUrgentlyWithdrawn(p.Active):
 		return ExemptFromWindow
 	default:
 		return ExemptFromNothing
 	}
+}
+
+// isUrgentlyWithdrawn reports whether a rollback that ignores activation windows has withdrawn image.
+func (s *state) isUrgentlyWithdrawn(image Image) bool {
+	record := s.Tags[image.Reference].decodeSigned()
+	isListed := record.UrgentVersions == "" || record.UrgentVersions.HasVersion(image.Version)
+	return image.Sequence < record.UrgentSequence && isListed && s.isWithdrawn(image)
 }
 
 // isUnpublishedFirstImage reports whether no image of the reference has been able to start, because p.Active still lacks its files.

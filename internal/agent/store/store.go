@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/base/durable"
+	"github.com/wisp-registry/wisp/internal/base/immutable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
@@ -163,14 +164,19 @@ func newStoreAt(directory string, getMountID func() object.Digest) *Store {
 	}
 }
 
-// createLayout also restores deleted directories, so that their objects can be repaired.
+// createLayout also restores directories that are deleted or have become files, so that their objects can be repaired.
 func (s *Store) createLayout() error {
 	directories := []string{batchDirectory, quarantineDirectory, recheckDirectory, suspectDirectory}
 	for shard := range shardCount {
 		directories = append(directories, formatShardPath(shard))
 	}
 	for _, directory := range directories {
-		if err := os.MkdirAll(s.getPath(directory), privateMode); err != nil {
+		path := s.getPath(directory)
+		err := os.MkdirAll(path, privateMode)
+		if errors.Is(err, unix.ENOTDIR) && immutable.RunUnprotected(path, func() error { return unix.Unlink(path) }) == nil {
+			err = os.MkdirAll(path, privateMode)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -213,9 +219,10 @@ func (s *Store) getPath(elements ...string) string {
 	return filepath.Join(s.directory, filepath.Join(elements...))
 }
 
-// openUnpolled is os.Open without the five system calls that try to register a file with the runtime's poller.
+// openUnpolled is os.Open without the five system calls that try to register a file with the runtime's poller. It does not block
+// if damage has made the inode a FIFO.
 func openUnpolled(path string) (*os.File, error) {
-	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}

@@ -106,7 +106,7 @@ func (s *sweep) selectObjects(ctx context.Context, digests []object.Digest) (obj
 		selected := sweptObject{digest: digest, size: stat.Size, fingerprint: s.store.computeFingerprint(digest, stat)}
 		if !s.mode.rehashesAll && s.fingerprints.contains(selected.fingerprint) {
 			isResolvable[index] = true
-		} else if hasVerifiedModTime(digest, stat) && s.locateObject(&selected) == nil {
+		} else if hasVerifiedModTime(digest, stat) && !mayHaveInflatedSize(stat) && s.locateObject(&selected) == nil {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			isResolvable[index], objects = true, append(objects, selected)

@@ -47,6 +47,7 @@ func (s *TagStore) prepareTagChange(ctx context.Context, transaction *kv.Transac
 		return protocol.TagRecord{}, err
 	}
 
+	next.rollouts.SetUrgency(&next.Event, current.Event, change.isUrgent)
 	sequences := next.rollouts.GetSiteSequences("")
 	next.Event.RollbackSequence, next.Event.RetrySequence = sequences.Rollback, sequences.Retry
 	next.Event.CounterFloor, next.PinExpiry = floor.Value, next.rollouts.FindEarliestPinExpiry()
@@ -60,9 +61,6 @@ func (t tagState) buildSuccessor(ctx context.Context, change tagChange) (tagStat
 	target, previous := change.target, t.Event
 	event := protocol.TagEvent{Rollout: target.Rollout, ReleaseSequence: previous.ReleaseSequence, ReleaseTime: previous.ReleaseTime}
 	event.TagRecord = protocol.TagRecord{Repository: change.tag.Repository, Tag: change.tag.Tag, Sequence: target.Sequence, Version: target.Version}
-	if event.UrgentSequence = previous.UrgentSequence; change.isUrgent {
-		event.UrgentSequence = event.Sequence
-	}
 	if event.GetNewestVersion() != previous.GetNewestVersion() || target.IsRecreation {
 		event.ReleaseSequence = event.Sequence
 	}
