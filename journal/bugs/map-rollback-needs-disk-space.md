@@ -10,4 +10,7 @@
 
 **Cost.** One more copy until the active image has passed its check and soak.
 
+**Still open.** A rollback by the registry needs a new copy once the previous one has expired. Two fixes were rejected by argument. Keeping that copy for good takes its size from every other update, import and directory on a small disk.
+Deleting the published copy first leaves no map at all if the application has its files open, or another program takes the space.
+
 **Test.** `TestTreeOfTheFallbackStays`.

@@ -12,7 +12,12 @@ Tolerating the gap was rejected, because the image may have been down in it.
 **Second failed fix.** Commit 3f78f370 let a soak's check overlap one that had outlasted twice its usual duration, and did not count the collision against the image.
 It stalled the soak of healthy builds, and is reverted: see overlapped-check-blocks-healthy-soak.
 
-**Still open.** A step of another reference, that is its hook or its first check, also suspends all repeated checks. One that is slow and recurs within each soak blocks the stage.
+**Fix.** A check that has failed after more than 2 s, and whose failure is stored, is postponed while another reference passes the checks of its soak, at most for all soaks of that rollout and one more.
+Nothing overlaps, and no gap is tolerated. That covers the repeated first check of a failed first image too.
+
+**Cost.** The recovery of that reference is reported so much later.
+
+**Still open.** The hook of another reference, and the first check of its new version, suspend all repeated checks. A failing hook is not postponed, because its repetition may restore the application.
 Steps share the update lock, the restart slot and the pending write, and the manual promises no check during a hook.
 
-**Test.** `TestKnownIssueStepOfAnotherReferenceSuspendsTheRepeatedCheck`.
+**Test.** `TestSlowCheckOfAFailedReferenceWaitsForTheSoak`, `TestKnownIssueStepOfAnotherReferenceSuspendsTheRepeatedCheck`.

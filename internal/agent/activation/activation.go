@@ -108,6 +108,8 @@ type Supervisor struct {
 	health   healthPublisher
 	// passedActivations has, by reference, the number of the latest activation whose first check this process has seen pass.
 	passedActivations map[string]uint64
+	// isSlowlyFailing has the references whose latest health check has failed after more than slowCheckDuration.
+	isSlowlyFailing map[string]bool
 	// storeResult, unless nil, writes a result that the disk has refused. No step begins until it succeeds.
 	storeResult func() error
 	retries     map[string]retry
@@ -224,6 +226,7 @@ func (s *Supervisor) listSteps(statuses map[string]store.ReferenceStatus) []func
 		awaitsAnnouncement := !isAnnounced && status.IsCurrentActive()
 		switch {
 		case !status.NeedsStep() || isRetryDelayed || awaitsAnnouncement:
+		case status.Phase == store.PhaseChecking && s.isCheckPostponed(reference.String(), statuses):
 		case s.lock != nil && isAnnounced && s.isUrgent(status.Activation):
 			urgentSteps = append(urgentSteps, step)
 		default:

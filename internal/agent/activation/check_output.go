@@ -73,7 +73,9 @@ func (s *Supervisor) runCheck(ctx context.Context, image store.Image, output *la
 		_, _ = io.Copy(output, reader) // The failure of the check does not depend on its output.
 	}()
 
+	startTime := time.Now()
 	failure := s.runHook(ctx, hook{script: s.getActions(image.Reference).HealthCheck, output: writer}, image)
+	s.recordCheckDuration(image.Reference, time.Since(startTime), failure)
 	writer.Close()
 	if failure == nil {
 		return nil

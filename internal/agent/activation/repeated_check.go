@@ -18,6 +18,9 @@ const DefaultSoakInterval = 10 * time.Second
 // soakWriteCount is the number of writes in which a robot stores the progress of its soak.
 const soakWriteCount = 16
 
+// slowCheckDuration is the least by which monitor.computeMaxGap exceeds the interval.
+const slowCheckDuration = 2 * pollInterval
+
 // ValidateRepetition checks the options of repeated health checks.
 func (o Options) ValidateRepetition() error {
 	switch {
@@ -44,11 +47,33 @@ func (s *Supervisor) repeatHealthChecks(ctx context.Context) {
 	s.updateMonitors(statuses)
 	s.publishHealth()
 	for name, current := range s.monitors {
-		if time.Since(current.lastCheckTime) >= current.Interval && s.storeResult == nil {
+		if time.Since(current.lastCheckTime) >= current.Interval && s.storeResult == nil && !s.isCheckPostponed(name, statuses) {
 			s.repeatHealthCheck(ctx, current, statuses[name], statuses)
 			s.publishHealth()
 		}
 	}
+}
+
+func (s *Supervisor) recordCheckDuration(reference string, duration time.Duration, failure error) {
+	if s.isSlowlyFailing == nil {
+		s.isSlowlyFailing = map[string]bool{}
+	}
+	s.isSlowlyFailing[reference] = failure != nil && duration > slowCheckDuration
+}
+
+// isCheckPostponed reports whether the health check of reference would only confirm a stored failure, and restart the soak of another
+// reference. Checks never overlap, because they may share a device. It runs again once that image has outlasted its rollout's soaks.
+func (s *Supervisor) isCheckPostponed(reference string, statuses map[string]store.ReferenceStatus) bool {
+	own := statuses[reference]
+	if !s.isSlowlyFailing[reference] || own.IsSoaking || cmp.Or(own.Failure, own.RepeatedFailure) == "" {
+		return false
+	}
+	for name, current := range s.monitors {
+		if other := statuses[name]; other.IsSoaking && !current.IsFailing && current.HealthyDuration < other.SoakDuration+other.StageSoakDuration {
+			return true
+		}
+	}
+	return false
 }
 
 // updateMonitors keeps a monitor for each activation whose check is to be repeated.

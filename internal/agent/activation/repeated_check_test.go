@@ -164,6 +164,30 @@ func TestKnownIssueStepOfAnotherReferenceSuspendsTheRepeatedCheck(t *testing.T) 
 	testenv.ExpectFailure(t, r.readFile("passed") != "", "the application had no check during the camera's first one")
 }
 
+func TestSlowCheckOfAFailedReferenceWaitsForTheSoak(t *testing.T) {
+	for name, hasPassed := range map[string]bool{"first check": false, "repeated check": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newSoakingRobotWithCamera(t)
+			if hasPassed {
+				r.runSteps(10)
+			}
+			r.supervisor.HealthInterval, r.supervisor.HealthFailureCount = time.Nanosecond, 1
+			r.supervisor.HealthCheck = fmt.Sprintf(`case $WISP_REFERENCE in camera*) printf x >>%s/camera; sleep 2.1; false;; esac`, r.directory)
+			runChecks := func() (cameraCheckCount int) {
+				initialCount := len(r.readFile("camera"))
+				r.supervisor.repeatHealthChecks(t.Context())
+				r.runSteps(3)
+				return len(r.readFile("camera")) - initialCount
+			}
+			require.NotZero(t, runChecks())
+			require.Zero(t, runChecks())
+
+			r.recordTag(r.getStatus().Active, "")
+			require.NotZero(t, runChecks())
+		})
+	}
+}
+
 func TestRepeatedChecksOfTwoReferencesDoNotOverlap(t *testing.T) {
 	r := newSoakingRobotWithCamera(t)
 	r.runSteps(10)
