@@ -46,6 +46,8 @@ type Config struct {
 	Version string
 	// TokenError is the reason why Registry has no token, or nil. An enrolled robot needs none.
 	TokenError error
+	// LoadToken, unless nil, returns the current values of Registry.Token and TokenError. A daemon calls it until it is enrolled.
+	LoadToken func() (string, error)
 	// Name is the requested robot name. Empty selects the enrolled name, or else the host name.
 	Name          string
 	ListenAddress string

@@ -144,7 +144,9 @@ func (c Command) newTransientRobot(ctx context.Context) (*robot, error) {
 		return nil, err
 	}
 	config.References = c.References
-	enrolled, err := establishIdentity(ctx, config)
+	enrollmentConfig := config
+	enrollmentConfig.Registry.IsCommand = true
+	enrolled, err := establishIdentity(ctx, enrollmentConfig)
 	if err != nil && !protocol.HasCode(err, protocol.CodeForbidden) {
 		return nil, err
 	}

@@ -103,8 +103,9 @@ func TestCommandErrors(t *testing.T) {
 	_, err := s.startAgents(1)[0].runCommand("agent")
 	require.ErrorContains(t, err, "an agent is already running")
 	r := s.newDirectRobot()
-	_, err = r.runCommand("agent")
-	require.ErrorContains(t, err, "site token")
+	r.startProcess()
+	r.waitForStallReason("site token")
+	r.stopAgent(syscall.SIGTERM)
 	_, err = r.runCommand("agent", "--follow", "app")
 	require.ErrorContains(t, err, "invalid reference")
 	r.token = "incorrect"

@@ -21,15 +21,21 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/selfupdate"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/base/notify"
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
-	maxEnrollmentInterval = 10 * time.Second
+	// maxEnrollmentInterval applies while the registry is unreachable, and maxRefusedEnrollmentInterval while each attempt costs a
+	// TLS handshake.
+	maxEnrollmentInterval, maxRefusedEnrollmentInterval = 10 * time.Second, 15 * time.Minute
+	tokenPollInterval                                   = time.Second
 	// memoryReleaseDelay lets the collection that follows an update start first.
 	memoryReleaseDelay = 5 * time.Second
 )
+
+var errTokenChanged = errors.New("the token has changed")
 
 // daemon answers the control socket, from before the robot is enrolled.
 type daemon struct {
@@ -44,6 +50,8 @@ type daemon struct {
 	// enrollmentErr is the latest failure to enroll, and enrollmentFailed reports a new one.
 	enrollmentErr    atomic.Pointer[error]
 	enrollmentFailed notify.Signal
+	// enrollmentRefusal is the enrollmentErr that precedes a long delay, during that delay.
+	enrollmentRefusal atomic.Pointer[error]
 }
 
 // Run runs the agent of config.DataDirectory until ctx ends. An enrolled agent needs no registry to start.
@@ -52,7 +60,10 @@ func Run(ctx context.Context, config Config) error {
 		config.Logger.Warn("the robot has no hardware ID, because --hardware-id-file is unusable", "error", err)
 	}
 	err := runDaemon(ctx, config)
-	for errors.Is(err, errIdentityChanged) {
+	for errors.Is(err, errIdentityChanged) || errors.Is(err, errTokenChanged) {
+		if errors.Is(err, errTokenChanged) {
+			config.Registry.Token, config.TokenError = config.LoadToken()
+		}
 		err = runDaemon(ctx, config)
 	}
 	if ctx.Err() != nil {
@@ -183,20 +194,43 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 	})
 }
 
+// waitForEnrollment does not return a refusal: a service manager would restart the agent at a constant interval.
 func (d *daemon) waitForEnrollment(ctx context.Context, config Config) (*identity, error) {
-	delays := backoff.NewExponentialBackOff()
-	delays.MaxInterval = maxEnrollmentInterval
+	delays, refusalDelays := backoff.NewExponentialBackOff(), backoff.NewExponentialBackOff()
+	delays.MaxInterval, refusalDelays.MaxInterval = maxEnrollmentInterval, maxRefusedEnrollmentInterval
 	for {
 		enrolled, err := establishIdentity(ctx, config)
-		if !isRegistryUnavailable(err) {
+		if err == nil || (config.TokenError != nil && !isRegistryUnavailable(err)) {
 			return enrolled, err
 		}
 		config.Logger.Warn("enrollment failed and will be retried", "error", err)
-		d.reportEnrollmentFailure(err)
-		if err := notify.Sleep(ctx, delays.NextBackOff()); err != nil {
+		failure, delay := fmt.Errorf("enroll with a site token: %w", err), delays.NextBackOff()
+		if client.IsUntrusted(err) || !isRegistryUnavailable(err) {
+			delay = refusalDelays.NextBackOff()
+			d.enrollmentRefusal.Store(&failure)
+		}
+		d.reportEnrollmentFailure(failure)
+		err = waitWithSameToken(ctx, config, delay)
+		if d.enrollmentRefusal.Store(nil); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// waitWithSameToken returns nil after delay, or errTokenChanged once config.LoadToken returns another valid token.
+func waitWithSameToken(ctx context.Context, config Config, delay time.Duration) error {
+	for ; delay > 0; delay -= tokenPollInterval {
+		if err := notify.Sleep(ctx, min(delay, tokenPollInterval)); err != nil {
+			return err
+		}
+		if config.LoadToken == nil {
+			continue
+		}
+		if token, err := config.LoadToken(); err == nil && token != config.Registry.Token {
+			return errTokenChanged
+		}
+	}
+	return nil
 }
 
 // waitForMove builds the robot once no image of its former site is in use. The agent must not exit meanwhile, because containerd
@@ -239,8 +273,11 @@ func (d *daemon) releaseIdleMemory(ctx context.Context) {
 	}
 }
 
-// waitForRobot returns the robot once it has started, or the next failure to enroll.
+// waitForRobot returns the robot once it has started, or the next failure to enroll. It does not wait for the retry of a refusal.
 func (d *daemon) waitForRobot(ctx context.Context) (*robot, error) {
+	if refusal := d.enrollmentRefusal.Load(); refusal != nil {
+		return nil, *refusal
+	}
 	select {
 	case <-d.started:
 		return d.robot, nil

@@ -105,6 +105,7 @@ func (i *identity) enrollRobot(ctx context.Context, config Config) (*identity, e
 	}
 
 	config.Registry.GetClusterRoots, config.Registry.VerifyNode = i.getClusterRoots, i.verifyNode
+	config.Registry.IsCommand = config.Registry.IsCommand && !i.isEnrolled() // An enrolled robot continues without the registry.
 	request := next.buildEnrollRequest(config, name)
 	var err error
 	if request.Holdings, err = i.describeHoldings(config.DataDirectory); err != nil {

@@ -148,3 +148,18 @@ func TestSitesThatShareAConnectionAreMeteredSeparately(t *testing.T) {
 	require.Less(t, sites[0].UplinkBytes, int64(controlBytes))
 	require.False(t, sites[0].IsOffline || sites[1].IsOffline)
 }
+
+func TestRefusedAgentStatesTheCauseAndEnrollsWithANewToken(t *testing.T) {
+	s := startSite(t)
+	robot, tokenPath := s.newRobot(), filepath.Join(t.TempDir(), "token")
+	revoked := s.createToken("--scope", "site", "--site", "depot")
+	s.runAdmin("token", "revoke", protocol.ComputeTokenID(protocol.HashToken(revoked)))
+	require.NoError(t, os.WriteFile(tokenPath, []byte(revoked), 0o600))
+	robot.startProcess("--follow", followedTag, "--token-file", tokenPath)
+	robot.waitForStallReason("enroll with a site token")
+	_, err := robot.runCommand("pull", followedTag)
+	require.ErrorContains(t, err, "token")
+
+	require.NoError(t, os.WriteFile(tokenPath, []byte(s.siteToken), 0o600))
+	s.waitUntil("the agent has enrolled", func() bool { return robot.getStatus().Name != "" })
+}

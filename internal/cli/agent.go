@@ -156,7 +156,8 @@ func addRobotFlags(command *cobra.Command, listenAddress string, logLevel slog.L
 		if config.DataDirectory, err = getDataDirectory(command); err == nil {
 			config.Registry, err = loadRegistryConfig(command)
 		}
-		config.Registry.Token, config.TokenError = loadToken(command)
+		config.LoadToken = func() (string, error) { return loadToken(command) }
+		config.Registry.Token, config.TokenError = config.LoadToken()
 		return config, err
 	}
 }

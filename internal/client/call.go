@@ -27,6 +27,12 @@ const (
 	maxInterruptionCount = 16
 )
 
+// maxResetCount attempts of one call may fail without an answer on a connection that stays open. The call then tries another node, once.
+const maxResetCount = 2
+
+// maxUnavailableDelay is the longest interval between the attempts of a Client that every node refuses as unavailable. Each costs a TLS handshake.
+const maxUnavailableDelay = 30 * time.Second
+
 // Call invokes route with retries and failover, so a write needs a request ID, in its message or its header.
 func Call[Request, Response any](ctx context.Context, client *Client, route protocol.Route[Request, Response], request Request) (Response, error) {
 	if route.HasRequestIDHeader {
@@ -72,9 +78,9 @@ func (c *Client) retryCall(ctx context.Context, attempt func(*connection) error)
 	delays := backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: time.Second}
 	var deadline time.Time
 	var lastRefusal error
-	for interruptionCount := 0; ; {
+	for interruptionCount, resetCount := 0, 0; ; {
 		attemptTime := time.Now()
-		connectedTime, err := c.runAttempt(ctx, attempt)
+		connectedTime, err := c.runAttempt(ctx, attempt, &resetCount)
 		if err == nil || isPermanent(err) {
 			return err
 		}
@@ -117,8 +123,13 @@ func (c *Client) retryCall(ctx context.Context, attempt func(*connection) error)
 	}
 }
 
-// runAttempt also returns the duration of attempt, without that of a dial.
-func (c *Client) runAttempt(ctx context.Context, attempt func(*connection) error) (time.Duration, error) {
+// runAttempt also returns the duration of attempt, without that of a dial. resetCount belongs to the call.
+func (c *Client) runAttempt(ctx context.Context, attempt func(*connection) error, resetCount *int) (time.Duration, error) {
+	if delay := c.unavailability.GetRemainingDelay(maxUnavailableDelay); delay > 0 {
+		if err := notify.Sleep(ctx, delay); err != nil {
+			return 0, err
+		}
+	}
 	current, err := c.getConnection(ctx)
 	if err != nil {
 		return 0, err
@@ -127,6 +138,18 @@ func (c *Client) runAttempt(ctx context.Context, attempt func(*connection) error
 	startTime := time.Now()
 	if err = attempt(current); err != nil && ctx.Err() == nil && !isPermanent(err) {
 		err = current.handleFailure(err)
+		if _, isRefusal := findRefusal(err); !isRefusal && current.isOpen() {
+			if *resetCount++; *resetCount == maxResetCount && c.endpoints.hasSeveralTargets() {
+				current.target.recordFailure()
+				current.close(err)
+			}
+		}
+	}
+	switch {
+	case err == nil:
+		c.unavailability.Reset()
+	case protocol.HasCode(err, protocol.CodeUnavailable) || protocol.HasCode(err, protocol.CodeInternal):
+		c.unavailability.RecordFailure()
 	}
 	return time.Since(startTime), err
 }

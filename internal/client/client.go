@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/wisp-registry/wisp/internal/base/notify"
 )
 
 const (
@@ -73,6 +75,8 @@ type Client struct {
 	channels       channelSelector
 	// needsInterfaceTest is set by RequestInterfaceTest.
 	needsInterfaceTest atomic.Bool
+	// unavailability has the refusals that have closed a connection since the latest successful call.
+	unavailability notify.ProportionalBackoff
 
 	mutex   sync.Mutex
 	current *connection

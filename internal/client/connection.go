@@ -135,7 +135,7 @@ func (c *connection) isUplink() bool { return c.getMinRoundTrip() >= transport.M
 // arrived, or a large one is unacknowledged.
 func (c *connection) mayExceedPathMTU() bool {
 	info, err := transport.ReadTCPInfo(c.socket)
-	return err == nil && (info.Rcv_mss < min(info.Advmss, info.Snd_mss, 1400) || info.Bytes_sent-info.Bytes_retrans > info.Bytes_acked+safeSegmentSize)
+	return err == nil && (info.Rcv_mss < min(info.Advmss, info.Snd_mss, 1400) || info.Bytes_sent-info.Bytes_retrans > info.Bytes_acked+transport.SafeSegmentSize)
 }
 
 func (c *connection) isOpen() bool {

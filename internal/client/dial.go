@@ -24,8 +24,6 @@ const (
 	// dialTimeout limits the TCP handshake, and then the TLS handshake, beyond what the path's round trips explain.
 	// Linux repeats a SYN after 1, 3, 7 and 15 s, so a longer timeout would miss short periods of connectivity.
 	dialTimeout = 10 * time.Second
-	// safeSegmentSize fits the minimum MTU of IPv6, which every tunnel provides. It costs 1% more bytes.
-	safeSegmentSize = 1220
 )
 
 // dialOptions is what a Client has learned about its path to the registry.
@@ -81,10 +79,10 @@ func (o dialOptions) configureSocket(_, _ string, socket syscall.RawConn) (err e
 		if err == nil && o.interfaceName != "" {
 			err = unix.BindToDevice(int(descriptor), o.interfaceName)
 		}
-		if err == nil && o.hasSmallSegments { // The limit applies to both directions, because the SYN announces it.
-			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, safeSegmentSize)
-		}
 	})
+	if err == nil && o.hasSmallSegments {
+		err = transport.LimitSegmentSize(socket)
+	}
 	return errors.Join(controlErr, err)
 }
 

@@ -24,6 +24,8 @@ const (
 	targetFailurePeriod = 30 * time.Second
 	// lookupInterval is the age at which the addresses of a host name are refreshed. They stay in use meanwhile.
 	lookupInterval = time.Minute
+	// minLookupInterval replaces it after the failure of one of them, because the node may have moved.
+	minLookupInterval = 2 * time.Second
 	// firstLookupDelay is how long the first dial waits for other names once one has addresses.
 	firstLookupDelay = time.Second
 )
@@ -149,13 +151,24 @@ func (l *endpointList) startLookups() (isFirstLookup bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, e := range l.endpoints {
-		if e.needsLookup && !e.isLookingUp && (e.lookupError != nil || time.Since(e.lookupTime) > lookupInterval) {
+		if e.needsLookup && !e.isLookingUp && e.isLookupDue() {
 			isFirstLookup = isFirstLookup || e.lookupTime.IsZero()
 			e.isLookingUp, e.lookupTime = true, time.Now()
 			go l.lookUpEndpoint(e)
 		}
 	}
 	return isFirstLookup
+}
+
+func (e *endpoint) isLookupDue() bool {
+	age := time.Since(e.lookupTime)
+	hasFailed := slices.ContainsFunc(e.targets, func(t target) bool { return t.getFailureTime().After(e.lookupTime) })
+	return e.lookupError != nil || age > lookupInterval || (hasFailed && age > minLookupInterval)
+}
+
+func (l *endpointList) hasSeveralTargets() bool {
+	targets, _, _ := l.readTargets()
+	return len(targets) > 1
 }
 
 // lookUpEndpoint keeps the previous addresses if the lookup fails. The resolver has its own timeout.

@@ -18,9 +18,11 @@ const (
 	// standbyDelay is the idle time after which a session opens its standby connection. Until then, the watchdog
 	// detects a failure.
 	standbyDelay = time.Second
-	// The first lost standby connection is replaced after standbyDelay. Later delays double until a connection lasts for
+	// The first lost or missing standby connection is replaced after standbyDelay. Later delays double until a connection lasts for
 	// maxStandbyRetryDelay, because a NAT may drop each of them. The failure of a node resets them.
 	minStandbyRetryDelay, maxStandbyRetryDelay = 30 * time.Second, 4 * time.Hour
+	// A standby connection in the zone of its session is selected again after the current delay, and minZoneRetryDelay at the earliest.
+	minZoneRetryDelay = 10 * time.Minute
 	// maxCandidateCount connections show that the addresses lead to no other node or zone.
 	maxCandidateCount = 5
 )
@@ -29,6 +31,7 @@ var (
 	errNodeFailed = errors.New("another node has reported the failure of this one")
 	errOneAddress = errors.New("the registry has only one address")
 	errSameNode   = errors.New("the standby connection has reached a node that the site already uses")
+	errSameZone   = errors.New("the standby connection is in the zone of the session")
 )
 
 // standbySet has the standby connections of one session. Each is to another node than primary and the others, and to
@@ -66,14 +69,19 @@ func (s *standbySet) keepMember(ctx context.Context, index int) {
 			return
 		}
 		startTime := time.Now()
-		err := s.watchNodes(ctx, index)
+		zoneDelay := max(delay, minZoneRetryDelay)
+		err := s.watchNodes(ctx, index, zoneDelay)
 		if _, isRefusal := findRefusal(err); isRefusal { // A node that is joining refuses. It now comes last.
-			err = s.watchNodes(ctx, index)
+			err = s.watchNodes(ctx, index, zoneDelay)
+		}
+		if errors.Is(err, errSameZone) {
+			delay = zoneDelay
+			continue
 		}
 		if errors.Is(err, errNodeFailed) || time.Since(startTime) > maxStandbyRetryDelay {
 			delay = standbyDelay
 		}
-		if errors.Is(err, errSameNode) || notify.Sleep(ctx, delay) != nil {
+		if notify.Sleep(ctx, delay) != nil {
 			return
 		}
 	}
@@ -105,13 +113,22 @@ func (c *Client) dialOtherNode(ctx context.Context, current *connection, options
 	return (&hedgedDial{options: options, targets: targets}).runDial(ctx)
 }
 
-// watchNodes holds the member with the given index until its connection fails or ctx ends. It returns the reason.
-func (s *standbySet) watchNodes(ctx context.Context, index int) error {
+// watchNodes holds the member with the given index until its connection fails or ctx ends. It returns the reason,
+// which is errSameZone after zoneDelay in the zone of s.primary.
+func (s *standbySet) watchNodes(ctx context.Context, index int, zoneDelay time.Duration) (err error) {
 	link, err := s.selectMember(ctx, index)
 	if err != nil {
 		return err
 	}
 	defer link.closeLink()
+	if link.standby.hasSameZone(s.primary) { // The other zones may only be down.
+		timer := time.AfterFunc(zoneDelay, link.closeStreams)
+		defer func() {
+			if !timer.Stop() {
+				err = errSameZone
+			}
+		}()
+	}
 
 	// The alerts that preceded the streams are lost.
 	go s.primary.testConnection(false)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -47,4 +48,45 @@ func TestLostStandbyConnectionIsReplacedWithoutBackoff(t *testing.T) {
 	session, _ := openSessionWithoutAlerts(t, func(endpoint string) bool { return endpoint == primary.Load() || standbyCount.Add(1) > 1 })
 	primary.Store(session.connection.baseURL)
 	require.Eventually(t, func() bool { return standbyCount.Load() > 1 }, minStandbyRetryDelay, 5*time.Millisecond)
+}
+
+func TestStandbyIsSelectedOnceTheBalancerHasASecondNode(t *testing.T) {
+	t.Parallel()
+	var connectionCount atomic.Int32
+	var nodesByAddress sync.Map
+	var isWatched atomic.Bool
+	routes := http.NewServeMux()
+	routes.Handle(protocol.OpenSession.Pattern(), protocol.NewRawHandler(serveIdleSession))
+	routes.HandleFunc(protocol.WatchNodes.Pattern(), func(writer http.ResponseWriter, request *http.Request) {
+		if writer.Header().Get(protocol.BalancedNodeHeader) == "returned" {
+			isWatched.Store(true)
+		}
+		if http.NewResponseController(writer).Flush() == nil {
+			<-request.Context().Done()
+		}
+	})
+	client := startClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		node, isKnown := nodesByAddress.LoadOrStore(request.RemoteAddr, "remaining")
+		if !isKnown && connectionCount.Add(1) > 1+maxCandidateCount {
+			node = "returned"
+			nodesByAddress.Store(request.RemoteAddr, node)
+		}
+		writer.Header().Set(protocol.BalancedNodeHeader, node.(string))
+		routes.ServeHTTP(writer, request)
+	}))
+
+	session, err := client.OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	defer session.Close()
+	require.Eventually(t, isWatched.Load, 2*minStandbyRetryDelay, 5*time.Millisecond)
+}
+
+func TestStandbyInTheZoneOfItsSessionIsSelectedAgain(t *testing.T) {
+	t.Parallel()
+	client, _ := startAlertNodes(t, "aa", 1)
+	primary, err := client.getConnection(t.Context())
+	require.NoError(t, err)
+	set := &standbySet{client: client, primary: primary}
+	require.ErrorIs(t, set.watchNodes(t.Context(), 0, time.Millisecond), errSameZone)
+	require.True(t, primary.isOpen())
 }

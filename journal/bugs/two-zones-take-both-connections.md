@@ -12,5 +12,5 @@
 
 **Cost.** A third connection for each site of five or more core nodes with zones, and about 3 KB an hour.
 
-**The remainder.** An edge with a zone still asks for one. Nothing but a connection reaches a site behind a NAT, and a third would raise the 100,000 connections of 50,000 sites to 150,000.
+**The remainder.** An edge with a zone asks for two only until its sessions number a sixteenth of its connection limit (`TestSiteBehindEdgesWithZonesKeepsAConnectionWithoutTwoEdges`). Nothing but a connection reaches a site behind a NAT, and a third for every site would raise the 100,000 connections of 50,000 sites to 150,000.
 The 14 edges that remain of 21 without one zone hold 122,500 in the measured deployment, so the zone's loss would lock sites out. The README lists this.

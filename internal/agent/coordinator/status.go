@@ -26,8 +26,9 @@ const (
 	reportWriteTimeout = 30 * time.Second
 )
 
-// RepeatStatus makes the site leader report this robot again.
+// RepeatStatus makes the site leader report this robot again, because the registry may only now accept it.
 func (c *Coordinator) RepeatStatus() {
+	c.requests.refusals.Reset()
 	c.Publish(func(self *site.Member) { self.RobotStatusID = rand.Uint32() })
 }
 

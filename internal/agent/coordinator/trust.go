@@ -32,6 +32,9 @@ type TrustStore interface {
 // Copies of one identity would take the lease from each other without end, so each waits longer after every grant.
 const minDuplicateDelay, maxDuplicateDelay = 10 * time.Second, 15 * time.Minute
 
+// maxRefusalDelay is the longest interval between the lease requests of a robot that the registry refuses, or that distrusts it.
+const maxRefusalDelay = 10 * time.Minute
+
 // requestHistory describes the earlier lease requests of this process.
 type requestHistory struct {
 	wasRefused bool
@@ -40,6 +43,9 @@ type requestHistory struct {
 	// A robot with a duplicate identity makes no request for duplicateDelay after grantTime.
 	grantTime      time.Time
 	duplicateDelay time.Duration
+	// refusal answers each request during the delay of refusals. A request would cost a TLS handshake.
+	refusal  error
+	refusals notify.ProportionalBackoff
 }
 
 func (h *requestHistory) recordDecision(request protocol.LeaseRequest, decision protocol.LeaseDecision) {
@@ -65,6 +71,9 @@ func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseReq
 	if request.IsDuplicate && time.Since(c.requests.grantTime) < c.requests.duplicateDelay {
 		return nil, errors.New(snapshot.View[0].Agent.DescribeDuplicate())
 	}
+	if c.requests.refusals.GetRemainingDelay(maxRefusalDelay) > 0 {
+		return nil, c.requests.refusal
+	}
 	if c.requests.wasRefused {
 		request.Status = buildCompleteStatus(snapshot.View)
 	}
@@ -75,8 +84,13 @@ func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseReq
 		c.requestRetiredRecords(snapshot, first.Watch)
 	}
 	session, err := c.config.Registry.OpenSession(ctx, request, first.Watch...)
+	if client.IsUntrusted(err) || (IsRefusal(err) && !protocol.HasCode(err, protocol.CodeConflict)) { // A duplicate has its own delay.
+		c.requests.refusal = err
+		c.requests.refusals.RecordFailure()
+	}
 	switch {
 	case err == nil:
+		c.requests.refusals.Reset()
 		c.requests.recordDecision(request, session.Decision)
 		if number := session.Decision.MissingTrustNumber; number > 0 {
 			go c.sendTrustChain(ctx, number)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 
@@ -33,6 +34,8 @@ type CoreService struct {
 	CheckSpeed, CheckKey, CheckStorage func() error
 	// IsProgressing tells a slow node from one that hangs or is cut off.
 	IsProgressing func() bool
+	// RecordEdge stores the Endpoint and KeyNumber of a listed edge.
+	RecordEdge func(ctx context.Context, edge metadata.Node) error
 	// Authorize treats an Authorization header as that of a new request for a route with the given scope.
 	Authorize func(ctx context.Context, authorization string, scope protocol.Scope) (access.Principal, error)
 }
@@ -40,6 +43,7 @@ type CoreService struct {
 // RegisterRoutes serves the routes with protocol.ScopeEdge.
 func (s CoreService) RegisterRoutes(router *access.Router) {
 	access.Register(router, listNodes, s.answerPoll)
+	router.Handle(registerEdge.Pattern(), registerEdge.Scope, http.HandlerFunc(s.serveRegistration))
 	access.Register(router, closeConnection, s.Gate.clients.closeConnection)
 	access.Register(router, checkCallers, s.checkCallers)
 	access.Register(router, listDisabledTokens, s.Tokens.ListDisabledTokens)

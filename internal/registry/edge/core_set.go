@@ -25,6 +25,8 @@ const (
 	pollInterval, pollTimeout = 250 * time.Millisecond, 2 * time.Second
 	// nodesFileName keeps the latest list of nodes, because all that the configuration names may have been replaced since.
 	nodesFileName = "nodes.v1"
+	// keyNumberFileName keeps coreSet.maxKeyNumber.
+	keyNumberFileName = "max-key-number.v1"
 )
 
 var errLatePoll = protocol.Errorf(protocol.CodeOverloaded, "the node sends data, but has not answered a poll within %s", pollTimeout)
@@ -36,13 +38,17 @@ type coreSet struct {
 	lifetime  context.Context
 	polls     sync.WaitGroup
 	// alerts is nil until the edge has started it.
-	alerts atomic.Pointer[standby.Service]
-	// saveMutex orders the writes of nodesFileName.
+	alerts       atomic.Pointer[standby.Service]
+	segmentLimit *segmentLimit
+	// saveMutex orders the calls of saveNodes.
 	saveMutex sync.Mutex
 
 	mutex     sync.Mutex
 	nodes     metadata.Topology
 	upstreams map[upstreamKey]*upstream
+	// maxKeyNumber is the highest of all core nodes that the configuration or a poll has ever listed.
+	maxKeyNumber     int
+	registrationTime time.Time
 }
 
 // upstreamKey has the fields of a metadata.Node on which its connections depend.
@@ -54,11 +60,10 @@ type upstreamKey struct {
 // startCoreSet polls the stored and the configured nodes, either of which may be outdated, until ctx ends.
 func startCoreSet(ctx context.Context, config Config, processID lease.ProcessID) *coreSet {
 	s := &coreSet{config: config, processID: processID, lifetime: ctx}
+	s.segmentLimit = &segmentLimit{logger: config.Logger, closeIdleConnections: s.closeIdleConnections}
 	var stored metadata.Topology
-	err := durable.ReadChecksummed(s.getNodesPath(), func(content []byte) error { return protocol.Unmarshal(content, &stored) })
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		config.Logger.Warn("using only the configured nodes", "error", err)
-	}
+	s.readFile(nodesFileName, &stored)
+	s.readFile(keyNumberFileName, &s.maxKeyNumber)
 
 	nodes := slices.Clone(stored)
 	for _, configured := range config.Nodes {
@@ -70,10 +75,26 @@ func startCoreSet(ctx context.Context, config Config, processID lease.ProcessID)
 	return s
 }
 
-func (s *coreSet) getNodesPath() string { return filepath.Join(s.config.Directory, nodesFileName) }
+// readFile leaves value unchanged if the file is absent or damaged.
+func (s *coreSet) readFile(name string, value any) {
+	err := durable.ReadChecksummed(filepath.Join(s.config.Directory, name), func(content []byte) error { return protocol.Unmarshal(content, value) })
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.config.Logger.Warn("ignoring stored information about the nodes", "error", err)
+	}
+}
 
 // waitForPolls returns once the polls have noticed the end of s.lifetime.
-func (s *coreSet) waitForPolls() { s.polls.Wait() }
+func (s *coreSet) waitForPolls() {
+	s.listNodes() // A running adoptNode has then started its poll, and a later one starts none.
+	s.polls.Wait()
+}
+
+func (s *coreSet) closeIdleConnections() {
+	for _, core := range s.listUpstreams() {
+		core.transports[classBulk].CloseIdleConnections()
+		core.transports[classSessions].CloseIdleConnections()
+	}
+}
 
 // listNodes returns the nodes of all roles. The caller must not modify the result.
 func (s *coreSet) listNodes() metadata.Topology {
@@ -94,7 +115,14 @@ func (s *coreSet) replaceNodes(nodes metadata.Topology) (isChanged bool) {
 	if slices.Equal(s.nodes, nodes) {
 		return false
 	}
+	for _, node := range nodes.ListCoreNodes() {
+		s.maxKeyNumber = max(s.maxKeyNumber, node.KeyNumber)
+	}
+	s.replaceNodesLocked(nodes)
+	return true
+}
 
+func (s *coreSet) replaceNodesLocked(nodes metadata.Topology) {
 	previous := s.upstreams
 	s.nodes, s.upstreams = nodes, map[upstreamKey]*upstream{}
 	for _, node := range nodes.ListCoreNodes() {
@@ -107,11 +135,10 @@ func (s *coreSet) replaceNodes(nodes metadata.Topology) (isChanged bool) {
 	for _, removed := range previous {
 		removed.stopPolls()
 	}
-	return true
 }
 
 func (s *coreSet) startUpstream(node metadata.Node) *upstream {
-	core := newUpstream(node, s.config.TLS, s.processID)
+	core := newUpstream(node, s.config.TLS, s.processID, s.segmentLimit)
 	ctx, cancel := context.WithCancel(s.lifetime)
 	core.stopPolls = cancel
 	s.polls.Go(func() {
@@ -142,6 +169,7 @@ func (s *coreSet) pollNode(ctx context.Context, core *upstream) {
 	if s.replaceNodes(nodes) {
 		s.polls.Go(s.saveNodes) // A slow disk must not delay the next poll.
 	}
+	s.registerIfOutdated(ctx, core, nodes)
 }
 
 // hasRecentHeartbeat does not depend on the scheduling of this process, whose own saturation delays every read.
@@ -163,7 +191,13 @@ func (s *coreSet) handlePollFailure(core *upstream, err error, pollTime time.Tim
 func (s *coreSet) saveNodes() {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
-	if err := durable.WriteChecksummed(s.getNodesPath(), protocol.Marshal(s.listNodes()), 0o644); err != nil {
+	s.mutex.Lock()
+	nodes, maxKeyNumber := s.nodes, s.maxKeyNumber
+	s.mutex.Unlock()
+	writeFile := func(name string, value any) error {
+		return durable.WriteChecksummed(filepath.Join(s.config.Directory, name), protocol.Marshal(value), 0o644)
+	}
+	if err := errors.Join(writeFile(keyNumberFileName, maxKeyNumber), writeFile(nodesFileName, nodes)); err != nil {
 		s.config.Logger.Warn("cannot store the list of nodes", "error", err)
 	}
 }

@@ -6,6 +6,7 @@ package edge
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -74,23 +75,32 @@ func (u *upstream) withLifetime(ctx context.Context, class trafficClass) (contex
 	}
 }
 
-// observedConnection records in its upstream when data has last arrived.
+// observedConnection records, also in its upstream, when data has last arrived.
 type observedConnection struct {
 	net.Conn
 	core *upstream
+	// readTime is as upstream.readTime.
+	readTime      atomic.Int64
+	isEstablished atomic.Bool
 }
 
-func (c observedConnection) Read(buffer []byte) (int, error) {
+func (c *observedConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
 	if byteCount > 0 {
-		c.core.readTime.Store(int64(time.Since(c.core.creationTime)))
+		readTime := int64(time.Since(c.core.creationTime))
+		c.readTime.Store(readTime)
+		c.core.readTime.Store(readTime)
 	}
 	return byteCount, err
 }
 
-func (c observedConnection) Close() error {
+func (c *observedConnection) Close() error {
 	c.core.connections.Delete(c)
-	return c.Conn.Close()
+	err := c.Conn.Close()
+	if err == nil && time.Since(c.core.creationTime)-time.Duration(c.readTime.Load()) >= silenceTimeout {
+		c.core.recordStall(!c.isEstablished.Load())
+	}
+	return err
 }
 
 // isSilent reports whether no connection has received anything, not even the answer to a ping, for silenceTimeout.

@@ -43,7 +43,7 @@ func TestSessionsLeaveOnlyAHungNodeAtOnce(t *testing.T) {
 				set.nodes = slices.Repeat(metadata.Topology{{Role: protocol.RoleEdge}}, edgeCount)
 				cores := make([]*upstream, len(test.pollErrors))
 				for index := range cores {
-					cores[index] = newUpstream(metadata.Node{}, &tls.Config{}, 1)
+					cores[index] = newUpstream(metadata.Node{}, &tls.Config{}, 1, &segmentLimit{})
 					set.upstreams[upstreamKey{name: strconv.Itoa(index)}] = cores[index]
 				}
 				sessions := make([]context.Context, sessionCount)

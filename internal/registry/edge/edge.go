@@ -29,7 +29,9 @@ const maxAuthorizationSize = 512
 // Config holds the dependencies of a Service.
 type Config struct {
 	NodeName string
-	// Nodes are used until a core node has listed the current ones.
+	// KeyNumber is that of the edge's certificate.
+	KeyNumber int
+	// Nodes are used until a core node has listed the current ones. They decide the edge's own endpoint.
 	Nodes metadata.Topology
 	// TLS has the edge's certificate, and the roots for those of other nodes.
 	TLS *tls.Config
@@ -75,23 +77,26 @@ func Start(config Config) (*Service, error) {
 
 	pingTLS := transport.NewTLSConfig()
 	pingTLS.RootCAs = config.TLS.RootCAs
-	pings := transport.NewTransport(pingTLS)
-	alerts, stopAlerts := standby.NewService(standby.Config{NodeName: config.NodeName, Transport: pings, ListNodes: func(context.Context) (metadata.Topology, error) {
-		return s.cores.listNodes(), nil
-	}})
+	pings, edgeCalls := transport.NewTransport(pingTLS), transport.NewTransport(config.TLS.Clone())
+	alerts, stopAlerts := standby.NewService(standby.Config{
+		NodeName: config.NodeName, Transport: pings, EdgeTransport: edgeCalls,
+		ListNodes: func(context.Context) (metadata.Topology, error) { return s.cores.listNodes(), nil },
+	})
 	s.cores.alerts.Store(alerts)
 	s.stopTasks = func() {
 		cancel()
 		stopAlerts()
 		tasks.Wait()
 		s.cores.waitForPolls()
+		parts.files.waitForWrites()
 		pings.CloseIdleConnections()
+		edgeCalls.CloseIdleConnections()
 	}
 
 	s.router = access.NewRouter(s.authenticateRequest)
 	s.router.ObserveRequests(s.traffic.meter.ObserveRequest)
 	sender.RegisterRoutes(s.router)
-	standby.RegisterHeartbeats(s.router)
+	alerts.RegisterEdgeRoutes(s.router, s.CheckReadiness)
 	s.router.Handle(protocol.WatchNodes.Pattern(), protocol.WatchNodes.Scope, revocations.cancelOnRevocation(protocol.WatchNodes.Scope, alerts.NewHandler()))
 	s.router.Handle(protocol.OpenSession.Pattern(), protocol.OpenSession.Scope, alerts.WrapSession(http.HandlerFunc(s.serveSession)))
 	s.router.Handle("/", protocol.ScopePublic, transport.RequireProgress(newForwarder(s.cores, &s.traffic.meter)))
@@ -107,6 +112,7 @@ func (s *Service) GetRouter() *access.Router { return s.router }
 
 // ServeHTTP implements http.Handler.
 func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	s.cores.adoptCaller(request)
 	current := &credential{}
 	if !access.IsCrossOriginWrite(request) { // No web page writes to the edge's own routes. A core node checks the others.
 		current.authorization = request.Header.Get("Authorization")
@@ -123,10 +129,14 @@ func (s *Service) Close() {
 	s.stopTasks()
 }
 
-// authenticateRequest identifies a core node by its certificate. A core node identifies every other caller.
+// authenticateRequest identifies a node by its certificate. A core node identifies every other caller.
 func (s *Service) authenticateRequest(request *http.Request) (access.Principal, error) {
 	if len(request.TLS.VerifiedChains) > 0 {
-		return access.Principal{Scope: protocol.ScopeNode}, CheckCertificate(request.TLS.PeerCertificates[0], s.cores.listNodes().ListCoreNodes())
+		certificate, scope := request.TLS.PeerCertificates[0], protocol.ScopeNode
+		if protocol.ParseNodeRole(certificate) != protocol.RoleCore {
+			scope = protocol.ScopeEdge
+		}
+		return access.Principal{Scope: scope}, CheckCertificate(certificate, s.cores.listNodes())
 	}
 	current := getCredential(request.Context())
 	if current.authorization == "" || len(current.authorization) > maxAuthorizationSize {

@@ -2,15 +2,9 @@ package edge
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math"
-	"net"
-	"os"
-	"path/filepath"
-	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -35,42 +29,23 @@ const (
 
 var fetchedBytesCounter = promauto.NewCounter(prometheus.CounterOpts{Name: "wisp_registry_edge_fetched_bytes_total", Help: "Bytes of parts that this edge has fetched from core nodes."})
 
-// partCache keeps the most recently used blocks in memory, and parts in one file each. It verifies each file that it reads, so it
-// syncs none, and a disk that is full, damaged or emptied costs only fetches. It is safe for concurrent use.
+// partCache keeps the most recently used blocks in memory, and parts in files. It is safe for concurrent use.
 type partCache struct {
-	directory      string
-	logger         *slog.Logger
 	loads          singleflight.Group
 	wholeLoadSlots chan struct{}
 	// memory is keyed by the digests of blocks, and the others by those of parts.
-	memory, files *partIndex
-	layouts       *lru.Cache[object.Digest, partLayout]
+	memory  *partIndex
+	files   *partFiles
+	layouts *lru.Cache[object.Digest, partLayout]
 }
 
 func openPartCache(directory string, capacityBytes int64, logger *slog.Logger) (*partCache, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	entries, err := os.ReadDir(directory)
+	files, err := openPartFiles(directory, capacityBytes, logger)
 	if err != nil {
 		return nil, err
 	}
-	var files []fs.FileInfo
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
-			files = append(files, info)
-		}
-	}
-	slices.SortFunc(files, func(left, right fs.FileInfo) int { return left.ModTime().Compare(right.ModTime()) })
-
-	c := &partCache{directory: directory, logger: logger, memory: newPartIndex(memoryCacheBytes), files: newPartIndex(capacityBytes)}
-	c.wholeLoadSlots = make(chan struct{}, maxWholeLoadCount)
+	c := &partCache{memory: newPartIndex(memoryCacheBytes), files: files, wholeLoadSlots: make(chan struct{}, maxWholeLoadCount)}
 	c.layouts, _ = lru.New[object.Digest, partLayout](maxLayoutCount) // Only a count below 1 is an error.
-	for _, file := range files {
-		if digest, err := object.ParseDigest("sha256:" + file.Name()); err == nil {
-			c.removeFiles(c.files.addEntry(digest, partEntry{size: file.Size()})...)
-		}
-	}
 	return c, nil
 }
 
@@ -90,12 +65,12 @@ func (c *partCache) openPart(ctx context.Context, digest object.Digest, source p
 	}
 
 	return delivery.Part{Size: layout.size, ReadBlock: func(ctx context.Context, index int64) ([]byte, error) {
-		c.files.findEntry(digest)
+		c.files.index.findEntry(digest)
 		if entry, found := c.memory.findEntry(layout.blockDigests[index]); found {
 			return entry.content, nil
 		}
 		block, err := shareLoad(ctx, &c.loads, fmt.Sprint(digest, "/", index), func() (block []byte, err error) {
-			if block = c.readBlock(digest, layout, index); block == nil && index > 0 {
+			if block = c.files.readBlock(digest, layout, index); block == nil && index > 0 {
 				block, err = source.fetchBlock(index, layout.blockDigests[index])
 				fetchedBytesCounter.Add(float64(len(block)))
 			}
@@ -135,21 +110,6 @@ func shareLoad[Value any](ctx context.Context, loads *singleflight.Group, key st
 	}
 }
 
-// readBlock returns nil unless the part's file has the block intact. It deletes a damaged file.
-func (c *partCache) readBlock(digest object.Digest, layout partLayout, index int64) []byte {
-	file, err := os.Open(c.getPath(digest))
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
-	block := make([]byte, min(delivery.BlockSize, layout.size-index*delivery.BlockSize))
-	if _, err := file.ReadAt(block, index*delivery.BlockSize); err != nil || object.ComputeDigest(block) != layout.blockDigests[index] {
-		c.removeFiles(digest)
-		return nil
-	}
-	return block
-}
-
 type wholePart struct {
 	blocks partBlocks
 	layout partLayout
@@ -158,9 +118,10 @@ type wholePart struct {
 func (c *partCache) readOrFetchPart(digest object.Digest, fetch func() (partBlocks, error)) (wholePart, error) {
 	c.wholeLoadSlots <- struct{}{}
 	defer func() { <-c.wholeLoadSlots }()
-	blocks, err := c.readFile(digest)
-	isFetched := err != nil
+	blocks := c.files.readPart(digest)
+	isFetched := blocks == nil
 	if isFetched {
+		var err error
 		if blocks, err = fetch(); err != nil {
 			return wholePart{}, err
 		}
@@ -169,50 +130,13 @@ func (c *partCache) readOrFetchPart(digest object.Digest, fetch func() (partBloc
 	layout := blocks.computeLayout()
 	if isFetched {
 		fetchedBytesCounter.Add(float64(layout.size))
-		c.writeFile(digest, layout.size, blocks)
+		c.files.startWrite(digest, layout.size, blocks)
 	}
 	for index, block := range blocks {
 		c.memory.addEntry(layout.blockDigests[index], partEntry{size: int64(len(block)), content: block})
 	}
 	c.layouts.Add(digest, layout)
 	return wholePart{blocks, layout}, nil
-}
-
-func (c *partCache) readFile(digest object.Digest) (partBlocks, error) {
-	file, err := os.Open(c.getPath(digest))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return readPartBlocks(file, digest)
-}
-
-func (c *partCache) writeFile(digest object.Digest, size int64, blocks partBlocks) {
-	evicted := c.files.addEntry(digest, partEntry{size: size})
-	if c.removeFiles(evicted...); slices.Contains(evicted, digest) {
-		return
-	}
-	file, err := os.OpenFile(c.getPath(digest), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err == nil {
-		_, err = new(net.Buffers(slices.Clone(blocks))).WriteTo(file)
-		err = errors.Join(err, file.Close())
-	}
-	if err != nil {
-		c.logger.Warn("cannot cache a part", "error", err)
-		c.removeFiles(digest)
-	}
-}
-
-func (c *partCache) removeFiles(digests ...object.Digest) {
-	for _, digest := range digests {
-		if err := os.Remove(c.getPath(digest)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			c.logger.Warn("cannot remove a cached part", "error", err)
-		}
-	}
-}
-
-func (c *partCache) getPath(digest object.Digest) string {
-	return filepath.Join(c.directory, digest.Hex())
 }
 
 // partEntry has content, which is one block, only in the index of the memory.

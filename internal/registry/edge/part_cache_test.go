@@ -3,15 +3,19 @@ package edge
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -24,6 +28,7 @@ const testPartSize = 10_000
 func openTestCache(t *testing.T, directory string, partCount int64) *partCache {
 	cache, err := openPartCache(directory, partCount*(testPartSize+entryOverheadBytes), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
+	t.Cleanup(cache.files.waitForWrites)
 	return cache
 }
 
@@ -58,6 +63,7 @@ func loadTestPart(t *testing.T, cache *partCache, content []byte) (isFetched boo
 	})
 	require.NoError(t, err)
 	require.Equal(t, content, actual)
+	cache.files.waitForWrites()
 	return isFetched
 }
 
@@ -68,7 +74,7 @@ func TestCacheKeepsRecentIntactPartsAcrossRestarts(t *testing.T) {
 	for _, content := range [][]byte{first, second, first, third} {
 		loadTestPart(t, cache, content)
 	}
-	require.NoError(t, os.WriteFile(cache.getPath(object.ComputeDigest(third)), second, 0o600))
+	require.NoError(t, os.WriteFile(cache.files.getPath(object.ComputeDigest(third)), second, 0o600))
 
 	cache = openTestCache(t, directory, 2)
 	require.False(t, loadTestPart(t, cache, first))
@@ -130,7 +136,7 @@ func TestEvictedBlocksAreReadFromTheFileAndVerified(t *testing.T) {
 
 		damaged := bytes.Clone(content)
 		damaged[size-1]++
-		require.NoError(t, os.WriteFile(cache.getPath(object.ComputeDigest(content)), damaged, 0o600))
+		require.NoError(t, os.WriteFile(cache.files.getPath(object.ComputeDigest(content)), damaged, 0o600))
 		require.True(t, loadTestPart(t, cache, content))
 	}
 }
@@ -157,4 +163,50 @@ func TestCacheWithoutSpaceFetchesSingleBlocks(t *testing.T) {
 		require.True(t, bytes.Equal(content[index*delivery.BlockSize:][:delivery.BlockSize], block))
 	}
 	require.Equal(t, 2*blockCount-1, fetchedCount)
+}
+
+// blockFile makes each open of path block until the test ends.
+func blockFile(t *testing.T, path string) {
+	require.NoError(t, unix.Mkfifo(path, 0o600))
+	t.Cleanup(func() {
+		pipe, err := os.OpenFile(path, os.O_RDWR, 0)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(os.Remove(path), pipe.Close()))
+	})
+}
+
+func TestPartsAreServedWhileWritesOfTheCacheHang(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	cache := openTestCache(t, directory, 10)
+	blockFile(t, filepath.Join(directory, incompleteFileName))
+	require.True(t, cache.files.unwrittenBytes.TryAcquire(maxUnwrittenBytes-testPartSize-entryOverheadBytes), "only the first part fits")
+	defer cache.files.unwrittenBytes.Release(maxUnwrittenBytes - testPartSize - entryOverheadBytes)
+
+	for index := range 3 {
+		expected := testenv.GenerateContent(index, testPartSize)
+		actual, err := cache.loadPart(t.Context(), object.ComputeDigest(expected), func() ([]byte, error) { return expected, nil })
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		require.Equal(t, index > 0, cache.files.isWriteOverdue.Load())
+	}
+}
+
+func TestPartsAreFetchedWhileAReadOfTheCacheHangs(t *testing.T) {
+	t.Parallel()
+	cache := openTestCache(t, t.TempDir(), 10)
+	cache.memory = newPartIndex(0)
+	cached, blocked := testenv.GenerateContent(1, testPartSize), testenv.GenerateContent(2, testPartSize)
+	require.True(t, loadTestPart(t, cache, cached))
+
+	path := cache.files.getPath(object.ComputeDigest(blocked))
+	require.NoError(t, unix.Mkfifo(path, 0o600))
+	pipe, err := os.OpenFile(path, os.O_RDWR, 0) // A read blocks until this is closed.
+	require.NoError(t, err)
+	require.True(t, loadTestPart(t, cache, blocked))
+	require.True(t, loadTestPart(t, cache, cached), "no further read starts")
+
+	require.NoError(t, pipe.Close())
+	require.Eventually(t, func() bool { return cache.files.overdueReadCount.Load() == 0 }, time.Minute, time.Millisecond)
+	require.False(t, loadTestPart(t, cache, cached))
 }

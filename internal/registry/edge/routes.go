@@ -25,12 +25,17 @@ const (
 	partReferencesHeader = "Wisp-Edge-Part-References"
 )
 
+// coreEndpointHeader is the endpoint of the core node that sends a request to an edge.
+const coreEndpointHeader = "Wisp-Core-Endpoint"
+
 const maxChecksPerRound, maxSamplesPerReport = 512, 4096
 
 // The routes that a core node serves to edges.
 var (
 	// listNodes makes a linearizable read, so it also shows that the core node has a quorum.
 	listNodes = protocol.NewRoute[protocol.Empty, metadata.Topology]("edge/nodes", protocol.ScopeEdge)
+	// registerEdge takes the endpoint of the edge. Release 4 lacks it.
+	registerEdge = protocol.NewRoute[string, protocol.Empty]("edge/register", protocol.ScopeEdge)
 	// checkCallers has one result for each check. All of them include every write that preceded the request.
 	checkCallers = protocol.NewRoute[[]check, []checkResult]("edge/check", protocol.ScopeEdge).WithRequestLimit(1 << 20)
 	// listDisabledTokens takes the Revision of its previous result, or zero.

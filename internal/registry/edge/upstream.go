@@ -64,7 +64,9 @@ type upstream struct {
 	creationTime time.Time
 	readTime     atomic.Int64
 	// roundCount is the number of running rounds of checks.
-	roundCount atomic.Int64
+	roundCount          atomic.Int64
+	segmentLimit        *segmentLimit
+	hasHandshakeStalled atomic.Bool
 
 	mutex  sync.Mutex
 	health upstreamHealth
@@ -73,7 +75,7 @@ type upstream struct {
 	// requests has the running results of withLifetime.
 	requests [trafficClassCount]map[*context.CancelFunc]struct{}
 
-	// connections is the set of the open observedConnection values.
+	// connections is the set of the open *observedConnection values.
 	connections sync.Map
 }
 
@@ -89,7 +91,7 @@ type upstreamHealth struct {
 	lifetime context.Context
 }
 
-func newUpstream(node metadata.Node, config *tls.Config, processID lease.ProcessID) *upstream {
+func newUpstream(node metadata.Node, config *tls.Config, processID lease.ProcessID, limit *segmentLimit) *upstream {
 	config = config.Clone()
 	config.NextProtos = []string{applicationProtocol}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -99,7 +101,7 @@ func newUpstream(node metadata.Node, config *tls.Config, processID lease.Process
 		return nil
 	}
 
-	created := &upstream{node: node, creationTime: time.Now(), processID: strconv.FormatUint(uint64(processID), 10), health: upstreamHealth{state: upstreamSuspect, err: errNotPolled}}
+	created := &upstream{node: node, segmentLimit: limit, creationTime: time.Now(), processID: strconv.FormatUint(uint64(processID), 10), health: upstreamHealth{state: upstreamSuspect, err: errNotPolled}}
 	created.health.lifetime, created.endLifetime = context.WithCancel(context.Background())
 	for class := range created.transports {
 		created.requests[class] = map[*context.CancelFunc]struct{}{}
@@ -117,7 +119,7 @@ func newUpstream(node metadata.Node, config *tls.Config, processID lease.Process
 func (u *upstream) dialNode(ctx context.Context, network, address string, config *tls.Config) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	plain, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
+	plain, err := (&net.Dialer{KeepAlive: -1, Control: u.configureSocket}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
@@ -125,13 +127,15 @@ func (u *upstream) dialNode(ctx context.Context, network, address string, config
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has parsed it.
 	}
-	observed := observedConnection{plain, u}
+	observed := &observedConnection{Conn: plain, core: u}
+	observed.readTime.Store(int64(time.Since(u.creationTime)))
 	u.connections.Store(observed, true)
 	connection := tls.Client(observed, config)
 	if err := connection.HandshakeContext(ctx); err != nil {
 		_ = observed.Close() // Nothing was sent that matters.
 		return nil, err
 	}
+	observed.isEstablished.Store(true)
 	return connection, nil
 }
 
@@ -192,7 +196,7 @@ func (u *upstream) recordFailure(err error, otherAnswerTime time.Time) bool {
 	u.endLifetime()
 	// HTTP/2 ends a canceled stream only after it has written its reset, which waits for pingTimeout behind a full send buffer.
 	for connection := range u.connections.Range {
-		_ = connection.(observedConnection).Close() // It fails only if the connection is closed.
+		_ = connection.(*observedConnection).Conn.Close() // It fails only if the connection is closed.
 	}
 	return true
 }

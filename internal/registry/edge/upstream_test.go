@@ -19,7 +19,7 @@ func TestFailureOfACoreNodeEndsItsBlockedWrites(t *testing.T) {
 	t.Parallel()
 	node := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
 	t.Cleanup(node.Close)
-	core := newUpstream(metadata.Node{}, &tls.Config{}, 1)
+	core := newUpstream(metadata.Node{}, &tls.Config{}, 1, &segmentLimit{})
 	connection, err := core.dialNode(t.Context(), "tcp", node.Listener.Addr().String(), node.Client().Transport.(*http.Transport).TLSClientConfig)
 	require.NoError(t, err)
 	require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))

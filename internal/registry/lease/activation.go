@@ -6,6 +6,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -18,15 +19,21 @@ func checkFeatureLevel(policy protocol.ActivationPolicy, featureLevel int) error
 }
 
 // admitLeader applies checkFeatureLevel before a request can take the lease from another robot.
-func (s *Service) admitLeader(ctx context.Context, site string, request protocol.LeaseRequest) error {
+func (s *Service) admitLeader(ctx context.Context, caller access.Principal, request protocol.LeaseRequest) error {
 	if request.FeatureLevel > 0 {
 		return nil
 	}
-	policy, err := s.config.Metadata.Activation.GetPolicy(ctx, site)
+	policy, err := s.config.Metadata.Activation.GetPolicy(ctx, caller.Site)
 	if err != nil {
 		return err
 	}
-	return checkFeatureLevel(policy, request.FeatureLevel)
+	key := [2]string{caller.Site, caller.Robot}
+	if err = checkFeatureLevel(policy, request.FeatureLevel); err == nil {
+		s.release3Refusals.Delete(key)
+		return nil
+	}
+	refusals, _ := s.release3Refusals.LoadOrStore(key, &release3Refusals{})
+	return refusals.(*release3Refusals).deferRefusal(err)
 }
 
 // newActivationCheck sends nothing while the leader has the current revision, the site has never had a policy, or a restore is unconfirmed.

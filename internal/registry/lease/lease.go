@@ -57,6 +57,8 @@ type Service struct {
 	permits *restart.Service
 	// trustClaims maps a robotID to its latest trustClaim.
 	trustClaims sync.Map
+	// release3Refusals maps the names of a site and a robot to their *release3Refusals.
+	release3Refusals sync.Map
 }
 
 // NewService returns a Service. ctx bounds only the call.

@@ -69,7 +69,7 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 		return protocol.Errorf(protocol.CodeInvalid, "%s", protocol.UnsupportedAgentReason)
 	}
 	pinnedContext := s.config.Metadata.Tokens.PinAuthenticationRevision(ctx)
-	if err := s.admitLeader(pinnedContext, caller.Site, *first.Lease); err != nil {
+	if err := s.admitLeader(pinnedContext, caller, *first.Lease); err != nil {
 		return err
 	}
 	if err := s.config.Fleet.CheckProcessNonce(pinnedContext, caller, *first.Lease); err != nil {

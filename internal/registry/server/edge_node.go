@@ -55,7 +55,7 @@ func (e *EdgeNode) startComponents(ctx context.Context) error {
 	n.listenForDatagrams(ctx, listener.Addr())
 
 	e.service, err = edge.Start(edge.Config{
-		NodeName: n.config.Name, Nodes: n.listInitialNodes(), TLS: n.credentials.NewClientTLSConfig(), Directory: n.dataDirectory,
+		NodeName: n.config.Name, KeyNumber: n.credentials.KeyNumber, Nodes: n.listInitialNodes(), TLS: n.credentials.NewClientTLSConfig(), Directory: n.dataDirectory,
 		CacheBytes: cmp.Or(n.config.CacheBytes, defaultEdgeCacheBytes), Datagrams: n.datagrams, WaitForCPU: n.downloads.waitForCPU, Logger: n.logger,
 	})
 	if err != nil {

@@ -6,6 +6,8 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -37,6 +39,28 @@ func (n *Node) authenticateEdgeRequest(request *http.Request) (access.Principal,
 	}
 	principal.Edge = sender
 	return principal, err
+}
+
+// recordEdge makes an edge's directory the source of its address and key number, as recordOwnAddress does for a core node.
+// Another edge may still be listed at that address, because two can have swapped theirs.
+func (n *Node) recordEdge(ctx context.Context, edge metadata.Node) error {
+	address, hasScheme := strings.CutPrefix(edge.Endpoint, "https://")
+	if _, _, err := splitAddress(address); err != nil || !hasScheme {
+		return protocol.Errorf(protocol.CodeInvalid, "invalid endpoint %q: expected https://HOST:PORT", edge.Endpoint)
+	}
+	return n.Metadata.Nodes.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
+		index := slices.IndexFunc(nodes, func(node metadata.Node) bool { return node.Name == edge.Name && node.Role == protocol.RoleEdge })
+		switch {
+		case index < 0:
+			return nil, metadata.NewUnknownNodeError(edge.Name)
+		case edge.KeyNumber < nodes[index].KeyNumber:
+			return nil, metadata.NewReplacedNodeError(edge.Name, nodes[index].KeyNumber, edge.KeyNumber)
+		case slices.ContainsFunc(metadata.Topology(nodes).ListCoreNodes(), func(core metadata.Node) bool { return slices.Contains(toAddress(core).listAddresses(), address) }):
+			return nil, protocol.Errorf(protocol.CodeConflict, "address %s of edge %s is that of a core node", address, edge.Name)
+		}
+		nodes[index].Endpoint, nodes[index].KeyNumber = edge.Endpoint, edge.KeyNumber
+		return nodes, nil
+	})
 }
 
 // authorizeEdgeClient implements edge.CoreService.Authorize with the rules of router.

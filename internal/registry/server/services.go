@@ -111,7 +111,9 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	dashboard.RegisterRoutes(router, fleetService, logins)
 	n.Collector.AddRootProvider(gc.ImageLister(fleetService.ListReportedVersions))
 
-	standbyService, stopStandby := standby.NewService(standby.Config{NodeName: n.config.Name, ListNodes: n.Metadata.Nodes.ListNodes, Transport: n.transport})
+	standbyService, stopStandby := standby.NewService(standby.Config{
+		NodeName: n.config.Name, ListNodes: n.Metadata.Nodes.ListNodes, Transport: edge.AnnounceEndpoint(n.transport, n.getOwnRecord().Endpoint),
+	})
 	n.deferStop(stopStandby)
 	standbyService.RegisterRoutes(router)
 
@@ -151,6 +153,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	edge.CoreService{
 		Nodes: n.Metadata.Nodes, Tokens: n.Metadata.Tokens, Leases: leaseService, Fleet: fleetService, Planner: plannerService,
 		Gate: &n.edges, CheckSpeed: n.checkSpeed, CheckKey: n.checkOwnKey, CheckStorage: n.Packs.CheckReadiness, IsProgressing: n.member.IsProgressing,
+		RecordEdge: n.recordEdge,
 		Authorize: func(ctx context.Context, authorization string, scope protocol.Scope) (access.Principal, error) {
 			return authorizeEdgeClient(ctx, router, authorization, scope)
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,7 +27,11 @@ const (
 	balancedShare = 0.9
 )
 
-var getSessionCount = protocol.NewRoute[protocol.Empty, int64]("standby/sessions", protocol.ScopeNode)
+var (
+	getSessionCount = protocol.NewRoute[protocol.Empty, int64]("standby/sessions", protocol.ScopeNode)
+	// getEdgeSessionCount is absent from release 4.
+	getEdgeSessionCount = protocol.NewRoute[protocol.Empty, int64]("standby/edge-sessions", protocol.ScopeEdge)
+)
 
 // balancer moves this node's excess sessions to nodes that have returned or were added.
 type balancer struct {
@@ -42,16 +47,19 @@ func newBalancer() balancer {
 	return balancer{moves: make(chan string), servingTimes: map[string]time.Time{}}
 }
 
-// runBalanceLoop does nothing in a cluster without zones, where a failure displaces only one node's sessions,
-// or on an edge.
+// runBalanceLoop compares this node with those of its role. Core nodes without zones are not compared, because a failure
+// displaces only one node's sessions. Edges always are, because they are added to take sessions.
 func (s *Service) runBalanceLoop(ctx context.Context) {
 	for notify.Sleep(ctx, balanceInterval) == nil {
 		nodes := *s.nodes.Load()
 		self, _ := metadata.FindNode(nodes, s.config.NodeName)
-		if self.Zone == "" || self.Role != protocol.RoleCore {
-			continue
+		var counts map[string]int64
+		switch {
+		case self.Role == protocol.RoleEdge:
+			counts = querySessionCounts(ctx, getEdgeSessionCount, s.config.EdgeTransport, nodes.ListEdgeNodes())
+		case self.Zone != "":
+			counts = querySessionCounts(ctx, getSessionCount, s.config.Transport, nodes.ListCoreNodes().ListActiveNodes())
 		}
-		counts := s.querySessionCounts(ctx, nodes.ListCoreNodes().ListActiveNodes())
 		destinations := s.balancer.listDestinations(counts, s.failures.getFailureTime, time.Now())
 		for _, endpoint := range planMoves(s.balancer.sessionCount.Load(), counts, destinations) {
 			select {
@@ -63,7 +71,7 @@ func (s *Service) runBalanceLoop(ctx context.Context) {
 }
 
 // querySessionCounts returns the counts of the nodes that serve, by endpoint.
-func (s *Service) querySessionCounts(ctx context.Context, nodes metadata.Topology) map[string]int64 {
+func querySessionCounts(ctx context.Context, route protocol.Route[protocol.Empty, int64], pool http.RoundTripper, nodes metadata.Topology) map[string]int64 {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
 	counts := map[string]int64{}
@@ -71,7 +79,7 @@ func (s *Service) querySessionCounts(ctx context.Context, nodes metadata.Topolog
 	var queries sync.WaitGroup
 	for _, node := range nodes {
 		queries.Go(func() {
-			if count, err := getSessionCount.Invoke(ctx, transport.RequirePeer(s.config.Transport, node.Name), node.Endpoint, protocol.Empty{}); err == nil {
+			if count, err := route.Invoke(ctx, transport.RequirePeer(pool, node.Name), node.Endpoint, protocol.Empty{}); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				counts[node.Endpoint] = count

@@ -20,7 +20,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
-const nodeListInterval = 10 * time.Second
+const (
+	nodeListInterval = 10 * time.Second
+	// An edge with a zone asks for a second standby connection only until it has one session for each connectionsPerSession that it
+	// accepts. For all sessions, that connection would take a third of the sites that the edges can hold without one zone.
+	connectionsPerSession = 16
+)
 
 // Config holds the dependencies of a Service.
 type Config struct {
@@ -28,6 +33,8 @@ type Config struct {
 	ListNodes func(context.Context) (metadata.Topology, error)
 	// Transport carries requests to all nodes.
 	Transport http.RoundTripper
+	// EdgeTransport is set on an edge. It presents the certificate of that edge to the others.
+	EdgeTransport http.RoundTripper
 }
 
 // Service serves protocol.WatchNodes. It is safe for concurrent use.
@@ -62,16 +69,24 @@ func NewService(config Config) (service *Service, stop func()) {
 	return service, func() { cancel(); group.Wait() }
 }
 
-// RegisterHeartbeats serves the route that tells other nodes a busy process from a paused one.
-func RegisterHeartbeats(router *access.Router) {
+// registerHeartbeats serves the route that tells other nodes a busy process from a paused one.
+func registerHeartbeats(router *access.Router) {
 	router.Handle(streamHeartbeats.Pattern(), streamHeartbeats.Scope, access.LimitAnonymousRequests(streamHeartbeats.NewStreamHandler(sendHeartbeats)))
 }
 
 // RegisterRoutes serves protocol.WatchNodes, heartbeats, and the route through which nodes compare their sessions.
 func (s *Service) RegisterRoutes(router *access.Router) {
-	RegisterHeartbeats(router)
+	registerHeartbeats(router)
 	router.Handle(protocol.WatchNodes.Pattern(), protocol.WatchNodes.Scope, s.NewHandler())
 	access.Register(router, getSessionCount, func(context.Context, protocol.Empty) (int64, error) { return s.balancer.sessionCount.Load(), nil })
+}
+
+// RegisterEdgeRoutes serves heartbeats, and the route through which edges compare their sessions. An edge gets none while checkReadiness fails.
+func (s *Service) RegisterEdgeRoutes(router *access.Router, checkReadiness func() error) {
+	registerHeartbeats(router)
+	access.Register(router, getEdgeSessionCount, func(context.Context, protocol.Empty) (int64, error) {
+		return s.balancer.sessionCount.Load(), checkReadiness()
+	})
 }
 
 // NewHandler returns the handler of protocol.WatchNodes.
@@ -100,7 +115,7 @@ func (s *Service) WrapSession(next http.Handler) http.Handler {
 	})
 }
 
-// describeNode sets the response headers for request, and returns the placement that they state.
+// describeNode sets the response headers for request, and returns the placement from which they follow.
 func (s *Service) describeNode(header http.Header, request *http.Request) placement {
 	nodes, current := *s.nodes.Load(), s.getPlacement()
 	isNamed := slices.ContainsFunc(nodes, func(node metadata.Node) bool { return node.Endpoint == "https://"+request.Host })
@@ -110,20 +125,18 @@ func (s *Service) describeNode(header http.Header, request *http.Request) placem
 	if current.zone != "" {
 		header.Set(protocol.ZoneHeader, current.zone)
 	}
-	if current.standbyCount > 1 {
+	self, _ := metadata.FindNode(nodes, s.config.NodeName)
+	lacksCapacity := self.Role == protocol.RoleEdge && self.Zone != "" && s.balancer.sessionCount.Load()*connectionsPerSession >= transport.GetClientLimit()
+	if current.standbyCount > 1 && !lacksCapacity {
 		header.Set(protocol.StandbyCountHeader, strconv.Itoa(current.standbyCount))
 	}
 	return current
 }
 
 // getPlacement lets one of a site's connections outlast each failure that the cluster outlasts: that of a zone, or of any minority.
-// An edge with a zone asks for one standby connection, because a second would take a third of the sites that it can hold.
 func (s *Service) getPlacement() placement {
 	nodes := *s.nodes.Load()
 	self, _ := metadata.FindNode(nodes, s.config.NodeName)
-	if self.Zone != "" && self.Role == protocol.RoleEdge {
-		return placement{zone: self.Zone, standbyCount: 1}
-	}
 	minorityCount := (len(nodes.ListVoters()) - 1) / 2
 	return placement{zone: self.Zone, standbyCount: min(max(minorityCount, 1), protocol.MaxStandbyCount)}
 }

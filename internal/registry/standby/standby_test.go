@@ -16,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 func createNodes(nodeCount int) (nodes metadata.Topology) {
@@ -88,9 +89,8 @@ func TestSessionsReturnSlowlyAndStop(t *testing.T) {
 	require.Empty(t, planMoves(1, map[string]int64{"a": 1, "b": 0, "c": 0}, []string{"b", "c"}))
 }
 
-func TestKnownIssueSiteBehindEdgesWithZonesCanLoseAllConnectionsWithTwoEdges(t *testing.T) {
-	t.Parallel()
-	const minorityCount = 2
+// countSiteConnections returns how many connections an edge with a zone and sessionCount sessions asks for, beside five core nodes.
+func countSiteConnections(sessionCount int64) int {
 	service, nodes := &Service{config: Config{NodeName: "5"}}, createNodes(8)
 	for index, zone := range []string{"a", "a", "b", "b", "c", "a", "b", "c"} {
 		if nodes[index].Zone = zone; index >= 5 {
@@ -98,8 +98,22 @@ func TestKnownIssueSiteBehindEdgesWithZonesCanLoseAllConnectionsWithTwoEdges(t *
 		}
 	}
 	service.nodes.Store(&nodes)
-	connectionCount := 1 + service.getPlacement().standbyCount
-	testenv.ExpectFailure(t, connectionCount > minorityCount, "connections of a site:", connectionCount)
+	service.balancer.sessionCount.Store(sessionCount)
+	header := http.Header{}
+	service.describeNode(header, &http.Request{})
+	standbyCount, _ := strconv.Atoi(header.Get(protocol.StandbyCountHeader)) // It is absent for one.
+	return 1 + max(standbyCount, 1)
+}
+
+func TestSiteBehindEdgesWithZonesKeepsAConnectionWithoutTwoEdges(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, 3, countSiteConnections(transport.GetClientLimit()/connectionsPerSession-1))
+}
+
+func TestKnownIssueSiteOfABusyEdgeCanLoseAllConnectionsWithTwoEdges(t *testing.T) {
+	t.Parallel()
+	connectionCount := countSiteConnections(transport.GetClientLimit() / 4)
+	testenv.ExpectFailure(t, connectionCount > 2, "connections of a site:", connectionCount)
 }
 
 // sessionCounts answers getSessionCount for each host.
@@ -118,7 +132,8 @@ func offersMove(t *testing.T, role protocol.NodeRole) (hasOffered bool) {
 		for index := range nodes {
 			nodes[index].Zone, nodes[index].Role, nodes[index].Endpoint = "a", role, "https://node"+nodes[index].Name+".invalid"
 		}
-		service := &Service{config: Config{NodeName: "0", Transport: sessionCounts{"node0.invalid": 100}}, failures: newFailureLog(), balancer: newBalancer()}
+		counts := sessionCounts{"node0.invalid": 100}
+		service := &Service{config: Config{NodeName: "0", Transport: counts, EdgeTransport: counts}, failures: newFailureLog(), balancer: newBalancer()}
 		service.nodes.Store(&nodes)
 		service.balancer.sessionCount.Store(100)
 		go service.runBalanceLoop(t.Context())
@@ -131,8 +146,8 @@ func offersMove(t *testing.T, role protocol.NodeRole) (hasOffered bool) {
 	return hasOffered
 }
 
-func TestKnownIssueIdleSitesDoNotMoveToAReturnedEdge(t *testing.T) {
+func TestIdleSitesMoveToAReturnedNodeOfTheSameRole(t *testing.T) {
 	t.Parallel()
 	require.True(t, offersMove(t, protocol.RoleCore))
-	testenv.ExpectFailure(t, offersMove(t, protocol.RoleEdge), "an edge with 100 sessions has offered none to an idle edge")
+	require.True(t, offersMove(t, protocol.RoleEdge))
 }

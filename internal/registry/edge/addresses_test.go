@@ -8,14 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
-
-// addressTimeout covers several polls between an edge and a core node.
-const addressTimeout = 3 * time.Second
 
 // stopEdgeAndChangeAddress returns a new address, which the configuration of the stopped edge has for its node name.
 func stopEdgeAndChangeAddress(t *testing.T, edge *servertest.Edge, name string) server.NodeAddress {
@@ -26,10 +22,10 @@ func stopEdgeAndChangeAddress(t *testing.T, edge *servertest.Edge, name string) 
 	return edge.Config.Nodes[index]
 }
 
-// waitForServingEdge reports whether the cluster's status lists edge as serving within addressTimeout.
+// waitForServingEdge reports whether the cluster's status lists edge as serving within waitTimeout.
 func waitForServingEdge(t *testing.T, cluster *servertest.Cluster, edge *servertest.Edge) (isServing bool, actual protocol.NodeStatus) {
 	admin := cluster.NewClient(cluster.AdminToken)
-	for deadline := time.Now().Add(addressTimeout); !isServing && time.Now().Before(deadline); time.Sleep(pollInterval) {
+	for deadline := time.Now().Add(waitTimeout); !isServing && time.Now().Before(deadline); time.Sleep(pollInterval) {
 		nodes := servertest.CallRoute(t, admin, protocol.GetClusterStatus, protocol.Empty{}).Nodes
 		index := slices.IndexFunc(nodes, func(node protocol.NodeStatus) bool { return node.Name == edge.Config.Name })
 		require.GreaterOrEqual(t, index, 0)
@@ -39,7 +35,7 @@ func waitForServingEdge(t *testing.T, cluster *servertest.Cluster, edge *servert
 	return isServing, actual
 }
 
-func TestKnownIssueEdgeWithoutItsDataDoesNotFindReplacedCoreNodes(t *testing.T) {
+func TestEdgeWithoutItsDataFindsReplacedCoreNodes(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)
 	edge := cluster.AddEdge("edge")
@@ -49,10 +45,10 @@ func TestKnownIssueEdgeWithoutItsDataDoesNotFindReplacedCoreNodes(t *testing.T) 
 	require.NoError(t, err)
 	defer func() { require.NoError(t, node.Close()) }()
 	isServing, actual := waitForServingEdge(t, cluster, edge)
-	testenv.ExpectFailure(t, isServing, actual.State, actual.Error)
+	require.True(t, isServing, actual.Error)
 }
 
-func TestKnownIssueMovedEdgeStaysListedAtItsOldAddress(t *testing.T) {
+func TestMovedEdgeIsListedAtItsNewAddress(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)
 	edge := cluster.AddEdge("edge")
@@ -61,5 +57,5 @@ func TestKnownIssueMovedEdgeStaysListedAtItsOldAddress(t *testing.T) {
 
 	edge.Start()
 	isServing, actual := waitForServingEdge(t, cluster, edge)
-	testenv.ExpectFailure(t, isServing, actual.State, "at", actual.Endpoint)
+	require.True(t, isServing, "%s at %s", actual.State, actual.Endpoint)
 }

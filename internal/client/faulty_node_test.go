@@ -9,13 +9,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-func TestKnownIssueCommandKeepsDialingTheFormerAddressOfAName(t *testing.T) {
+func TestNameIsLookedUpAgainAfterAFailureOfItsAddress(t *testing.T) {
 	t.Parallel()
 	const formerAddress, currentAddress = "127.0.0.2", "127.0.0.3"
 	var dialedAddress string
@@ -31,7 +32,7 @@ func TestKnownIssueCommandKeepsDialingTheFormerAddressOfAName(t *testing.T) {
 			dialedAddress = strings.TrimSuffix(targets[0].socketAddress, ":443")
 		}
 	})
-	testenv.ExpectFailure(t, dialedAddress == currentAddress, "the last dial before the retry timeout goes to", dialedAddress)
+	require.Equal(t, currentAddress, dialedAddress)
 }
 
 // callFaultyNode passes a client of two nodes to call. The first node that gets a request of pattern answers with faulty. It returns the
@@ -69,8 +70,7 @@ func TestKnownIssueFailedJobRestartsOnTheSameNode(t *testing.T) {
 	testenv.ExpectFailure(t, err == nil, err)
 }
 
-// An edge that receives no large packets from the core nodes resets each large response after its headers.
-func TestKnownIssueCallStaysOnANodeThatResetsEveryResponse(t *testing.T) {
+func TestCallLeavesANodeThatResetsEveryResponse(t *testing.T) {
 	t.Parallel()
 	faulty := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		_ = http.NewResponseController(writer).Flush() // The call fails in either case.
@@ -80,5 +80,31 @@ func TestKnownIssueCallStaysOnANodeThatResetsEveryResponse(t *testing.T) {
 		_, err := Call(t.Context(), client, echoRoute, "text")
 		return err
 	})
-	testenv.ExpectFailure(t, err == nil, err)
+	require.NoError(t, err)
+}
+
+func TestClientThatIsRefusedForLongDialsLessOften(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int32
+	startTime := time.Now()
+	client := startClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == echoRoute.Path {
+			requestCount.Add(1)
+		}
+		protocol.WriteError(writer, protocol.Errorf(protocol.CodeUnavailable, "no quorum"))
+	}))
+	synctest.Test(t, func(*testing.T) { // Its clock starts in the past.
+		time.Sleep(time.Until(startTime) - 30*time.Minute)
+		client.unavailability.RecordFailure()
+	})
+
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		defer cancel()
+		assert.Eventually(t, func() bool { return client.unavailability.GetRemainingDelay(time.Hour) > 0 }, time.Minute, time.Millisecond)
+		time.Sleep(500 * time.Millisecond)
+	}()
+	_, err := Call(ctx, client, echoRoute, "text")
+	require.ErrorIs(t, err, context.Canceled)
+	require.EqualValues(t, 1, requestCount.Load())
 }
