@@ -59,6 +59,8 @@ type identity struct {
 	// UnlistedKeyNumbers are the revoked numbers that only a protocol.RevokedNodes has reported. The robot still accepts their
 	// endorsements, because it has no EnrolledKeys for the peers that those nodes have certified.
 	UnlistedKeyNumbers []int `cbor:"62,keyasint,omitempty"`
+	// RevokedCertificateNumbers is the union of the CertificateNumbers of all verified revocation lists.
+	RevokedCertificateNumbers []int `cbor:"63,keyasint,omitempty"`
 
 	// isUnsaved reports that the identity has changed since it was read.
 	isUnsaved bool

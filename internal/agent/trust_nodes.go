@@ -22,6 +22,11 @@ func (i *identity) revokeNodeKeys(list protocol.RevocationList) {
 		i.addRevokedKey(key)
 		i.UnlistedKeyNumbers = slices.DeleteFunc(slices.Clone(i.UnlistedKeyNumbers), func(number int) bool { return number == key.Number })
 	}
+	for _, number := range list.CertificateNumbers {
+		if !slices.Contains(i.RevokedCertificateNumbers, number) {
+			i.RevokedCertificateNumbers = append(slices.Clip(i.RevokedCertificateNumbers), number)
+		}
+	}
 	for _, key := range list.EnrolledKeys {
 		if !slices.Contains(i.EnrolledKeys, key) {
 			i.EnrolledKeys = append(slices.Clip(i.EnrolledKeys), key)
@@ -77,7 +82,7 @@ func (i *identity) isSignedByRevokedNode(list protocol.Signed[protocol.Revocatio
 // verifyNode implements client.Config.VerifyNode. A removed machine at one of the robot's endpoints would otherwise receive
 // its tokens, and could enroll it with other keys.
 func (i *identity) verifyNode(leaf *x509.Certificate) error {
-	if number := protocol.ParseKeyNumber(leaf); i.isKeyNumberRevoked(number) {
+	if number := protocol.ParseKeyNumber(leaf); i.isKeyNumberRevoked(number) || slices.Contains(i.RevokedCertificateNumbers, protocol.ParseCertificateNumber(leaf)) {
 		return fmt.Errorf("node %q with key number %d was removed from the registry", leaf.Subject.CommonName, number)
 	}
 	return nil

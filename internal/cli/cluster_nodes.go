@@ -175,7 +175,7 @@ func describeRevocation(revocation protocol.NodeRevocation) string {
 	const remedy = `erase that machine's directory, or run "wisp keys rotate" and then "wisp keys retire"`
 	switch {
 	case !revocation.HasOwnKeyOnly:
-		return "Robots still accept the signing key that all nodes of release 3 share: " + remedy
+		return "Peers and archives can still bring robots records with the signing key that all nodes of release 3 share: " + remedy
 	case revocation.OutdatedRobot != "":
 		return fmt.Sprintf("Agents of release 3 still accept a removed machine's signatures, and robot %s may run one: %s", revocation.OutdatedRobot, remedy)
 	default:

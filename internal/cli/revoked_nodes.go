@@ -52,11 +52,11 @@ func (r *revokedNodes) recordNumbers(keyNumbers []int) {
 
 // verifyNode implements client.Config.VerifyNode.
 func (r *revokedNodes) verifyNode(leaf *x509.Certificate) error {
-	number := protocol.ParseKeyNumber(leaf)
+	number := protocol.ParseCertificateNumber(leaf)
 	for _, directory := range r.directories {
 		if _, err := os.Stat(filepath.Join(directory, strconv.Itoa(number))); err == nil {
 			return fmt.Errorf("node %q with key number %d was removed from the registry; if a restore has given that number to a new node, delete %s",
-				leaf.Subject.CommonName, number, filepath.Dir(directory))
+				leaf.Subject.CommonName, protocol.ParseKeyNumber(leaf), filepath.Dir(directory))
 		}
 	}
 	return nil

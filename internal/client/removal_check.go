@@ -36,7 +36,7 @@ func (r *removalCheck) checkConnection(ctx context.Context, dialed *connection) 
 		return nil
 	}
 	leaf := dialed.tlsState.PeerCertificates[0]
-	number := protocol.ParseKeyNumber(leaf)
+	number := protocol.ParseCertificateNumber(leaf)
 	if _, isAccepted := r.acceptedNumbers.Load(number); isAccepted || number == protocol.SharedKeyNumber {
 		return nil
 	}
@@ -46,7 +46,7 @@ func (r *removalCheck) checkConnection(ctx context.Context, dialed *connection) 
 	}
 	targets = slices.DeleteFunc(targets, func(other target) bool { return other == dialed.target })
 	if isRemoved(ctx, dialed, number, targets[:min(len(targets), maxRemovalQueryCount)]) {
-		return fmt.Errorf("another node reports that node %q with key number %d was removed from the registry", leaf.Subject.CommonName, number)
+		return fmt.Errorf("another node reports that node %q with key number %d was removed from the registry", leaf.Subject.CommonName, protocol.ParseKeyNumber(leaf))
 	}
 	if err := context.Cause(ctx); err != nil {
 		return err
@@ -85,7 +85,7 @@ func (o dialOptions) queryRevokedNumbers(ctx context.Context, destination target
 	verifyNode := o.config.VerifyNode
 	o.config.edgeGuard, o.config.removalCheck = nil, nil
 	o.config.VerifyNode = func(leaf *x509.Certificate) error {
-		if protocol.ParseKeyNumber(leaf) == excludedNumber {
+		if protocol.ParseCertificateNumber(leaf) == excludedNumber {
 			return fmt.Errorf("expected another key number than %d", excludedNumber)
 		}
 		if verifyNode == nil {

@@ -10,6 +10,7 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"net/url"
 	"slices"
@@ -20,8 +21,11 @@ import (
 )
 
 // SharedKeyNumber is the number of the certificates of release 3, and of the signing key that all its nodes hold.
-// It cannot be revoked, only retired.
+// That key cannot be revoked, only retired.
 const SharedKeyNumber = 0
+
+// RegistryAuthorityPrefix starts the common name of each CA that certifies nodes.
+const RegistryAuthorityPrefix = "Wisp registry "
 
 const (
 	keyNumberPrefix   = "key-"
@@ -39,6 +43,24 @@ func ParseKeyNumber(certificate *x509.Certificate) int {
 		return SharedKeyNumber
 	}
 	return number
+}
+
+// ComputeCertificateNumber returns the number that revokes the certificate of a node. That is keyNumber, except for the
+// certificates of release 3, which differ only in their names and get negative numbers.
+func ComputeCertificateNumber(nodeName string, keyNumber int) int {
+	if keyNumber != SharedKeyNumber {
+		return keyNumber
+	}
+	digest := object.ComputeDigest([]byte(nodeName))
+	return -1 - int(binary.BigEndian.Uint64(digest[:])>>16)
+}
+
+// ParseCertificateNumber is ComputeCertificateNumber for a node's certificate, and SharedKeyNumber for that of a load balancer.
+func ParseCertificateNumber(certificate *x509.Certificate) int {
+	if !strings.HasPrefix(certificate.Issuer.CommonName, RegistryAuthorityPrefix) {
+		return ParseKeyNumber(certificate)
+	}
+	return ComputeCertificateNumber(certificate.Subject.CommonName, ParseKeyNumber(certificate))
 }
 
 // NodeKey is a signing key with its key number.

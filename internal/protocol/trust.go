@@ -79,6 +79,8 @@ type RevocationList struct {
 	// RotationID identifies the rotation that created the signing node's key. With it, a robot's TrustVersion is outdated
 	// exactly when its list needs a newer signature.
 	RotationID [4]byte `cbor:"22,keyasint,omitzero"`
+	// CertificateNumbers has the ComputeCertificateNumber of removed and replaced nodes that sign with the shared key, until that is retired.
+	CertificateNumbers []int `cbor:"24,keyasint,omitempty"`
 }
 
 // IsNewerThan reports whether the registry issued l after other.

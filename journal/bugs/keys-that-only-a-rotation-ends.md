@@ -2,7 +2,7 @@
 
 **Found by.** An independent model's review of the documented limits.
 
-**How it showed.** Three kinds of directory can still sign tags: those of the old cluster after a restore, unused ones from `--keys-from`, and that of a removed node of release 3. None is fixed.
+**How it showed.** Three kinds of directory can still sign tags: those of the old cluster after a restore, unused ones from `--keys-from`, and that of a removed node of release 3. Only the last is partly fixed.
 
 ## The old cluster's machines
 
@@ -37,11 +37,22 @@ would start with, so a robot that refuses one refuses the other. A rotation ends
 All nodes hold it, and robots accept no other. It can be withdrawn only after each remaining node has a key that the removed one lacks, and robots accept a new key only from the offline
 update key. For agents of releases 3 and 4, every fix therefore needs the offline secrets, as a rotation does.
 
-An earlier version of this entry claimed that for all agents, because the removed machine has whatever the others have. That is wrong: each node of release 3 has its own TLS key. A node could generate
-a signing key and certify it with that, and an upgraded agent could accept such keys instead of the shared one once it hears of a removal. That has not been tried, so this part stays an open bug. It needs a
-second root of trust beside the chain of key changes, in enrollments, archives and between peers; a revocation by certificate, because all nodes of release 3 have number 0; and a choice of key for each site that has an earlier agent.
+An earlier version of this entry claimed that for all agents, because the removed machine has whatever the others have. That is wrong: each node of release 3 has its own TLS key.
+
+**Partial fix.** A removal now revokes that certificate, by a number that is derived from the node's name, in the table and lists that revoke other nodes. Upgraded robots and commands refuse it, so the machine can no longer
+answer at its old address, receive tokens, or serve tags. Its signatures still reach a robot through a peer or an archive, and it can still return revocation lists to the registry.
+A fingerprint instead of the name would miss nodes that died before their upgrade. The cost: a directory of the same name that release 3 wrote for a restore counts as revoked, until `wisp cluster replace`.
+
+Two designs for the signatures were worked out, but not built:
+
+| Design | Obstacle |
+|---|---|
+| Nodes derive signing keys from their TLS keys, and a list hands the trust over to those | A restore of an earlier snapshot does not know of the handover, and directories from `--keys-from` have only the shared key, so robots would refuse both. Earlier agents drop a second signature when they relay a record |
+| The command, which has the secrets, sends the nodes a new shared key | Their directories keep the retired one, so a restore onto them reaches no robot unless they are copied again, which is the rotation |
+
+Both turn a documented recovery into a fleet without releases, as the reverted attempt above did.
 
 `cluster remove` and `replace` name it. Making `cluster status` fail until then would protect nothing, and would break the health check between the rotation's own restarts.
 
 **Test.** `TestKnownIssueRestoreRevokesNoMachineOfTheOldCluster`, `TestKnownIssueMachineOfTheOldClusterRevokesTheRestoredNode`, `TestRobotOutlastsARepeatedRestoreThatAnotherRobotReports`,
-`TestKnownIssueUnusedDirectoryForARestoreCanSignTags`, `TestKnownIssueRemovedNodeOfRelease3KeepsTheSharedKey`, `TestClusterOfRelease3GetsOwnKeysWithItsFirstRotation`.
+`TestKnownIssueUnusedDirectoryForARestoreCanSignTags`, `TestKnownIssueRemovedNodeOfRelease3KeepsTheSharedKey`, `TestRobotsAndCommandsRefuseARemovedNodeOfRelease3`, `TestClusterOfRelease3GetsOwnKeysWithItsFirstRotation`.

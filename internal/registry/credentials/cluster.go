@@ -94,7 +94,7 @@ func generateKeys(current *Cluster) (*Cluster, error) {
 	// Distinct subjects let every verifier build a path through the cross-certificates.
 	suffix := previous.ClusterID + " " + rand.Text()[:8]
 	var registryErr, robotErr error
-	c.RegistryCA, registryErr = generateKeyPair(newAuthorityTemplate("Wisp registry "+suffix), nil)
+	c.RegistryCA, registryErr = generateKeyPair(newAuthorityTemplate(protocol.RegistryAuthorityPrefix+suffix), nil)
 	c.RobotCA, robotErr = generateKeyPair(newAuthorityTemplate("Wisp robots "+suffix), nil)
 	c.Trust.UpdateKey = derivePublicKey(c.UpdateSeed)
 	// A verifier tries the keys in order, so those in use come first.

@@ -20,6 +20,7 @@ const formerKeyTableName = "former-node-keys"
 // one, or one with which it has yet to start. Either may be on its disk, so the number is revoked with that node, and no
 // earlier. No record is deleted, and IsRevoked is never cleared.
 type formerKey struct {
+	// Number is a result of protocol.ComputeCertificateNumber.
 	Number int `cbor:"1,keyasint"`
 	// NodeName is empty if only a robot has reported the revocation.
 	NodeName  string `cbor:"2,keyasint,omitempty"`
@@ -49,21 +50,19 @@ func (s *NodeStore) getCachedFormerKey(number int) formerKey {
 
 // prepareFormerKey adds to transaction that node gives up its key number. With isRevoked, it revokes all numbers of the node.
 func (s *NodeStore) prepareFormerKey(ctx context.Context, transaction *kv.Transaction, node Node, isRevoked bool) error {
-	if node.KeyNumber != protocol.SharedKeyNumber {
-		current, err := kv.GetForUpdate(ctx, transaction, s.formerKeys, strconv.Itoa(node.KeyNumber))
-		if err != nil {
-			return err
-		}
-		key := formerKey{Number: node.KeyNumber, NodeName: node.Name, IsRevoked: isRevoked}
-		transaction.Then = append(transaction.Then, s.formerKeys.Put(current.Key, key.mergeWith(current.Value)))
+	key := formerKey{Number: protocol.ComputeCertificateNumber(node.Name, node.KeyNumber), NodeName: node.Name, IsRevoked: isRevoked}
+	current, err := kv.GetForUpdate(ctx, transaction, s.formerKeys, strconv.Itoa(key.Number))
+	if err != nil {
+		return err
 	}
+	transaction.Then = append(transaction.Then, s.formerKeys.Put(current.Key, key.mergeWith(current.Value)))
 	if !isRevoked {
 		return nil
 	}
 
 	otherKeys, _, err := s.formerKeys.List(ctx, "")
 	for _, other := range otherKeys {
-		if other.Value.NodeName == node.Name && !other.Value.IsRevoked && other.Value.Number != node.KeyNumber {
+		if other.Value.NodeName == node.Name && !other.Value.IsRevoked && other.Value.Number != key.Number {
 			other.Value.IsRevoked = true
 			transaction.Then = append(transaction.Then, s.formerKeys.Put(other.Key, other.Value))
 		}
@@ -117,11 +116,11 @@ func (s *NodeStore) GetMaxKeyNumber(ctx context.Context, nodes []Node) (maxNumbe
 	return maxNumber, err
 }
 
-// ListKeyNumbers returns the numbers of all directories that were written for the node name, except protocol.SharedKeyNumber.
+// ListKeyNumbers returns the numbers of all directories that were written for the node name, as protocol.ComputeCertificateNumber does.
 func (s *NodeStore) ListKeyNumbers(ctx context.Context, name string) (numbers []int, err error) {
 	node, nodeErr := s.nodes.Get(ctx, name)
-	if node.Value.KeyNumber != protocol.SharedKeyNumber {
-		numbers = append(numbers, node.Value.KeyNumber)
+	if node.Exists() {
+		numbers = append(numbers, protocol.ComputeCertificateNumber(name, node.Value.KeyNumber))
 	}
 	formerKeys, err := kv.ListValues(ctx, s.formerKeys, "")
 	for _, key := range formerKeys {
@@ -183,11 +182,22 @@ func (s *NodeStore) FollowMembership(ctx context.Context, apply func(nodes Topol
 
 // recoverRevokedKeys repeats the revocations of a verified list from before a loss of writes.
 func (s *NodeStore) recoverRevokedKeys(ctx context.Context, list protocol.RevocationList) error {
-	for _, key := range s.store.Trust.getAnnouncedTrust().ListNodeKeys() {
-		if key.Number == protocol.SharedKeyNumber || !protocol.ContainsKey(list.NodeKeys, key.Key) {
+	var numbers []int
+	trust := s.store.Trust.getAnnouncedTrust()
+	if trust.HasSharedKey() {
+		numbers = slices.Clone(list.CertificateNumbers)
+	}
+	for _, key := range trust.ListNodeKeys() {
+		if protocol.ContainsKey(list.NodeKeys, key.Key) {
+			numbers = append(numbers, key.Number)
+		}
+	}
+
+	for _, number := range numbers {
+		if number == protocol.SharedKeyNumber {
 			continue
 		}
-		if _, err := s.formerKeys.Update(ctx, strconv.Itoa(key.Number), formerKey{Number: key.Number, IsRevoked: true}.mergeWith); err != nil {
+		if _, err := s.formerKeys.Update(ctx, strconv.Itoa(number), formerKey{Number: number, IsRevoked: true}.mergeWith); err != nil {
 			return err
 		}
 	}

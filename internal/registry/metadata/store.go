@@ -15,6 +15,8 @@ type Options struct {
 	Signer protocol.Signer
 	// InitialTrust is the Trust with which the node was started.
 	InitialTrust protocol.Trust
+	// KeyNumber is that of the node's certificate.
+	KeyNumber int
 	// RobotTokenKey derives the tokens of robots. A repeated enrollment returns the same token on all nodes that have the same key.
 	RobotTokenKey []byte
 	// NodeName must be unique among the open stores of a cluster.
@@ -77,7 +79,10 @@ func Open(ctx context.Context, backend kv.Backend, options Options) (*Store, err
 	s.Sites = &SiteStore{subject: shared, access: kv.NewTable[siteAccess](db, "site-access"), siteTokens: newSiteTokenIndex()}
 	s.Tags = newTagStore(shared)
 	s.Tokens = &TokenStore{subject: shared, tokens: kv.NewTable[tokenState](db, "tokens")}
-	s.Trust = &TrustStore{subject: shared, initialTrust: options.InitialTrust, chains: kv.NewTable[protocol.TrustChain](db, "trust")}
+	s.Trust = &TrustStore{
+		subject: shared, initialTrust: options.InitialTrust, chains: kv.NewTable[protocol.TrustChain](db, "trust"),
+		certificateNumber: protocol.ComputeCertificateNumber(options.NodeName, options.KeyNumber),
+	}
 	s.Versions = &VersionStore{subject: shared, versions: kv.NewTable[Version](db, "versions"), generation: kv.NewTable[uint64](db, "collection")}
 	s.Format.conversions = listConversions(s)
 

@@ -21,7 +21,9 @@ const (
 type TrustStore struct {
 	subject
 	initialTrust protocol.Trust
-	chains       *kv.Table[protocol.TrustChain]
+	// certificateNumber is this node's.
+	certificateNumber int
+	chains            *kv.Table[protocol.TrustChain]
 	// trustMirror is nil until PublishTrustChain.
 	trustMirror *kv.Mirror[protocol.TrustChain]
 }
@@ -107,10 +109,21 @@ func (s *TrustStore) listRevokedKeys() (keys []protocol.NodeKey, revision int64)
 	return slices.DeleteFunc(s.getAnnouncedTrust().ListNodeKeys(), func(key protocol.NodeKey) bool { return !slices.Contains(numbers, key.Number) }), revision
 }
 
-// IsOwnKeyRevoked reports whether robots refuse this node's signatures.
+// listRevokedCertificates returns protocol.RevocationList.CertificateNumbers.
+func (s *TrustStore) listRevokedCertificates() []int {
+	numbers := s.store.Nodes.ListRevokedNumbers()
+	if len(numbers) == 0 || !s.getAnnouncedTrust().HasSharedKey() {
+		return nil
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+// IsOwnKeyRevoked reports whether robots refuse this node's signatures or its certificate.
 func (s *TrustStore) IsOwnKeyRevoked() bool {
 	keys := s.ListRevokedKeys()
-	return len(keys) > 0 && protocol.ContainsKey(keys, s.signer.Key.Public().(ed25519.PublicKey))
+	isKeyRevoked := len(keys) > 0 && protocol.ContainsKey(keys, s.signer.Key.Public().(ed25519.PublicKey))
+	return isKeyRevoked || slices.Contains(s.listRevokedCertificates(), s.certificateNumber)
 }
 
 // VerifyEndorsement refuses a robot's certificate that a revoked node may have issued. It accepts any certificate while
@@ -129,6 +142,7 @@ func (s *TrustStore) GetTrustUpdate(site string) protocol.TrustUpdate {
 	s.store.Sites.addAccess(&list)
 	keys, revision := s.listRevokedKeys()
 	list.NodeKeys, list.Revision = keys, list.Revision+revision // A sum rises with each of the mirrors.
+	list.CertificateNumbers = s.listRevokedCertificates()
 	if len(keys) > 0 {
 		for _, robot := range s.store.Robots.ListRobots(site) {
 			if robot.IsActive() {

@@ -164,7 +164,7 @@ func (n *Node) addNode(ctx context.Context, request protocol.AddNodeRequest) err
 		if existing, _ := metadata.FindNode(nodes, added.Name); existing.Name != "" && toAddress(existing) == added {
 			return nodes, nil
 		}
-		if err := n.checkNewKeyNumber(ctx, nodes, request.KeyNumber); err != nil {
+		if err := n.checkNewKeyNumber(ctx, nodes, request.Name, request.KeyNumber); err != nil {
 			return nil, err
 		}
 		if added.Role == protocol.RoleEdge { // Release 3 would take its certificate for a voter's.

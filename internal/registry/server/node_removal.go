@@ -101,7 +101,7 @@ func (n *Node) replaceNode(ctx context.Context, request protocol.ReplaceNodeRequ
 
 // checkReplacement lets the only node of a cluster replace its own key.
 func (n *Node) checkReplacement(ctx context.Context, nodes []metadata.Node, request protocol.ReplaceNodeRequest) error {
-	if err := n.checkNewKeyNumber(ctx, nodes, request.KeyNumber); err != nil {
+	if err := n.checkNewKeyNumber(ctx, nodes, request.Name, request.KeyNumber); err != nil {
 		return err
 	}
 	nodes = metadata.Topology(nodes).ListVoters()
@@ -142,10 +142,14 @@ func (n *Node) checkQuorumWithout(ctx context.Context, nodes []metadata.Node, na
 }
 
 // checkNewKeyNumber refuses a number that another machine may have. The command of release 3 sends protocol.SharedKeyNumber,
-// with which a node can join only a cluster that has never had another.
-func (n *Node) checkNewKeyNumber(ctx context.Context, nodes []metadata.Node, number int) error {
+// with which a node can join only a cluster that has never had another, and only under a name that was not removed.
+func (n *Node) checkNewKeyNumber(ctx context.Context, nodes []metadata.Node, name string, number int) error {
+	if err := n.Metadata.Nodes.SyncRevokedKeys(ctx); err != nil {
+		return err
+	}
+	isRevoked := slices.Contains(n.Metadata.Nodes.ListRevokedNumbers(), protocol.ComputeCertificateNumber(name, number))
 	maxNumber, err := n.Metadata.Nodes.GetMaxKeyNumber(ctx, nodes)
-	if err == nil && number <= maxNumber && maxNumber != protocol.SharedKeyNumber {
+	if err == nil && (isRevoked || number <= maxNumber && maxNumber != protocol.SharedKeyNumber) {
 		return protocol.Errorf(protocol.CodeConflict, "expected a key number above %d, actual key number %d: repeat the command, with the current release", maxNumber, number)
 	}
 	return err

@@ -137,7 +137,7 @@ func (n *Node) recoverRevocationsOfRevokedNodes(ctx context.Context, leaf *x509.
 func (n *Node) selectListsOfRevokedNodes(site string, signedLists []signedList, previousFloor uint64) (lists []protocol.RevocationList) {
 	patterns := n.Metadata.Sites.GetCachedRepositories(protocol.TokenInfo{Site: site})
 	for _, list := range selectValidLists(signedLists, n.getTrustOfRevokedNodes(previousFloor)) {
-		if list.NodeKeys = nil; !patterns.Includes(list.Access.Repositories) {
+		if list.NodeKeys, list.CertificateNumbers = nil, nil; !patterns.Includes(list.Access.Repositories) {
 			list.Access = protocol.SiteAccess{}
 		}
 		if list.Site == site {

@@ -166,7 +166,10 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 
 // openMetadata opens the store and records the configured nodes and admin token, unless they are recorded.
 func (n *Node) openMetadata(ctx context.Context) (err error) {
-	options := metadata.Options{InitialTrust: n.credentials.Trust, RobotTokenKey: n.credentials.GetRobotTokenKey(), Signer: n.credentials.Signer, NodeName: n.config.Name, Logger: n.logger}
+	options := metadata.Options{
+		InitialTrust: n.credentials.Trust, KeyNumber: n.credentials.KeyNumber, RobotTokenKey: n.credentials.GetRobotTokenKey(), Signer: n.credentials.Signer,
+		NodeName: n.config.Name, Logger: n.logger,
+	}
 	n.Metadata, err = metadata.Open(ctx, n.member, options)
 	if err != nil {
 		return err
