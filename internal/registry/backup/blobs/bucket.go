@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -16,7 +18,6 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
@@ -25,7 +26,7 @@ const (
 	BucketScheme = "s3://"
 
 	defaultEndpoint = "https://s3.amazonaws.com"
-	// requestTimeout ends a request to a server that hangs. It allows 8 concurrent packs at 2.5 Mbit/s.
+	// requestTimeout ends a request to a server that only trickles. It allows 8 concurrent packs at 2.5 Mbit/s.
 	requestTimeout = time.Hour
 	// readAttemptCount applies to a response that breaks off. The library repeats other failures.
 	readAttemptCount = 3
@@ -34,7 +35,7 @@ const (
 // Bucket is a Storage below a prefix of an S3-compatible bucket. A failure that says nothing about a blob, such as a timeout or a
 // refused credential, cancels the context from WithAbort, so that no caller can take it for damage.
 type Bucket struct {
-	client       *minio.Client
+	client       *bucketClient
 	name, prefix string
 }
 
@@ -59,26 +60,12 @@ func OpenBucket(location string) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: keys, Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-	})
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	client, err := newBucketClient(endpoint, transport, keys, cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")))
 	return &Bucket{client: client, name: name, prefix: prefix}, err
-}
-
-// loadCredentials asks a metadata service only if the environment names one.
-func loadCredentials() (*credentials.Credentials, error) {
-	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
-	roleSource := cmp.Or(os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE"), os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI"), os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"))
-	// The role of an EC2 instance needs no stored key. It is off because elsewhere a missing key would cost a timeout, and requests to an
-	// address that the operator never named. On EC2, set AWS_EC2_METADATA_DISABLED=false. See journal/pack-backups.md.
-	if roleSource != "" || strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "false") {
-		providers = append(providers, &credentials.IAM{})
-	}
-	keys := credentials.NewChainCredentials(providers)
-	if value, err := keys.GetWithContext(nil); err != nil || value.AccessKeyID == "" {
-		return nil, errors.Join(errors.New("no credentials for S3: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE"), err)
-	}
-	return keys, nil
 }
 
 type abortKey struct{}
@@ -132,7 +119,10 @@ func (b *Bucket) PutBlob(ctx context.Context, name string, content []byte) error
 	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	options := minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true, DisableContentSha256: true}
-	_, err := b.client.PutObject(requestContext, b.name, b.prefix+name, bytes.NewReader(content), int64(len(content)), options)
+	err := b.client.sendRequest(requestContext, func(client *minio.Client) error {
+		_, err := client.PutObject(requestContext, b.name, b.prefix+name, bytes.NewReader(content), int64(len(content)), options)
+		return err
+	})
 	return b.convertError(ctx, name, err)
 }
 
@@ -161,7 +151,13 @@ func (b *Bucket) readObject(ctx context.Context, name string, options minio.GetO
 	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	for range readAttemptCount {
-		body, info, header, requestErr := minio.Core{Client: b.client}.GetObject(requestContext, b.name, b.prefix+name, options)
+		var body io.ReadCloser
+		var info minio.ObjectInfo
+		var header http.Header
+		requestErr := b.client.sendRequest(requestContext, func(client *minio.Client) (err error) {
+			body, info, header, err = minio.Core{Client: client}.GetObject(requestContext, b.name, b.prefix+name, options)
+			return err
+		})
 		if requestErr != nil {
 			return nil, b.convertReadError(ctx, requestContext, name, requestErr)
 		}
@@ -173,6 +169,9 @@ func (b *Bucket) readObject(ctx context.Context, name string, options minio.GetO
 		_, err = buffer.ReadFrom(body)
 		if _ = body.Close(); err == nil {
 			return buffer.Bytes(), nil
+		}
+		if ctx.Err() == nil {
+			slog.Warn("a response of S3 has broken off", "name", name, "error", err)
 		}
 	}
 	return nil, b.convertError(ctx, name, err)
@@ -187,12 +186,19 @@ func (b *Bucket) ListBlobs(ctx context.Context, directory string) ([]Info, error
 }
 
 func (b *Bucket) listObjects(ctx context.Context, namePrefix string) (listed []Info, err error) {
-	for entry := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + namePrefix, Recursive: true}) {
-		if entry.Err != nil {
-			return nil, entry.Err
+	err = b.client.sendRequest(ctx, func(client *minio.Client) error {
+		listed = nil
+		for entry := range client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + namePrefix, Recursive: true}) {
+			if entry.Err != nil {
+				return entry.Err
+			}
+			listed = append(listed, Info{Name: strings.TrimPrefix(entry.Key, b.prefix), Size: entry.Size})
 		}
-		listed = append(listed, Info{Name: strings.TrimPrefix(entry.Key, b.prefix), Size: entry.Size})
+		return ctx.Err() // A timeout ends the list without an error.
+	})
+	if err != nil {
+		return nil, err
 	}
 	slices.SortFunc(listed, func(left, right Info) int { return cmp.Compare(left.Name, right.Name) }) // Directory buckets do not sort.
-	return listed, ctx.Err()                                                                          // A timeout ends the list without an error.
+	return listed, nil
 }
