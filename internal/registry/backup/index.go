@@ -67,13 +67,25 @@ func (b Backup) readIndex(ctx context.Context) (index, error) {
 	}
 
 	result.FormatVersion, result.CounterFloor = packFormatVersion, max(result.CounterFloor, floor)
-	result.Snapshots = append(result.Snapshots, snapshots...)
-	slices.SortStableFunc(result.Snapshots, func(left, right Snapshot) int { return cmp.Compare(left.Number, right.Number) })
+	result.Snapshots = mergeSnapshots(result.Snapshots, snapshots)
 	// A rebuilt index may have more snapshots than the lost one.
 	for position := 1; position < len(result.Snapshots); position++ {
 		result.Snapshots[position].Number = max(result.Snapshots[position].Number, result.Snapshots[position-1].Number+1)
 	}
 	return result, nil
+}
+
+// mergeSnapshots takes the snapshots of both formats, each in the order of their numbers. Those with packs come last, except
+// that release 3 can continue a copy of the directory, with numbers that they already have.
+func mergeSnapshots(withObjects, withPacks []Snapshot) (merged []Snapshot) {
+	firstNumber := withPacks[0].Number
+	for _, snapshot := range withObjects {
+		for snapshot.Number >= firstNumber && len(withPacks) > 0 && !withPacks[0].Time.After(snapshot.Time) {
+			merged, withPacks = append(merged, withPacks[0]), withPacks[1:]
+		}
+		merged = append(merged, snapshot)
+	}
+	return append(merged, withPacks...)
 }
 
 // readBucketIndex returns an empty index. A bucket has no index file, unless a later format has added one to refuse this release.

@@ -6,11 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
-func TestKnownIssueCopyForRelease3SelectsAnAbandonedSnapshot(t *testing.T) {
+func TestCopyThatRelease3HasContinuedSelectsItsLatestSnapshot(t *testing.T) {
 	t.Parallel()
 	f := newObjectFixture(t, t.TempDir())
 	f.hasObjectFormat = false
@@ -29,5 +27,5 @@ func TestKnownIssueCopyForRelease3SelectsAnAbandonedSnapshot(t *testing.T) {
 	require.NoError(t, os.Rename(hiddenPath, getPath("snapshots")))
 
 	report := f.verifySnapshot(0)
-	testenv.ExpectFailure(t, report.IsEmpty(), "the default is the damaged snapshot", report.Number)
+	require.True(t, report.IsEmpty(), "the default is the damaged snapshot %d", report.Number)
 }
