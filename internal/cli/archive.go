@@ -31,6 +31,7 @@ func newArchiveSaveCommand() *cobra.Command {
 			return err
 		}
 		defer registry.Close()
+		defer startTokenRenewal(command)()
 		saver := archive.Saver{Registry: registry, Platform: *platform, Bases: references[1:], ReportProgress: func(savedCount, partCount int) {
 			fmt.Fprintf(command.ErrOrStderr(), "saved part %d of %d\n", savedCount, partCount)
 		}}

@@ -63,6 +63,7 @@ func newBackupCreateCommand() *cobra.Command {
 			return err
 		}
 		defer registry.Close()
+		defer startTokenRenewal(command)()
 		result, err := stored.CreateSnapshot(command.Context(), registry)
 		if err != nil {
 			return err

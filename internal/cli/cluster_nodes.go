@@ -85,6 +85,7 @@ func newDrainNodeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "drain NAME", Short: "Copy a node's packs to the other nodes, and wait until it can be removed", Args: cobra.ExactArgs(1)}
 	isCancelled := command.Flags().Bool("cancel", false, "store packs on the node again")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		defer startTokenRenewal(command)()
 		_, err := callRegistry(command, protocol.DrainNode, protocol.DrainNodeRequest{Name: arguments[0], IsDraining: !*isCancelled})
 		for ; err == nil && !*isCancelled; err = notify.Sleep(command.Context(), drainPollInterval) {
 			node, err := getNodeStatus(command, arguments[0])

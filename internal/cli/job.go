@@ -21,6 +21,7 @@ func runRegistryJob[Request, Response any](command *cobra.Command, route protoco
 		return response, err
 	}
 	defer registry.Close()
+	defer startTokenRenewal(command)()
 
 	var printedStep string
 	var printTime time.Time

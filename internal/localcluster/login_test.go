@@ -192,13 +192,15 @@ func (c *clusterProcess) readsRenewalSecret(arguments ...string) bool {
 	}
 }
 
-func TestKnownIssueBackupDoesNotRenewItsToken(t *testing.T) {
+func TestLongCommandsRenewTheirToken(t *testing.T) {
 	t.Parallel()
 	cluster, issuer := startCluster(t, t.TempDir(), "--nodes", "1"), logintest.Start(t)
 	cluster.requireSuccess(listJobRuleArguments(issuer, "--scope", "admin")...)
 	job := cluster.logInJob(issuer.SignIDToken(nil))
 	require.True(t, job.readsRenewalSecret("push", "rootfs:"+filepath.Dir(writeTemporaryFile(t, "one")), "app:stable"))
-	testenv.ExpectFailure(t, job.readsRenewalSecret("backup", "create", t.TempDir()), "the backup has not read its renewal secret")
+	require.True(t, job.readsRenewalSecret("backup", "create", t.TempDir()))
+	require.True(t, job.readsRenewalSecret("archive", "save", "app:stable", t.TempDir()))
+	require.True(t, job.readsRenewalSecret("fsck"))
 }
 
 // waitForExpiry also shows that short commands do not renew a token.

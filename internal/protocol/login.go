@@ -89,6 +89,8 @@ type Identity struct {
 	Name string `cbor:"4,keyasint,omitempty" json:"name,omitempty"`
 	// GrantID is that of the rule at the login. The identity has rights only while the rule still has it.
 	GrantID string `cbor:"5,keyasint" json:"-"`
+	// Scope is that of the rule at the login. Release 4 omits it.
+	Scope Scope `cbor:"6,keyasint,omitempty" json:"-"`
 }
 
 // IsZero reports whether i is no identity.

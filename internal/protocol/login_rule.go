@@ -55,17 +55,33 @@ func (r LoginRule) Validate() error {
 func (r LoginRule) Includes(other LoginRule) bool {
 	hasSameClient := r.Issuer == other.Issuer && r.Audience == other.Audience && (r.AllowsBrowser || !other.AllowsBrowser)
 	hasFurtherClaim := slices.ContainsFunc(r.Claims, func(claim string) bool { return !slices.Contains(other.Claims, claim) })
-	includesRepositories := r.Repositories.Includes(other.Repositories)
-	if r.Scope == ScopePull { // Without patterns, it gets no site data.
-		includesRepositories = r.Repositories.ApplySiteData(ScopePull, "").Includes(other.Repositories.ApplySiteData(ScopePull, ""))
-	}
-	includesRights := r.Scope.Includes(other.Scope) && includesRepositories && (r.VisibleSite == "" || r.VisibleSite == other.VisibleSite)
-	return hasSameClient && !hasFurtherClaim && includesRights && r.MaxDuration >= other.MaxDuration
+	return hasSameClient && !hasFurtherClaim && r.includesRights(other) && r.MaxDuration >= other.MaxDuration
 }
 
-// CompareScopes orders rules by their scopes, from the narrowest.
-func (r LoginRule) CompareScopes(other LoginRule) int {
-	return slices.Index(loginScopes, r.Scope) - slices.Index(loginScopes, other.Scope)
+func (r LoginRule) includesRights(other LoginRule) bool {
+	includesRepositories := r.listAllowedPatterns().Includes(other.listAllowedPatterns())
+	return r.Scope.Includes(other.Scope) && includesRepositories && (r.VisibleSite == "" || r.VisibleSite == other.VisibleSite)
+}
+
+// listAllowedPatterns returns the patterns that apply to the tokens of r in a registry with site data.
+func (r LoginRule) listAllowedPatterns() RepositoryPatterns {
+	if r.Scope == ScopePush {
+		return UnitePatterns(r.Repositories).ApplySiteData(r.Scope, "")
+	}
+	return r.Repositories.ApplySiteData(r.Scope, "")
+}
+
+// CompareRights orders rules by their scopes, from the narrowest. Within a scope, a rule follows those whose sites and
+// repositories it exceeds.
+func (r LoginRule) CompareRights(other LoginRule) int {
+	switch isWider, isNarrower := r.includesRights(other), other.includesRights(r); {
+	case r.Scope != other.Scope || isWider == isNarrower:
+		return slices.Index(loginScopes, r.Scope) - slices.Index(loginScopes, other.Scope)
+	case isWider:
+		return 1
+	default:
+		return -1
+	}
 }
 
 // IsSecureURL reports whether location has no credentials, and either uses TLS or stays on the machine.

@@ -41,7 +41,7 @@ func (a *admission) serveRequest(writer http.ResponseWriter, request *http.Reque
 func LimitAnonymousRequests(handler http.Handler) http.Handler {
 	limiter := &admission{requestLimit: maxAnonymousRequests}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		limiter.serveWithinLimits(writer, request, handler)
+		limiter.serveWithinLimits(writer, request.WithContext(WithClientAddress(request.Context(), request.RemoteAddr)), handler)
 	})
 }
 

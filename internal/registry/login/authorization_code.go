@@ -13,6 +13,7 @@ import (
 	"golang.org/x/oauth2"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -62,11 +63,16 @@ func (i *issuer) redeemCode(ctx context.Context, rules []metadata.LoginRule, cod
 	if err != nil {
 		return "", err
 	}
-	if !i.redemptions.Allow() {
+	network := access.GetClientNetwork(ctx)
+	refusalTime, _ := i.refusalTimes.Peek(network)
+	if isReserved := time.Since(refusalTime) < refusalMemory && i.redemptions.Tokens() < redemptionBurst/2; isReserved || !i.redemptions.Allow() {
 		return "", &protocol.Error{Code: protocol.CodeOverloaded, Message: "too many logins with a browser", RetryAfter: time.Second}
 	}
 
 	token, err := config.Exchange(oidc.ClientContext(ctx, i.client), code.Code, oauth2.VerifierOption(string(code.Verifier)))
+	if err != nil { // A caller can also cancel its request.
+		i.refusalTimes.Add(network, time.Now())
+	}
 	if refusal, isRefusal := errors.AsType[*oauth2.RetrieveError](err); isRefusal {
 		// The description is omitted, because an issuer may quote the client secret in it.
 		reason := cmp.Or(refusal.ErrorCode, refusal.Response.Status)

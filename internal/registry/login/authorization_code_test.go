@@ -1,6 +1,7 @@
 package login
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -10,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/oauth2"
 
-	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -32,25 +33,24 @@ func (tokenEndpoint) RoundTrip(request *http.Request) (*http.Response, error) {
 	return recorder.Result(), err
 }
 
-func TestKnownIssueInvalidAuthorizationCodesDelayAValidOne(t *testing.T) {
+func TestInvalidAuthorizationCodesDelayNoOtherClient(t *testing.T) {
 	t.Parallel()
 	const issuerURL = "https://issuer.invalid"
-	var err error
 	synctest.Test(t, func(t *testing.T) {
 		provider := newIssuerSet().getIssuer(issuerURL)
 		provider.client.Transport = tokenEndpoint{}
 		provider.latest.Store(&fetchResult{documents: documents{fetchTime: time.Now(), endpoint: oauth2.Endpoint{AuthURL: issuerURL, TokenURL: issuerURL}}})
-		redeemCode := func(code string) error {
-			_, err := provider.redeemCode(t.Context(), []metadata.LoginRule{{}}, protocol.AuthorizationCode{Code: code})
+		redeemCode := func(address, code string) error {
+			_, err := provider.redeemCode(access.WithClientAddress(t.Context(), address), []metadata.LoginRule{{}}, protocol.AuthorizationCode{Code: code})
 			return err
 		}
 
-		require.NoError(t, redeemCode(validCode))
-		for range redemptionBurst {
-			require.Error(t, redeemCode("invalid"))
+		require.Error(t, redeemCode("192.0.2.1:1", "invalid"))
+		require.NoError(t, redeemCode("192.0.2.1:1", validCode))
+		for index := range 2 * redemptionBurst {
+			require.Error(t, redeemCode(fmt.Sprintf("[2001:db8::%d]:1", index), "invalid"))
 		}
-		err = redeemCode(validCode)
+		require.True(t, protocol.HasCode(redeemCode("[2001:db8::]:2", "invalid"), protocol.CodeOverloaded))
+		require.NoError(t, redeemCode("192.0.2.2:1", validCode))
 	})
-	require.True(t, err == nil || protocol.HasCode(err, protocol.CodeOverloaded), err)
-	testenv.ExpectFailure(t, err == nil, err)
 }

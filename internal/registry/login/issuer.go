@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"slices"
 	"sync"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/oauth2"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
@@ -32,6 +34,8 @@ const (
 	minFetchInterval, refreshInterval, maxDocumentAge = 5 * time.Second, 5 * time.Minute, time.Hour
 	// redemptionRate, per second, and redemptionBurst limit the codes that a node sends to one issuer.
 	redemptionRate, redemptionBurst = 5, 50
+	// A client whose code was refused within refusalMemory can use only the upper half of redemptionBurst.
+	refusalMemory, maxRefusedClientCount = time.Minute, 4096
 )
 
 // issuerSet has an issuer for each URL that a rule has had since the node started.
@@ -52,7 +56,8 @@ func (s *issuerSet) getIssuer(issuerURL string) *issuer {
 		Transport: limitedTransport{s.transport, issuerURL}, Timeout: requestTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	stored, _ := s.issuers.LoadOrStore(issuerURL, &issuer{url: issuerURL, client: client, redemptions: rate.NewLimiter(redemptionRate, redemptionBurst)})
+	refusalTimes, _ := lru.New[netip.Prefix, time.Time](maxRefusedClientCount) // It fails only for a size below 1.
+	stored, _ := s.issuers.LoadOrStore(issuerURL, &issuer{url: issuerURL, client: client, redemptions: rate.NewLimiter(redemptionRate, redemptionBurst), refusalTimes: refusalTimes})
 	return stored.(*issuer)
 }
 
@@ -89,7 +94,9 @@ type issuer struct {
 	url         string
 	client      *http.Client
 	redemptions *rate.Limiter
-	fetches     singleflight.Group
+	// refusalTimes has the latest refusal of a code, by access.GetClientNetwork.
+	refusalTimes *lru.Cache[netip.Prefix, time.Time]
+	fetches      singleflight.Group
 	// latest is nil before the first fetch has ended.
 	latest atomic.Pointer[fetchResult]
 }
@@ -119,10 +126,8 @@ func (i *issuer) getDocuments(ctx context.Context, keyID string) (documents, err
 		return latest.documents, nil
 	}
 	startTime := time.Now()
-	select {
-	case <-ctx.Done():
-		return documents{}, ctx.Err()
-	case <-i.fetches.DoChan("", func() (any, error) { i.refreshDocuments(); return nil, nil }):
+	if err := i.waitForRefresh(ctx); err != nil {
+		return documents{}, err
 	}
 
 	switch latest := i.latest.Load(); {
@@ -134,6 +139,15 @@ func (i *issuer) getDocuments(ctx context.Context, keyID string) (documents, err
 		return documents{}, protocol.Errorf(protocol.CodeUnavailable, "issuer %s had no key %.100q a moment ago", i.url, keyID)
 	default:
 		return documents{}, newRefusal("issuer %s has no key %.100q", i.url, keyID)
+	}
+}
+
+func (i *issuer) waitForRefresh(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-i.fetches.DoChan("", func() (any, error) { i.refreshDocuments(); return nil, nil }):
+		return nil
 	}
 }
 
@@ -209,7 +223,11 @@ func (i *issuer) verifyIDToken(ctx context.Context, idToken, keyID string, getTi
 	for _, algorithm := range signatureAlgorithms {
 		config.SupportedSigningAlgs = append(config.SupportedSigningAlgs, string(algorithm))
 	}
-	verified, err := oidc.NewVerifier(i.url, &oidc.StaticKeySet{PublicKeys: current.keys}, &config).Verify(ctx, idToken)
+	keys := &oidc.StaticKeySet{PublicKeys: current.keys}
+	if _, err := keys.VerifySignature(ctx, idToken); err != nil && i.waitForRefresh(ctx) == nil { // A new key may have the former ID, or none.
+		keys.PublicKeys = i.latest.Load().keys
+	}
+	verified, err := oidc.NewVerifier(i.url, keys, &config).Verify(ctx, idToken)
 	if err != nil {
 		return nil, newRefusal("invalid ID token: %v", err)
 	}

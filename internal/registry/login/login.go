@@ -177,7 +177,7 @@ func (s *Service) createToken(ctx context.Context, request protocol.ExchangeLogi
 	return s.store.CreateToken(ctx, request, rule, verified.getText("sub"), verified.getDisplayName())
 }
 
-// selectRule returns the first of rules with the widest scope. It prefers those that are not suspended, and among them those
+// selectRule returns the first of rules with the widest rights. It prefers those that are not suspended, and among them those
 // that allow routeScope. rules is not empty.
 func (s *Service) selectRule(ctx context.Context, rules []metadata.LoginRule, routeScope protocol.Scope) (metadata.LoginRule, error) {
 	unsuspended, err := s.store.SelectUnsuspendedRules(ctx, rules)
@@ -191,7 +191,7 @@ func (s *Service) selectRule(ctx context.Context, rules []metadata.LoginRule, ro
 	if len(sufficient) > 0 {
 		rules = sufficient
 	}
-	return slices.MaxFunc(rules, func(left, right metadata.LoginRule) int { return left.CompareScopes(right.LoginRule) }), err
+	return slices.MaxFunc(rules, func(left, right metadata.LoginRule) int { return left.CompareRights(right.LoginRule) }), err
 }
 
 // redeemCode returns the claims of the person who has logged in, and those of rules that have the client of code.

@@ -94,7 +94,7 @@ func (s *LoginStore) checkToken(token tokenState, hash object.Digest) error {
 func (s *LoginStore) CreateToken(ctx context.Context, request protocol.ExchangeLoginRequest, rule LoginRule, subject, name string) (protocol.TokenInfo, error) {
 	identity := protocol.Identity{
 		ID:   "oidc-" + object.ComputeDigest(protocol.Marshal([]string{rule.Name, rule.Issuer, subject})).Hex()[:32],
-		Rule: rule.Name, Subject: subject, Name: name, GrantID: rule.GrantID,
+		Rule: rule.Name, Subject: subject, Name: name, GrantID: rule.GrantID, Scope: rule.Scope,
 	}
 	return kv.RetryOnConflict(func() (protocol.TokenInfo, error) {
 		if info, found, err := s.FindToken(ctx, request.Hash); found || err != nil {

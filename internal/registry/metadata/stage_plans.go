@@ -47,8 +47,9 @@ func (s *TokenStore) GetPrincipal(ctx context.Context, tokenID string, identity 
 	token := s.tokenMirror.Get(tokenID).Value
 	if !identity.IsZero() {
 		rule := s.store.Logins.ruleMirror.Get(identity.Rule).Value
-		patterns := s.store.Sites.getEffectiveRepositories(protocol.TokenInfo{Scope: rule.Scope, Repositories: rule.Repositories})
-		principal := access.Principal{Scope: rule.Scope, TokenID: tokenID, Identity: identity, OutlivesToken: true, Repositories: patterns}
+		scope := cmp.Or(identity.Scope, rule.Scope) // A wider scope would protect the rollout from the login that has started it.
+		patterns := s.store.Sites.getEffectiveRepositories(protocol.TokenInfo{Scope: scope, Repositories: rule.Repositories})
+		principal := access.Principal{Scope: scope, TokenID: tokenID, Identity: identity, OutlivesToken: true, Repositories: patterns}
 		return principal, cmp.Or(token.checkRevocation(), rule.checkGrant(identity))
 	}
 	if err := s.checkToken(token); err != nil {

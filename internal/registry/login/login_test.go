@@ -6,14 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/login/logintest"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
 
-func TestKnownIssueNewKeyWithTheFormerIDIsRefused(t *testing.T) {
+func TestNewKeyWithTheFormerIDIsAccepted(t *testing.T) {
 	t.Parallel()
 	provider := logintest.Start(t)
 	keyID, err := provider.Keypair.KeyID()
@@ -30,10 +29,10 @@ func TestKnownIssueNewKeyWithTheFormerIDIsRefused(t *testing.T) {
 	aged.endTime = aged.fetchTime
 	cached.latest.Store(&aged)
 	_, err = cached.verifyIDToken(t.Context(), idToken, keyID, time.Now)
-	testenv.ExpectFailure(t, err == nil, err)
+	require.NoError(t, err)
 }
 
-func TestKnownIssueRuleOfOneSitePrecedesThatOfTheFleet(t *testing.T) {
+func TestWidestRuleOfAScopeApplies(t *testing.T) {
 	t.Parallel()
 	service := &Service{store: metadatatest.NewStore(t).Logins}
 	selected, err := service.selectRule(t.Context(), []metadata.LoginRule{
@@ -41,14 +40,27 @@ func TestKnownIssueRuleOfOneSitePrecedesThatOfTheFleet(t *testing.T) {
 		{LoginRule: protocol.LoginRule{Name: "viewers", Scope: protocol.ScopeStatus}},
 	}, protocol.ScopePublic)
 	require.NoError(t, err)
-	testenv.ExpectFailure(t, selected.Name == "viewers", "the login gets the rule", selected.Name)
+	require.Equal(t, "viewers", selected.Name)
+
+	selected, err = service.selectRule(t.Context(), []metadata.LoginRule{
+		{LoginRule: protocol.LoginRule{Name: "a", Scope: protocol.ScopePush, Repositories: []string{"acme/app"}}},
+		{LoginRule: protocol.LoginRule{Name: "b", Scope: protocol.ScopePush, Repositories: []string{"acme/*"}}},
+		{LoginRule: protocol.LoginRule{Name: "c", Scope: protocol.ScopePush, Repositories: []string{"other/*"}}},
+	}, protocol.ScopePublic)
+	require.NoError(t, err)
+	require.Equal(t, "b", selected.Name)
 }
 
-func TestKnownIssueRuleForAllRepositoriesCountsAsNarrowed(t *testing.T) {
+func TestRuleCountsAsNarrowedOnlyIfItLosesARepository(t *testing.T) {
 	t.Parallel()
-	previous := protocol.LoginRule{Scope: protocol.ScopePush}
-	require.True(t, previous.Includes(previous))
-	current := previous
-	current.Repositories = []string{"*"}
-	testenv.ExpectFailure(t, current.Includes(previous), `the pattern "*" ends the logins of a push rule without patterns`)
+	isKept := func(scope protocol.Scope, previous, current []string) bool {
+		return protocol.LoginRule{Scope: scope, Repositories: current}.Includes(protocol.LoginRule{Scope: scope, Repositories: previous})
+	}
+	siteData, all := []string{"wisp-site/depot/*"}, []string{"*"}
+	require.True(t, isKept(protocol.ScopePush, nil, all))
+	require.True(t, isKept(protocol.ScopePush, siteData, all))
+	require.False(t, isKept(protocol.ScopePush, all, []string{"acme/*"}))
+	require.False(t, isKept(protocol.ScopePush, all, siteData))
+	require.True(t, isKept(protocol.ScopePull, nil, all))
+	require.False(t, isKept(protocol.ScopePull, siteData, all))
 }
