@@ -115,7 +115,8 @@ func (s *Service) deliverNextEvent(ctx context.Context, webhook kv.Record[settin
 	} else {
 		next = progress{Position: getPosition(webhook, stored), Failure: protocol.TruncateText(failure.Error(), maxFailureLength)}
 	}
-	if next != stored.Value {
+	if next.Position != stored.Value.Position || next.Failure != stored.Value.Failure {
+		next.SkippedRevisions = stored.Value.SkippedRevisions
 		transaction.Then = []kv.Operation{s.progress.Put(webhook.Key, next)}
 		_, err = s.store.KV.Commit(ctx, transaction)
 	}

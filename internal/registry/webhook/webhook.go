@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net/url"
 	"path"
 	"slices"
@@ -49,6 +50,8 @@ type progress struct {
 	// Position is that of the last event that needs no delivery.
 	Position metadata.EventPosition `cbor:"1,keyasint"`
 	Failure  string                 `cbor:"2,keyasint,omitempty"`
+	// SkippedRevisions has, for each type that was added to the webhook, the revision of the last event before that.
+	SkippedRevisions map[protocol.EventType]int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // getPosition starts a webhook without progress at the write of its settings.
@@ -113,7 +116,7 @@ func (s *Service) setWebhook(ctx context.Context, request protocol.SetWebhookReq
 		}
 		previous, webhookErr := kv.GetForUpdate(ctx, transaction, s.webhooks, request.Name)
 		stored, progressErr := kv.GetForUpdate(ctx, transaction, s.progress, request.Name)
-		if err := errors.Join(webhookErr, progressErr, s.mirror.Sync(ctx)); err != nil {
+		if err := errors.Join(webhookErr, progressErr, s.mirror.Sync(ctx), s.store.Events.SyncEvents(ctx)); err != nil {
 			return result, err
 		}
 		if !previous.Exists() && s.mirror.CountRecords() >= maxWebhookCount {
@@ -126,10 +129,22 @@ func (s *Service) setWebhook(ctx context.Context, request protocol.SetWebhookReq
 		}
 		transaction.Then = append(transaction.Then, s.webhooks.Put(request.Name, next))
 		if previous.Exists() { // Its pending events go to the new URL.
-			transaction.Then = append(transaction.Then, s.progress.Put(request.Name, progress{Position: getPosition(previous, stored)}))
+			transaction.Then = append(transaction.Then, s.progress.Put(request.Name, s.skipAddedTypes(previous, stored, next)))
 		}
 		return result, nil
 	})
+}
+
+// skipAddedTypes returns the progress for the settings next, in which no earlier event of an added type is pending.
+func (s *Service) skipAddedTypes(previous kv.Record[settings], stored kv.Record[progress], next settings) progress {
+	result := progress{Position: getPosition(previous, stored), SkippedRevisions: map[protocol.EventType]int64{}}
+	maps.Copy(result.SkippedRevisions, stored.Value.SkippedRevisions)
+	for _, event := range s.store.Events.ListCachedEvents(result.Position) {
+		if eventType := event.Value.Type; next.matchesType(eventType) && !previous.Value.matchesType(eventType) {
+			result.SkippedRevisions[eventType] = max(result.SkippedRevisions[eventType], event.Revision)
+		}
+	}
+	return result
 }
 
 func (s *Service) deleteWebhook(ctx context.Context, name string) (protocol.Empty, error) {
@@ -145,7 +160,9 @@ func (s *Service) deleteWebhook(ctx context.Context, name string) (protocol.Empt
 
 func (s *Service) listPendingEvents(webhook kv.Record[settings], stored kv.Record[progress]) []kv.Record[protocol.Event] {
 	events := s.store.Events.ListCachedEvents(getPosition(webhook, stored))
-	return slices.DeleteFunc(events, func(event kv.Record[protocol.Event]) bool { return !webhook.Value.matchesType(event.Value.Type) })
+	return slices.DeleteFunc(events, func(event kv.Record[protocol.Event]) bool {
+		return !webhook.Value.matchesType(event.Value.Type) || event.Revision <= stored.Value.SkippedRevisions[event.Value.Type]
+	})
 }
 
 func (s *Service) listWebhooks(ctx context.Context, _ protocol.Empty) ([]protocol.WebhookStatus, error) {

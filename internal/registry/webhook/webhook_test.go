@@ -6,12 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
 
-func TestKnownIssueAddedEventTypeDeliversEarlierEvents(t *testing.T) {
+func TestAddedEventTypeDeliversOnlyLaterEvents(t *testing.T) {
 	t.Parallel()
 	store := metadatatest.NewStore(t)
 	require.NoError(t, store.Format.CompleteUpgrade(t.Context()))
@@ -28,10 +27,17 @@ func TestKnownIssueAddedEventTypeDeliversEarlierEvents(t *testing.T) {
 		return statuses[0].PendingCount
 	}
 
+	addEvent := func(eventType protocol.EventType) {
+		metadatatest.CommitOperations(t, store, store.Events.BuildWrite(t.Context(), protocol.Event{Type: eventType}, protocol.TagEvent{}))
+	}
+
 	setPatterns("robot.failed")
-	metadatatest.CommitOperations(t, store, store.Events.BuildWrite(t.Context(), protocol.Event{Type: protocol.EventTagMoved}, protocol.TagEvent{}))
-	require.Zero(t, countPendingEvents())
+	addEvent(protocol.EventRobotFailed)
+	addEvent(protocol.EventTagMoved)
+	require.Equal(t, 1, countPendingEvents())
 	setPatterns("robot.failed", "tag.moved")
-	pendingCount := countPendingEvents()
-	testenv.ExpectFailure(t, pendingCount == 0, "pending events from before the change:", pendingCount)
+	require.Equal(t, 1, countPendingEvents())
+	addEvent(protocol.EventTagMoved)
+	setPatterns()
+	require.Equal(t, 2, countPendingEvents())
 }
