@@ -104,6 +104,10 @@ func (r RolloutRequest) checkValues() error {
 		return Errorf(CodeInvalid, "invalid --robot: expected the name of a robot, and exactly one --site")
 	case r.PinSeconds != nil && (*r.PinSeconds <= 0 || *r.PinSeconds > maxPinSeconds || r.Robots == nil):
 		return Errorf(CodeInvalid, "invalid --expires of %d s: expected a positive duration of at most 100 years, and --robot", *r.PinSeconds)
+	case r.Stages != nil && len(*r.Stages) == 0:
+		return Errorf(CodeInvalid, "invalid --stage: expected at least one stage")
+	case r.MinActivePercent != nil && *r.MinActivePercent == 0:
+		return Errorf(CodeInvalid, "invalid --min-active-percent 0: expected 1 to 100")
 	case r.SoakSeconds != nil && *r.SoakSeconds < 0:
 		return Errorf(CodeInvalid, "invalid --soak of %d s: expected zero or a positive duration", *r.SoakSeconds)
 	}

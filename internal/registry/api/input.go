@@ -4,6 +4,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ import (
 	"strings"
 
 	"github.com/gorilla/schema"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 var queryDecoder = newQueryDecoder()
@@ -47,32 +50,52 @@ func decodeInput(request *http.Request, input any, maxSize int) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return errors.New("expected one JSON object")
 	}
-	return checkFields(body)
+	return checkFields(body, reflect.TypeOf(input).Elem())
 }
 
-// checkFields refuses a field that is null or repeated. body is valid JSON, and its object has only known fields.
-func checkFields(body []byte) error {
+// checkFields refuses a field that is null or repeated, and an empty reference. body is a valid JSON object that fits objectType,
+// which is a struct or a map.
+func checkFields(body []byte, objectType reflect.Type) error {
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	if _, err := decoder.Token(); err != nil {
 		return err
 	}
-	var names []string
+	isSeen := map[string]bool{}
 	for decoder.More() {
 		var value json.RawMessage
 		token, tokenErr := decoder.Token()
 		if err := errors.Join(tokenErr, decoder.Decode(&value)); err != nil {
 			return err
 		}
-		name := fmt.Sprint(token)
-		if string(value) == "null" {
-			return fmt.Errorf("field %q is null: expected a value, or no such field", name)
+		name, fieldType := findField(objectType, fmt.Sprint(token))
+		switch {
+		case string(value) == "null":
+			return fmt.Errorf("field %q is null: expected a value, or no such field", token)
+		case string(value) == `""` && fieldType == reflect.TypeFor[protocol.Reference]():
+			return fmt.Errorf("field %q is empty: expected a reference, or no such field", token)
+		case isSeen[name]:
+			return fmt.Errorf("field %q occurs twice", token)
+		case fieldType.Kind() == reflect.Map:
+			if err := checkFields(value, fieldType); err != nil {
+				return err
+			}
 		}
-		if slices.ContainsFunc(names, func(other string) bool { return strings.EqualFold(other, name) }) { // The decoder ignores the case.
-			return fmt.Errorf("field %q occurs twice", name)
-		}
-		names = append(names, name)
+		isSeen[name] = true
 	}
 	return nil
+}
+
+// findField returns the name and type of the field into which key is decoded. The fields of a struct match in any case.
+func findField(objectType reflect.Type, key string) (name string, fieldType reflect.Type) {
+	if objectType.Kind() == reflect.Map {
+		return key, objectType.Elem()
+	}
+	for _, field := range reflect.VisibleFields(objectType) {
+		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); strings.EqualFold(cmp.Or(name, field.Name), key) {
+			return field.Name, field.Type
+		}
+	}
+	return key, reflect.TypeFor[any]()
 }
 
 // decodeQuery allows an empty value only for a cursor, where it stands for the first page.
@@ -86,6 +109,8 @@ func decodeQuery(query string, input any) error {
 		for key, texts := range values {
 			switch {
 			case !strings.EqualFold(key, name):
+			case key != name && values.Has(name):
+				return fmt.Errorf("parameter %q is also spelled %q: expected one spelling", name, key)
 			case name != "after" && slices.Contains(texts, ""):
 				return fmt.Errorf("parameter %q is empty: expected a value, or no such parameter", key)
 			case len(texts) > 1 && field.Type.Kind() != reflect.Slice:
