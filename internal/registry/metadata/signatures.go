@@ -9,6 +9,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/publisher"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
@@ -75,18 +76,35 @@ func (s *VersionStore) prepareSignature(ctx context.Context, transaction *kv.Tra
 	if actual := object.ComputeDigest(state.Resolution.Version); actual != statement.Version {
 		return protocol.Errorf(protocol.CodeConflict, "the statement is for version %s, but %s names version %s", statement.Version, reference, actual)
 	}
-	key := protocol.Reference{Repository: reference.Repository, Digest: statement.Version}.String()
+	record := signatureRecord{Repository: statement.Repository, Signature: signature}
+	if err := s.prepareSignatureRecord(ctx, transaction, protocol.Reference{Repository: reference.Repository, Digest: statement.Version}, record); err != nil {
+		return err
+	}
+	if statement.Repository == reference.Repository || access.GetPrincipal(ctx).CheckRepositories(statement.Repository) != nil {
+		return nil
+	}
+	// A promotion copies the signatures, but may have preceded this one.
+	err = s.prepareSignatureRecord(ctx, transaction, protocol.Reference{Repository: statement.Repository, Digest: statement.Version}, record)
+	if protocol.HasCode(err, protocol.CodeNotFound) {
+		return nil
+	}
+	return err
+}
+
+// prepareSignatureRecord takes a reference by digest.
+func (s *VersionStore) prepareSignatureRecord(ctx context.Context, transaction *kv.Transaction, reference protocol.Reference, record signatureRecord) error {
+	key := reference.String()
 	stored, err := kv.GetForUpdate(ctx, transaction, s.versions, key)
 	if err != nil {
 		return err
 	}
 
-	version, record := stored.Value, signatureRecord{Repository: statement.Repository, Signature: signature}
-	version.Signatures = version.Signatures.mergeRecords(statement.Version, signatureList{record})
+	version := stored.Value
+	version.Signatures = version.Signatures.mergeRecords(reference.Digest, signatureList{record})
 	switch {
 	case !stored.Exists():
 		return protocol.Errorf(protocol.CodeNotFound, "version %s not found", key)
-	case !version.Signatures.hasSigner(statement.Version, record):
+	case !version.Signatures.hasSigner(reference.Digest, record):
 		return protocol.Errorf(protocol.CodeConflict, "version %s already has the limit of %d signatures", key, publisher.MaxSignatureCount)
 	}
 	transaction.Then = append(transaction.Then, s.versions.Put(key, version))
