@@ -133,9 +133,10 @@ type nodeActivity struct {
 
 // activityTable holds the activity of all nodes. It is safe for concurrent use.
 type activityTable struct {
-	mutex sync.RWMutex
-	nodes map[string]*nodeActivity
-	self  *nodeActivity
+	mutex     sync.RWMutex
+	nodes     map[string]*nodeActivity
+	self      *nodeActivity
+	startTime time.Time
 	// savedVersion is the version of self that its checkpoint holds.
 	savedVersion uint64
 	// savedBytes has the TotalBytes that this process has saved, by site. Only saveActivity uses it and remainingIncrementCount.
@@ -144,7 +145,7 @@ type activityTable struct {
 }
 
 func newActivityTable(nodeName string) *activityTable {
-	t := &activityTable{nodes: map[string]*nodeActivity{}, savedBytes: map[string]int64{}}
+	t := &activityTable{nodes: map[string]*nodeActivity{}, savedBytes: map[string]int64{}, startTime: time.Now()}
 	t.self = t.getNodeLocked(nodeName)
 	t.self.incarnation = rand.Uint64()
 	return t

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -133,22 +132,6 @@ func (t *activityTable) finishPoll(node *nodeActivity, changes activityChanges, 
 	}
 	node.incarnation, node.version = changes.Cursor.Incarnation, changes.Cursor.Version
 	node.nodeTime, node.pollTime = time.UnixMilli(changes.UnixMilli), time.Now()
-}
-
-// Now returns the median of the nodes' clocks, or the earlier of two, so that one wrong clock changes no result.
-func (s *Service) Now() time.Time {
-	t := s.activity
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-
-	times := append(make([]time.Time, 0, metadata.MaxNodeCount), time.Now().Round(0))
-	for _, node := range t.nodes {
-		if node.endpoint != "" && !node.pollTime.IsZero() {
-			times = append(times, node.nodeTime.Add(time.Since(node.pollTime)))
-		}
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	return times[(len(times)-1)/2]
 }
 
 // observeCheckpoint decodes a record of s.checkpoints. The mirror keeps only the encoded form, which is smaller.

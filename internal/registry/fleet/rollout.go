@@ -29,7 +29,7 @@ func (s *Service) applyRolloutChange(ctx context.Context, request protocol.Rollo
 	}
 
 	if request, err = s.resolveRobots(ctx, request); err != nil {
-		return record, err
+		return s.recordRefusal(ctx, request, err)
 	}
 
 	guard := ingest.FollowerGuard{Metadata: s.store, ListFollowerPlatforms: s.ListFollowerPlatforms, Pages: s.config.Pages}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/rollout"
 )
@@ -28,7 +29,7 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 	}
 	if request.StagePlan != nil {
 		if request, err = s.selectFirstStage(ctx, request); err != nil {
-			return record, err
+			return s.recordRefusal(ctx, request, err)
 		}
 	}
 	caller := access.GetPrincipal(ctx)
@@ -42,6 +43,15 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 		}
 		return rollout.FollowCommand(event, request, operator)
 	})
+}
+
+// recordRefusal returns the first result of request, which is refusal unless it is a repetition. It follows a check of
+// changeable state outside the change's transaction.
+func (s *Service) recordRefusal(ctx context.Context, request protocol.RolloutChange, refusal error) (protocol.TagRecord, error) {
+	if protocol.HasCode(refusal, protocol.CodeInvalid) {
+		return protocol.TagRecord{}, refusal
+	}
+	return kv.ApplyOnce(ctx, s.store.KV, request.RequestID, func(*kv.Transaction) (protocol.TagRecord, error) { return protocol.TagRecord{}, refusal })
 }
 
 // selectFirstStage refuses what would otherwise stop the rollout at a later stage.

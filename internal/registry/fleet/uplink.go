@@ -73,7 +73,7 @@ func validateSettings(settings protocol.UplinkSettings) error {
 		return fmt.Errorf("invalid heartbeat interval of %d s: expected %d to %d, or 0 for the default", settings.HeartbeatSeconds, minHeartbeatSeconds, maxHeartbeatSeconds)
 	}
 	_, err := isInsideWindow(settings, time.Time{})
-	return err
+	return cmp.Or(window.CheckTimeZone(settings.TimeZone), err)
 }
 
 // isInsideWindow reports whether the windows of settings allow a download at now. It checks all of them.

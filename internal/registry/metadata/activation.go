@@ -16,9 +16,9 @@ type ActivationStore struct {
 	mirror   *kv.Mirror[protocol.ActivationPolicy]
 }
 
-// ChangePolicy applies modify to the policy of site. An error of modify refuses the request.
-func (s *ActivationStore) ChangePolicy(ctx context.Context, site string, modify func(*protocol.ActivationPolicy) error) error {
-	_, err := s.policies.UpdateOnce(ctx, site, func(previous protocol.ActivationPolicy) (protocol.ActivationPolicy, error) {
+// ChangePolicy applies modify to the policy of site, and returns the result. An error of modify refuses the request.
+func (s *ActivationStore) ChangePolicy(ctx context.Context, site string, modify func(*protocol.ActivationPolicy) error) (protocol.ActivationPolicy, error) {
+	return s.policies.UpdateOnce(ctx, site, func(previous protocol.ActivationPolicy) (protocol.ActivationPolicy, error) {
 		policy := previous
 		floor, err := s.store.Counters.GetCounterFloor(ctx)
 		if err = errors.Join(err, modify(&policy)); err != nil {
@@ -27,7 +27,6 @@ func (s *ActivationStore) ChangePolicy(ctx context.Context, site string, modify 
 		policy.Site, policy.Revision = site, max(policy.Revision, floor)+1
 		return policy, nil
 	})
-	return err
 }
 
 // GetPolicy makes a linearizable read of the stored policy of site, whose Revision is zero if there is none.

@@ -3,6 +3,7 @@
 package restart
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -26,6 +27,7 @@ const (
 // Fleet is the part of fleet.Service that a Service uses.
 type Fleet interface {
 	Now() time.Time
+	CheckClocks() error
 	FindRelease3Robot(ctx context.Context, site string) (string, error)
 }
 
@@ -50,15 +52,13 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 }
 
 func (s *Service) changePolicy(ctx context.Context, change protocol.ActivationChange) (_ protocol.SiteActivation, err error) {
+	var policy protocol.ActivationPolicy
 	if isRead := change == (protocol.ActivationChange{Site: change.Site}); isRead {
-		err = s.checkSite(ctx, change.Site)
+		policy, err = s.store.Activation.GetPolicy(ctx, change.Site)
+		err = cmp.Or(s.checkSite(ctx, change.Site), err)
 	} else {
-		err = s.store.Activation.ChangePolicy(ctx, change.Site, func(policy *protocol.ActivationPolicy) error { return s.applyChange(ctx, change, policy) })
+		policy, err = s.store.Activation.ChangePolicy(ctx, change.Site, func(policy *protocol.ActivationPolicy) error { return s.applyChange(ctx, change, policy) })
 	}
-	if err != nil {
-		return protocol.SiteActivation{}, err
-	}
-	policy, err := s.store.Activation.GetPolicy(ctx, change.Site)
 	if err != nil {
 		return protocol.SiteActivation{}, err
 	}
@@ -80,6 +80,9 @@ func (s *Service) applyChange(ctx context.Context, change protocol.ActivationCha
 		policy.Windows = *change.Windows
 	}
 	if change.TimeZone != nil {
+		if err := window.CheckTimeZone(*change.TimeZone); err != nil {
+			return protocol.Errorf(protocol.CodeInvalid, "%w", err)
+		}
 		policy.TimeZone = *change.TimeZone
 	}
 	if change.MaxConcurrent != nil {
@@ -184,6 +187,9 @@ func (s *Service) IssuePermit(ctx context.Context, request protocol.PermitReques
 		}
 	}
 	if request.NeedsSchedule {
+		if err := s.fleet.CheckClocks(); err != nil && len(policy.Windows) > 0 {
+			return response, err
+		}
 		schedule, err := s.buildSchedule(policy)
 		if err != nil {
 			return response, err

@@ -9,9 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
-	_ "time/tzdata" // Windows must not depend on the packages of a node.
 	"unicode"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -42,8 +40,8 @@ func ParseSet(windows []string, timeZone string) (set Set, err error) {
 	if len(windows) > maxWindowCount {
 		return set, fmt.Errorf("%d windows exceed the limit of %d", len(windows), maxWindowCount)
 	}
-	if set.location, err = loadLocation(timeZone); err != nil || timeZone == "Local" {
-		return set, fmt.Errorf("invalid time zone %.64q: expected an IANA name such as Europe/Berlin", timeZone)
+	if set.location, err = loadLocation(timeZone); err != nil {
+		return set, err
 	}
 	for _, text := range windows {
 		parsed, isValid := parsePeriod(text)
@@ -59,20 +57,6 @@ func ParseSet(windows []string, timeZone string) (set Set, err error) {
 func NeedsRelease4(text string) bool {
 	parsed, _ := parsePeriod(text)
 	return strings.ContainsFunc(text, unicode.IsLetter) || parsed.duration == secondsPerDay
-}
-
-// locations caches the valid results of time.LoadLocation, which reads and parses a file for each download request.
-var locations sync.Map
-
-func loadLocation(name string) (*time.Location, error) {
-	if location, found := locations.Load(name); found {
-		return location.(*time.Location), nil
-	}
-	location, err := time.LoadLocation(name)
-	if err == nil {
-		locations.Store(name, location)
-	}
-	return location, err
 }
 
 func parsePeriod(text string) (parsed period, isValid bool) {

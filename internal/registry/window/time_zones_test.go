@@ -13,7 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
-func TestKnownIssueOutdatedZoneDataShiftsAWindow(t *testing.T) {
+func TestZoneDataOfTheMachineShiftsNoWindow(t *testing.T) {
 	t.Parallel()
 	const childVariable, closedResult = "WISP_TEST_OUTDATED_ZONE", "the window is closed"
 	if os.Getenv(childVariable) != "" {
@@ -34,5 +34,15 @@ func TestKnownIssueOutdatedZoneDataShiftsAWindow(t *testing.T) {
 	require.NoError(t, err)
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
 	child.Env = append(os.Environ(), childVariable+"=1", "ZONEINFO="+directory)
-	testenv.ExpectFailure(t, !strings.Contains(testenv.RunCommand(t, child), closedResult), closedResult, "at 02:30 local time")
+	require.NotContains(t, testenv.RunCommand(t, child), closedResult)
+}
+
+func TestOnlyIANANamesAreNewTimeZones(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"", "UTC", "Europe/Berlin", "US/Pacific", "Etc/GMT+5"} {
+		require.NoError(t, CheckTimeZone(name))
+	}
+	for _, name := range []string{"Local", "localtime", "posix/Europe/Berlin", "Europe", "../UTC", "."} {
+		require.Error(t, CheckTimeZone(name), name)
+	}
 }
