@@ -6,7 +6,7 @@ nodes: {}
 image:
   # Where you have pushed dist/wisp-image-VERSION.tar.
   repository: ""
-  # The default is the chart's appVersion.
+  # The default is the chart's appVersion. Quote a tag of digits.
   tag: ""
   pullSecrets: []
 
@@ -45,6 +45,8 @@ backup:
   # A PersistentVolumeClaim to mount at /backup.
   claimName: ""
   schedule: "17 2 * * *"
+  # A Job that has not ended by then fails, so that it blocks no later one. The next backup continues its work.
+  deadlineSeconds: 82800
   # A Secret with an admin token under the key "token".
   tokenSecret: ""
   # A Secret with variables such as AWS_ACCESS_KEY_ID, or a ServiceAccount that has a role.

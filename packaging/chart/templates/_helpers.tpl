@@ -41,7 +41,7 @@ imagePullSecrets:
 {{/* Fields of every container. */}}
 {{- define "wisp.containerFields" -}}
 {{- $repository := required "image.repository is not set: push dist/wisp-image-VERSION.tar to a registry that your cluster reads" .Values.image.repository -}}
-image: {{ printf "%s:%v" $repository (default .Chart.AppVersion .Values.image.tag) | quote }}
+image: {{ printf "%s:%s" $repository (default .Chart.AppVersion .Values.image.tag) | quote }}
 terminationMessagePolicy: FallbackToLogsOnError
 securityContext:
   allowPrivilegeEscalation: false

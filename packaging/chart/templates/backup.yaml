@@ -20,6 +20,7 @@ spec:
   jobTemplate:
     spec:
       backoffLimit: 3
+      activeDeadlineSeconds: {{ $backup.deadlineSeconds | default 82800 | int64 }}
       template:
         metadata:
           labels: {{- include "wisp.labels" . | nindent 12 }}

@@ -48,7 +48,12 @@ spec:
         - name: wisp
           {{- include "wisp.containerFields" $ | nindent 10 }}
           args: [registry, serve, --config, /etc/wisp/node/config.toml, --data-dir, /var/lib/wisp/data]
-          env: {{ toJson $node.env }}
+          {{- $env := $node.env | default list }}
+          {{- if not (contains "\"name\":\"TMPDIR\"" (toJson $env)) }}
+          # Large temporary files in an emptyDir would get the pod evicted.
+          {{- $env = append $env (dict "name" "TMPDIR" "value" "/var/lib/wisp") }}
+          {{- end }}
+          env: {{ toJson $env }}
           resources: {{ toJson $node.resources }}
           ports:
             - {name: https, containerPort: 7443}
