@@ -22,10 +22,10 @@ func addRolloutFlags(command *cobra.Command, action protocol.RolloutAction) (rea
 	selector := flags.String("selector", "", selectorUsage)
 	robotsPerSite := flags.Int("robots-per-site", 0, "at most this many robots of each site")
 	robots := flags.StringSlice("robot", nil, "only these robots of the one --site; comma-separated, and may be repeated")
-	pinDuration := flags.Duration("expires", 0, "let the registry unpin the robots after this time (default: never)")
+	pinDuration := addDurationFlag(flags, "expires", 0, "let the registry unpin the robots after this time (default: never)")
 	stages := flags.StringArray("stage", nil,
 		"`SPEC` of a stage that the registry begins by itself: robots-per-site=N, site=NAME, selector=SELECTOR or percent=N; percent=100 completes the rollout (repeatable)")
-	soak := flags.Duration("soak", protocol.DefaultSoakDuration, "how long the robots of each stage must be healthy before the next one")
+	soak := addDurationFlag(flags, "soak", protocol.DefaultSoakDuration, "how long the robots of each stage must be healthy before the next one")
 	var minActivePercent int
 	if action == protocol.RolloutStart {
 		flags.IntVar(&minActivePercent, "min-active-percent", protocol.DefaultMinActivePercent, minActivePercentUsage)

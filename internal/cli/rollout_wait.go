@@ -52,7 +52,7 @@ func newRolloutWaitCommand() *cobra.Command {
 		}))
 	command.Flags().Float64Var(&goal.percent, "percent", 100, "share of robots that must be ready")
 	command.Flags().BoolVar(&goal.isActive, "active", false, "count a robot only once the version is also its active one")
-	command.Flags().DurationVar(&soak, "soak", 0, "also wait until the robots have been active, healthy and in contact for this long; needs a push token")
+	command.Flags().Var((*durationValue)(&soak), "soak", "also wait until the robots have been active, healthy and in contact for this long; needs a push token")
 	command.Flags().BoolVar(&allowsUnchecked, "allow-unchecked", false, "with --soak, "+allowUncheckedUsage)
 	command.Flags().BoolVar(&goal.includesAllStages, "all-stages", false, "also wait until the registry has run all stages of the rollout")
 	command.Flags().DurationVar(&timeout, "timeout", time.Hour, "how long to wait before failing; --soak extends the default")

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -68,12 +67,7 @@ func parseTokenLimits(command *cobra.Command, lifetime string, request *protocol
 		return nil
 	}
 
-	request.Lifetime, err = time.ParseDuration(lifetime)
-	if dayCount, isInDays := strings.CutSuffix(lifetime, "d"); isInDays {
-		var parsed uint64
-		parsed, err = strconv.ParseUint(dayCount, 10, 16)
-		request.Lifetime = time.Duration(parsed) * 24 * time.Hour
-	}
+	request.Lifetime, err = parseDuration(lifetime)
 	if err != nil || request.Lifetime <= 0 {
 		return fmt.Errorf("invalid --expires %q: expected a positive duration such as 12h or 90d", lifetime)
 	}

@@ -91,7 +91,7 @@ func newUplinkSetCommand() *cobra.Command {
 		}
 		change.HeartbeatSeconds = selectIfChanged(command, "heartbeat-interval", int64(heartbeatInterval/time.Second))
 		change.BitsPerSecond = selectIfChanged(command, "mbps", int64(megabitRate*1e6))
-		change.Windows = selectIfChanged(command, "window", append([]string{}, windows...))
+		change.Windows = selectIfChanged(command, "window", splitWindows(windows))
 		change.TimeZone = selectIfChanged(command, "time-zone", timeZone)
 		change.MonthlyBytes = selectIfChanged(command, "monthly-budget", monthlyBytes)
 		change.MaxMeteredBytes = selectIfChanged(command, "max-metered-update", maxMeteredBytes)
@@ -99,7 +99,7 @@ func newUplinkSetCommand() *cobra.Command {
 	})
 	flags := command.Flags()
 	flags.Float64Var(&megabitRate, "mbps", 0, "download rate in Mbit/s; 0 removes the limit")
-	flags.StringSliceVar(&windows, "window", nil, `daily download periods such as 22:00-06:00; "" removes them`)
+	flags.StringArrayVar(&windows, "window", nil, `download period, such as 22:00-06:00 or "Sat,Sun 00:00-24:00"; may be repeated; "" removes all`)
 	flags.StringVar(&timeZone, "time-zone", "UTC", "IANA time zone of the windows")
 	flags.StringVar(&budget, "monthly-budget", "0", "uplink bytes per UTC month, such as 20GB; 0 removes the limit")
 	// This keeps large updates off the metered link. It is off because they wait indefinitely at a site without an unmetered interface.

@@ -31,6 +31,10 @@ func DecodeKeys(content []byte) (keys []Key, err error) {
 	if len(keys) == 0 {
 		return nil, errors.New(`expected a PEM block of type "PUBLIC KEY", found none`)
 	}
+	// pem.Decode skips a malformed block.
+	if blockCount := max(bytes.Count(content, []byte("-BEGIN ")), bytes.Count(content, []byte("-END "))); blockCount != len(keys) {
+		return nil, fmt.Errorf("only %d of the %d PEM blocks are well-formed", len(keys), blockCount)
+	}
 	return keys, nil
 }
 

@@ -69,6 +69,7 @@ func TestInvalidFilesAreRefused(t *testing.T) {
 	for _, content := range [][]byte{
 		nil, statement, pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: ed25519Key}),
 		bytes.ReplaceAll(readFixture(t, "cosign.pub"), []byte("PUBLIC KEY"), []byte("PRIVATE KEY")),
+		append(readFixture(t, "cosign.pub"), bytes.Replace(readFixture(t, "cosign.pub"), []byte("MF"), []byte("M!"), 1)...),
 	} {
 		_, err := publisher.DecodeKeys(content)
 		require.Error(t, err, "%s", content)
