@@ -57,7 +57,7 @@ func (r *removalCheck) checkConnection(ctx context.Context, dialed *connection) 
 
 // isRemoved reports whether some of targets list number as revoked, and none denies that.
 func isRemoved(ctx context.Context, dialed *connection, number int, targets []target) (isListed bool) {
-	ctx, cancel := context.WithTimeout(ctx, dialed.options.config.RemovalQueryTimeout+4*dialed.getRoundTrip())
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
 		revokedNumbers []int
@@ -66,7 +66,7 @@ func isRemoved(ctx context.Context, dialed *connection, number int, targets []ta
 	answers := make(chan answer, len(targets))
 	for _, other := range targets {
 		go func() {
-			numbers, err := dialed.options.queryRevokedNumbers(ctx, other, number)
+			numbers, err := dialed.options.queryRevokedNumbers(ctx, other, number, dialed.getRoundTrip())
 			answers <- answer{numbers, err}
 		}()
 	}
@@ -81,7 +81,17 @@ func isRemoved(ctx context.Context, dialed *connection, number int, targets []ta
 }
 
 // queryRevokedNumbers sends no token. It fails unless a core node attests its numbers, and neither that node nor destination has excludedNumber.
-func (o dialOptions) queryRevokedNumbers(ctx context.Context, destination target, excludedNumber int) ([]int, error) {
+// Each step has its own timeout, which follows the duration of the previous one, because destination may be farther than roundTrip.
+func (o dialOptions) queryRevokedNumbers(ctx context.Context, destination target, excludedNumber int, roundTrip time.Duration) ([]int, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer, stepStartTime := time.AfterFunc(o.config.RemovalQueryTimeout+4*roundTrip, cancel), time.Now()
+	defer timer.Stop()
+	startNextStep := func() {
+		timer.Reset(o.config.RemovalQueryTimeout + 4*max(roundTrip, time.Since(stepStartTime)))
+		stepStartTime = time.Now()
+	}
+
 	verifyNode := o.config.VerifyNode
 	o.config.edgeGuard, o.config.removalCheck = nil, nil
 	o.config.VerifyNode = func(leaf *x509.Certificate) error {
@@ -93,12 +103,18 @@ func (o dialOptions) queryRevokedNumbers(ctx context.Context, destination target
 		}
 		return verifyNode(leaf)
 	}
-	other, err := o.dialConnection(ctx, destination)
+	socket, err := o.dialSocket(ctx, destination)
+	if err != nil {
+		return nil, err
+	}
+	startNextStep()
+	other, err := o.runHandshake(ctx, socket)
 	if err != nil {
 		return nil, err
 	}
 	defer other.close(context.Canceled)
 
+	startNextStep()
 	class, err := other.classifyCredential(ctx, protocol.CredentialQuery{})
 	if err == nil && !class.HasRevokedNumbers {
 		err = errors.New("the node has a revoked key itself")

@@ -57,8 +57,8 @@ func TestRobotsAndCommandsRefuseARemovedNodeOfRelease3(t *testing.T) {
 	waitForImage(cluster.pushFile("two", "app:stable"), robot)
 	stopProcess(t, robot.command)
 
-	// These requests have no token. The other nodes send the pings.
-	startRefusedMachine(t, removed.Endpoint, removedCredentials, protocol.ReturnRevocations.Path, protocol.ClassifyCredential.Path, "/wisp/v1/ping", "/wisp/v1/replicas/ping")
+	// These requests have no token.
+	startRefusedMachine(t, removed.Endpoint, removedCredentials, protocol.ReturnRevocations.Path, protocol.ClassifyCredential.Path)
 	robot.setEndpoints(removed)
 	require.NotEmpty(t, robot.runUntilLogLine("was removed from the registry"))
 	cluster.environment = []string{"XDG_CONFIG_HOME=" + t.TempDir()}
@@ -91,7 +91,9 @@ func startRefusedMachine(t *testing.T, endpoint string, node *credentials.Node, 
 	require.NoError(t, err)
 	machine := &httptest.Server{Listener: listener, TLS: node.NewServerTLSConfig(), EnableHTTP2: true, Config: &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			assert.Contains(t, allowedPaths, request.URL.Path, "the removed machine has received a request")
+			if isFromNode := len(request.TLS.VerifiedChains) > 0; !isFromNode { // Nodes probe a removed one until it answers.
+				assert.Contains(t, allowedPaths, request.URL.Path, "the removed machine has received a request")
+			}
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}), ErrorLog: log.New(io.Discard, "", 0),
 	}}

@@ -234,6 +234,44 @@ func TestCommandWithoutStateLearnsOfARemovalFromItsOtherEndpoints(t *testing.T) 
 	require.False(t, hasSeenToken.Load())
 }
 
+// delayedWriter delays each write.
+type delayedWriter struct {
+	io.Writer
+	delay time.Duration
+}
+
+func (w delayedWriter) Write(data []byte) (int, error) {
+	time.Sleep(w.delay)
+	return w.Writer.Write(data)
+}
+
+func TestCommandWithoutStateLearnsOfARemovalFromADistantNode(t *testing.T) {
+	t.Parallel()
+	const roundTrip, queryTimeout = 3 * time.Second, 5 * time.Second // The query takes two round trips after the TCP handshake.
+	cluster, removed, hasSeenToken := startRemovedMachine(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			if dialed, err := net.Dial("tcp", strings.TrimPrefix(cluster.Endpoints[0], "https://")); err == nil {
+				go func() { _, _ = io.Copy(dialed, accepted); _ = dialed.Close() }()
+				go func() { _, _ = io.Copy(delayedWriter{accepted, roundTrip}, dialed); _ = accepted.Close() }()
+			}
+		}
+	}()
+
+	registry, err := client.New(client.Config{
+		Endpoints: []string{removed, "https://" + listener.Addr().String()}, Token: cluster.AdminToken, Roots: cluster.Roots, IsCommand: true, RemovalQueryTimeout: queryTimeout,
+	})
+	require.NoError(t, err)
+	defer registry.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*roundTrip)
+	defer cancel()
+	_, err = client.Call(ctx, registry, protocol.ListTags, protocol.ListRequest{})
+	require.False(t, hasSeenToken.Load(), err)
+}
+
 func TestCommandWithoutStateLearnsOfARemovalThroughAnEdge(t *testing.T) {
 	t.Parallel()
 	cluster, removed, hasSeenToken := startRemovedMachine(t)
