@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/wisp-registry/wisp/internal/base/durable"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -153,8 +154,27 @@ func (i *identity) writeFile(path string) error {
 		}
 	}
 
-	if err := durable.WriteChecksummed(path, content, 0o600); err != nil {
+	if err := writeIdentityCopy(path, copyPath, content); err != nil {
 		return err
 	}
-	return durable.WriteChecksummed(copyPath, content, 0o600)
+	return writeIdentityCopy(copyPath, path, content)
+}
+
+// writeIdentityCopy overwrites path on a full disk, if otherPath would outlast a crash meanwhile.
+func writeIdentityCopy(path, otherPath string, content []byte) error {
+	err := durable.WriteChecksummed(path, content, 0o600)
+	if err == nil {
+		reserveIdentityGrowth(path)
+	} else if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		if _, otherErr := readIdentity(otherPath); otherErr == nil {
+			return durable.OverwriteChecksummed(path, content)
+		}
+	}
+	return err
+}
+
+// reserveIdentityGrowth allows for several key changes, without which a robot with a full disk would refuse even a rollback.
+func reserveIdentityGrowth(path string) {
+	const growthBytes = 64 << 10
+	_ = durable.ReserveGrowth(path, growthBytes) // The disk may be full already.
 }

@@ -50,6 +50,9 @@ type trustStore struct {
 func newTrustStore(config Config, enrolled *identity) *trustStore {
 	k := &trustStore{config: config, nodeRefusals: make(chan struct{}, 1)}
 	k.current.Store(enrolled)
+	for _, suffix := range []string{"", identityCopySuffix} { // An earlier release may have written the files.
+		reserveIdentityGrowth(getIdentityPath(config.DataDirectory) + suffix)
+	}
 	k.isUnconfirmed.Store(!enrolled.isDuplicate() && enrolled.isDescriptionOutdated(config))
 	k.config.Registry.GetClusterRoots = func() (current, all *x509.CertPool) { return k.current.Load().getClusterRoots() }
 	k.config.Registry.VerifyNode = k.verifyNode

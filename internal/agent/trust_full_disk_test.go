@@ -14,11 +14,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-func TestKnownIssueRobotWithAFullDiskRefusesRecordsAfterAKeyRotation(t *testing.T) {
+func TestRobotWithAFullDiskStoresAKeyRotation(t *testing.T) {
 	t.Parallel()
 	filesystem, nodes, rotated := testenv.CreateLoopFilesystem(t, "8M"), generateTwoNodes(), generateTwoNodes()
 	updatePublicKey, updateKey, _ := ed25519.GenerateKey(nil)
 	nodes.trust.UpdateKey, rotated.trust.Number = updatePublicKey, 1
+	rotated.trust.Authorities = make([]byte, 16<<10) // It needs further blocks.
 	robot, path := nodes.newRobot(), getIdentityPath(filesystem.MountPoint)
 	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 	require.NoError(t, robot.writeFile(path))
@@ -26,7 +27,12 @@ func TestKnownIssueRobotWithAFullDiskRefusesRecordsAfterAKeyRotation(t *testing.
 	trust.mesh, _ = peertest.Start(t, peertest.NewConfig(t, t.Name(), "depot", "picker"))
 
 	filesystem.FillSpace()
-	updateErr := trust.ApplyUpdate(protocol.TrustUpdate{Chain: protocol.TrustChain{protocol.Sign(protocol.Signer{Key: updateKey}, rotated.trust)}})
+	require.NoError(t, trust.ApplyUpdate(protocol.TrustUpdate{Chain: protocol.TrustChain{protocol.Sign(protocol.Signer{Key: updateKey}, rotated.trust)}}))
 	_, err := protocol.Sign(rotated.remaining, protocol.TagRecord{Sequence: 1}).Verify(trust.GetTrust())
-	testenv.ExpectFailure(t, err == nil, err, "after", updateErr)
+	require.NoError(t, err)
+	for _, suffix := range []string{"", identityCopySuffix} {
+		stored, err := readIdentity(path + suffix)
+		require.NoError(t, err)
+		require.Equal(t, 1, stored.Enrollment.Trust.Number)
+	}
 }

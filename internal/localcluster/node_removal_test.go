@@ -145,9 +145,14 @@ func TestClusterOfRelease3GetsOwnKeysWithItsFirstRotation(t *testing.T) {
 	cluster.executable = ""
 	cluster.addNode(directory, "added")
 	cluster.requireFailure("upgrade it first", "keys", "rotate", keysFlag)
-	for _, node := range cluster.Nodes[:3] {
+	for _, node := range cluster.Nodes[:2] {
 		cluster.upgradeNode(node)
 	}
+	cluster.stopNode(cluster.Nodes[2])
+	cluster.requireFailure("upgrade it first", "keys", "rotate", keysFlag)
+	cluster.startNode(cluster.Nodes[2])
+	cluster.waitUntilHealthy()
+	cluster.upgradeNode(cluster.Nodes[2])
 	require.Contains(t, cluster.removeFirstNode(), "the signing key that all nodes of release 3 share")
 	require.True(t, cluster.canSignTags(directory, "node1"))
 

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+
+	"golang.org/x/sys/unix"
 )
 
 // ErrDamaged reports that a file was read without an error, and that its content is wrong.
@@ -87,6 +89,45 @@ func ReadJSON(path string, value any) error {
 // It is for state in formats other than JSON.
 func WriteChecksummed(path string, content []byte, mode fs.FileMode) error {
 	return WriteVerified(path, binaryFormat.addHeader(content), mode)
+}
+
+// OverwriteChecksummed is WriteChecksummed within the blocks of an existing file, for a full disk. A crash can damage the file.
+func OverwriteChecksummed(path string, content []byte) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+
+	content = binaryFormat.addHeader(content)
+	// This fails before any byte has changed, if the blocks do not suffice.
+	if err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, int64(len(content))); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	if info.Size() > int64(len(content)) {
+		if err := file.Truncate(int64(len(content))); err != nil {
+			return err
+		}
+	}
+	return writeAndCompare(file, content)
+}
+
+// ReserveGrowth lets a later OverwriteChecksummed add byteCount bytes to the file at path.
+func ReserveGrowth(path string, byteCount int64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, info.Size()+byteCount)
 }
 
 // ReadChecksummed passes to decode the content that WriteChecksummed or WriteFile stored at path.

@@ -15,7 +15,8 @@ type KeyNumberRecorder func(protocol.KeyNumbers) error
 // keys from its next start, and works with nodes that have not been restarted.
 func (d ClusterDirectory) RotateKeys(status protocol.ClusterStatus, recordNumbers KeyNumberRecorder) error {
 	for _, node := range status.Nodes {
-		if node.State != protocol.NodeUnreachable && node.FormatVersion < metadata.Release4FormatVersion {
+		isUnknown := node.State == protocol.NodeUnreachable && node.FormatVersion == 0 // Release 4 omits it.
+		if !isUnknown && node.FormatVersion < metadata.Release4FormatVersion {
 			return fmt.Errorf("node %s runs an earlier release, which cannot start with a signing key of its own: upgrade it first", node.Name)
 		}
 	}
