@@ -44,7 +44,7 @@ var robotFilters = []robotFilter{
 		func(_ *protocol.RobotStatus, progress protocol.TagProgress) bool { return progress.IsWithheld },
 	},
 	{
-		"selected", "Selected", func(site siteRow) int { return site.Summary.SelectedCount },
+		"selected", "Selected", siteRow.countSelectedRobots,
 		func(_ *protocol.RobotStatus, progress protocol.TagProgress) bool { return progress.IsSelected },
 	},
 	{
@@ -110,7 +110,9 @@ func (p *page) buildRobotTable(robots []protocol.RobotStatus, filter robotFilter
 	for index := range robots {
 		robot := &robots[index]
 		progress, followsTag := robot.FindTag(p.Tag.Tag)
-		if !filter.matchesRobot(robot, progress) || !p.Query.matchesName(robot.Name) {
+		matched := progress
+		matched.IsSelected = progress.IsSelected || (followsTag && !progress.IsPinned && p.isStaged(robot.Site))
+		if !filter.matchesRobot(robot, matched) || !p.Query.matchesName(robot.Name) {
 			continue
 		}
 		if isSelectedForTag := followsTag && filter.Name != allRobotsFilter.Name; isSelectedForTag || len(robot.Tags) == 0 {

@@ -10,9 +10,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// maxBlockerCount limits the robots that the page names as reasons why no soak time counts.
-const maxBlockerCount = 3
-
 type stageRow struct {
 	Number int
 	// State is from protocol.TagEvent.DescribeStage.
@@ -30,9 +27,9 @@ func (p *page) ListStages() (rows []stageRow) {
 	return rows
 }
 
-// ListBlockers returns the first robots that keep soak time from counting.
-func (p *page) ListBlockers() []protocol.BehindRobot {
-	return p.Soak.Blockers[:min(len(p.Soak.Blockers), maxBlockerCount)]
+// CountUnnamedBlockers returns how many robots keep soak time from counting, besides protocol.SoakAssessment.Blockers.
+func (p *page) CountUnnamedBlockers() int {
+	return max(0, p.Soak.RobotCount-p.Soak.HealthyCount-len(p.Soak.Blockers))
 }
 
 // FormatRecipients describes the sites and single robots that get the candidate, such as "1 of its 3 sites and 2 single robots".

@@ -1,11 +1,13 @@
 package dashboard
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/cdproto/emulation"
@@ -74,13 +76,16 @@ func TestPageShowsStagesAndFiltersRobots(t *testing.T) {
 
 	for filter, expected := range map[string]string{
 		"waiting":  `Robots \(2\) .*contact robot-58 .*robot-61 `,
-		"selected": `Robots \(2\) .*contact robot-800 region=eu role=canary .*11507a0e2f5e selected .*robot-808 `,
+		"selected": `Robots \(first 100 of 602.*robot-58 `,
 		"pinned":   `Robots \(1\) .*contact robot-816 .*cba06b5736fa pinned for 1 d 2 h`,
 		"all":      `Robots \(first 100 of 2,400`,
 	} {
-		clickElement(tab, `[id="filter:`+filter+`"]`)
+		// The previous page may still be loading, which invalidates the nodes that clickElement finds.
+		tab.Evaluate(`document.getElementById("filter:` + filter + `").click()`)
 		tab.WaitForText(expected)
 	}
+	server.openPage(tab, "?robots=selected&site=depot-100")
+	tab.WaitForText(`Robots \(1\) .*contact robot-800 region=eu role=canary .*11507a0e2f5e selected `)
 	server.openPage(tab, "?robots=typo")
 	tab.WaitForText("unknown filter")
 }
@@ -187,4 +192,39 @@ func TestPageNamesARolledBackVersion(t *testing.T) {
 	server, tab := startServer(t, fleet), browser.Start(t)
 	server.openPageAs(tab, protocol.ScopeAdmin, "")
 	tab.WaitForText(`rolled back.* 11507a0e2f5e was rolled back to `)
+}
+
+func TestPageCountsAllBlockersAndExplainsARefusedRollback(t *testing.T) {
+	f := newStagedFleet("")
+	f.details.RollbackTarget, f.details.RollbackRefusal, f.details.Soak.HealthyCount = object.Digest{}, "the tag has no earlier version", 500
+	for index := range 5 {
+		f.details.Soak.Blockers = append(f.details.Soak.Blockers, protocol.BehindRobot{Name: fmt.Sprint("robot-", index), Site: "depot-000", Reason: "unchecked"})
+	}
+	server, tab := startServer(t, f), browser.Start(t)
+	server.openPageAs(tab, protocol.ScopeAdmin, "")
+	tab.WaitForText(`No rollback: the tag has no earlier version.*robot-4 at depot-000: unchecked and 97 more`)
+}
+
+// reorderedFleet lists another tag first once hasNewFirstTag is set.
+type reorderedFleet struct {
+	*syntheticFleet
+	hasNewFirstTag atomic.Bool
+}
+
+func (f *reorderedFleet) GetVisibleStatus(ctx context.Context, query protocol.FleetQuery) (protocol.FleetStatus, error) {
+	status, err := f.syntheticFleet.GetVisibleStatus(ctx, query)
+	if f.hasNewFirstTag.Load() {
+		status.Tags = append([]protocol.TagStatus{{Tag: protocol.Reference{Repository: "other", Tag: "stable"}}}, status.Tags...)
+	}
+	return status, err
+}
+
+func TestRefreshKeepsTheTagOfThePage(t *testing.T) {
+	f := &reorderedFleet{syntheticFleet: newSyntheticFleet(3, "")}
+	server, tab := startServer(t, f), browser.Start(t)
+	server.openPage(tab, "")
+	f.hasNewFirstTag.Store(true)
+	tab.Evaluate(triggerRefresh)
+	tab.WaitForText("other:stable")
+	require.Equal(t, "tag:robot:stable", tab.Evaluate(`document.querySelector(".tags [aria-current]").id`))
 }

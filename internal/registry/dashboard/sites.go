@@ -24,9 +24,23 @@ func (p *page) buildSiteRows(sites []protocol.SiteStatus) []siteRow {
 		if !hasOverride {
 			version = event.Version
 		}
-		rows[index] = siteRow{SiteStatus: site, Summary: &summaries[index], Version: version, IsPinned: isPinned, IsStaged: hasOverride && !isPinned}
+		rows[index] = siteRow{SiteStatus: site, Summary: &summaries[index], Version: version, IsPinned: isPinned, IsStaged: p.isStaged(site.Name)}
 	}
 	return rows
+}
+
+// isStaged reports whether the rollout gives its candidate to the whole site.
+func (p *page) isStaged(site string) bool {
+	_, isPinned := p.Tag.Event.Rollout.Pins[site]
+	_, hasOverride := p.Tag.Event.Rollout.FindOverride(site)
+	return hasOverride && !isPinned
+}
+
+func (r siteRow) countSelectedRobots() int {
+	if r.IsStaged {
+		return r.Summary.FollowerCount - r.Summary.PinnedCount
+	}
+	return r.Summary.SelectedCount
 }
 
 // getRank orders the sites that need attention first.

@@ -1,4 +1,6 @@
 const changeTimeoutMilliseconds = 30000;
+// Robots report the result of a change within these times.
+const resultDelaysMilliseconds = [2000, 5000];
 
 // sendChange returns the outcome of a request of the JSON API: "applied", "refused" or "unknown".
 async function sendChange(body, idempotencyKey) {
@@ -37,12 +39,13 @@ function openConfirmation(button) {
     if (outcome === "applied") {
       await refreshPage();
       dialog.close();
+      resultDelaysMilliseconds.forEach((delay) => setTimeout(refreshPage, delay));
       return;
     }
 
     const isUnknown = outcome === "unknown";
     const refusal = isRepetition ? "The repetition was refused" : "The request was refused";
-    result.textContent = isUnknown ? `The change may or may not have been made: ${message}. Trying again cannot make it twice.` : `${refusal}: ${message}.`;
+    result.textContent = isUnknown ? `The change may or may not have been made: ${message}. Trying again cannot make it twice.` : `${refusal}: ${message}. The page now shows the current state.`;
     Object.assign(confirmButton, { textContent: "Try again", disabled: !isUnknown, hidden: !isUnknown });
     Object.assign(cancelButton, { textContent: "Close", disabled: false });
     showDialog(dialog);

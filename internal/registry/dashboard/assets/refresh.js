@@ -9,7 +9,9 @@ const pageURL = location.origin + location.pathname;
 // loadMain returns the current content, or throws an Error with the reason why there is none.
 async function loadMain() {
   const signal = AbortSignal.any([stopped.signal, AbortSignal.timeout(refreshIntervalMilliseconds)]);
-  const response = await fetch(pageURL + location.search, { signal }).catch(() => {
+  const query = new URLSearchParams(location.search);
+  query.set("tag", query.get("tag") || document.querySelector("main").dataset.tag); // The default tag follows the number of followers.
+  const response = await fetch(`${pageURL}?${query}`, { signal }).catch(() => {
     throw new Error("the registry does not answer");
   });
   const page = new DOMParser().parseFromString(await response.text(), "text/html");
