@@ -24,7 +24,7 @@ type admissionState uint8
 const (
 	// statePending is that of a new plan, and of one that no robot needs.
 	statePending admissionState = iota
-	// stateEstimate is that of a successor's plan which is up to date, and only shows what a switch would cost.
+	// stateEstimate is that of a plan which is up to date, but only shows the cost of a successor or of a held download.
 	stateEstimate
 	// stateAdmitted makes all segments of the plan and of its inputs a claim.
 	stateAdmitted
@@ -66,7 +66,7 @@ func (d *download) isAdmitted() bool {
 
 // isRunning reports whether d is to download all of its plan, once that is admitted.
 func (d *download) isRunning() bool {
-	return d.isActive && d.isWhollyNeeded() && !d.isEstimateOnly() && !d.stall.IsPermanent
+	return d.isActive && d.isWhollyNeeded() && !d.isEstimateOnly() && !d.stall.IsPermanent && !d.isAboveMeteredLimit()
 }
 
 // stepAdmissions admits, reviews or replaces the plan of each download.
@@ -229,8 +229,9 @@ func (l *leader) isWorthReviewing(d *download) bool {
 }
 
 // isReplaceable reports whether requesting another plan for d is cheaper than a review, because nothing depends on its plan.
+// The successor of a held plan would need descriptors again.
 func (l *leader) isReplaceable(d *download) bool {
-	return !d.isAdmitted() && !l.isSource(d) && !l.isPlanStarted(d)
+	return !d.isAdmitted() && !d.isAboveMeteredLimit() && !l.isSource(d) && !l.isPlanStarted(d)
 }
 
 func (l *leader) startReview(d *download, claims []protocol.Claim) {

@@ -87,6 +87,7 @@ func (l *leader) updateDownloads() {
 		}
 		l.updateProgress(d)
 	}
+	l.updateMeteredStates()
 	for _, d := range l.downloads {
 		if !d.isRunning() {
 			l.stopPlan(d)
@@ -340,7 +341,7 @@ func (l *leader) findStall(d *download) Stall {
 	switch {
 	case l.policy.HoldReason != "":
 		stall.Reason, stall.IsHold = l.policy.HoldReason, true
-	case l.waitsForUnmeteredUplink(d):
+	case d.isAboveMeteredLimit():
 		stall.Reason, stall.IsHold = describeMeteredHold(l.policy.MaxMeteredBytes), true
 	case !l.isDue(d.retryTime), d.stall.IsPermanent && !l.isDue(d.nextJobTime):
 		stall = d.stall

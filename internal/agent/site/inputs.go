@@ -88,7 +88,8 @@ func (l *leader) isSourceOfRepair(owner *download) bool {
 // listRequiredSegments returns the segments of the plan of owner that the admitted downloads wait for, except paused ones.
 func (l *leader) listRequiredSegments(owner *download) (required protocol.SegmentSet) {
 	for _, d := range l.downloads {
-		if segments := d.listInputSegments(owner.planID); !segments.IsEmpty() && d.isAdmitted() && l.isDue(d.progress.getPauseEndTime()) {
+		segments := d.listInputSegments(owner.planID)
+		if !segments.IsEmpty() && d.isAdmitted() && d.progress.meteredState == withinMeteredLimit && l.isDue(d.progress.getPauseEndTime()) {
 			required = required.Union(segments)
 		}
 	}

@@ -21,8 +21,8 @@ type planProgress struct {
 	isDescriptorRequested map[int]bool
 	// unlogged has the segments that were pushed, or in flight at a reconnection, after which a takeover does not ask their senders.
 	unlogged protocol.SegmentSet
-	// exceedsMeteredLimit reports that omitHeldDemands has held a demand for the plan in this step.
-	exceedsMeteredLimit bool
+	// meteredState is the result of computeMeteredState in this step.
+	meteredState meteredState
 	// priorityBytes is the Credit.Priority of the latest credit.
 	priorityBytes int64
 

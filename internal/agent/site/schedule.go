@@ -35,7 +35,7 @@ func (l *leader) listDemands() (demands []demand) {
 			}
 		}
 		addDemand(l.listRequiredSegments(d), true)
-		if d.isWhollyNeeded() && l.isDue(p.getPauseEndTime()) {
+		if d.isWhollyNeeded() && p.meteredState == withinMeteredLimit && l.isDue(p.getPauseEndTime()) {
 			addDemand(p.state.getAllSegments(), false)
 		}
 	}
@@ -49,11 +49,6 @@ func (l *leader) issueCredits() {
 	l.detectRoaming()
 	l.measureRate()
 	l.withdrawCreditsIfHeld()
-	for _, d := range l.downloads {
-		if d.progress != nil {
-			d.progress.exceedsMeteredLimit = false
-		}
-	}
 	if l.isSlow || l.expectsChallenge() || l.needsHandover() {
 		return
 	}
@@ -63,7 +58,7 @@ func (l *leader) issueCredits() {
 	for _, next := range demands {
 		l.requestDescriptors(next)
 	}
-	demands = l.omitHeldDemands(demands)
+	l.measureMeteredSizes()
 	var totalBytes, unrequestedBytes int64
 	for _, next := range demands {
 		p := next.download.progress

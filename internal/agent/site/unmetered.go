@@ -1,14 +1,6 @@
 package site
 
-import (
-	"fmt"
-	"slices"
-	"time"
-
-	"github.com/dustin/go-humanize"
-
-	"github.com/wisp-registry/wisp/internal/protocol"
-)
+import "time"
 
 const (
 	// unmeteredFailureDelay is how long a robot that has failed as leader is not preferred for its unmetered uplink.
@@ -64,55 +56,4 @@ func (l *leader) needsHandover() bool {
 func (l *leader) handOverLease() {
 	l.preference.handoverTime = l.now + minHandoverInterval
 	l.endLease()
-}
-
-// omitHeldDemands removes the demands that exceed UplinkPolicy.MaxMeteredBytes, and those that may. It requests descriptors
-// until it knows, also of a successor: robots leave a held update only for one that is known to be smaller.
-func (l *leader) omitHeldDemands(demands []demand) []demand {
-	limit := l.policy.MaxMeteredBytes
-	if limit == 0 {
-		return demands
-	}
-	return slices.DeleteFunc(demands, func(next demand) bool {
-		p := next.download.progress
-		missing := next.segments.Intersection(p.listMissing())
-		if p.state.countMaxBytes(missing) <= limit {
-			return false
-		}
-
-		describedBytes, undescribedParts := p.state.measureDescribedParts(missing)
-		if describedBytes > limit {
-			p.exceedsMeteredLimit = true
-		} else {
-			l.fetchDescriptors(next.download, undescribedParts[:min(len(undescribedParts), descriptorLookahead)])
-		}
-		return true
-	})
-}
-
-func (s PlanState) measureDescribedParts(segments protocol.SegmentSet) (describedBytes int64, undescribedParts []int) {
-	for run := range segments.Ranges(s.PartSizes) {
-		if partSize := s.PartSizes[run.Part]; partSize >= 0 {
-			describedBytes += run.CountBytes(partSize)
-		} else {
-			undescribedParts = append(undescribedParts, run.Part)
-		}
-	}
-	return describedBytes, undescribedParts
-}
-
-// waitsForUnmeteredUplink reports whether the plan of d is held, or one that is to yield its inputs.
-func (l *leader) waitsForUnmeteredUplink(d *download) bool {
-	isHeld := func(other *download) bool {
-		return other != nil && other.progress != nil && other.progress.exceedsMeteredLimit
-	}
-	if isHeld(d) {
-		return true
-	}
-	return d.isAdmitted() && d.progress.listMissing().IsEmpty() &&
-		slices.ContainsFunc(l.listPendingInputs(d), func(source protocol.InputSource) bool { return isHeld(l.findOwner(source.Plan)) })
-}
-
-func describeMeteredHold(limit int64) string {
-	return fmt.Sprintf("the update exceeds %s, and waits for a robot with an unmetered uplink", humanize.Bytes(uint64(limit)))
 }

@@ -132,3 +132,44 @@ func TestSuccessorWithManySmallBundlesReplacesAHeldUpdate(t *testing.T) {
 	}
 	require.Equal(t, []object.Digest{secondTarget.Manifest}, decision.Lease.AcceptedManifests)
 }
+
+func TestMeteredLimitCountsTheInputsOfAnUpdate(t *testing.T) {
+	t.Parallel()
+	isHeld := func(limitSegmentCount int) bool {
+		m := newTestLeader([]protocol.Transfer{{Manifest: secondTarget.Manifest, Plan: dependentPlan.getID(), Holders: []string{"a"}}}, newRequester("a", secondTarget))
+		m.HandlePolicy(protocol.UplinkPolicy{MaxMeteredBytes: int64(limitSegmentCount) * segmentSize})
+		m.storePlan(testPlan, 0)
+		m.storePlan(dependentPlan, 0)
+		return len(m.listCreditsUntil(time.Minute)) == 0
+	}
+	ownCount, inputCount := newContent(dependentPlan.files).countSegments(), newContent(dependentPlan.listInputs()).countSegments()
+	require.True(t, isHeld(min(ownCount, inputCount)-1))
+	require.False(t, isHeld(ownCount+inputCount+1))
+	require.True(t, isHeld(ownCount+inputCount/2))
+}
+
+func TestHeldPlanClaimsOnlyItsReceivedSegments(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, newRequester("a", testTarget))
+	m.HandlePolicy(protocol.UplinkPolicy{MaxMeteredBytes: segmentSize})
+	m.supplyPlan(t, m.stepAt(0), testPlan)
+
+	m.View[0].Requests = append(slices.Clone(m.View[0].Requests), site.Request{Target: otherTarget})
+	creations := listOperations[site.CreatePlan](m.stepAt(time.Second))
+	require.Len(t, creations, 1)
+	require.Empty(t, creations[0].Request.Claims)
+}
+
+func TestReleasedPlanIsReviewedAgainstTheUpdatesThatOvertookIt(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, newRequester("a", testTarget))
+	m.HandlePolicy(protocol.UplinkPolicy{MaxMeteredBytes: segmentSize})
+	m.supplyPlan(t, m.stepAt(0), testPlan)
+
+	m.View[0].Manifests = []object.Digest{otherTarget.Manifest}
+	review := m.stepAt(time.Second)
+	require.Len(t, listOperations[site.ReviewPlan](review), 1)
+	m.HandlePolicy(protocol.UplinkPolicy{})
+	require.Zero(t, countCreditedBytes(m.stepAt(time.Minute)))
+	require.Positive(t, countCreditedBytes(m.finishAction(t, review, site.Result{})))
+}
