@@ -64,6 +64,34 @@ type FilePrefix struct {
 	FileIndex int           `cbor:"4,keyasint,omitempty"`
 }
 
+// PlanEstimate states the cost of a plan without the list of its inputs. It is not signed, and only decides whether a site
+// finishes its running update first.
+type PlanEstimate struct {
+	// MaxSize is an upper bound of the plan's missing parts, and InputSize is the total size of its inputs.
+	MaxSize   int64         `cbor:"1,keyasint,omitempty"`
+	InputSize int64         `cbor:"2,keyasint,omitempty"`
+	Sources   []InputSource `cbor:"3,keyasint,omitempty"`
+}
+
+// BuildEstimate returns the estimate of p, whose missing parts have at most maxSize bytes.
+func (p Plan) BuildEstimate(maxSize int64) *PlanEstimate {
+	estimate := &PlanEstimate{MaxSize: maxSize, Sources: p.Inputs.Sources}
+	for _, input := range p.Inputs.Objects {
+		estimate.InputSize += input.Size
+	}
+	return estimate
+}
+
+// FindSourceSegments returns the segments that sources name for planID.
+func FindSourceSegments(sources []InputSource, planID object.Digest) SegmentSet {
+	for _, source := range sources {
+		if source.Plan == planID {
+			return source.Segments
+		}
+	}
+	return nil
+}
+
 // ListImageBases returns p.Bases without the manifest of the inputs.
 func (p Plan) ListImageBases() []object.Digest {
 	if len(p.Inputs.Objects) == 0 || len(p.Bases) == 0 {

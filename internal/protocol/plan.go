@@ -93,6 +93,8 @@ type PlanRequest struct {
 	Current object.Digest `cbor:"41,keyasint,omitzero"`
 	// IsReview asks only whether Current is the answer.
 	IsReview bool `cbor:"43,keyasint,omitempty"`
+	// AllowsEstimate allows a PlanResponse.Estimate. Releases 3 and 4 ignore it.
+	AllowsEstimate bool `cbor:"44,keyasint,omitempty"`
 	// LostInputs selects, by plan and among its PlanInputs.Objects, those that the site could not obtain.
 	LostInputs map[object.Digest]IndexSet `cbor:"42,keyasint,omitempty"`
 	// UplinkSpeed selects the encoding of deferred bundles. Nodes of release 3 ignore it.
@@ -188,6 +190,8 @@ type PlanResponse struct {
 	Parts [][]byte `cbor:"5,keyasint,omitempty"`
 	// Verdict answers a request with IsReview. Its Plan is then the one without Claims.
 	Verdict ReviewVerdict `cbor:"40,keyasint,omitempty"`
+	// Estimate, unless nil, is the only field. It replaces a plan with many inputs.
+	Estimate *PlanEstimate `cbor:"41,keyasint,omitempty"`
 	// PushedSegmentCount is set by the client, from PushedPlan.FirstSegments.
 	PushedSegmentCount int `cbor:"-"`
 }

@@ -30,7 +30,8 @@ type (
 		// PartialBases follow Request.Bases in a PlanContentOnly, if the site has their pages.
 		PartialBases []object.Digest
 	}
-	// CreatePlan requests a plan from the registry and stores it. Its Result has Plan, InlineBytes and PushedSegmentCount.
+	// CreatePlan requests a plan from the registry and stores it. Its Result has Plan, InlineBytes and PushedSegmentCount,
+	// or only Estimate.
 	CreatePlan struct{ Request protocol.PlanRequest }
 	// CopyPlan stores a plan of a peer or of the registry. This robot then copies the segments that its peers have of it.
 	CopyPlan struct{ Plan object.Digest }
@@ -105,11 +106,12 @@ const (
 
 // Result is the end of an Action or an Installation.
 type Result struct {
-	ID      uint64
-	Outcome Outcome
-	Failure string
-	Plan    object.Digest
-	Request protocol.PlanRequest
+	ID       uint64
+	Outcome  Outcome
+	Failure  string
+	Plan     object.Digest
+	Request  protocol.PlanRequest
+	Estimate *protocol.PlanEstimate
 	// InlineBytes is the size of the parts that came with a plan.
 	InlineBytes int64
 	// PushedSegmentCount segments of part 1 are on the uplink, and wait for their credits at this robot.

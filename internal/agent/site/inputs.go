@@ -43,12 +43,7 @@ func (d *download) listInputSegments(planID object.Digest) protocol.SegmentSet {
 
 // findSourceSegments returns the segments of another plan that yield inputs of p.
 func (p *planProgress) findSourceSegments(planID object.Digest) protocol.SegmentSet {
-	for _, source := range p.state.Plan.Inputs.Sources {
-		if source.Plan == planID {
-			return source.Segments
-		}
-	}
-	return nil
+	return protocol.FindSourceSegments(p.state.Plan.Inputs.Sources, planID)
 }
 
 // listPendingInputs returns the sources of the plan of d for whose segments this robot waits. A source that the site has

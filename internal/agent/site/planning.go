@@ -98,7 +98,7 @@ func (l *leader) needsJob(d *download) bool {
 	case d.hasJob:
 		return false
 	case d.planID.IsZero():
-		return d.isWhollyNeeded()
+		return d.isWhollyNeeded() && !l.hasCurrentEstimate(d)
 	case d.isOpen:
 		return d.isAdmitted() && d.lacksInputs() && len(l.listPendingInputs(d)) == 0
 	default:
@@ -178,6 +178,10 @@ func (l *leader) completeCreation(d *download, request protocol.PlanRequest) Cre
 	if request.Mode == protocol.PlanManifestOnly {
 		return CreatePlan{request}
 	}
+	if request.AllowsEstimate = l.allowsEstimate(d); request.AllowsEstimate {
+		d.estimatedPredecessor = l.findDownload(d.predecessor).planID
+	}
+	d.estimate = nil
 	if d.addClaims(&request, l.listClaims(d)); d.planCount == 0 && !d.needsNewPlan {
 		request.Current = findTransfer(l.transfers, d.target.Manifest).Plan
 	}
@@ -274,7 +278,7 @@ func (l *leader) finishJob(d *download, operation any, result Result) {
 	case SearchSite:
 		l.finishSearch(d, result)
 	case CreatePlan:
-		if d.reservedBytes = 0; result.Outcome == Succeeded {
+		if d.reservedBytes, d.estimate = 0, result.Estimate; result.Outcome == Succeeded && d.estimate == nil {
 			l.setPlan(d, result.Plan)
 			d.inlineBytes, d.pushedSegmentCount = result.InlineBytes, result.PushedSegmentCount
 			l.chargePolicy(result.InlineBytes)

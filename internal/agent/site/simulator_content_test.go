@@ -137,6 +137,7 @@ func (p plan) describe() protocol.Plan {
 		addSource(&described, protocol.InputSource{
 			Plan: p.sources[file], Manifest: getTarget(source.image).Manifest, Segments: source.convertContent(newContent(1 << file)),
 		})
+		described.Inputs.Objects = append(described.Inputs.Objects, protocol.InputObject{Size: int64(fileSegmentCounts[file]) * segmentSize})
 	}
 	return described
 }

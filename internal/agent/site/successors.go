@@ -13,6 +13,32 @@ type succession struct {
 	predecessor object.Digest
 	// isAccepted reports that those robots are to switch to the target at once.
 	isAccepted bool
+	// estimate, unless nil, has answered the latest plan request, during which the predecessor had the plan estimatedPredecessor.
+	estimate             *protocol.PlanEstimate
+	estimatedPredecessor object.Digest
+}
+
+// allowsEstimate reports whether d needs only the cost of its plan. The successor of a held download needs exact sizes.
+func (l *leader) allowsEstimate(d *download) bool {
+	current := l.findDownload(d.predecessor)
+	return d.isEstimateOnly() && current != nil && !current.isAboveMeteredLimit()
+}
+
+// hasCurrentEstimate reports whether d needs no plan, because its estimate still applies.
+func (l *leader) hasCurrentEstimate(d *download) bool {
+	return d.estimate != nil && l.allowsEstimate(d) && d.estimatedPredecessor == l.findDownload(d.predecessor).planID && !l.view.hasManifestBesides(d.knownManifests)
+}
+
+// findEstimate returns the cost of the successor d, or nil if that is unknown or outdated.
+func (l *leader) findEstimate(d *download) *protocol.PlanEstimate {
+	switch p := d.progress; {
+	case d.planID.IsZero() && l.hasCurrentEstimate(d):
+		return d.estimate
+	case p == nil || p.admissionState != stateEstimate || p.state.Plan.Mode == protocol.PlanManifestOnly:
+		return nil
+	default:
+		return p.state.Plan.BuildEstimate(p.state.countMaxBytes(p.listMissing()))
+	}
 }
 
 // isEstimateOnly reports whether d only finds out what its target would cost.
@@ -26,7 +52,9 @@ func (l *leader) stepSuccessors() {
 	for _, d := range l.downloads {
 		if d.isActive && d.isEstimateOnly() && l.shouldSwitch(d) {
 			d.isAccepted, l.findDownload(d.predecessor).isSuperseded = true, true
-			l.stepAdmission(d)
+			if d.progress != nil {
+				l.stepAdmission(d)
+			}
 		}
 	}
 
@@ -69,15 +97,19 @@ func (v View) listSuccessors(predecessor object.Digest) (manifests []object.Dige
 // shouldSwitch reports whether the robots that install the predecessor of d should cancel that. Switching to every
 // new version would never finish if builds arrive faster than the uplink carries them.
 func (l *leader) shouldSwitch(d *download) bool {
-	p, current := d.progress, l.findDownload(d.predecessor)
-	if p == nil || p.admissionState != stateEstimate || p.state.Plan.Mode == protocol.PlanManifestOnly || current == nil || current.progress == nil {
+	estimate, current := l.findEstimate(d), l.findDownload(d.predecessor)
+	if estimate == nil || current == nil || current.progress == nil {
 		return false
 	}
 
 	remaining := current.progress.listMissing()
-	shared := d.listInputSegments(current.planID).Difference(recipeSegments)
+	shared := protocol.FindSourceSegments(estimate.Sources, current.planID).Difference(recipeSegments)
 	skippedBytes := estimateBytes(current.progress.state, remaining.Difference(shared))
-	if current.failureCount >= maxVersionFailureCount || p.state.countMaxBytes(p.listMissing()) <= skippedBytes {
+	if current.failureCount >= maxVersionFailureCount || estimate.MaxSize <= skippedBytes {
+		return true
+	}
+	// Few files can need most segments of the running plan. Once that has stopped, a review has those files sent directly.
+	if remainingBytes := estimateBytes(current.progress.state, remaining); remainingBytes >= WindowSize && estimate.MaxSize+estimate.InputSize <= remainingBytes/2 {
 		return true
 	}
 

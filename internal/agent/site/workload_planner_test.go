@@ -17,6 +17,9 @@ const (
 	deltasPerSegment, minBundleCount = 32, 8
 )
 
+// maxEstimateInputCount is lower than the registry's, because the builds of a workload have few files.
+const maxEstimateInputCount = 20
+
 // buildFile is one revision of a file. Any other revision of its name is a good delta base.
 type buildFile struct{ name, size, revision int }
 
@@ -130,6 +133,9 @@ func (p *planner) buildPlan(request protocol.PlanRequest, found map[buildFile]bo
 	p.addBundle(created, deltas, (len(deltas)+deltasPerSegment-1)/deltasPerSegment)
 	p.addWholeFiles(created, whole)
 	created.ID = computeID(created.Plan, deltas, whole, inputs)
+	for _, input := range inputs {
+		created.Inputs.Objects = append(created.Inputs.Objects, protocol.InputObject{Size: int64(input.length) * segmentSize})
+	}
 	p.plans[created.ID] = created
 	return created
 }

@@ -381,6 +381,10 @@ func (w *workload) performMemberAction(r *workloadRobot, action site.Action) {
 			created := w.createPlan(operation.Request, found)
 			w.tracef("plan %.4s of %.4s has %d files in %d bundles, and %d inputs from %s",
 				created.ID.Hex(), created.Manifest.Hex(), len(created.files), len(created.bundles), len(created.inputs), created.describeSources())
+			if operation.Request.AllowsEstimate && created.ID != operation.Request.Current && len(created.inputs) > maxEstimateInputCount {
+				result.Estimate = created.BuildEstimate(created.OutputSize)
+				return
+			}
 			w.storePlan(r, created)
 			result.Plan = created.ID
 		})

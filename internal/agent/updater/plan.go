@@ -29,7 +29,7 @@ func (d *download) createPlan(ctx context.Context, request protocol.PlanRequest,
 		return err
 	}
 	response, err := d.requestPlan(ctx, request)
-	if err != nil {
+	if result.Estimate = response.Estimate; err != nil || response.Estimate != nil {
 		return err
 	}
 

@@ -31,6 +31,7 @@ func (d *download) requestPlan(ctx context.Context, request protocol.PlanRequest
 		return response, err
 	}
 
+	request.AllowsEstimate = false // The responses are compared by their recipes.
 	described, err := d.describeBase(ctx, request, response)
 	for _, candidate := range described {
 		outlineSize := int64(len(candidate.Base.Outline))

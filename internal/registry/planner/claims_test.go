@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -327,4 +328,35 @@ func TestReceivedFileIsABaseOfACopyWithManyInsertions(t *testing.T) {
 	s.bundleBytes = 0
 	s.installPlan(s.requestPlan(f.pushContents(fileContents{"library": shared, "map": bytes.Join(slices.Collect(slices.Chunk(content, 2000)), []byte("edit"))})))
 	require.Less(t, s.bundleBytes, len(content)/10)
+}
+
+func TestEstimateReplacesOnlyAPlanWithManyInputs(t *testing.T) {
+	f := startFixture(t, 1)
+	const fileCount, fileSize, maxResponseSize = 500, 500, 300
+	files, running, claim := f.startLargeDownload(fileCount, fileSize)
+	files["version"], claim.IsRecent = []byte("2"), true
+	request := f.pushContents(files)
+	request.AllowsEstimate = true
+	require.Nil(t, servertest.CallRoute(t, f.registry, protocol.CreatePlan, request).Estimate)
+
+	request.Claims = []protocol.Claim{claim}
+	response := servertest.CallRoute(t, f.registry, protocol.CreatePlan, request)
+	require.Less(t, len(protocol.Marshal(response)), maxResponseSize)
+	require.EqualValues(t, fileCount*fileSize, response.Estimate.InputSize)
+	require.Less(t, response.Estimate.MaxSize, int64(fileCount*fileSize/10))
+	require.NotEmpty(t, protocol.FindSourceSegments(response.Estimate.Sources, running.ID))
+}
+
+// startLargeDownload returns files of fileSize bytes, and the claim of a site that is going to download them.
+func (f fixture) startLargeDownload(fileCount, fileSize int) (fileContents, *receivedPlan, protocol.Claim) {
+	files := fileContents{}
+	for index := range fileCount {
+		files[fmt.Sprintf("file%04d", index)] = testenv.GenerateContent(index, fileSize)
+	}
+	plan := (&siteModel{fixture: f, plans: map[object.Digest]*receivedPlan{}}).requestPlan(f.pushContents(files))
+	claim := protocol.Claim{Plan: plan.ID}
+	for index, size := range plan.listPartSizes()[1:] {
+		claim.Scheduled = claim.Scheduled.Union(protocol.NewSegmentSet(protocol.SegmentRange{Part: index + 1, SegmentCount: protocol.CountSegments(size)}, size))
+	}
+	return files, plan, claim
 }

@@ -51,20 +51,6 @@ func TestKnownIssueManifestOnlyPlanOmitsADeltaBase(t *testing.T) {
 	testenv.ExpectFailure(t, slices.Contains(listBases(protocol.PlanManifestOnly), oldest), "the leader does not learn which image has the base")
 }
 
-// startLargeDownload returns files of fileSize bytes, and the claim of a site that is going to download them.
-func (f fixture) startLargeDownload(fileCount, fileSize int) (fileContents, *receivedPlan, protocol.Claim) {
-	files := fileContents{}
-	for index := range fileCount {
-		files[fmt.Sprintf("file%04d", index)] = testenv.GenerateContent(index, fileSize)
-	}
-	plan := (&siteModel{fixture: f, plans: map[object.Digest]*receivedPlan{}}).requestPlan(f.pushContents(files))
-	claim := protocol.Claim{Plan: plan.ID}
-	for index, size := range plan.listPartSizes()[1:] {
-		claim.Scheduled = claim.Scheduled.Union(protocol.NewSegmentSet(protocol.SegmentRange{Part: index + 1, SegmentCount: protocol.CountSegments(size)}, size))
-	}
-	return files, plan, claim
-}
-
 func TestKnownIssueSmallUpdateWaitsForTheBundlesOfALargeOne(t *testing.T) {
 	f := startFixture(t, 1)
 	const fileCount, fileSize, stride = 200, 10_000, 10
@@ -86,7 +72,7 @@ func TestKnownIssueSmallUpdateWaitsForTheBundlesOfALargeOne(t *testing.T) {
 	testenv.ExpectFailure(t, awaitedBytes <= int64(4*len(shared)*fileSize), "an update of", len(shared)*fileSize, "bytes waits for", awaitedBytes)
 }
 
-func TestKnownIssueBuildDuringADownloadListsEveryFile(t *testing.T) {
+func TestKnownIssueSecondTagDuringADownloadListsEverySharedFile(t *testing.T) {
 	f := startFixture(t, 1)
 	const fileCount = 500
 	files, _, claim := f.startLargeDownload(fileCount, 500)

@@ -91,6 +91,9 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, 
 		response.Recipe, err = s.signDescriptor(ctx, plain.result, plain.stored.Plan.ID, 0)
 		return response, err
 	}
+	if plan := computed.stored.Plan; request.AllowsEstimate && !isKept && len(plan.Inputs.Objects) > maxEstimateInputCount {
+		return protocol.PlanResponse{Estimate: plan.BuildEstimate(plan.OutputSize + computed.result.Part.Size)}, nil
+	}
 	var stored *storedPlan
 	if isKept {
 		stored, err = s.loadPlan(ctx, request.Current)
@@ -186,7 +189,7 @@ func (s *Service) resolveVersion(ctx context.Context, reference protocol.Referen
 // newPlanJob removes from request what does not affect its plan, so that sites with different histories share one.
 func (s *Service) newPlanJob(ctx context.Context, request protocol.PlanRequest) (_ job, err error) {
 	request.InlineBytes, request.Claims, request.Current, request.IsReview, request.LostInputs = 0, nil, object.Digest{}, false, nil
-	request.UplinkSpeed = protocol.UplinkUnmeasured
+	request.UplinkSpeed, request.AllowsEstimate = protocol.UplinkUnmeasured, false
 	request.Epoch, request.Repository, request.Version, request.Codecs = 0, "", object.Digest{}, protocol.ListCodecIDs(selectCodecs(request.Codecs))
 	if len(request.Bases) > 1 && request.Base == nil {
 		request.Bases, err = s.selectRequestBases(ctx, request)

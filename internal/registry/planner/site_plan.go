@@ -11,8 +11,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/recipe"
 )
 
-// inputObjectSize is what an input adds to a signed plan.
-const inputObjectSize = 40
+const (
+	// inputObjectSize is what an input adds to a signed plan.
+	inputObjectSize = 40
+	// maxEstimateInputCount inputs are listed although the request allows an estimate, which saves a round trip after a switch.
+	maxEstimateInputCount = 8 << 10 / inputObjectSize
+)
 
 // computedPlan is a plan with the job and the record from which it comes.
 type computedPlan struct {
