@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -186,6 +187,32 @@ func TestRolloutCompletesWithoutADownloadWhileTheCanaryIsOff(t *testing.T) {
 			require.Less(t, s.uplinkBytes.Load(), int64(maxCompletionBytes))
 		})
 	}
+}
+
+func TestRolloutAfterARolledBackCandidateCompletesWithoutADownloadWhileTheCanaryIsOff(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	robots := s.startAgents(3)
+	canary, others := robots[2], robots[:2]
+	fixedBuild := fileSizes{"fix": 100}
+	maps.Copy(fixedBuild, secondBuild)
+	first, second := s.pushImage(followedTag, firstBuild), s.pushImage("app:candidate", secondBuild)
+	s.requireImage(followedTag, first, firstBuild, robots...)
+	s.runAdmin("robot", "label", canary.getStatus().Name, "--site", "depot", "ring=canary")
+	s.requireVersionAt(s.changeRollout("start", "app:candidate", followedTag, "--selector", "ring=canary"), second, canary)
+	s.requireVersionAt(s.changeRollout("rollback", followedTag), first, robots...)
+	fixed := s.pushImage("app:candidate", fixedBuild)
+	s.requireVersionAt(s.changeRollout("start", "app:candidate", followedTag, "--selector", "ring=canary"), fixed, canary)
+	s.runAdmin("rollout", "wait", followedTag)
+
+	canary.stopAgent(syscall.SIGKILL)
+	s.waitUntil("another robot leads", func() bool {
+		return slices.ContainsFunc(others, func(r *testRobot) bool { status := r.getStatus(); return status.IsSiteLeader && status.PeerCount == 1 })
+	})
+	s.uplinkBytes.Store(0)
+	s.changeRollout("expand", followedTag, "--percent", "100")
+	s.requireImage(followedTag, fixed, fixedBuild, others...)
+	require.Less(t, s.uplinkBytes.Load(), int64(maxCompletionBytes))
 }
 
 func TestKnownIssuePinOfOneRobotKeepsAnArchiveFromMovingTheTagOfAnother(t *testing.T) {

@@ -77,9 +77,16 @@ func (u *Updater) describeRemainingParts(ctx context.Context, manifest object.Di
 	return addedBytes
 }
 
+// listCachedPlans returns the cancelled plans, and then those of ended overrides, whose files another robot has.
+func (u *Updater) listCachedPlans() []site.Plan {
+	snapshot := u.coordinator.Snapshot()
+	_, retained := u.partitionFinishedPlans(snapshot)
+	return slices.Concat(snapshot.View.ListCancelledPlans(), retained)
+}
+
 // evictPlansBelowMinFree leaves the configured free space to other programs.
 func (u *Updater) evictPlansBelowMinFree() {
-	u.evictWhile(u.coordinator.Snapshot().View.ListCancelledPlans(), "--min-free", func([]site.Plan) bool {
+	u.evictWhile(u.listCachedPlans(), "--min-free", func([]site.Plan) bool {
 		return isDiskFull(u.store.CheckSpace(store.SpaceRequest{IgnoresReservations: true}))
 	})
 }
@@ -100,5 +107,5 @@ func (u *Updater) evictPlansBeyondBudget() {
 
 // RemoveCancelledPlans deletes the plans that no robot requests.
 func (u *Updater) RemoveCancelledPlans() {
-	u.evictWhile(u.coordinator.Snapshot().View.ListCancelledPlans(), "prune", acceptAll)
+	u.evictWhile(u.listCachedPlans(), "prune", acceptAll)
 }

@@ -86,6 +86,7 @@ type Updater struct {
 	// inventoryMutex orders the reads of the store with their publication.
 	inventoryMutex sync.Mutex
 	partialImages  partialImages
+	candidates     candidateList
 
 	// downloadedBytes counts the stored segments from the registry, and repeatedBytes a subset of them.
 	downloadedBytes, repeatedBytes atomic.Int64
@@ -111,6 +112,7 @@ func New(ctx context.Context, config Config) (*Updater, error) {
 	if err == nil {
 		u.recordUnknownRequests()
 		u.loadPartialImages()
+		u.loadCandidates()
 	}
 	return u, err
 }
@@ -247,13 +249,19 @@ func convertImage(image store.Image) (site.Image, error) {
 func (u *Updater) watchPlans(ctx context.Context) {
 	for notify.Sleep(ctx, planRemovalInterval) == nil {
 		// Sleep reports the end of ctx.
-		_, _ = u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool { return len(listObsoletePlans(snapshot)) > 0 })
+		_, _ = u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool {
+			_, isChanged := u.computeCandidates(snapshot)
+			obsolete, _ := u.partitionFinishedPlans(snapshot)
+			return isChanged || len(obsolete) > 0
+		})
+		u.saveCandidates(u.coordinator.Snapshot())
 		u.removeObsoletePlans()
 	}
 }
 
 func (u *Updater) removeObsoletePlans() {
-	for _, plan := range listObsoletePlans(u.coordinator.Snapshot()) {
+	obsolete, _ := u.partitionFinishedPlans(u.coordinator.Snapshot())
+	for _, plan := range obsolete {
 		u.removePlan(plan.ID)
 	}
 }
