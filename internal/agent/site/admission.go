@@ -142,6 +142,9 @@ func (l *leader) stepAdmission(d *download) {
 	if !d.isAdmitted() && d.isRunning() && l.isRecordedPlan(p.state.Plan) {
 		l.continuePlan(d, claims)
 	}
+	if !d.isAdmitted() && d.isRunning() && d.isResumed && !slices.ContainsFunc(l.downloads, l.isLoadingRecordedPlan) {
+		l.continueReplacement(d, claims)
+	}
 
 	if !d.isReviewing && l.hasNewPartialBase(d) {
 		p.needsReview = true
@@ -183,6 +186,20 @@ func (l *leader) continuePlan(d *download, claims []protocol.Claim) {
 		}
 	}
 	l.admitPlan(d)
+}
+
+// continueReplacement admits a resumed plan if its only new claims are those of the plans that it has replaced on this robot, against
+// which the registry has computed it. Its review then pauses it for at most maxReviewPause, like that of a running plan.
+func (l *leader) continueReplacement(d *download, claims []protocol.Claim) {
+	self := l.view[0]
+	isReplaced := func(claim protocol.Claim) bool {
+		sequence := self.getPlanSequence(claim.Plan)
+		return sequence != 0 && sequence < self.getPlanSequence(d.planID) && l.plans[claim.Plan].Plan.Manifest == d.target.Manifest && claim.Scheduled.IsEmpty()
+	}
+	hasOtherChange := l.view.hasManifestBesides(d.knownManifests) || l.hasWithdrawnClaim(d, claims) || l.hasNewPartialBase(d) || d.progress.needsReview
+	if !hasOtherChange && l.hasNewClaim(d, claims) && !l.hasNewClaim(d, slices.DeleteFunc(slices.Clone(claims), isReplaced)) && l.isPlanStarted(d) {
+		l.admitPlan(d)
+	}
 }
 
 // admitPlan tells the other admitted plans that they have nothing in common with what d schedules.

@@ -188,10 +188,14 @@ func (l *leader) completeCreation(d *download, request protocol.PlanRequest) Cre
 	return CreatePlan{request}
 }
 
-// selectStoredPlan returns the plan that the lease records, or else the last one that a robot stores, or zero.
+// selectStoredPlan returns the plan that the lease records, or else the newest started one of this robot, or else any that a robot
+// stores, or zero.
 func (l *leader) selectStoredPlan(d *download) (planID object.Digest) {
-	recordedPlan := findTransfer(l.transfers, d.target.Manifest).Plan
-	for _, plan := range l.view.ListPlans(d.target.Manifest) {
+	recordedPlan, plans := findTransfer(l.transfers, d.target.Manifest).Plan, l.view.ListPlans(d.target.Manifest)
+	slices.SortStableFunc(plans, func(left, right Plan) int {
+		return cmp.Or(cmp.Compare(left.Mode, right.Mode), cmp.Compare(l.view[0].getPlanSequence(left.ID), l.view[0].getPlanSequence(right.ID)))
+	})
+	for _, plan := range plans {
 		if plan.ID == recordedPlan {
 			return plan.ID
 		} else if plan.ID != d.discardedPlan && !d.needsNewPlan {

@@ -235,6 +235,16 @@ func (m Member) hasPlan(planID object.Digest) bool {
 	return slices.ContainsFunc(m.Plans, func(plan Plan) bool { return plan.ID == planID })
 }
 
+// getPlanSequence returns zero if m lacks the plan.
+func (m Member) getPlanSequence(planID object.Digest) int64 {
+	for _, plan := range m.Plans {
+		if plan.ID == planID {
+			return plan.Sequence
+		}
+	}
+	return 0
+}
+
 func (m Member) hasPlanFor(manifest object.Digest) bool {
 	return slices.ContainsFunc(m.Plans, func(plan Plan) bool { return plan.Manifest == manifest })
 }

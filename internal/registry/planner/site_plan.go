@@ -56,7 +56,9 @@ func (s *Service) applyClaims(ctx context.Context, request protocol.PlanRequest,
 	case protocol.UplinkUnmeasured:
 	}
 
-	claims := slices.DeleteFunc(slices.Clone(request.Claims), func(claim protocol.Claim) bool { return claim.Plan == request.Current })
+	claims := slices.DeleteFunc(slices.Clone(request.Claims), func(claim protocol.Claim) bool {
+		return claim.Plan == request.Current || s.isCoveredVariant(ctx, site, current, claim)
+	})
 	inputs, err := s.selectInputs(ctx, plain.stored, site, claims)
 	if err != nil || (current != nil && len(inputs) == 0 && isUpToDate(current, plain.stored)) {
 		return plain, err == nil, err

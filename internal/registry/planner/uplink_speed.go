@@ -65,3 +65,23 @@ func hasMuchLeft(current *storedPlan, site siteContent, choice bundleChoice) boo
 	}
 	return chosenSize > restSize/minRestDivisor
 }
+
+// isCoveredVariant reports whether claim names another variant of the parent of current, and only segments that site has of current
+// too. current may be nil. Inputs from such a claim save nothing, and the deltas against them take minutes to compute.
+func (s *Service) isCoveredVariant(ctx context.Context, site siteContent, current *storedPlan, claim protocol.Claim) bool {
+	if current == nil {
+		return false
+	}
+	claimed, err := s.loadVisiblePlan(ctx, claim.Plan) // selectInputs reports a transient error.
+	if err != nil || claimed.getParent().Plan.ID != current.getParent().Plan.ID {
+		return false
+	}
+	currentClaim, _ := site.findClaim(current.Plan.ID)
+	currentCounts := countClaimedSegments(current, currentClaim.ListSegments())
+	for index, count := range countClaimedSegments(claimed, claim.ListSegments()) {
+		if count > currentCounts[index] {
+			return false
+		}
+	}
+	return true
+}

@@ -80,4 +80,9 @@ func TestEncodingFollowsTheUplinkSpeedAndKeepsBegunBundles(t *testing.T) {
 	request.Claims = append(request.Claims, protocol.Claim{Plan: quick.ID, Received: protocol.NewPartSet(1, lastIndex)})
 	require.Equal(t, protocol.VerdictKeep, reviewPlan(quick, protocol.UplinkFast))
 	require.Equal(t, protocol.VerdictReplace, reviewPlan(quick, protocol.UplinkSlow))
+
+	// A restarted pull has not measured its uplink yet.
+	artifactCount := f.countArtifacts()
+	require.Equal(t, protocol.VerdictKeep, reviewPlan(quick, protocol.UplinkUnmeasured))
+	require.Equal(t, artifactCount, f.countArtifacts(), "the review has computed a plan with inputs")
 }
