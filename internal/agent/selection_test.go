@@ -190,7 +190,6 @@ func TestRolloutCompletesWithoutADownloadWhileTheCanaryIsOff(t *testing.T) {
 }
 
 func TestRolloutAfterARolledBackCandidateCompletesWithoutADownloadWhileTheCanaryIsOff(t *testing.T) {
-	t.Parallel()
 	s := startSite(t)
 	robots := s.startAgents(3)
 	canary, others := robots[2], robots[:2]
