@@ -13,15 +13,29 @@ import (
 )
 
 func TestRobotThatWasOfflineDuringManyWithdrawalsReturnsToAVersionThatIsNotWithdrawn(t *testing.T) {
+	requireFallbackAfterMissedWithdrawals(startSite(t), func(*testRobot) []string { return nil })
+}
+
+func TestRobotWithoutAnUplinkReadsMissedWithdrawalsThroughItsLeader(t *testing.T) {
 	s := startSite(t)
+	requireFallbackAfterMissedWithdrawals(s, func(robot *testRobot) []string {
+		robot.isUplinkDown.Store(true)
+		leader := s.newRobot().startAgent("--follow", followedTag)
+		s.waitUntil("the other robot leads", func() bool { return leader.getStatus().IsSiteLeader })
+		return []string{leader.formatPeersFlag()}
+	})
+}
+
+// requireFallbackAfterMissedWithdrawals calls prepareRestart, which returns further arguments, before the robot starts again.
+func requireFallbackAfterMissedWithdrawals(s *testSite, prepareRestart func(*testRobot) []string) {
 	failurePath := filepath.Join(s.TempDir(), "failure")
 	hook, waitForLog := s.newHookLog()
 	arguments := []string{"--follow", followedTag, "--on-activate", hook, "--health-check", "! grep -qs $WISP_DIGEST " + failurePath, "--hook-timeout", "1s"}
 	robot := s.newRobot().startAgent(arguments...)
 	first := s.pushImage(followedTag, fileSizes{"first": 100})
-	require.Empty(t, robot.waitForActivationResult(first))
+	require.Empty(s, robot.waitForActivationResult(first))
 	second := s.pushImage(followedTag, fileSizes{"second": 100})
-	require.Empty(t, robot.waitForActivationResult(second))
+	require.Empty(s, robot.waitForActivationResult(second))
 	robot.stopAgent(syscall.SIGTERM)
 
 	for index := range protocol.MaxListedWithdrawalCount { // They displace the second version from the record's list.
@@ -29,8 +43,8 @@ func TestRobotThatWasOfflineDuringManyWithdrawalsReturnsToAVersionThatIsNotWithd
 	}
 	s.moveTag(first)
 	failing := s.pushImage(followedTag, fileSizes{"failing": 100})
-	require.NoError(t, os.WriteFile(failurePath, []byte(failing.String()), 0o600))
+	require.NoError(s, os.WriteFile(failurePath, []byte(failing.String()), 0o600))
 
-	robot.startAgent(arguments...)
+	robot.startAgent(append(arguments, prepareRestart(robot)...)...)
 	waitForLog(first, second, failing, first)
 }

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"bytes"
+	"errors"
 	"strings"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -20,13 +22,40 @@ type WithdrawalQuery struct {
 	Versions []object.Digest `cbor:"2,keyasint"`
 	// RobotKey, unless zero, asks for one robot of the site.
 	RobotKey RobotKey `cbor:"60,keyasint,omitempty"`
+	// NeedsProof requests WithdrawalResult.Proof, for a query that a site leader relays. Releases 3 and 4 ignore it.
+	NeedsProof bool `cbor:"61,keyasint,omitempty"`
 }
 
 // WithdrawalResult has those versions of a query that are withdrawn from Site, whose record has Sequence.
 type WithdrawalResult struct {
-	Site      string          `cbor:"1,keyasint,omitempty"`
-	Sequence  uint64          `cbor:"2,keyasint"`
-	Withdrawn []object.Digest `cbor:"3,keyasint,omitempty"`
+	Site      string                   `cbor:"1,keyasint,omitempty"`
+	Sequence  uint64                   `cbor:"2,keyasint"`
+	Withdrawn []object.Digest          `cbor:"3,keyasint,omitempty"`
+	Proof     *Signed[WithdrawalProof] `cbor:"4,keyasint,omitempty"`
+}
+
+// WithdrawalProof is a query with its result, which has no Proof.
+type WithdrawalProof struct {
+	Query  WithdrawalQuery  `cbor:"1,keyasint"`
+	Result WithdrawalResult `cbor:"2,keyasint"`
+}
+
+// SignatureDomain implements Signable.
+func (WithdrawalProof) SignatureDomain() string { return "wisp.withdrawals.v1" }
+
+// VerifyProof returns the result that the registry has signed for query.
+func (r WithdrawalResult) VerifyProof(query WithdrawalQuery, trust TrustSource) (WithdrawalResult, error) {
+	if r.Proof == nil {
+		return WithdrawalResult{}, errors.New("the result has no proof, as from a node of release 4")
+	}
+	proof, err := r.Proof.Verify(trust)
+	if err == nil && !bytes.Equal(Marshal(proof.Query), Marshal(query)) {
+		err = errors.New("the proof is for another query")
+	}
+	if err != nil {
+		return WithdrawalResult{}, err
+	}
+	return proof.Result, nil
 }
 
 const (

@@ -131,6 +131,7 @@ func New(config Config) (*Coordinator, error) {
 		c.self.Name = config.Mesh.Name()
 		peer.Handle(config.Mesh, permitRoute, c.servePermit)
 		peer.Handle(config.Mesh, resolveRoute, c.serveResolve)
+		peer.Handle(config.Mesh, withdrawalsRoute, c.readWithdrawals)
 		peer.Handle(config.Mesh, storedSignaturesRoute, c.serveStoredSignatures)
 		peer.Handle(config.Mesh, registrySignaturesRoute, c.serveRegistrySignatures)
 	}

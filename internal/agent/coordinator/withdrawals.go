@@ -8,12 +8,16 @@ import (
 	"maps"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // maxWithdrawalRetryInterval keeps the traffic negligible while only nodes of release 3 answer.
 const maxWithdrawalRetryInterval = 15 * time.Minute
+
+// withdrawalsRoute asks the site leader for protocol.FindWithdrawals. Releases 3 and 4 lack it.
+var withdrawalsRoute = protocol.NewRoute[protocol.WithdrawalQuery, protocol.WithdrawalResult]("site/withdrawals", "")
 
 // confirmWithdrawals asks the registry about the images whose withdrawal this robot may have missed, until ctx ends.
 // It sends nothing unless a record omits a withdrawal from after the robot's previous record, or is the first after a loss of writes.
@@ -66,11 +70,36 @@ func (c *Coordinator) queryWithdrawals(ctx context.Context) error {
 }
 
 func (c *Coordinator) queryTagWithdrawals(ctx context.Context, query protocol.WithdrawalQuery) error {
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
-	result, err := client.Call(ctx, cmp.Or(c.config.SiteRegistry, c.config.Registry), protocol.FindWithdrawals, query)
+	result, err := c.readWithdrawals(ctx, query)
+	view := c.Snapshot().View
+	if leader, found := view.FindLeader(); err != nil && !IsRefusal(err) && found && leader.Name != view[0].Name {
+		var relayErr error
+		if result, relayErr = c.readWithdrawalsThroughLeader(ctx, leader.Name, query); relayErr == nil {
+			err = nil
+		} else {
+			err = errors.Join(err, fmt.Errorf("through site leader %s: %w", leader.Name, relayErr))
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("read the withdrawals of %s: %w", query.Tag, err)
 	}
 	return c.config.Store.ConfirmWithdrawals(query.Tag.String(), query.Versions, result)
+}
+
+func (c *Coordinator) readWithdrawals(ctx context.Context, query protocol.WithdrawalQuery) (protocol.WithdrawalResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	return client.Call(ctx, cmp.Or(c.config.SiteRegistry, c.config.Registry), protocol.FindWithdrawals, query)
+}
+
+// readWithdrawalsThroughLeader accepts only a signed result, so that no peer can release a withdrawn version.
+func (c *Coordinator) readWithdrawalsThroughLeader(ctx context.Context, leaderName string, query protocol.WithdrawalQuery) (protocol.WithdrawalResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	query.NeedsProof = true
+	result, err := peer.Call(ctx, c.config.Mesh, leaderName, withdrawalsRoute, query)
+	if err != nil {
+		return protocol.WithdrawalResult{}, err
+	}
+	return result.VerifyProof(query, c.config.Trust)
 }

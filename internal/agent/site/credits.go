@@ -319,6 +319,12 @@ func (l *leader) postponeYield() {
 	}
 }
 
+// handleTransportChange discards the measurement of UDP or TCP. Another leader would begin with the transport that was slow.
+func (l *leader) handleTransportChange() {
+	l.isSlow = false
+	l.restartMeasurement()
+}
+
 func (l *leader) restartMeasurement() {
 	l.measurementTime, l.measurementBytes, l.measurementNodeBytes = l.now, l.receivedBytes, l.nodeLimitedBytes
 }

@@ -172,13 +172,16 @@ func (m *Machine) stepLease() {
 		m.election.checkTime = 0
 		m.challengeWhenDue()
 	case leader.Lease.IsDisconnected:
+		if m.election.checkTime == 0 { // The value of computeHandoverDelay precedes this outage.
+			m.lease.RegistryDelay = 0
+		}
 		m.checkRegistryWhenDue(m.view.omitPeer(leader.Name))
 	default:
 		m.election.attemptCount, m.election.lastAttempt = 0, Attempt{}
 		if holders := m.view.listBaseHolders(leader); holders.hasMember(m.view[0].Name) {
 			m.checkRegistryWhenDue(holders)
 		} else {
-			m.election.checkTime, m.lease.RegistryDelay = 0, 0
+			m.election.checkTime, m.lease.RegistryDelay = 0, m.computeHandoverDelay(leader)
 		}
 		if !leader.Lease.IsIsolated {
 			m.election.wasRefused = false

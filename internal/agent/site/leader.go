@@ -169,6 +169,7 @@ func (l *leader) updateGroup() {
 		if !slices.Contains(names, name) {
 			l.departureTimes[name], l.repeatableBytes = l.now, WindowSize
 			l.postponeYield()
+			l.removeEndedUnrecordedSizes()
 		}
 	}
 	for _, name := range names {

@@ -44,7 +44,8 @@ type Input struct {
 	PeerSegments map[object.Digest]protocol.SegmentSet
 	// RoundTrip is the current one to the registry, or zero. Only a leader that is downloading needs it.
 	RoundTrip time.Duration
-	// PathBytes is how much a leader must have requested and not received to keep the uplink busy. Zero selects the whole window.
+	// PathBytes is how much a leader must have requested and not received to keep the uplink busy. Zero, as over TCP,
+	// selects the whole window.
 	PathBytes int64
 	// NodeLimitedBytes is how much a leader has ever received while the registry, and not the path, limited the rate.
 	NodeLimitedBytes int64
@@ -114,6 +115,9 @@ func NewMachine(config Config) *Machine {
 func (m *Machine) Step(now time.Duration, input Input) Decision {
 	m.now, m.view, m.decision = now, input.View, Decision{}
 	m.stepUplinkPreference(input)
+	if m.leader != nil && (m.leader.pathBytes == 0) != (input.PathBytes == 0) {
+		m.leader.handleTransportChange()
+	}
 	m.stepLease()
 	m.stepRequests()
 	self := &m.view[0]

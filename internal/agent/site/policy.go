@@ -172,13 +172,13 @@ func (v View) listPreviousImages(target Target) (manifests []object.Digest) {
 	return manifests
 }
 
-// ListDeltaBases returns the first of preferred, the images that are most likely to precede target, and some damaged
+// ListDeltaBases returns preferred, the images that are most likely to precede target, and some damaged
 // manifests: their other files are still bases.
 func (v View) ListDeltaBases(target Target, preferred []object.Digest) []object.Digest {
 	var set, likely orderedSet
 	complete, _ := v.ListBases(target.Repository)
 	likely.addDigests(slices.Concat(v.listPreviousImages(target), complete)...)
-	set.addDigests(preferred[:min(len(preferred), 2*maxDeltaBaseCount)]...)
+	set.addDigests(preferred...)
 	set.addDigests(likely.digests[:min(len(likely.digests), maxDeltaBaseCount)]...)
 	maxCount := max(len(set.digests), maxDeltaBaseCount) + maxDeltaBaseCount
 	for rank := range maxDeltaBaseCount {
@@ -188,7 +188,7 @@ func (v View) ListDeltaBases(target Target, preferred []object.Digest) []object.
 			}
 		}
 	}
-	return set.digests[:min(len(set.digests), maxCount)]
+	return set.digests[:min(len(set.digests), maxCount, protocol.MaxPlanBases)]
 }
 
 // ListSuspectObjects returns the objects that members cannot obtain for manifests that view[0] lists as complete.

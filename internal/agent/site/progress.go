@@ -305,6 +305,11 @@ func (l *leader) countUnrecordedBytes(gaps []*download) (byteCount int64) {
 	return max(0, byteCount-maxUnrecordedBytes)
 }
 
+// removeEndedUnrecordedSizes keeps the downloads that have ended since the takeover from counting against the window of a later failure.
+func (l *leader) removeEndedUnrecordedSizes() {
+	maps.DeleteFunc(l.unrecordedSizes, func(manifest object.Digest, _ int64) bool { return l.findDownload(manifest) == nil })
+}
+
 // countGapBytes returns an upper bound of the bytes of a record that have crossed the uplink, and that the group lacks.
 func (l *leader) countGapBytes(transfer protocol.Transfer) int64 {
 	state, isStored := l.plans[transfer.Plan]

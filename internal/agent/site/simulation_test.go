@@ -357,6 +357,19 @@ func TestSimulatedSlowLeaderYieldsWithoutRepeatingBytes(t *testing.T) {
 	require.EqualValues(t, 1, s.registry.record.Epoch, "an overloaded node replaces no leader")
 }
 
+func TestSimulatedLeaderThatLeavesThrottledUDPKeepsTheLease(t *testing.T) {
+	t.Parallel()
+	s := startDownload(0, 3)
+	s.pathBytes = site.WindowSize
+	s.injectFault(slowRadio, s.robots[:1], func() time.Duration { return 25 * time.Second })
+	s.advanceBy(25 * time.Second)
+	require.EqualValues(t, 1, s.registry.record.Epoch)
+
+	s.pathBytes = 0
+	s.advanceUntilReady(t, s.robots...)
+	require.EqualValues(t, 1, s.registry.record.Epoch)
+}
+
 func TestSimulatedLeaderYieldsIfItsLANLinkLimitsTheWindow(t *testing.T) {
 	t.Parallel()
 	s := startDownload(0, 4)

@@ -7,6 +7,9 @@ const (
 	unmeteredFailureDelay = 2 * time.Minute
 	// minHandoverInterval keeps a robot with an unmetered uplink that does not take the lease from stopping every download.
 	minHandoverInterval = 20 * time.Second
+	// handoverRegistryDelay is the LeaseState.RegistryDelay of a robot that is to get the lease for its unmetered uplink. Agents of
+	// release 3 ignore HasUnmeteredUplink, but rank such a robot first.
+	handoverRegistryDelay = time.Millisecond
 )
 
 // uplinkPreference is the state by which the lease moves to a robot with an unmetered uplink. It affects only which robot leads.
@@ -55,5 +58,15 @@ func (l *leader) needsHandover() bool {
 
 func (l *leader) handOverLease() {
 	l.preference.handoverTime = l.now + minHandoverInterval
-	l.endLease()
+	if l.endLease(); l.lease.HasUnmeteredUplink {
+		l.lease.RegistryDelay = handoverRegistryDelay
+	}
+}
+
+// computeHandoverDelay returns the LeaseState.RegistryDelay of a robot that has a connected leader and makes no CheckRegistry.
+func (m *Machine) computeHandoverDelay(leader Member) time.Duration {
+	if m.lease.HasUnmeteredUplink && !leader.Lease.HasUnmeteredUplink {
+		return handoverRegistryDelay
+	}
+	return 0
 }

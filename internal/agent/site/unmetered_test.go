@@ -51,6 +51,28 @@ func TestUnmeteredRobotRanksFirstExceptAfterItsFailure(t *testing.T) {
 	require.True(t, m.stepAt(3*time.Minute).Lease.HasUnmeteredUplink)
 }
 
+// An agent of release 3 ranks its peers by RegistryDelay, and ignores HasUnmeteredUplink.
+func TestUnmeteredRobotReportsRegistryContactForAHandover(t *testing.T) {
+	t.Parallel()
+	follower := newTestMachine(site.Member{Name: "c"}, site.Member{Name: "b", Lease: site.LeaseState{Role: site.RoleLeader, Epoch: 1}})
+	require.Zero(t, follower.stepAt(0).Lease.RegistryDelay)
+	follower.HasUnmeteredUplink = true
+	require.Positive(t, follower.stepAt(0).Lease.RegistryDelay)
+	follower.View[1].Lease.IsDisconnected = true
+	require.Zero(t, follower.stepAt(0).Lease.RegistryDelay, "an outage needs a new test")
+	follower.View[1].Lease.IsDisconnected = false
+	follower.stepAt(0)
+	follower.View[1].Lease.Role = site.RoleFollower
+	require.Positive(t, follower.stepAt(0).Lease.RegistryDelay)
+
+	leader := newTestLeader(nil, site.Member{Name: "a"}, site.Member{Name: "b"})
+	leader.stepAt(0)
+	leader.IsConnectionMetered, leader.HasUnmeteredUplink = true, true
+	decision := leader.stepAt(0)
+	require.NotEqual(t, site.RoleLeader, decision.Lease.Role)
+	require.Positive(t, decision.Lease.RegistryDelay)
+}
+
 func TestRobotTestsItsInterfaceWhenALeaderOrChallengerLosesItsOwn(t *testing.T) {
 	t.Parallel()
 	for role, expected := range map[site.Role]bool{site.RoleLeader: true, site.RoleChallenger: true, site.RoleFollower: false} {

@@ -28,7 +28,7 @@ func (d *download) createPlan(ctx context.Context, request protocol.PlanRequest,
 	if err := d.store.EnsureFreeSpace(ctx, site.WindowSize, d.manifest); err != nil {
 		return err
 	}
-	response, err := d.requestPlan(ctx, request)
+	response, err := d.requestPlan(ctx, d.limitUplinkSpeed(request))
 	if result.Estimate = response.Estimate; err != nil || response.Estimate != nil {
 		return err
 	}

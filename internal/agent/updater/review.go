@@ -10,6 +10,7 @@ import (
 
 // reviewPlan performs a site.ReviewPlan.
 func (d *download) reviewPlan(ctx context.Context, operation site.ReviewPlan, result *site.Result) error {
+	operation.Request = d.limitUplinkSpeed(operation.Request)
 	response, err := client.Call(ctx, d.config.Registry, protocol.CreatePlan, operation.Request)
 	if err != nil {
 		return err

@@ -168,6 +168,30 @@ func (u *Updater) ensureSegmentSpace(ctx context.Context, source *transfer.Trans
 	return u.store.EnsureRequestedSpace(ctx, u.buildSegmentRequest(source))
 }
 
+// limitUplinkSpeed keeps request from selecting the quick encoding unless its larger segments are certain to fit. They are at most
+// as large as the files of the stored plans for its manifest.
+func (u *Updater) limitUplinkSpeed(request protocol.PlanRequest) protocol.PlanRequest {
+	if request.UplinkSpeed != protocol.UplinkFast {
+		return request
+	}
+	var fileBytes int64
+	var isReserved bool
+	for _, stored := range u.config.Transfers.List() {
+		if plan := stored.Plan(); plan.Manifest == request.Manifest {
+			_, isDecoded := u.decodedPlans.Load(stored.ID())
+			fileBytes, isReserved = max(fileBytes, plan.OutputSize-sumHoleSizes(plan, func(int) bool { return true })), isReserved || isDecoded
+		}
+	}
+	usage := spaceUsage{headroom: store.Space{Bytes: fileBytes}, manifests: []object.Digest{request.Manifest}}
+	if !isReserved {
+		usage.files.Bytes = fileBytes
+	}
+	if isDiskFull(u.store.CheckSpace(usage.buildRequest())) {
+		request.UplinkSpeed = protocol.UplinkUnmeasured
+	}
+	return request
+}
+
 // checkReplicationSpace collects nothing, because this robot may not need the plan.
 func (u *Updater) checkReplicationSpace(source *transfer.Transfer) error {
 	if err := u.store.CheckSpace(u.buildSegmentRequest(source)); isDiskFull(err) {

@@ -37,15 +37,19 @@ func openSmallStore(t *testing.T, byteCount int) (objectStore *store.Store, dire
 	return objectStore, directory
 }
 
+func openTransfers(directory string) (protocol.Signer, *transfer.Store) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	signer := protocol.Signer{ClusterID: "cluster", Key: key}
+	trust := protocol.Trust{ClusterID: signer.ClusterID, SigningKeys: []ed25519.PublicKey{key.Public().(ed25519.PublicKey)}}
+	return signer, transfer.Open(transfer.Config{Directory: filepath.Join(directory, "transfers"), Trust: trust})
+}
+
 // The filesystem holds the update's files, its segments and spareBytes.
 func TestResumedUpdateNeedsTheSameSpaceAsItsFirstAttempt(t *testing.T) {
 	const fileBytes, temporaryBytes = 4 << 20, 1 << 20
 	for spareBytes, expected := range map[int]error{temporaryBytes / 2: store.ErrInsufficientSpace, temporaryBytes * 3 / 2: nil} {
 		objectStore, directory := openSmallStore(t, 2*fileBytes+spareBytes)
-		key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-		signer := protocol.Signer{ClusterID: "cluster", Key: key}
-		trust := protocol.Trust{ClusterID: signer.ClusterID, SigningKeys: []ed25519.PublicKey{key.Public().(ed25519.PublicKey)}}
-		transfers := transfer.Open(transfer.Config{Directory: filepath.Join(directory, "transfers"), Trust: trust})
+		signer, transfers := openTransfers(directory)
 		source, err := transfers.Add(protocol.Sign(signer, protocol.Plan{ID: object.ComputeDigest([]byte("plan")), PartCount: 1}))
 		require.NoError(t, err)
 
@@ -160,4 +164,25 @@ func TestResumedUpdateNeedsNoSpaceForItsStoredFiles(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2<<20, usage.files.Bytes)
 	require.NoError(t, estimate.output.objects.store.EnsureRequestedSpace(t.Context(), usage.buildRequest()))
+}
+
+func TestQuickEncodingNeedsSpaceForItsLargerSegments(t *testing.T) {
+	const fileBytes = 4 << 20
+	for diskBytes, expected := range map[int]protocol.UplinkSpeed{fileBytes * 3 / 2: protocol.UplinkUnmeasured, fileBytes * 5 / 2: protocol.UplinkFast} {
+		objectStore, directory := openSmallStore(t, diskBytes)
+		signer, transfers := openTransfers(directory)
+		plan := protocol.Plan{ID: object.Digest{1}, Manifest: object.Digest{2}, PartCount: 2, OutputSize: fileBytes}
+		source, err := transfers.Add(protocol.Sign(signer, plan))
+		require.NoError(t, err)
+		u, output := &Updater{store: objectStore, config: Config{Transfers: transfers}}, &workspace{objects: &Objects{store: objectStore}}
+		request := protocol.PlanRequest{Manifest: plan.Manifest, UplinkSpeed: protocol.UplinkFast}
+		require.Equal(t, expected, u.limitUplinkSpeed(request).UplinkSpeed, "before the installation")
+
+		usage := spaceUsage{files: store.Space{Bytes: fileBytes}, spoolDirectory: directory, source: source}
+		sink, err := output.reserveSpace(t.Context(), usage)
+		require.NoError(t, err)
+		u.decodedPlans.Store(source.ID(), usage)
+		require.Equal(t, expected, u.limitUplinkSpeed(request).UplinkSpeed, "during the installation")
+		sink.release()
+	}
 }

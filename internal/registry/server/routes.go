@@ -14,7 +14,11 @@ func (n *Node) registerRoutes(router *access.Router) {
 		return store.Tags.ResolveForSite(ctx, reference, access.GetPrincipal(ctx).Site)
 	})
 	access.Register(router, protocol.FindWithdrawals, func(ctx context.Context, query protocol.WithdrawalQuery) (protocol.WithdrawalResult, error) {
-		return store.Tags.FindWithdrawals(ctx, query, access.GetPrincipal(ctx).Site)
+		result, err := store.Tags.FindWithdrawals(ctx, query, access.GetPrincipal(ctx).Site)
+		if err == nil && query.NeedsProof {
+			result.Proof = new(protocol.Sign(n.credentials.Signer, protocol.WithdrawalProof{Query: query, Result: result}))
+		}
+		return result, err
 	})
 	access.Register(router, protocol.ReturnWithdrawals, withEmptyResponse(n.receiveWithdrawals))
 	access.Register(router, protocol.SetTag, n.followerGuard.SetTag)
