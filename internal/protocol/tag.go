@@ -105,4 +105,7 @@ type Resolution struct {
 	// Signatures are publishers' signatures of Version in the reference's repository. Nothing has verified them. The list
 	// is complete only for a reference by digest.
 	Signatures []publisher.Signature `cbor:"3,keyasint,omitempty"`
+	// PolicyRevision is TagRecord.PolicyRevision for the record of an archive, which was read for no site. The robot that loads the
+	// archive sets it. It needs no signature, because it can only delay a restart.
+	PolicyRevision uint64 `cbor:"4,keyasint,omitempty"`
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The change and its hook each need the window and the activation check, but only the change selects what starts use. The agent's own restart could also come between them.
 
-**Fix.** A hook with an interrupted attempt, or after a boot since the change, needs only a slot. Any other deferred hook reverts the change: `Activation.Replaced` keeps the healthy image until the hook begins.
+**Fix.** A hook with an interrupted attempt, or after a boot since the change, needs only a slot, unless a runtime or a published directory still had the previous image at that boot. Any other deferred hook reverts the change: `Activation.Replaced` keeps the healthy image until the hook begins.
 The change of the agent's own reference is the supervisor's last step. Exempting every hook after its change was rejected, because a slow engine would then restart a robot that has left its dock.
 
 **Cost.** A hook that a reboot has interrupted can run while the activation check fails. A reverted change repeats the registration with the runtimes.

@@ -2,14 +2,11 @@ package selfupdate
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os/exec"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -23,9 +20,8 @@ const (
 	maxBinarySize = 512 << 20
 	// retryDelay is how long an agent runs before it repeats the trial of a binary that has failed.
 	retryDelay = time.Minute
-	// release4Flag is in the help of the agents from release 4 on, which take far less than helpTimeout to print it.
-	release4Flag = "--activation-check"
-	helpTimeout  = 30 * time.Second
+	// Every agent that can update itself has release3Flag, and those from release 4 on also have release4Flag.
+	release3Flag, release4Flag = "self-update", "activation-check"
 )
 
 // binaryPaths are the locations of the agent in its image.
@@ -120,43 +116,32 @@ func findBinary(image *manifest.Manifest) object.Digest {
 }
 
 func (i Installer) startTrial(ctx context.Context, directory binaryDirectory, updated selection) (failure, err error) {
-	if err := i.storeBinary(ctx, directory, updated.Trial.Binary); err != nil {
-		return nil, err
-	}
-	if failure, err := i.checkRelease(ctx, directory.getPath(updated.Trial.Binary.Hex())); failure != nil || err != nil {
+	if failure, err := i.checkRelease(ctx, updated.Trial.Binary); failure != nil || err != nil {
 		return failure, err
 	}
-	if err := directory.writeSelection(updated); err != nil {
+	if err := i.storeBinary(ctx, directory, updated.Trial.Binary, updated); err != nil {
 		return nil, err
 	}
 	i.Restart()
 	return nil, ErrRestart
 }
 
-// checkRelease refuses a binary of release 3 that would activate the wrong image, or at the wrong time. The binaries of releases 3
-// and 4 state the same version, so their flags tell them apart.
-func (i Installer) checkRelease(ctx context.Context, path string) (failure, err error) {
+// checkRelease refuses a binary of release 3 that would activate the wrong image, or at the wrong time. Releases 3 and 4 state the
+// same version, so the names of their flags tell them apart. Only a trial runs the binary, because that may reboot the robot.
+func (i Installer) checkRelease(ctx context.Context, binary object.Digest) (failure, err error) {
 	feature, err := i.Store.FindRelease4Feature()
 	if feature == "" {
 		return nil, err
 	}
-	helpContext, cancel := notify.WithPausableTimeout(ctx, helpTimeout)
-	defer cancel()
-	command := exec.CommandContext(helpContext, path, "agent", "--help")
-	command.WaitDelay = time.Second
-	switch help, err := command.Output(); {
-	case ctx.Err() != nil, errors.Is(err, syscall.ETXTBSY), errors.Is(err, syscall.EAGAIN), errors.Is(err, syscall.ENOMEM):
-		return nil, cmp.Or(ctx.Err(), err)
-	case err != nil:
-		return fmt.Errorf("the new agent: list its flags: %w", err), nil
-	case !bytes.Contains(help, []byte(release4Flag)):
-		return fmt.Errorf("the new agent is of release 3 or earlier, and would ignore %s", feature), nil
+	content, err := object.ReadAll(ctx, i.Store, binary, maxBinarySize)
+	if err == nil && bytes.Contains(content, []byte(release3Flag)) && !bytes.Contains(content, []byte(release4Flag)) {
+		failure = fmt.Errorf("the new agent is of release 3 or earlier, and would ignore %s", feature)
 	}
-	return nil, nil
+	return failure, err
 }
 
-// storeBinary copies binary out of the store.
-func (i Installer) storeBinary(ctx context.Context, directory binaryDirectory, binary object.Digest) error {
+// storeBinary copies binary out of the store, and then writes updated.
+func (i Installer) storeBinary(ctx context.Context, directory binaryDirectory, binary object.Digest, updated selection) error {
 	path := directory.getPath(binary.Hex())
 	if actual, _ := hashFile(path); actual != binary { // An error also means that a copy is needed.
 		content, err := object.ReadAll(ctx, i.Store, binary, maxBinarySize)
@@ -167,7 +152,7 @@ func (i Installer) storeBinary(ctx context.Context, directory binaryDirectory, b
 			return fmt.Errorf("install the agent's binary: %w", err)
 		}
 	}
-	return nil
+	return directory.writeSelection(updated)
 }
 
 // confirmBinary waits until the running binary has proved itself. The launcher ends the wait if that takes too long.
@@ -182,8 +167,5 @@ func (i Installer) confirmBinary(ctx context.Context, directory binaryDirectory,
 			}
 		}
 	}
-	if err := i.storeBinary(ctx, directory, binary); err != nil {
-		return err
-	}
-	return directory.writeSelection(selection{Confirmed: binary})
+	return i.storeBinary(ctx, directory, binary, selection{Confirmed: binary})
 }

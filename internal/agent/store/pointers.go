@@ -87,6 +87,7 @@ func (s *Store) BeginStep(ctx context.Context, step Activation) error {
 func (s *Store) SetWaitReason(step Activation, reason string) error {
 	return s.updateStep(step, func(_ *state, p *Pointer) error {
 		p.WaitReason = reason
+		p.Replaced.recordWait(reason)
 		return nil
 	})
 }

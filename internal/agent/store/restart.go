@@ -121,11 +121,18 @@ func (a *Activation) getStepExemption() Exemption {
 	switch {
 	case a.Phase != PhaseApplying:
 		return ExemptFromAll
-	case a.AttemptCount > 0, a.Replaced.BootID != "" && a.Replaced.BootID != readBootID():
+	case a.AttemptCount > 0, a.Replaced.hasBootStartedSuccessor():
 		return max(a.HookExemption, ExemptFromCheck)
 	default:
 		return a.HookExemption
 	}
+}
+
+// getPolicyRevision returns the revision of the policy that the version of r waits for.
+func (r TagRecord) getPolicyRevision() uint64 {
+	var resolution protocol.Resolution
+	_ = protocol.Unmarshal(r.Signed, &resolution) // A reference without a record waits for none.
+	return max(resolution.PolicyRevision, r.decodeSigned().PolicyRevision)
 }
 
 func (s *state) getPolicy() protocol.ActivationPolicy {
@@ -138,7 +145,7 @@ func (s *state) listConditions(reference string, exemption Exemption) Conditions
 		return Conditions{}
 	}
 	policy := s.getPolicy()
-	mayLackPolicy := s.Tags[reference].decodeSigned().PolicyRevision > policy.Revision || s.hasRecordOfOtherSite(reference)
+	mayLackPolicy := s.Tags[reference].getPolicyRevision() > policy.Revision || s.hasRecordOfOtherSite(reference)
 	return Conditions{
 		Reference: reference, Policy: policy,
 		NeedsPolicy:   exemption < ExemptFromCheck && mayLackPolicy,
@@ -174,7 +181,7 @@ func (r ReferenceStatus) IsDeferred() bool {
 // IsRestarting reports whether the application may be out of service because of an activation: from the change of the active
 // image until its first health check has passed, or a rollback has ended. A failure that has no rollback ends it too.
 func (r ReferenceStatus) IsRestarting() bool {
-	if isRollbackDue := r.ChangeConditions.IsLastRestart; isRollbackDue {
+	if isRollbackDue := r.ChangeConditions.IsLastRestart && r.Failure == ""; isRollbackDue {
 		return true
 	}
 	isHookWaiting := r.Phase == PhaseApplying && r.getStepExemption() < ExemptFromCheck && (r.DeferralReason != "" || r.WaitReason != "")
@@ -188,6 +195,20 @@ type replacedImage struct {
 	SoakedDuration  time.Duration `json:"soaked_duration,omitempty"`
 	// BootID is that of the change. It is empty if a published directory keeps starts on Image.
 	BootID string `json:"boot_id,omitempty"`
+	// IsStillRegistered means that a container runtime had not accepted the successor at the last attempt of that boot.
+	IsStillRegistered bool `json:"is_still_registered,omitempty"`
+}
+
+// hasBootStartedSuccessor reports whether the application has started since the change, and not with r.Image.
+func (r replacedImage) hasBootStartedSuccessor() bool {
+	return r.BootID != "" && r.BootID != readBootID() && !r.IsStillRegistered
+}
+
+// recordWait takes an Activation.WaitReason. The verification precedes the registration, and the update lock follows it.
+func (r *replacedImage) recordWait(reason string) {
+	if r.BootID == readBootID() && reason != ErrUnverified.Error() {
+		r.IsStillRegistered = reason != ErrUpdatesLocked.Error()
+	}
 }
 
 // describeReplacement returns Activation.Replaced for a change from p.Active.

@@ -144,6 +144,7 @@ func TestFixOfAFailedFirstImageNeedsOnlyASlot(t *testing.T) {
 	require.NotEmpty(t, r.getStatus().HealthFailure)
 
 	r.installVersion("fixed")
+	require.False(t, r.getStatus().IsRestarting(), "a fix that cannot be activated must not keep a slot")
 	require.Equal(t, "fixed", r.names[r.getStatus().Selected.Version])
 	r.requireSlotOnly(r.getStatus().ChangeConditions)
 }
@@ -195,4 +196,16 @@ func TestBootBetweenAChangeAndItsHookBeginsTheRestart(t *testing.T) {
 	require.NoError(t, r.store.SetBootOfChange(guardedTag, "earlier boot"))
 	require.False(t, r.getStatus().CanRevertChange)
 	r.requireSlotOnly(r.getStatus().StepConditions)
+}
+
+func TestBootBeforeARuntimeHasTheImageBeginsNoRestart(t *testing.T) {
+	r := newRestrictedRobot(t)
+	r.installVersion("second")
+	require.NoError(t, r.activateWithPermit(r.getStatus().ChangeConditions))
+	require.NoError(t, r.store.SetWaitReason(r.getStatus().Activation, "the engine is down"))
+
+	require.NoError(t, r.store.SetBootOfChange(guardedTag, "earlier boot"))
+	require.NoError(t, r.store.SetWaitReason(r.getStatus().Activation, store.ErrUpdatesLocked.Error()))
+	require.True(t, r.getStatus().CanRevertChange)
+	require.True(t, r.getStatus().StepConditions.NeedsCheck)
 }
