@@ -87,7 +87,12 @@ func (c Codec) String() string {
 
 // SupportedCodecs returns the codecs that this build encodes and decodes.
 func SupportedCodecs() []Codec {
-	return []Codec{CodecStored, CodecZstd, CodecDelta, CodecContainer, CodecWeights, CodecExecutable, CodecGPU, CodecArchive}
+	return append(ListPortableCodecs(), CodecArchive)
+}
+
+// ListPortableCodecs returns the codecs of release 3, which every agent that may run beside this build decodes.
+func ListPortableCodecs() []Codec {
+	return []Codec{CodecStored, CodecZstd, CodecDelta, CodecContainer, CodecWeights, CodecExecutable, CodecGPU}
 }
 
 // ListCodecs returns SupportedCodecs, followed by OptionPreferBytes if prefersBytes.

@@ -23,12 +23,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
-var containerIndexes = newIndexCache(16, container.BuildIndex)
+var containerIndexes = newIndexCache[container.Index](16)
 
 // LoadContainerIndex returns the index of the compressed streams of an object. It caches recent results, because
 // every KindContainerPiece of a file needs the index of the whole file.
-func LoadContainerIndex(ctx context.Context, source object.Source, digest object.Digest) (*container.Index, error) {
-	return containerIndexes.loadIndex(ctx, source, digest)
+func LoadContainerIndex(ctx context.Context, source object.Source, digest object.Digest, spoolDirectory string) (*container.Index, error) {
+	return containerIndexes.loadIndex(ctx, source, digest, func(ctx context.Context, file io.ReaderAt, size int64) (*container.Index, error) {
+		return container.BuildIndex(ctx, file, size, spoolDirectory)
+	})
 }
 
 // expandInputs decompresses the streams of inputs.
@@ -46,10 +48,10 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) {
 		if bytecode.HaveSameCode(current.base, current.target) {
 			continue
 		}
-		options, joinedSize := container.Options{MaxSize: e.expansionBudget, IsExtended: e.isOffered(CodecArchive), Directory: e.spoolDirectory}, int(measureJoinedBase(current.Base))
+		options, joinedSize := container.Options{MaxSize: e.expansionBudget, IsExtended: e.isOffered(CodecArchive), Directory: e.spoolDirectory}, measureJoinedBase(current.Base)
 		if e.hasManyItems || joinedSize > 0 {
-			// Such an item is not decoded through a temporary file, and another item may make its section one of CodecArchive.
-			options.MaxSize = min(options.MaxSize, max(e.decoderMemory-getExtraMemory(options.IsExtended)-delta.DecoderMemory-joinedSize-len(current.target), 0)/2)
+			// Another item may make the section one of CodecArchive.
+			options.MaxSize = min(options.MaxSize, int(e.limits.GetMaxSharedExpandedSize(joinedSize+int64(len(current.target)), options.IsExtended)))
 		}
 		expansion, err := e.expandWithinDecoderMemory(ctx, current, options)
 		if err != nil {
@@ -62,31 +64,14 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) {
 	}
 }
 
-// GetMaxExpandedSize returns the largest expansion from which a decoder rebuilds one item of size bytes.
-func GetMaxExpandedSize(size int64) int64 {
-	return int64(computeMaxExpandedSize(DecoderMemory, int(min(size, DecoderMemory)), false))
-}
-
-// computeMaxExpandedSize is GetMaxExpandedSize for a decoder with memory bytes, and an item that may need CodecArchive.
-func computeMaxExpandedSize(memory, size int, isArchive bool) int {
-	return min(MaxExpandedSize, memory-getExtraMemory(isArchive)-size)
-}
-
-func getExtraMemory(isArchive bool) int {
-	if isArchive {
-		return archiveMemory
-	}
-	return 0
-}
-
 // fitsArchiveDecoder reports whether the expansion of current, if any, leaves a decoder the memory of CodecArchive.
 func (e *encoder) fitsArchiveDecoder(current *input, expansion *container.Expansion) bool {
-	return expansion == nil || len(expansion.Target) <= computeMaxExpandedSize(e.decoderMemory, len(current.target), true)
+	return expansion == nil || int64(len(expansion.Target)) <= e.limits.GetMaxExpandedSize(int64(len(current.target)), true)
 }
 
 // expandWithinDecoderMemory does without CodecArchive if the item leaves no memory for that.
 func (e *encoder) expandWithinDecoderMemory(ctx context.Context, current *input, options container.Options) (*container.Expansion, error) {
-	options.MaxSize = min(options.MaxSize, computeMaxExpandedSize(e.decoderMemory, len(current.target), false))
+	options.MaxSize = min(options.MaxSize, int(e.limits.GetMaxExpandedSize(int64(len(current.target)), false)))
 	expansion, err := e.expandInput(ctx, current, options)
 	if err != nil || e.fitsArchiveDecoder(current, expansion) || !expansion.IsExtended {
 		return expansion, err
@@ -122,7 +107,7 @@ func (e *encoder) expandInput(ctx context.Context, current *input, options conta
 	}
 	var sides [2]container.Input
 	for side, byteRange := range ranges {
-		index, err := LoadContainerIndex(ctx, e.source, byteRange.Digest)
+		index, err := LoadContainerIndex(ctx, e.source, byteRange.Digest, e.spoolDirectory)
 		if err != nil {
 			return nil, err
 		}

@@ -5,11 +5,16 @@ import (
 	"bytes"
 	"compress/gzip"
 	"fmt"
+	"io"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/delta/archivetest"
+	"github.com/wisp-registry/wisp/internal/delta/scratch"
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 func buildCompressedTar(t *testing.T, names ...string) (compressed []byte, expandedSize int) {
@@ -36,7 +41,8 @@ func TestEveryItemThatFitsTheDecoderIsExpanded(t *testing.T) {
 	target, expandedSize := buildCompressedTar(t, "c", "a", "d")
 	const marginSize = 1 << 10
 	for spareMemory, isExpanded := range map[int]bool{-marginSize: false, marginSize: true, archiveMemory - marginSize: true, archiveMemory + marginSize: true} {
-		e := encoder{codecs: SupportedCodecs(), spoolDirectory: t.TempDir(), expansionBudget: MaxExpandedSize, decoderMemory: len(target) + expandedSize + spareMemory}
+		e := encoder{codecs: SupportedCodecs(), spoolDirectory: t.TempDir(), expansionBudget: MaxExpandedSize, limits: DefaultLimits}
+		e.limits.decoderMemory = int64(len(target) + expandedSize + spareMemory)
 		e.memory.reserve = func(int64) error { return nil }
 		current := &input{base: base, target: target}
 		e.expandInputs(t.Context(), []*input{current})
@@ -47,4 +53,13 @@ func TestEveryItemThatFitsTheDecoderIsExpanded(t *testing.T) {
 			require.Equal(t, CodecContainer, current.getDeltaCodec(), "spare memory %d", spareMemory)
 		}
 	}
+}
+
+func TestFailedTemporaryFileFailsTheEncoding(t *testing.T) {
+	t.Parallel()
+	source, text := &object.MemoryStore{}, archivetest.GenerateText(1, 600<<10)
+	spec := Spec{Items: []Item{NewItem(source.Add(archivetest.BuildXZ(t, text[1:])), source.Add(archivetest.BuildXZ(t, text)))}}
+	resources := Resources{ReserveMemory: func(int64) error { return nil }, SpoolDirectory: filepath.Join(t.TempDir(), "absent")}
+	_, err := EncodeWithin(t.Context(), io.Discard, spec, source, SupportedCodecs(), resources)
+	require.ErrorIs(t, err, scratch.ErrTemporaryFile)
 }

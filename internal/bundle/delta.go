@@ -74,7 +74,7 @@ func (e *encoder) alignInput(ctx context.Context, current *input) (err error) {
 	alignContents := delta.Align
 	if e.hasBytecode && (bytecode.IsWorthExpanding(current.target) || utf8.Valid(current.target)) {
 		alignContents = delta.AlignRepetitive
-	} else if e.isOffered(CodecArchive) && len(base.Content) <= MaxExpandedSize-archiveMemory && e.fitsArchiveDecoder(current, current.expansion) {
+	} else if e.isOffered(CodecArchive) && int64(len(base.Content)) <= e.limits.maxExpandedSize-e.limits.archiveMemory && e.fitsArchiveDecoder(current, current.expansion) {
 		current.alignments, current.memberTable, err = member.Align(ctx, base, target)
 		return err
 	}

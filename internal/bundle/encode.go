@@ -32,7 +32,7 @@ type ItemCost struct {
 type Report struct {
 	// Costs has one element for each item that is not KindCopied, in order.
 	Costs []ItemCost
-	// Fallbacks lists the unreadable bases and codec failures that made the bundle larger.
+	// Fallbacks lists the unreadable bases, codec failures and exceeded limits that made the bundle larger.
 	Fallbacks []error
 	// Content describes the concatenated encoded items.
 	Content object.Info
@@ -73,8 +73,7 @@ type encoder struct {
 	codecs         []Codec
 	effort         Effort
 	spoolDirectory string
-	// decoderMemory is DecoderMemory, except in tests.
-	decoderMemory int
+	limits         Limits
 	// expansionBudget is the size that the remaining items may expand to.
 	expansionBudget int
 	hasManyItems    bool
@@ -99,6 +98,8 @@ type Resources struct {
 	ReserveMemory func(size int64) error
 	// SpoolDirectory holds unnamed temporary files, of several times the size of a large file. Empty means os.TempDir().
 	SpoolDirectory string
+	// Limits are those of the planner. Zero means DefaultLimits.
+	Limits Limits
 }
 
 // EncodeWithin is Encode within resources.
@@ -108,7 +109,7 @@ func EncodeWithin(ctx context.Context, output io.Writer, spec Spec, source objec
 
 	var err error
 	for range maxAttemptCount {
-		e := encoder{source: source, codecs: codecs, effort: min(spec.Effort, EffortLow), spoolDirectory: resources.SpoolDirectory, decoderMemory: DecoderMemory}
+		e := encoder{source: source, codecs: codecs, effort: min(spec.Effort, EffortLow), spoolDirectory: resources.SpoolDirectory, limits: cmp.Or(resources.Limits, DefaultLimits)}
 		e.memory = encoderMemory{reserve: resources.ReserveMemory, cancel: cancel, initialSize: spec.measureEncoderMemory(0)}
 		if err = e.encodeBundle(ctx, output, spec); err == nil {
 			return e.report, nil
@@ -138,19 +139,16 @@ func (e *encoder) encodeBundle(ctx context.Context, output io.Writer, spec Spec)
 	} else if spec.IsGPU() {
 		encodeSections = e.encodeGPUUnit
 	}
-	if err := encodeSections(ctx, &encoded, spec); err != nil {
-		return err
-	}
-
+	err := encodeSections(ctx, &encoded, spec)
 	// Cancellation makes codecs fail, and the result of their fallbacks must not be published.
-	if err := context.Cause(ctx); err != nil {
+	if err = cmp.Or(context.Cause(ctx), err); err != nil {
 		return err
 	}
-	_, err := output.Write(encoded)
+	_, err = output.Write(encoded)
 	return err
 }
 
-// encodeWindow uses CodecExecutable, and no base if that fails. A full disk is no reason to publish a larger bundle.
+// encodeWindow uses CodecExecutable, and no base if that fails.
 func (e *encoder) encodeWindow(ctx context.Context, output *wire.Writer, spec Spec) error {
 	if e.isOffered(CodecExecutable) && (spec.Items[0].HasBase() || e.effort == EffortFull) {
 		err := scratch.Guard(func() error {
@@ -199,7 +197,7 @@ func (e *encoder) encodeItems(ctx context.Context, output *wire.Writer, spec Spe
 		e.recordFallback(current.baseErr)
 		e.hasBytecode = e.hasBytecode || bytecode.IsWorthExpanding(current.target)
 	}
-	e.expansionBudget, e.hasManyItems = MaxExpandedSize, len(all.inputs) > 1
+	e.expansionBudget, e.hasManyItems = int(e.limits.maxExpandedSize), len(all.inputs) > 1
 	for _, selected := range e.selectCodecs(ctx, all) {
 		fallbackCount := len(e.report.Fallbacks)
 		result := e.encodeRun(ctx, selected)
@@ -213,8 +211,11 @@ func (e *encoder) encodeItems(ctx context.Context, output *wire.Writer, spec Spe
 
 func (e *encoder) isOffered(codec Codec) bool { return slices.Contains(e.codecs, codec) }
 
+// recordFallback cancels the encoding if a temporary file has failed. A full disk is no reason to publish a larger bundle.
 func (e *encoder) recordFallback(err error) {
-	if err != nil {
+	if errors.Is(err, scratch.ErrTemporaryFile) {
+		e.memory.cancel(err)
+	} else if err != nil {
 		e.report.Fallbacks = append(e.report.Fallbacks, err)
 	}
 }

@@ -17,12 +17,12 @@ import (
 const gpuEncoderMemory = 3 * gpu.DecoderMemory
 
 // gpuLibraries is small because the index of a library that has served as a base takes up to 200 MiB.
-var gpuLibraries = newIndexCache(4, gpu.Scan)
+var gpuLibraries = newIndexCache[gpu.Library](4)
 
 // LoadGPULibrary returns the fatbin entries of an object. It caches recent results, because every KindGPU item of
 // a file needs those of the whole base.
 func LoadGPULibrary(ctx context.Context, source object.Source, digest object.Digest) (*gpu.Library, error) {
-	return gpuLibraries.loadIndex(ctx, source, digest)
+	return gpuLibraries.loadIndex(ctx, source, digest, gpu.Scan)
 }
 
 // IsGPU reports whether s is one item of KindGPU.

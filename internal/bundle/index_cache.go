@@ -15,22 +15,24 @@ import (
 // indexCache holds the indexes of recent objects. An index depends only on the content that its digest names, so
 // all sources share one cache.
 type indexCache[Index any] struct {
-	build   func(ctx context.Context, file io.ReaderAt, size int64) (*Index, error)
 	indexes *lru.Cache[object.Digest, *Index]
 	loads   singleflight.Group
 }
 
-func newIndexCache[Index any](count int, build func(context.Context, io.ReaderAt, int64) (*Index, error)) *indexCache[Index] {
+// buildIndexFunc reads the index of a file of size bytes.
+type buildIndexFunc[Index any] func(ctx context.Context, file io.ReaderAt, size int64) (*Index, error)
+
+func newIndexCache[Index any](count int) *indexCache[Index] {
 	indexes, _ := lru.New[object.Digest, *Index](count) // Only a count below 1 is an error.
-	return &indexCache[Index]{build: build, indexes: indexes}
+	return &indexCache[Index]{indexes: indexes}
 }
 
-func (c *indexCache[Index]) loadIndex(ctx context.Context, source object.Source, digest object.Digest) (*Index, error) {
+func (c *indexCache[Index]) loadIndex(ctx context.Context, source object.Source, digest object.Digest, build buildIndexFunc[Index]) (*Index, error) {
 	for {
 		isOwnLoad := false
 		result, err, _ := c.loads.Do(string(digest[:]), func() (any, error) {
 			isOwnLoad = true
-			return c.buildIndex(ctx, source, digest)
+			return c.buildIndex(ctx, source, digest, build)
 		})
 		// The failure of another caller, whose context may have ended, must not make this one choose a fallback.
 		if err == nil || isOwnLoad {
@@ -40,7 +42,7 @@ func (c *indexCache[Index]) loadIndex(ctx context.Context, source object.Source,
 	}
 }
 
-func (c *indexCache[Index]) buildIndex(ctx context.Context, source object.Source, digest object.Digest) (_ *Index, err error) {
+func (c *indexCache[Index]) buildIndex(ctx context.Context, source object.Source, digest object.Digest, build buildIndexFunc[Index]) (_ *Index, err error) {
 	defer RecoverPanic(&err)
 	if index, found := c.indexes.Get(digest); found {
 		return index, nil
@@ -52,7 +54,7 @@ func (c *indexCache[Index]) buildIndex(ctx context.Context, source object.Source
 	defer reader.Close()
 
 	file := &checkedReader{file: reader}
-	index, err := c.build(ctx, file, reader.Size())
+	index, err := build(ctx, file, reader.Size())
 	if err == nil && !file.hasFailed.Load() {
 		c.indexes.Add(digest, index)
 	}

@@ -51,14 +51,14 @@ func TestCanceledCallerDoesNotFailASharedIndex(t *testing.T) {
 	digest := source.Add(compressRepeatedText(t, t.TempDir(), 1<<20)).Digest
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		go bundle.LoadContainerIndex(ctx, blockingSource{}, digest) //nolint:errcheck // It is canceled.
+		go bundle.LoadContainerIndex(ctx, blockingSource{}, digest, "") //nolint:errcheck // It is canceled.
 		synctest.Wait()
 		go func() {
 			synctest.Wait()
 			cancel()
 		}()
 
-		index, err := bundle.LoadContainerIndex(t.Context(), source, digest)
+		index, err := bundle.LoadContainerIndex(t.Context(), source, digest, "")
 		require.NoError(t, err)
 		require.True(t, index.HasStreams())
 	})

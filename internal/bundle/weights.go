@@ -13,12 +13,14 @@ import (
 )
 
 // tensorTables lets the pieces of a model share the parsing of its table.
-var tensorTables = newIndexCache(4, func(_ context.Context, file io.ReaderAt, size int64) (*[]weights.Tensor, error) {
+var tensorTables = newIndexCache[[]weights.Tensor](4)
+
+func readTensorTable(_ context.Context, file io.ReaderAt, size int64) (*[]weights.Tensor, error) {
 	return new(weights.ListTensors(file, size)), nil
-})
+}
 
 func (e *encoder) encodeWeights(ctx context.Context, current *input) (section, error) {
-	tensors, err := tensorTables.loadIndex(ctx, e.source, current.Target.Digest)
+	tensors, err := tensorTables.loadIndex(ctx, e.source, current.Target.Digest, readTensorTable)
 	if err != nil {
 		return section{}, err
 	}

@@ -46,7 +46,7 @@ func ListChangedFiles(target *manifest.Chunked, bases []*manifest.Chunked) (file
 	return files
 }
 
-// ReadVersions fills the cache of source, a result of SummaryCache.WrapSource, with the summaries of the earlier contents of f.
+// ReadVersions fills the Resources.Summaries of source with the summaries of the earlier contents of f.
 // It ignores errors, which the cache does not keep.
 func (f ChangedFile) ReadVersions(ctx context.Context, source object.Source) {
 	for _, version := range f.versions[:min(len(f.versions), maxVersionCount)] {

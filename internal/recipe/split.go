@@ -3,6 +3,7 @@ package recipe
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
@@ -62,6 +63,7 @@ func (p piece) measureBase() int64 {
 
 // splitter divides the files that have a base into pieces that fit the memory of a decoder.
 type splitter struct {
+	Resources
 	source                                         object.Source
 	canExpand, hasExecutableCodec, hasArchiveCodec bool
 	// chunks is the result of findMovedContent.
@@ -70,7 +72,7 @@ type splitter struct {
 
 func newSplitter(source object.Source, codecs []bundle.Codec, chunks map[object.Digest]*chunkList) splitter {
 	return splitter{
-		source: source, chunks: chunks, canExpand: slices.Contains(codecs, bundle.CodecContainer),
+		Resources: getResources(source), source: source, chunks: chunks, canExpand: slices.Contains(codecs, bundle.CodecContainer),
 		hasExecutableCodec: slices.Contains(codecs, bundle.CodecExecutable), hasArchiveCodec: slices.Contains(codecs, bundle.CodecArchive),
 	}
 }
@@ -97,6 +99,7 @@ func (s splitter) splitFiles(ctx context.Context, files []*file) []piece {
 		}
 		group.Go(func() (err error) {
 			if pieces[index], err = s.splitFile(ctx, current); err != nil {
+				s.ReportFallback(fmt.Errorf("split file %q: %w", current.Path, err))
 				current.base = object.Info{}
 				return nil
 			}
@@ -112,6 +115,7 @@ func (s splitter) splitFiles(ctx context.Context, files []*file) []piece {
 	tableSize := 0
 	for index, current := range files {
 		if size := measureWindowTable(pieces[index]); tableSize+size > maxWindowTableSize {
+			s.ReportFallback(fmt.Errorf("the windows of file %q exceed the item table's limit of %d bytes", current.Path, maxWindowTableSize))
 			pieces[index], current.base = nil, object.Info{}
 		} else {
 			tableSize += size

@@ -2,6 +2,7 @@ package recipe
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sort"
 
@@ -24,9 +25,16 @@ const (
 var measuredTypes = []string{".png", ".npz"}
 
 func (s splitter) loadIndexes(ctx context.Context, current *file) (base, target *container.Index, err error) {
-	return readBothSides(current, func(digest object.Digest) (*container.Index, error) {
-		return bundle.LoadContainerIndex(ctx, s.source, digest)
-	})
+	return readBothSides(current, func(digest object.Digest) (*container.Index, error) { return s.loadIndex(ctx, digest) })
+}
+
+// loadIndex also reports its error as a fallback.
+func (s splitter) loadIndex(ctx context.Context, digest object.Digest) (*container.Index, error) {
+	index, err := bundle.LoadContainerIndex(ctx, s.source, digest, s.SpoolDirectory)
+	if err != nil {
+		s.ReportFallback(fmt.Errorf("index the streams of object %s: %w", digest, err))
+	}
+	return index, err
 }
 
 // measureWholeWork returns the workSize of current as one item. The items of a bundle share one budget for expansion.
@@ -56,7 +64,7 @@ func (s splitter) splitContainer(ctx context.Context, current *file, isExecutabl
 
 	size, expandedSize := max(current.Size, current.base.Size), max(target.ExpandedSize(), base.ExpandedSize())
 	isIndivisible := isExecutable || target.MaxFrameSize() > maxWholeSize
-	mustStayWhole := isIndivisible && expandedSize <= bundle.GetMaxExpandedSize(size)
+	mustStayWhole := isIndivisible && expandedSize <= s.Limits.GetMaxExpandedSize(size, false)
 	if max(size, expandedSize) <= maxWholeArchiveSize || mustStayWhole {
 		return []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: target.ExpandedSize()}}
 	}
@@ -196,7 +204,7 @@ func (s splitter) expandFinalSections(ctx context.Context, current *file, plain 
 		if size < minCutSize {
 			return nil, nil
 		}
-		index, err := bundle.LoadContainerIndex(ctx, s.source, digest)
+		index, err := s.loadIndex(ctx, digest)
 		if err != nil {
 			return nil, err
 		}

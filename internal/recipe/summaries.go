@@ -60,30 +60,20 @@ func NewSummaryCache(capacity int) *SummaryCache {
 	return &SummaryCache{capacity: capacity, summaries: summaries, loads: map[summaryKey]chan struct{}{}}
 }
 
-// WrapSource returns a source with which the functions of this package use c. source must yield whole objects.
-func (c *SummaryCache) WrapSource(source object.Source) object.Source {
-	return summarySource{source, c}
-}
-
-type summarySource struct {
-	object.Source
-	cache *SummaryCache
-}
-
-// loadSummary returns the result of read, which is cached if source is from WrapSource. A failure is not shared: each
+// loadSummary returns the result of read, which is cached if source has Resources.Summaries. A failure is not shared: each
 // caller's source must see its own errors.
 func loadSummary(ctx context.Context, source object.Source, key summaryKey, read func() (summary, error)) (result summary, err error) {
-	wrapped, hasCache := source.(summarySource)
-	if !hasCache {
+	cache := getResources(source).Summaries
+	if cache == nil {
 		return read()
 	}
 	for {
-		cached, running := wrapped.cache.findOrStartLoad(key)
+		cached, running := cache.findOrStartLoad(key)
 		if cached != (summary{}) {
 			return cached, nil
 		}
 		if running == nil {
-			defer func() { wrapped.cache.finishLoad(key, result) }()
+			defer func() { cache.finishLoad(key, result) }()
 			return read()
 		}
 		select {

@@ -33,7 +33,7 @@ func (s *openCounter) OpenObject(context.Context, object.Digest) (object.Reader,
 func TestSummaryCacheReadsOnceAndKeepsNoFailure(t *testing.T) {
 	t.Parallel()
 	cache, source, info := NewSummaryCache(1<<20), &openCounter{}, object.Info{Digest: object.Digest{1}, Size: 1000}
-	failing := cache.WrapSource(&openCounter{isFailing: true})
+	failing := Resources{Summaries: cache}.WrapSource(&openCounter{isFailing: true})
 	_, err := readChunks(t.Context(), failing, info.Digest, minMeanChunkSize)
 	require.ErrorIs(t, err, object.ErrNotFound)
 	new(sketch).readSketch(t.Context(), failing, info)
@@ -45,12 +45,12 @@ func TestSummaryCacheReadsOnceAndKeepsNoFailure(t *testing.T) {
 	for range 8 {
 		readers.Go(func() {
 			var actual sketch
-			actual.readSketch(t.Context(), cache.WrapSource(source), info)
+			actual.readSketch(t.Context(), Resources{Summaries: cache}.WrapSource(source), info)
 			assert.NotZero(t, actual)
-			_, err := readFormat(t.Context(), cache.WrapSource(source), info.Digest)
+			_, err := readFormat(t.Context(), Resources{Summaries: cache}.WrapSource(source), info.Digest)
 			assert.NoError(t, err)
 			for _, meanSize := range []int{minMeanChunkSize, 2 * minMeanChunkSize} {
-				_, err := readChunks(t.Context(), cache.WrapSource(source), info.Digest, meanSize)
+				_, err := readChunks(t.Context(), Resources{Summaries: cache}.WrapSource(source), info.Digest, meanSize)
 				assert.NoError(t, err)
 			}
 		})
@@ -63,7 +63,7 @@ func TestSummaryCacheStaysWithinItsCapacity(t *testing.T) {
 	t.Parallel()
 	cache := NewSummaryCache(10 * summaryOverhead)
 	for index := range byte(50) {
-		new(sketch).readSketch(t.Context(), cache.WrapSource(&openCounter{}), object.Info{Digest: object.Digest{index}, Size: 1000})
+		new(sketch).readSketch(t.Context(), Resources{Summaries: cache}.WrapSource(&openCounter{}), object.Info{Digest: object.Digest{index}, Size: 1000})
 	}
 	require.Equal(t, 10, cache.summaries.Len())
 }

@@ -8,9 +8,9 @@
 
 **Fix.** After one loss the job runs unchanged, and alone on its node. After two it uses plain deltas instead of none, and only after three zstd.
 
-**Open.** Two deaths during the same job still cache a plan that resends archives: `TestKnownIssueTwoCrashesDuringOneJobCacheACheaperEncoding`. Nothing tells them from a job that exhausts each node's memory.
-A mark that the process was near its memory limit would miss one large allocation.
+**Second fix.** Two deaths still cached such a plan. The third attempt runs alone, so the growth of the heap is its own: it keeps the full encoding, and falls back only if the heap grows by 1.5 times a job's limit.
+Three deaths still lower the tier, because the check would miss one large allocation, and some count must end a loop of crashes.
 
-**Cost.** A job that does kill nodes now kills the second at full cost too, and can reach a third with plain deltas, whose memory is linear in the input and checked before they start.
+**Cost.** A job that kills nodes by one large allocation now kills three at full cost, and can reach a fourth with plain deltas, whose memory is linear in the input and checked before they start.
 
-**Test.** `TestOnlyRepeatedDeathsOfNodesLowerAJobsTier`.
+**Test.** `TestOnlyRepeatedDeathsOfNodesLowerAJobsTier`, `TestHeapGrowthCancelsAJob`.

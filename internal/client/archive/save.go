@@ -104,7 +104,7 @@ func (s Saver) requestPlan(ctx context.Context, stored *index) (_ protocol.Plan,
 			return protocol.Plan{}, err
 		}
 	}
-	request.Codecs = protocol.ListCodecIDs(bundle.SupportedCodecs())
+	request.Codecs = protocol.ListCodecIDs(bundle.ListPortableCodecs()) // The release of the loading robot is unknown.
 	response, err := client.Call(ctx, s.Registry, protocol.CreatePlan, request)
 	if err != nil {
 		return protocol.Plan{}, err

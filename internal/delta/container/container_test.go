@@ -173,7 +173,7 @@ func expandPieces(t *testing.T, base, target []byte, limit int) (pieces []Piece,
 	baseInput, targetInput := newInput(base), newInput(target)
 	for _, input := range []*Input{&baseInput, &targetInput} {
 		var err error
-		input.Index, err = BuildIndex(t.Context(), input.File, input.Length)
+		input.Index, err = BuildIndex(t.Context(), input.File, input.Length, t.TempDir())
 		require.NoError(t, err)
 	}
 	pieces = Split(baseInput.Index, targetInput.Index, int64(limit), int64(2*limit))
@@ -215,11 +215,11 @@ func TestSplitsWithinAndBetweenStreams(t *testing.T) {
 
 func TestBuildIndexReportsErrors(t *testing.T) {
 	t.Parallel()
-	_, err := BuildIndex(t.Context(), bytes.NewReader(oldText), int64(len(oldText)+1))
+	_, err := BuildIndex(t.Context(), bytes.NewReader(oldText), int64(len(oldText)+1), t.TempDir())
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err = BuildIndex(ctx, bytes.NewReader(oldText), int64(len(oldText)))
+	_, err = BuildIndex(ctx, bytes.NewReader(oldText), int64(len(oldText)), t.TempDir())
 	require.ErrorIs(t, err, context.Canceled)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/member"
 	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/delta/recompress"
+	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/delta/xz"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
@@ -56,7 +58,7 @@ type side struct {
 
 // Expand returns the expanded forms of base, which may be empty, and target.
 // Streams that both have, and streams that do not fit, stay compressed. The result is nil if expansion
-// would not change target. It depends only on the arguments. After ctx ends, no further stream is analyzed.
+// would not change target. It depends only on the arguments: a failed temporary file is an error. After ctx ends, no further stream is analyzed.
 func Expand(ctx context.Context, base, target Input, options Options) (*Expansion, error) {
 	// A range that ends within a stream shares the last byte of its last block with the next range.
 	hasTrailingByte := target.Index.findLookback(target.Offset+target.Length) > 0
@@ -83,8 +85,9 @@ func Expand(ctx context.Context, base, target Input, options Options) (*Expansio
 		return nil, err
 	}
 	result := &Expansion{}
-	result.selectStreams(ctx, baseSide, targetSide, &streamAnalyzer{deflate.Analyzer{IsImage: isImage}, recompress.MatcherLosses{}, options})
-	if err := ctx.Err(); err != nil {
+	analyzer := &streamAnalyzer{deflate: deflate.Analyzer{IsImage: isImage}, losses: recompress.MatcherLosses{}, Options: options}
+	result.selectStreams(ctx, baseSide, targetSide, analyzer)
+	if err := cmp.Or(ctx.Err(), analyzer.temporaryFileErr); err != nil {
 		return nil, err
 	}
 	parallel.RunTasks(baseSide.root.enableMasks, targetSide.root.enableMasks)
@@ -139,6 +142,8 @@ type streamAnalyzer struct {
 	deflate deflate.Analyzer
 	losses  recompress.MatcherLosses
 	Options
+	// temporaryFileErr ends the analysis. It is no property of a stream, so it must not leave one compressed.
+	temporaryFileErr error
 }
 
 // selectStreams decides, depth by depth, which streams are expanded. It sets the times of e and IsExtended.
@@ -217,7 +222,7 @@ func (s *stream) analyzeDeflate(analyzer *deflate.Analyzer, data []byte) (err er
 // computeRecord sets s.record and reports whether it is small enough for expansion to save bytes. Without
 // a base, the only gain is that of a stronger compressor.
 func (s *stream) computeRecord(ctx context.Context, analyzer *streamAnalyzer, data []byte, oldFrame frameBase, hasBase bool) (rebuildTime time.Duration, isUseful bool) {
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || analyzer.temporaryFileErr != nil {
 		return 0, false
 	}
 	maxRecordSize := s.getSize() / 8
@@ -237,6 +242,9 @@ func (s *stream) computeRecord(ctx context.Context, analyzer *streamAnalyzer, da
 		if err = s.analyzeDeflate(&analyzer.deflate, data); err == nil {
 			rebuildTime = deflate.EstimateRebuildTime(s.record, len(s.content.data))
 		}
+	}
+	if errors.Is(err, scratch.ErrTemporaryFile) {
+		analyzer.temporaryFileErr = err
 	}
 	if err != nil || len(s.record) > maxRecordSize {
 		return 0, false

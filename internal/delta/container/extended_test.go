@@ -69,9 +69,9 @@ func TestXZFileIsCutBetweenBlocks(t *testing.T) {
 	t.Parallel()
 	text := archivetest.GenerateText(1, 400_000)
 	base, target := archivetest.BuildXZ(t, text, "-0", "--block-size=70000"), archivetest.BuildXZ(t, text[1:], "-0", "--block-size=70000")
-	baseIndex, err := BuildIndex(t.Context(), bytes.NewReader(base), int64(len(base)))
+	baseIndex, err := BuildIndex(t.Context(), bytes.NewReader(base), int64(len(base)), t.TempDir())
 	require.NoError(t, err)
-	index, err := BuildIndex(t.Context(), bytes.NewReader(target), int64(len(target)))
+	index, err := BuildIndex(t.Context(), bytes.NewReader(target), int64(len(target)), t.TempDir())
 	require.NoError(t, err)
 
 	pieces, plainSize := Split(baseIndex, index, 220_000, 400_000), 0

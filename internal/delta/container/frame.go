@@ -79,7 +79,7 @@ func (b *indexBuilder) followFrame(start int64, streamFraming framing) (end int6
 // measureFrame calls measure with the bytes from start on, and again with more of them if it returns errTruncated.
 func (b *indexBuilder) measureFrame(start int64, measure func(data []byte, maxPlainSize int) (size, plainSize int, err error), errTruncated error,
 ) (size, plainSize int, err error) {
-	var arena scratch.Arena
+	arena := scratch.Arena{Directory: b.directory}
 	defer arena.Close()
 	data := b.window.readFrom(start)
 	size, plainSize, err = measure(data, int(b.plainBudget))
@@ -174,7 +174,7 @@ func selectFrameTableSize(plain []byte) int {
 
 // computeFrameRecord sets s.record, unless s is not worth its description, and returns the time to rebuild s.
 func (s *stream) computeFrameRecord(ctx context.Context, analyzer *streamAnalyzer, data []byte, base frameBase, hasBase bool) (time.Duration, error) {
-	var arena scratch.Arena
+	arena := scratch.Arena{Directory: analyzer.Directory}
 	defer arena.Close()
 	plain, output := s.content.data, arith.NewEncoder()
 	coder := recompress.NewCoder(output, selectFrameTableSize(plain))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"debug/elf"
 	"encoding/binary"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 	"github.com/wisp-registry/wisp/internal/delta/lz"
+	"github.com/wisp-registry/wisp/internal/delta/scratch"
 )
 
 // buildZstd uses a compressor that no matcher predicts, and states no plain size.
@@ -57,7 +59,7 @@ func TestExpandsFrames(t *testing.T) {
 		require.True(t, bytes.Contains(expansion.Base, before) && bytes.Contains(expansion.Target, after), name)
 		require.Less(t, len(expansion.Record), len(target)/40, name)
 
-		index, err := BuildIndex(t.Context(), bytes.NewReader(target), int64(len(target)))
+		index, err := BuildIndex(t.Context(), bytes.NewReader(target), int64(len(target)), t.TempDir())
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, index.MaxFrameSize(), int64(len(after)), name)
 	}
@@ -166,4 +168,26 @@ func TestSmallFramesAreRebuiltFasterThanTheyAreDownloaded(t *testing.T) {
 	requireDecodes(t, expansion, newInput(base), target)
 	runtime.ReadMemStats(&after)
 	assert.Less(t, (after.TotalAlloc-before.TotalAlloc)/frameCount, uint64(maxBytesPerFrame))
+}
+
+func TestLargeFrameUsesOnlyTheGivenDirectory(t *testing.T) {
+	plain := slices.Concat(archivetest.GenerateText(1, 64<<10), archivetest.GenerateNoise(1, 3*maxBlockSize))
+	base, target := buildZstd(t, plain), buildZstd(t, slices.Concat([]byte("edit"), plain))
+	options := Options{MaxSize: 2 * len(plain), IsExtended: true, Directory: t.TempDir()}
+	absentDirectory := filepath.Join(options.Directory, "absent")
+	t.Setenv("TMPDIR", absentDirectory)
+
+	expansion, err := Expand(t.Context(), newInput(base), newInput(target), options)
+	require.NoError(t, err)
+	require.NotNil(t, expansion)
+	index, err := BuildIndex(t.Context(), bytes.NewReader(target), int64(len(target)), options.Directory)
+	require.NoError(t, err)
+	expandedSize, err := MeasureExpandedSize(t.Context(), target)
+	require.NoError(t, err)
+	require.Greater(t, expandedSize, int64(len(plain)))
+	require.Equal(t, expandedSize, index.ExpandedSize())
+
+	options.Directory = absentDirectory
+	_, err = Expand(t.Context(), newInput(base), newInput(target), options)
+	require.ErrorIs(t, err, scratch.ErrTemporaryFile)
 }

@@ -1,7 +1,6 @@
 package container
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -52,7 +51,8 @@ func (i *Index) HasStreams() bool { return i.hasStreams }
 
 // MeasureExpandedSize returns the size of content with its outermost streams expanded, including one that a PNG file divides.
 func MeasureExpandedSize(ctx context.Context, content []byte) (int64, error) {
-	index, err := BuildIndex(ctx, bytes.NewReader(JoinStreams(content)), int64(len(content)))
+	// A window that has the whole file needs no temporary file.
+	index, err := newIndexBuilder(fileWindow{size: int64(len(content)), data: JoinStreams(content)}, "").scanFile(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -197,11 +197,20 @@ type indexBuilder struct {
 	growth int64
 	// plainBudget bounds the time spent on a decompression bomb, or on many invalid streams.
 	plainBudget int64
+	directory   string
 }
 
-// BuildIndex reads a file once, inflating its streams, in about 32 MiB of memory.
-func BuildIndex(ctx context.Context, file io.ReaderAt, size int64) (*Index, error) {
-	b := indexBuilder{Index: Index{points: []splitPoint{{}}}, window: fileWindow{file: file, size: size}, plainBudget: 32*size + 64<<20}
+func newIndexBuilder(window fileWindow, directory string) *indexBuilder {
+	return &indexBuilder{Index: Index{points: []splitPoint{{}}}, window: window, plainBudget: 32*window.size + 64<<20, directory: directory}
+}
+
+// BuildIndex reads a file once, inflating its streams, in about 32 MiB of memory. A large frame needs a temporary file in directory.
+func BuildIndex(ctx context.Context, file io.ReaderAt, size int64, directory string) (*Index, error) {
+	return newIndexBuilder(fileWindow{file: file, size: size}, directory).scanFile(ctx)
+}
+
+func (b *indexBuilder) scanFile(ctx context.Context) (*Index, error) {
+	size := b.window.size
 	for offset := int64(0); offset < size; {
 		data := b.window.readFrom(offset)
 		limit := min(pointInterval, len(data))

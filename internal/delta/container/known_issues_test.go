@@ -2,8 +2,6 @@ package container
 
 import (
 	"bytes"
-	"errors"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
@@ -12,21 +10,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
-	"github.com/wisp-registry/wisp/internal/delta/scratch"
 )
-
-func TestKnownIssueUnusableTMPDIRLeavesAFrameCompressed(t *testing.T) {
-	plain := slices.Concat(archivetest.GenerateText(1, 64<<10), archivetest.GenerateNoise(1, scratch.MaxHeapSize))
-	base, target := buildZstd(t, plain), buildZstd(t, slices.Concat([]byte("edit"), plain))
-	options := Options{MaxSize: 2 * len(plain), IsExtended: true, Directory: t.TempDir()}
-	expansion, err := Expand(t.Context(), newInput(base), newInput(target), options)
-	require.NoError(t, err)
-	require.NotNil(t, expansion)
-
-	t.Setenv("TMPDIR", filepath.Join(options.Directory, "absent"))
-	expansion, err = Expand(t.Context(), newInput(base), newInput(target), options)
-	testenv.ExpectFailure(t, expansion != nil || errors.Is(err, scratch.ErrTemporaryFile), "the frame is not expanded, with the error", err)
-}
 
 // The test is not parallel, because it counts the allocations of the process.
 func TestKnownIssueNestedStreamCopiesItsWholeArchive(t *testing.T) {

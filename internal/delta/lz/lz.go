@@ -160,12 +160,7 @@ func MeasureFrame(format Format, data []byte, maxPlainSize int) (size, plainSize
 
 	sizes, err := MeasureZstdFrame(data)
 	if err == nil && sizes.PlainSize == 0 { // The compressor did not know the size.
-		var arena scratch.Arena
-		defer arena.Close()
-		var frame *Frame
-		if frame, err = parseZstdFrame(data[:sizes.Size], &arena); err == nil {
-			sizes.PlainSize = frame.PlainSize()
-		}
+		sizes.PlainSize, err = measureZstdPlainSize(data[:sizes.Size], sizes)
 	}
 	if err == nil && sizes.PlainSize > maxPlainSize {
 		err = newInvalidError("frame has %d plain bytes, more than %d", sizes.PlainSize, maxPlainSize)

@@ -99,14 +99,33 @@ type zstdParser struct {
 	position int
 }
 
-func parseZstdFrame(data []byte, arena *scratch.Arena) (*Frame, error) {
+// checkFrame returns an error unless the frame is all of data, and has a plausible number of sequences.
+func (s ZstdSizes) checkFrame(data []byte) error {
 	// Real frames need several bits for each sequence, so more than this is a decompression bomb.
 	const maxSequencesPerByte = 16
+	if s.Size != len(data) || s.sequenceCount > MaxZstdBlockSize+maxSequencesPerByte*len(data) {
+		return newInvalidError("frame has %d of %d bytes, and %d sequences", s.Size, len(data), s.sequenceCount)
+	}
+	return nil
+}
+
+// measureZstdPlainSize holds the sequences of only one block, so it needs no temporary file.
+func measureZstdPlainSize(data []byte, sizes ZstdSizes) (int, error) {
+	p, err := &zstdParser{repeats: InitialRepeats}, sizes.checkFrame(data)
+	for rest, isLast := data[sizes.headerSize:], false; !isLast && err == nil; {
+		block, _ := readZstdBlock(rest) // MeasureZstdFrame has read it.
+		err = p.parseBlock(&block)
+		p.Sequences, rest, isLast = p.Sequences[:0], rest[block.size:], block.isLast
+	}
+	return p.position, err
+}
+
+func parseZstdFrame(data []byte, arena *scratch.Arena) (*Frame, error) {
 	sizes, err := MeasureZstdFrame(data)
 	if err != nil {
 		return nil, err
-	} else if sizes.Size != len(data) || sizes.sequenceCount > MaxZstdBlockSize+maxSequencesPerByte*len(data) {
-		return nil, newInvalidError("frame has %d of %d bytes, and %d sequences", sizes.Size, len(data), sizes.sequenceCount)
+	} else if err := sizes.checkFrame(data); err != nil {
+		return nil, err
 	}
 	sequences, err := scratch.Make[Sequence](arena, sizes.sequenceCount)
 	if err != nil {

@@ -2,19 +2,12 @@ package cluster
 
 import (
 	"context"
-	"runtime/metrics"
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
 )
 
 // maxHungHeapGrowth is by how many bytes the heap may grow while the member hangs.
 const maxHungHeapGrowth = 1 << 30
-
-func readHeapBytes() uint64 {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64()
-}
 
 // watchHeap restarts a node whose member hangs while it allocates, and otherwise returns when ctx ends. For a damaged
 // page header, bbolt adds up to 2^32 pages to its free list, and nothing can interrupt that commit.

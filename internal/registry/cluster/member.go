@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
+	"github.com/wisp-registry/wisp/internal/base/telemetry"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
@@ -136,7 +137,7 @@ type leadership struct {
 
 // NewMember returns a member that is not running. Serve its routes, then call Start.
 func NewMember(config Config) (*Member, error) {
-	m := &Member{config: config, directory: raftlog.Directory(config.Directory), getHeapBytes: readHeapBytes, isFormerMember: config.IsFormerMember}
+	m := &Member{config: config, directory: raftlog.Directory(config.Directory), getHeapBytes: telemetry.ReadHeapBytes, isFormerMember: config.IsFormerMember}
 	m.speed.Store(newSpeedPeriod())
 	m.updateLeadership(context.Background())
 	return m, m.loadState()

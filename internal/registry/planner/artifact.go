@@ -79,6 +79,8 @@ type jobOutput struct {
 	content    object.Info
 	decodeTime time.Duration
 	patchSize  int64
+	// isProvisional is artifact.IsProvisional.
+	isProvisional bool
 }
 
 // storedDescriptor is the descriptor of a part, without plan and index.
@@ -100,6 +102,8 @@ type artifact struct {
 	// Readers has sets of repositories. Each set has had everything that Plan uses of its bases, so its tokens may
 	// read Plan even if no stored version has a base.
 	Readers []protocol.RepositoryPatterns `cbor:"6,keyasint,omitempty"`
+	// IsProvisional means that Part is larger because no node had space for temporary files. The record expires once no lease needs it.
+	IsProvisional bool `cbor:"20,keyasint,omitempty"`
 }
 
 func (s *Service) getArtifact(ctx context.Context, job job) (artifact, error) {
@@ -287,7 +291,7 @@ func (s *Service) saveArtifact(ctx context.Context, job job, output jobOutput) (
 		descriptor.Content, descriptor.DecodeTime, descriptor.PatchSize = output.content, output.decodeTime, output.patchSize
 	}
 	contents := [][]byte{output.part, protocol.Marshal(descriptor)}
-	result := artifact{Part: descriptor.Part, Descriptor: object.ComputeDigest(contents[1])}
+	result := artifact{Part: descriptor.Part, Descriptor: object.ComputeDigest(contents[1]), IsProvisional: output.isProvisional}
 	if output.plan != nil {
 		contents, result.Plan = append(contents, output.plan), object.ComputeDigest(output.plan)
 	}

@@ -167,6 +167,7 @@ func (s *Service) encodeSpec(ctx context.Context, job job, source object.Source,
 		return bundle.EncodeWithin(ctx, &encoded, spec, source, codecs, bundle.Resources{ReserveMemory: reserveMemory, SpoolDirectory: s.config.SpoolDirectory})
 	})
 	if len(report.Fallbacks) > 0 {
+		fallbackCounter.WithLabelValues(fallbackStageBundle).Add(float64(len(report.Fallbacks)))
 		s.config.Logger.Warn("bundle uses a fallback encoding", "plan", job.Plan, "part", job.Index, "count", len(report.Fallbacks), "first_cause", report.Fallbacks[0])
 	}
 	return jobOutput{

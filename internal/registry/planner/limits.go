@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
+	"github.com/wisp-registry/wisp/internal/base/telemetry"
 	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -30,6 +31,9 @@ const minTimeLimit = 2 * time.Minute
 
 // unexpandedTimeDivisor shortens the time limit of tierUnexpanded.
 const unexpandedTimeDivisor = 4
+
+// heapGrowthFactor allows for the error of a memory estimate.
+const heapGrowthFactor = 3.0 / 2
 
 // maxTimeLimit leaves time for all tiers within jobTimeout.
 const maxTimeLimit = jobTimeout * 2 / 5
@@ -69,13 +73,14 @@ func (s *Service) runBounded(ctx context.Context, task boundedTask) (jobOutput, 
 		return jobOutput{}, err
 	}
 	// Most nodes that die with a job do not die of it, and every later site gets the result.
-	tier := []encodingTier{tierFull, tierFull, tierUnexpanded, tierPlain}[min(lostCount, 3)]
+	tier := []encodingTier{tierFull, tierFull, tierFull, tierUnexpanded, tierPlain}[min(lostCount, 4)]
 	task.lostCount = lostCount
 	if tier > tierFull {
+		fallbackCounter.WithLabelValues(fallbackStageJob).Inc()
 		s.config.Logger.Warn("job uses a cheaper encoding, because nodes stopped while they ran it", "job", task.job.Key, "count", lostCount)
 	}
 
-	for {
+	for isProvisional := false; ; {
 		output, err := s.runTier(ctx, &task, tier)
 		task.job.isMovable = false // Another node would repeat the failed attempt.
 		switch {
@@ -84,12 +89,14 @@ func (s *Service) runBounded(ctx context.Context, task boundedTask) (jobOutput, 
 		case errors.Is(err, scratch.ErrTemporaryFile) && !task.job.isLastResort:
 			return output, fmt.Errorf("%w: %w", errNoSpoolSpace, err)
 		case (errors.Is(err, errMemoryLimit) || errors.Is(err, scratch.ErrTemporaryFile)) && tier < tierPlain:
-			tier = max(tier+1, tierUnexpanded)
+			tier, isProvisional = max(tier+1, tierUnexpanded), isProvisional || errors.Is(err, scratch.ErrTemporaryFile)
 		case errors.Is(err, errTimeLimit) || (errors.Is(err, errEncoderDefect) && tier < tierPlain):
 			tier++
 		default:
+			output.isProvisional = isProvisional
 			return output, err
 		}
+		fallbackCounter.WithLabelValues(fallbackStageJob).Inc()
 		s.config.Logger.Warn("job uses a cheaper encoding", "job", task.job.Key, "cause", err)
 	}
 }
@@ -131,6 +138,9 @@ func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingT
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go s.cancelOnPreemption(ctx, task.job, cancel)
+	if task.lostCount > 1 && tier < tierPlain {
+		go cancelOnHeapGrowth(ctx, heapGrowthFactor*encoderMemory, telemetry.ReadHeapBytes, cancel)
+	}
 	if tier == tierUnexpanded {
 		go cancelAfterRunning(ctx, task.timeLimit/unexpandedTimeDivisor, cancel)
 	} else if tier < tierPlain {
@@ -158,4 +168,14 @@ func cancelAfterRunning(ctx context.Context, limit time.Duration, cancel context
 		}
 	}
 	cancel(fmt.Errorf("%w: %s", errTimeLimit, limit))
+}
+
+// cancelOnHeapGrowth tests whether a job has caused the deaths of its earlier nodes. The job must run alone, because Go cannot attribute memory.
+func cancelOnHeapGrowth(ctx context.Context, maxGrowthBytes uint64, getHeapBytes func() uint64, cancel context.CancelCauseFunc) {
+	const pollInterval = 10 * time.Millisecond
+	for initialBytes := getHeapBytes(); notify.Sleep(ctx, pollInterval) == nil; {
+		if heapBytes := getHeapBytes(); heapBytes > initialBytes+maxGrowthBytes {
+			cancel(fmt.Errorf("%w: the heap has grown from %d to %d bytes", errMemoryLimit, initialBytes, heapBytes))
+		}
+	}
 }

@@ -126,11 +126,11 @@ func startAttemptsElsewhere(t *testing.T, nodeCount int) (survivor *Service, kil
 
 func TestOnlyRepeatedDeathsOfNodesLowerAJobsTier(t *testing.T) {
 	t.Parallel()
-	survivor, killNode := startAttemptsElsewhere(t, 3)
+	survivor, killNode := startAttemptsElsewhere(t, 4)
 	task := boundedTask{timeLimit: time.Hour}
 	require.Equal(t, []encodingTier{tierFull}, listTiers(t, survivor, task, succeed), "the other attempts still run")
 
-	for _, expected := range []encodingTier{tierFull, tierUnexpanded, tierPlain} {
+	for _, expected := range []encodingTier{tierFull, tierFull, tierUnexpanded, tierPlain} {
 		killNode()
 		require.Equal(t, []encodingTier{expected}, listTiers(t, survivor, task, func(context.Context, encodingTier, func(int64) error) error {
 			require.Zero(t, survivor.workers.freeMemory, "the job must run alone")
@@ -163,13 +163,16 @@ func TestRestartedNodeCountsItsOwnLostAttempt(t *testing.T) {
 	require.Equal(t, 1, lostCount)
 }
 
-func TestKnownIssueTwoCrashesDuringOneJobCacheACheaperEncoding(t *testing.T) {
+func TestHeapGrowthCancelsAJob(t *testing.T) {
 	t.Parallel()
-	survivor, killNode := startAttemptsElsewhere(t, 2)
-	killNode()
-	killNode()
-	tiers := listTiers(t, survivor, boundedTask{timeLimit: time.Hour}, succeed)
-	testenv.ExpectFailure(t, tiers[0] == tierFull, "the job has tier", tiers[0])
+	ctx, cancel := context.WithCancelCause(t.Context())
+	heapBytes := uint64(1000)
+	cancelOnHeapGrowth(ctx, 100, func() uint64 {
+		heapBytes += 50
+		return heapBytes
+	}, cancel)
+	require.ErrorIs(t, context.Cause(ctx), errMemoryLimit)
+	require.EqualValues(t, 1200, heapBytes, "only the growth since the first reading counts")
 }
 
 func TestNodeRefusesAPlanWithACodecThatItLacks(t *testing.T) {
@@ -187,10 +190,16 @@ func TestFullDiskFallsBackOnlyAsALastResort(t *testing.T) {
 	}
 	require.Equal(t, []encodingTier{tierFull, tierUnexpanded}, listTiers(t, s, boundedTask{job: job{isLastResort: true}, timeLimit: time.Hour}, encode))
 
-	_, err := s.runBounded(t.Context(), boundedTask{queue: s.workers, timeLimit: time.Hour, encode: func(context.Context, encodingTier, func(int64) error) (jobOutput, error) {
-		return jobOutput{}, scratch.ErrTemporaryFile
-	}})
+	task := boundedTask{queue: s.workers, timeLimit: time.Hour, encode: func(ctx context.Context, tier encodingTier, _ func(int64) error) (jobOutput, error) {
+		return jobOutput{}, encode(ctx, tier, nil)
+	}}
+	_, err := s.runBounded(t.Context(), task)
 	require.ErrorIs(t, err, errNoSpoolSpace)
+
+	task.job.isLastResort = true
+	output, err := s.runBounded(t.Context(), task)
+	require.NoError(t, err)
+	require.True(t, output.isProvisional)
 }
 
 func TestUpdatePreemptsDeferredJobsThatNoClientWaitsFor(t *testing.T) {

@@ -176,7 +176,7 @@ func (r ArtifactRoots) selectExpiredPlans(ctx context.Context, records []kv.Reco
 		if err != nil && !isPlanLost(err) {
 			return nil, err
 		}
-		isOutdated := uptime-record.Value.Uptime > lifetime || len(isKept) >= cmp.Or(r.MaxArtifactCount, maxCachedArtifactCount)
+		isOutdated := record.Value.IsProvisional || uptime-record.Value.Uptime > lifetime || len(isKept) >= cmp.Or(r.MaxArtifactCount, maxCachedArtifactCount)
 		if err != nil || !isCommitted[stored.Plan.Manifest] || isOutdated {
 			expired = append(expired, record)
 			continue
@@ -210,14 +210,15 @@ func (r ArtifactRoots) expireBundles(ctx context.Context) error {
 }
 
 func (r ArtifactRoots) selectUnusedBundles(ctx context.Context, records []kv.Record[artifact], pinnedIDs []object.Digest) ([]kv.Record[artifact], error) {
-	isUsed := map[string]bool{}
+	isUsed, isPinned := map[string]bool{}, map[string]bool{}
 	err := r.Planner.visitPlans(ctx, records, pinnedIDs, func(stored *storedPlan) {
+		isPlanPinned := slices.Contains(pinnedIDs, stored.Plan.ID)
 		for _, key := range stored.bundleKeys {
-			isUsed[key.Hex()] = true
+			isUsed[key.Hex()], isPinned[key.Hex()] = true, isPinned[key.Hex()] || isPlanPinned
 		}
 	})
 	return slices.DeleteFunc(slices.Clone(records), func(record kv.Record[artifact]) bool {
-		return !record.Value.Plan.IsZero() || isUsed[record.Key]
+		return !record.Value.Plan.IsZero() || isPinned[record.Key] || (isUsed[record.Key] && !record.Value.IsProvisional)
 	}), err
 }
 

@@ -92,7 +92,7 @@ func (s *Service) measureDebugCost(ctx context.Context, files []fileCost, target
 // measureBundles returns the size of the bundles from base to target, which it does not store.
 func (s *Service) measureBundles(ctx context.Context, source object.Source, target, base *manifest.Manifest) (int64, error) {
 	built, err := encodeFromSource(ctx, source, func(ctx context.Context, source object.Source) (*recipe.Recipe, error) {
-		return recipe.Build(ctx, source, target, []*manifest.Manifest{base}, map[object.Digest]bool{}, bundle.SupportedCodecs())
+		return recipe.Build(ctx, recipe.Resources{SpoolDirectory: s.config.SpoolDirectory}.WrapSource(source), target, []*manifest.Manifest{base}, map[object.Digest]bool{}, bundle.SupportedCodecs())
 	})
 	if err != nil {
 		return 0, err

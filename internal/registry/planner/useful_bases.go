@@ -94,10 +94,3 @@ func searchOnce[T any](ctx context.Context, s *Service, results *cache[T], key o
 		return searchSource(ctx, s, search)
 	})
 }
-
-// searchSource is encodeFromSource for the packs, with the sketches and chunk lists of earlier searches.
-func searchSource[T any](ctx context.Context, s *Service, search func(context.Context, object.Source) (T, error)) (T, error) {
-	return encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (T, error) {
-		return search(ctx, s.summaries.WrapSource(source))
-	})
-}
