@@ -48,6 +48,10 @@ const (
 // 12% where much code is new, for about 2.5 times the CPU time, so it pays only on a metered or very slow uplink. See journal/delta-policy.md.
 const OptionPreferBytes = CodecStored + codecKindCount
 
+// OptionLargeStreams is no encoding either. A decoder lists it if it accepts the record for ranges of PNG files, and keeps large nested archives
+// out of its heap. Release 4 does not.
+const OptionLargeStreams = CodecStored + 2*codecKindCount
+
 // These codecs are only decoded. Seed archives of release 1 contain them.
 const (
 	codecContainerOfRelease1 Codec = 3
@@ -79,15 +83,19 @@ var (
 
 // String returns the name of c.
 func (c Codec) String() string {
-	if c == OptionPreferBytes {
+	switch c {
+	case OptionPreferBytes:
 		return "prefer-bytes"
+	case OptionLargeStreams:
+		return "large-streams"
+	default:
+		return codecNames[c%codecKindCount]
 	}
-	return codecNames[c%codecKindCount]
 }
 
 // SupportedCodecs returns the codecs that this build encodes and decodes.
 func SupportedCodecs() []Codec {
-	return append(ListPortableCodecs(), CodecArchive)
+	return append(ListPortableCodecs(), CodecArchive, OptionLargeStreams)
 }
 
 // ListPortableCodecs returns the codecs of release 3, which every agent that may run beside this build decodes.

@@ -49,6 +49,9 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) {
 			continue
 		}
 		options, joinedSize := container.Options{MaxSize: e.expansionBudget, IsExtended: e.isOffered(CodecArchive), Directory: e.spoolDirectory}, measureJoinedBase(current.Base)
+		if options.HasImageRanges = e.isOffered(OptionLargeStreams); !options.HasImageRanges {
+			options.MaxNestingSize = int(e.limits.getMaxHeapNestingSize())
+		}
 		if e.hasManyItems || joinedSize > 0 {
 			// Another item may make the section one of CodecArchive.
 			options.MaxSize = min(options.MaxSize, int(e.limits.GetMaxSharedExpandedSize(joinedSize+int64(len(current.target)), options.IsExtended)))
@@ -57,7 +60,9 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) {
 		if err != nil {
 			e.recordFallback(fmt.Errorf("expand object %s: %w", current.Target.Digest, err))
 		} else if expansion != nil && isRecordSizeAcceptable(ctx, current, expansion) {
-			current.expansion = expansion
+			if current.expansion = expansion; expansion.ExceedsMaxSize && current.base != nil {
+				e.recordFallback(fmt.Errorf("some streams of object %s exceed the limit of its expansion", current.Target.Digest))
+			}
 			e.expansionBudget -= max(len(expansion.Base), len(expansion.Target))
 			e.memory.addGrowth(len(expansion.Base) + len(expansion.Target) - len(current.base) - len(current.target))
 		}
@@ -117,6 +122,9 @@ func (e *encoder) expandInput(ctx context.Context, current *input, options conta
 		}
 		defer reader.Close()
 		sides[side] = container.Input{File: reader, Offset: byteRange.Offset, Length: byteRange.Length, Index: index}
+		if size := index.MeasureRange(byteRange.Offset, byteRange.Length); side == 0 && current.base != nil && size > int64(options.MaxSize) {
+			e.recordFallback(fmt.Errorf("a range of object %s expands to %d bytes, beyond the limit of %d bytes", byteRange.Digest, size, options.MaxSize))
+		}
 	}
 	return container.Expand(ctx, sides[1], sides[0], options)
 }
@@ -137,6 +145,9 @@ func (e *encoder) expandWholeInput(ctx context.Context, current *input, options 
 		return nil, err
 	}
 
+	if current.base != nil && max(baseSize, targetSize) >= options.MaxSize {
+		e.recordFallback(fmt.Errorf("object %s or its base expands beyond the limit of %d bytes", current.Target.Digest, options.MaxSize))
+	}
 	largestSize, growth := max(baseSize, targetSize), max(baseSize-len(current.base), 0)+max(targetSize-len(current.target), 0)
 	if err := e.memory.reserveGrowth(growth); err != nil {
 		return nil, err
@@ -162,7 +173,9 @@ func newContainerInput(content []byte) container.Input {
 
 // decodeContainer decodes an expanded item in two buffers, each of which it uses twice.
 func (d *decoder) decodeContainer(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer) error {
-	buffers := container.Buffers{Result: make([]byte, 0, header.measureBaseBuffer(item)), Scratch: make([]byte, 0, header.expandedSize)}
+	// A base that is slightly larger than its target needs no temporary file.
+	scratchSize := min(max(header.expandedBaseSize, header.expandedSize), header.expandedSize+scratch.MaxHeapSize) + container.ScratchMargin
+	buffers := container.Buffers{Result: make([]byte, 0, header.measureBaseBuffer(item)), Scratch: make([]byte, 0, scratchSize)}
 	expanded := bytes.NewBuffer(buffers.Scratch)
 	if err := d.decodeExpanded(ctx, stream, item, header, expanded, buffers); err != nil {
 		return err
@@ -193,9 +206,12 @@ func (d *decoder) visitContainerBase(ctx context.Context, item Item, header item
 // decodeExpanded writes the expanded form of item. output may overwrite buffers.Scratch.
 func (d *decoder) decodeExpanded(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer, buffers container.Buffers) error {
 	var expandedBase []byte
-	err := d.visitContainerBase(ctx, item, header, func(base container.Input) (err error) {
-		expandedBase, err = buffers.ExpandBase(base, header.record, header.expandedBaseSize)
-		return err
+	err := d.visitContainerBase(ctx, item, header, func(base container.Input) error {
+		buffers.Directory = d.spoolDirectory
+		return scratch.Guard(func() (err error) {
+			expandedBase, err = buffers.ExpandBase(base, header.record, header.expandedBaseSize)
+			return err
+		})
 	})
 	if err != nil {
 		return err
@@ -242,6 +258,7 @@ func (d *decoder) decodeLargeContainer(ctx context.Context, stream *delta.Decode
 	if _, err := io.ReadFull(file, expanded); err != nil {
 		return fmt.Errorf("%w: %w", scratch.ErrTemporaryFile, err)
 	}
+	file.Close() // Rebuilding may need its space.
 	return d.rebuildContainer(ctx, item, header, output, expanded, container.Buffers{})
 }
 

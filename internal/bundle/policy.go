@@ -1,7 +1,9 @@
 package bundle
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -117,13 +119,17 @@ func (e *encoder) prepareSelection(ctx context.Context, selected *selection) (is
 	return true, nil
 }
 
-// selectDelta selects CodecDelta if that is within the budgets. It does not modify e.
+// selectDelta selects CodecDelta if that is within the budgets. It does not modify e. Its error is a fallback.
 func (e *encoder) selectDelta(ctx context.Context, selected *selection) (err error) {
 	defer RecoverPanic(&err)
 	selected.zstdSize = estimateZstdSize(selected.content)
 	isExpanded := slices.ContainsFunc(selected.inputs, func(current *input) bool { return current.expansion != nil })
 	isAccepted, err := e.evaluateDelta(ctx, *selected)
+	var budgetErr error
 	if err == nil && !isAccepted && isExpanded {
+		if selected.estimateCost(delta.LevelFast).MatchedBytes >= max(len(selected.content), smallItemSize) {
+			budgetErr = fmt.Errorf("the expanded delta at object %s exceeds the budget for decoding time", selected.inputs[0].Target.Digest)
+		}
 		for _, current := range selected.inputs {
 			current.expansion = nil
 		}
@@ -132,7 +138,7 @@ func (e *encoder) selectDelta(ctx context.Context, selected *selection) (err err
 	if isAccepted {
 		selected.codec = CodecDelta
 	}
-	return err
+	return cmp.Or(err, budgetErr)
 }
 
 // mayDeltaBeShorter aligns the input of selected, and reports whether fewer than size bytes differ from its base. CodecWeights

@@ -137,7 +137,7 @@ func buildBundles(ctx context.Context, source object.Source, files []*file, targ
 	prefixes *prefixSearch, isFirstPull bool, codecs []bundle.Codec,
 ) ([]bundle.Spec, error) {
 	slices.SortStableFunc(files, compareForBundles)
-	group := grouper{prefersBytes: slices.Contains(codecs, bundle.OptionPreferBytes)}
+	group := grouper{prefersBytes: slices.Contains(codecs, bundle.OptionPreferBytes), deltaCapacity: getResources(source).Limits.WindowSize}
 	var chunks map[object.Digest]*chunkList
 	var deltas, dependents []piece
 	hasDelta := slices.Contains(codecs, bundle.CodecDelta)

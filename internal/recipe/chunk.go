@@ -166,11 +166,11 @@ type alignedChunk struct {
 }
 
 // getWindowLimit returns the size that a window may reach by including c.
-func (c alignedChunk) getWindowLimit() int64 {
+func (c alignedChunk) getWindowLimit(windowSize int64) int64 {
 	if c.isJoined {
 		return maxMemberSize
 	}
-	return maxBundleCapacity
+	return windowSize
 }
 
 // alignChunks finds each chunk of target in l: at the current shift, by its digest, or by a unique anchor.
@@ -211,7 +211,12 @@ func countCopiedChunks(chunks []alignedChunk) (count int) {
 }
 
 // listAlignedPieces returns copied items for the long unchanged ranges of target, and windows for the rest.
-func listAlignedPieces(target, base object.Info, chunks []alignedChunk) (pieces []piece) {
+func listAlignedPieces(target, base object.Info, chunks []alignedChunk) []piece {
+	return listAlignedWindows(target, base, chunks, bundle.WindowSize)
+}
+
+// listAlignedWindows is listAlignedPieces with windows of windowSize bytes.
+func listAlignedWindows(target, base object.Info, chunks []alignedChunk, windowSize int64) (pieces []piece) {
 	for len(chunks) > 0 {
 		item, start, count := bundle.NewItem(target, base), chunks[0].Offset, countCopiedChunks(chunks)
 		if count > 0 {
@@ -220,7 +225,7 @@ func listAlignedPieces(target, base object.Info, chunks []alignedChunk) (pieces 
 			}
 			item.Base.Extents = []bundle.Extent{{Offset: start + chunks[0].shifts[1], Length: chunks[count-1].End() - start}}
 		} else {
-			for count = 1; count < len(chunks) && chunks[count].End()-start <= chunks[count].getWindowLimit() && countCopiedChunks(chunks[count:]) == 0; {
+			for count = 1; count < len(chunks) && chunks[count].End()-start <= chunks[count].getWindowLimit(windowSize) && countCopiedChunks(chunks[count:]) == 0; {
 				count++
 			}
 			item.Base.Extents = selectWindow(chunks[:count], base.Size, target.Size)
@@ -251,6 +256,10 @@ func selectWindow(chunks []alignedChunk, baseSize, targetSize int64) (window []b
 		} else if len(window) < bundle.MaxExtentCount {
 			window = append(window, extent)
 		}
+	}
+	// No later match shows that the file has shrunk, and a stream needs all of its counterpart.
+	if last := len(window) - 1; last >= 0 && chunks[len(chunks)-1].End() == targetSize && baseSize-window[last].End() <= min(maxExtentGap, gapBudget) {
+		window[last].Length = baseSize - window[last].Offset
 	}
 	return window
 }

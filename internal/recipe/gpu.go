@@ -42,7 +42,7 @@ func findGPUUnits(ctx context.Context, source object.Source, files []*file) {
 
 			// If only its host code changed, a small file is cheaper as one item.
 			units := gpu.Split(base, target)
-			if current.Size > maxWholeSize || slices.ContainsFunc(units, func(unit gpu.Unit) bool { return unit.WorkSize > 0 }) {
+			if current.Size > bundle.MaxWholeSize || slices.ContainsFunc(units, func(unit gpu.Unit) bool { return unit.WorkSize > 0 }) {
 				current.gpuUnits = units
 			}
 			return nil

@@ -12,7 +12,7 @@ const (
 	// The capacity for files without a base doubles from firstBundleCapacity, so the first bundle is encoded
 	// quickly and each later one is encoded while its predecessors are sent.
 	firstBundleCapacity = 1 << 20
-	maxBundleCapacity   = 16 << 20
+	maxBundleCapacity   = bundle.WindowSize
 	// At bundle.EffortFull, one core encodes such files more slowly than a link carries them, so they are
 	// divided into more bundles.
 	firstModelledCapacity  = 512 << 10
@@ -57,6 +57,8 @@ type grouper struct {
 	bundles []bundle.Spec
 	// prefersBytes means that no bundle omits modelling to keep the link busy.
 	prefersBytes bool
+	// deltaCapacity is bundle.Limits.WindowSize.
+	deltaCapacity int64
 }
 
 // addPiece appends to the last bundle if that has the same effort and stays within capacity.
@@ -80,7 +82,7 @@ func (g *grouper) measureSpace(effort bundle.Effort, capacity int64) int64 {
 func (g *grouper) addDeltas(pieces []piece) {
 	effort := selectEffort(measureWork(pieces) / deltaSpeedup)
 	for index, next := range pieces {
-		capacity := int64(maxBundleCapacity)
+		capacity := g.deltaCapacity
 		// An expensive file also starts a bundle, because a comparison of plans divides the bytes of one by decoded size.
 		if index > 0 && next.Target.Offset == 0 && (next.isExpensive || pieces[index-1].isExpensive) {
 			capacity = 0
@@ -91,7 +93,7 @@ func (g *grouper) addDeltas(pieces []piece) {
 
 // addDependents adds deltas whose bases the earlier bundles yield, starting with a new bundle.
 func (g *grouper) addDependents(pieces []piece) {
-	var later grouper
+	later := grouper{deltaCapacity: g.deltaCapacity}
 	later.addDeltas(pieces)
 	g.bundles = append(g.bundles, later.bundles...)
 }

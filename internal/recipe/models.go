@@ -211,7 +211,7 @@ func hasManyEqualBytes(chunks []alignedChunk) bool {
 // splitModel returns the pieces between the offsets start and end.
 func splitModel(current *file, pair weights.Pair, start, end int64) (pieces []piece) {
 	// Each tensor has up to two extents, and the base of a narrow piece is up to four times as large.
-	const maxTensorCount, maxPieceSize = bundle.MaxExtentCount/2 - 2, maxWholeSize / 2
+	const maxTensorCount, maxPieceSize = bundle.MaxExtentCount/2 - 2, bundle.MaxWholeSize / 2
 	for _, part := range pair.Split(minModelPieceSize, maxPieceSize, maxTensorCount) {
 		if part.Start, part.End = max(part.Start, start), min(part.End, end); part.Start >= part.End {
 			continue

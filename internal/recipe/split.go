@@ -15,15 +15,6 @@ import (
 )
 
 const (
-	// maxWholeSize is the size up to which any file is one item. Without bundle.CodecExecutable, executables may have
-	// bundle.MaxBaseSize.
-	maxWholeSize = 32 << 20
-	// minIndexedSize is the size from which an archive's expanded size is measured, not assumed to fit.
-	minIndexedSize = 2 << 20
-	// maxWholeArchiveSize is the expanded size up to which an archive is one item.
-	maxWholeArchiveSize = 64 << 20
-	// maxIndexedSize is the size above which recompressing an archive exceeds the encode budget.
-	maxIndexedSize = 1 << 30
 	// minExpandedGrowth is the growth from which the streams in an executable may be worth expanding.
 	minExpandedGrowth = 32 << 10
 	// typicalDeflateRatio estimates the expansion of an archive that is not indexed.
@@ -64,8 +55,8 @@ func (p piece) measureBase() int64 {
 // splitter divides the files that have a base into pieces that fit the memory of a decoder.
 type splitter struct {
 	Resources
-	source                                         object.Source
-	canExpand, hasExecutableCodec, hasArchiveCodec bool
+	source                                                          object.Source
+	canExpand, hasExecutableCodec, hasArchiveCodec, hasLargeStreams bool
 	// chunks is the result of findMovedContent.
 	chunks map[object.Digest]*chunkList
 }
@@ -74,6 +65,7 @@ func newSplitter(source object.Source, codecs []bundle.Codec, chunks map[object.
 	return splitter{
 		Resources: getResources(source), source: source, chunks: chunks, canExpand: slices.Contains(codecs, bundle.CodecContainer),
 		hasExecutableCodec: slices.Contains(codecs, bundle.CodecExecutable), hasArchiveCodec: slices.Contains(codecs, bundle.CodecArchive),
+		hasLargeStreams: slices.Contains(codecs, bundle.OptionLargeStreams),
 	}
 }
 
@@ -146,7 +138,7 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	}
 	defer bundle.RecoverPanic(&err)
 	if current.gpuUnits != nil {
-		if pieces = s.splitGPUUpdate(current); s.canExpand && len(current.gpuUnits) > 0 && max(current.Size, current.base.Size) <= maxIndexedSize {
+		if pieces = s.splitGPUUpdate(current); s.canExpand && len(current.gpuUnits) > 0 && max(current.Size, current.base.Size) <= s.Limits.MaxIndexedSize {
 			pieces = s.expandFinalSections(ctx, current, pieces)
 		}
 		return pieces, nil
@@ -154,7 +146,7 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	size := max(current.Size, current.base.Size)
 	var signature []byte
 	hasOtherBases := current.hasOtherBases()
-	if size >= minIndexedSize || hasOtherBases {
+	if size >= s.Limits.MinIndexedSize || hasOtherBases {
 		format, err := readFormat(ctx, s.source, current.Digest)
 		if err != nil {
 			return nil, err
@@ -172,22 +164,29 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	if hasOtherBases && (!needsWholeFile || isMostlyHoles(ctx, s.source, current)) {
 		return s.splitRegions(current), nil
 	}
-	canExpand := s.canExpand && size <= maxIndexedSize
-	var chunks []alignedChunk
-	if isExecutable && s.canSplitExecutable(current) && (size > maxWholeSize || len(current.listOtherBases()) > 0) {
+	canExpand := s.canExpand && size <= s.Limits.MaxIndexedSize
+	if isArchive && s.canExpand && !canExpand {
+		s.ReportFallback(fmt.Errorf("archive %q has %d bytes, beyond the limit of %d bytes for its expansion", current.Path, size, s.Limits.MaxIndexedSize))
+	}
+	var alignment chunkAlignment
+	var expandedSize int64
+	if isExecutable && s.canSplitExecutable(current) && (size > s.Limits.MaxWholeSize || len(current.listOtherBases()) > 0) {
 		pieces = splitExecutable(current, bundle.Extent{Length: current.Size})
-	} else if size <= maxWholeSize || (isExecutable && size <= bundle.MaxBaseSize) {
-		pieces = []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: s.measureWholeWork(ctx, current)}}
-	} else if pieces, chunks, err = s.splitByChunks(ctx, current); err != nil {
+	} else if size <= s.Limits.MaxWholeSize || (isExecutable && size <= bundle.MaxBaseSize) {
+		expandedSize = s.measureWholeExpansion(ctx, current, isExecutable)
+		pieces = []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: s.estimateWholeWork(current, expandedSize)}}
+	} else if pieces, alignment, err = s.splitByChunks(ctx, current); err != nil {
 		return nil, err
 	}
 	// In a mostly unchanged archive, chunks align the changed members better than container.Split does.
-	isMostlyChanged := measureWork(pieces) > size/2 || (isArchive && chunks == nil)
-	if canExpand && (isArchive || (isExecutable && (size > maxWholeSize || hasOtherBases))) && isMostlyChanged {
+	isMostlyChanged := measureWork(pieces) > size/2 || (isArchive && alignment.chunks == nil)
+	if canExpand && (isArchive || (isExecutable && (size > s.Limits.MaxWholeSize || hasOtherBases))) && isMostlyChanged {
 		return s.splitContainer(ctx, current, isExecutable, pieces), nil
+	} else if expandedSize > s.Limits.MaxWholeSize {
+		return s.splitContainer(ctx, current, true, pieces), nil
 	}
-	if canExpand && chunks != nil {
-		pieces = s.expandCutStreams(ctx, current, chunks, pieces)
+	if canExpand && alignment.chunks != nil {
+		pieces = s.expandCutStreams(ctx, current, alignment, pieces)
 	}
 	return pieces, nil
 }
@@ -239,21 +238,27 @@ func (s splitter) loadChunks(ctx context.Context, current *file) (base, target *
 	return readBothSides(current, func(digest object.Digest) (*chunkList, error) { return readChunks(ctx, s.source, digest, meanSize) })
 }
 
-func (s splitter) splitByChunks(ctx context.Context, current *file) ([]piece, []alignedChunk, error) {
+// chunkAlignment has the chunks of a file with their positions in its base, and both lists.
+type chunkAlignment struct {
+	chunks       []alignedChunk
+	base, target *chunkList
+}
+
+func (s splitter) splitByChunks(ctx context.Context, current *file) ([]piece, chunkAlignment, error) {
 	base, target, err := s.loadChunks(ctx, current)
 	if err != nil {
-		return nil, nil, err
+		return nil, chunkAlignment{}, err
 	}
 	aligned, hasMembers := base.alignChunks(target.chunks), s.hasArchiveCodec && len(target.memberOffsets) > 0 && !target.isExecutable
 	if hasMembers {
 		joinChangedMembers(aligned, s.listMembers(ctx, current.Digest, target))
 	}
 	markRepeats(target.chunks, aligned)
-	pieces := listAlignedPieces(current.Object(), current.base, aligned)
+	pieces := listAlignedWindows(current.Object(), current.base, aligned, s.Limits.WindowSize)
 	if hasMembers {
 		completeBaseMembers(pieces, s.listMembers(ctx, current.base.Digest, base))
 	}
-	return pieces, base.alignChunks(target.chunks), nil
+	return pieces, chunkAlignment{base.alignChunks(target.chunks), base, target}, nil
 }
 
 func (f *file) hasOtherBases() bool {

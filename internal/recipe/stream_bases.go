@@ -3,7 +3,9 @@ package recipe
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/container"
@@ -37,24 +39,53 @@ func (a streamAnchors) addAnchor(anchor uint64, offset int64) {
 	a[anchor] = offset
 }
 
+// newVisitor returns a function that adds an anchor for about every interval plain bytes.
+func (a streamAnchors) newVisitor(interval int) container.VisitPlainFunc {
+	threshold, previousHash := ^uint64(0)/uint64(interval), uint64(0)
+	return func(offset int64, plain []byte) {
+		hash, remainingCount := previousHash, 4*len(plain)/interval+1 // This bounds the memory for any content.
+		for _, value := range plain {
+			if hash = hash<<1 + gearTable[value]; hash < threshold && remainingCount > 0 {
+				a.addAnchor(hash, offset)
+				remainingCount--
+			}
+		}
+		previousHash = hash
+	}
+}
+
+// countShared returns how many anchors of a other has too.
+func (a streamAnchors) countShared(other streamAnchors) (count int) {
+	for anchor := range a {
+		if _, found := other[anchor]; found {
+			count++
+		}
+	}
+	return count
+}
+
 // streamMatcher compares the plain bytes of the streams of a file and its base. It inflates each stream at most once.
 type streamMatcher struct {
 	*file
+	Resources
 	source object.Source
 	// anchorInterval is the mean number of plain bytes between anchors.
 	anchorInterval int
-	// anchors is keyed by the digest of a file and the end of a stream's range.
+	// anchors is keyed by the digest of a file and the end of a stream's range, and by the length of a run of frames.
 	anchors map[bundle.Range]streamAnchors
 }
 
 func newStreamMatcher(source object.Source, current *file, base, target *container.Index) streamMatcher {
-	return streamMatcher{current, source, selectMeanChunkSize(max(base.ExpandedSize(), target.ExpandedSize())), map[bundle.Range]streamAnchors{}}
+	return streamMatcher{current, getResources(source), source, selectMeanChunkSize(max(base.ExpandedSize(), target.ExpandedSize())), map[bundle.Range]streamAnchors{}}
 }
 
 // readAnchors returns nil for an unreadable object, which fails the encoding of its bundle.
 func (m streamMatcher) readAnchors(ctx context.Context, digest object.Digest, stream *container.Index) streamAnchors {
-	_, end := stream.GetRange()
+	start, end := stream.GetRange()
 	key := bundle.Range{Digest: digest, Offset: end}
+	if stream.IsFrameRun() {
+		key.Length = end - start
+	}
 	if anchors, found := m.anchors[key]; found {
 		return anchors
 	}
@@ -64,16 +95,10 @@ func (m streamMatcher) readAnchors(ctx context.Context, digest object.Digest, st
 	}
 	defer reader.Close()
 
-	anchors, threshold, hash := streamAnchors{}, ^uint64(0)/uint64(m.anchorInterval), uint64(0)
-	stream.InflateBlocks(ctx, reader, func(offset int64, plain []byte) {
-		remainingCount := 4*len(plain)/m.anchorInterval + 1 // This bounds the memory for any content.
-		for _, value := range plain {
-			if hash = hash<<1 + gearTable[value]; hash < threshold && remainingCount > 0 {
-				anchors.addAnchor(hash, offset)
-				remainingCount--
-			}
-		}
-	})
+	anchors := streamAnchors{}
+	if err := stream.VisitPlain(ctx, reader, m.SpoolDirectory, anchors.newVisitor(m.anchorInterval)); err != nil {
+		m.ReportFallback(fmt.Errorf("read the streams of object %s: %w", digest, err))
+	}
 	m.anchors[key] = anchors
 	return anchors
 }
@@ -85,13 +110,7 @@ func (m streamMatcher) selectSimilarStream(ctx context.Context, stream *containe
 		return best
 	}
 	for _, candidate := range candidates {
-		matchCount, baseAnchors := 0, m.readAnchors(ctx, m.base.Digest, candidate)
-		for anchor := range m.readAnchors(ctx, m.Digest, stream) {
-			if _, found := baseAnchors[anchor]; found {
-				matchCount++
-			}
-		}
-		if matchCount > bestCount {
+		if matchCount := m.readAnchors(ctx, m.Digest, stream).countShared(m.readAnchors(ctx, m.base.Digest, candidate)); matchCount > bestCount {
 			best, bestCount = candidate, matchCount
 		}
 	}
@@ -99,12 +118,12 @@ func (m streamMatcher) selectSimilarStream(ctx context.Context, stream *containe
 }
 
 // moveBaseRanges corrects parts, the result of container.Split for base and target, where content has left its relative position.
-func (m streamMatcher) moveBaseRanges(ctx context.Context, parts []container.Piece, base, target *container.Index) (moved []container.Piece) {
-	if base.ExpandedSize() <= maxWholeArchiveSize {
+func (m streamMatcher) moveBaseRanges(ctx context.Context, parts []container.Piece, base, target *container.Index, baseLimit int64) (moved []container.Piece) {
+	if base.ExpandedSize() <= baseLimit {
 		return parts
 	}
-	search := baseRangeSearch{streamMatcher: m, base: base, target: target, streams: target.ListStreams(), baseAnchors: streamAnchors{}}
-	for _, stream := range base.ListStreams() {
+	search := baseRangeSearch{streamMatcher: m, base: base, target: target, baseLimit: baseLimit, streams: listStreamsAndFrames(target), baseAnchors: streamAnchors{}}
+	for _, stream := range listStreamsAndFrames(base) {
 		for anchor, offset := range m.readAnchors(ctx, m.base.Digest, stream) {
 			search.baseAnchors.addAnchor(anchor, offset)
 		}
@@ -116,6 +135,13 @@ func (m streamMatcher) moveBaseRanges(ctx context.Context, parts []container.Pie
 	return moved
 }
 
+func listStreamsAndFrames(index *container.Index) []*container.Index {
+	if index.IsFrameRun() {
+		return []*container.Index{index}
+	}
+	return append(index.ListStreams(), index.ListFrameRuns(1, func(_, _ int64) bool { return true })...)
+}
+
 // maxJumpDepth limits how often a piece is divided where its content jumps in the base.
 const maxJumpDepth = 3
 
@@ -123,6 +149,7 @@ const maxJumpDepth = 3
 type baseRangeSearch struct {
 	streamMatcher
 	base, target *container.Index
+	baseLimit    int64
 	streams      []*container.Index
 	baseAnchors  streamAnchors
 }
@@ -152,11 +179,14 @@ func (s baseRangeSearch) dividePart(ctx context.Context, part container.Piece, d
 
 	// The bytes outside of streams have no anchors, and may need the present range.
 	byBase := slices.SortedFunc(slices.Values(matches), func(left, right anchorMatch) int { return cmp.Compare(left.baseOffset, right.baseOffset) })
-	centered := part
-	centered.BaseOffset, centered.BaseLength = s.base.SelectBaseRange(byBase[len(byBase)/2].baseOffset, maxWholeArchiveSize)
-	gain := (countMatchesWithin(matches, centered) - countMatchesWithin(matches, part)) * streamSize / anchorCount
-	if gain >= part.TargetLength-streamSize+minCutSize {
-		part = centered
+	moved, minGain := part, int64(minCutSize)
+	moved.BaseOffset, moved.BaseLength = s.base.SelectBaseRange(byBase[len(byBase)/2].baseOffset, s.baseLimit)
+	if s.base.MaxFrameSize() > minCopySize {
+		moved, minGain = s.selectBestFrames(moved, byBase), 1
+	}
+	gain := (countMatchesWithin(matches, moved) - countMatchesWithin(matches, part)) * streamSize / anchorCount
+	if gain >= part.TargetLength-streamSize+minGain {
+		part = moved
 	}
 
 	offset, regainedCount := findJump(matches, part)
@@ -170,6 +200,22 @@ func (s baseRangeSearch) dividePart(ctx context.Context, part container.Piece, d
 	first.ExpandedSize = s.target.SkipPointsBefore(part.TargetOffset).ExpandedSize() - s.target.SkipPointsBefore(cutOffset).ExpandedSize()
 	second.TargetOffset, second.TargetLength, second.ExpandedSize = cutOffset, part.TargetLength-first.TargetLength, part.ExpandedSize-first.ExpandedSize
 	return append(s.dividePart(ctx, first, depth-1), s.dividePart(ctx, second, depth-1)...)
+}
+
+// selectBestFrames returns part with the base range that has the most of matches, which are in the order of the base. A range has few
+// large frames, so centering it may omit one.
+func (s baseRangeSearch) selectBestFrames(part container.Piece, matches []anchorMatch) container.Piece {
+	bestCount := countMatchesWithin(matches, part)
+	for index, match := range matches {
+		if index > 0 && match.baseOffset == matches[index-1].baseOffset {
+			continue
+		}
+		start, length := s.base.SelectBaseRangeFrom(match.baseOffset, s.baseLimit)
+		if count := int64(sort.Search(len(matches), func(other int) bool { return matches[other].baseOffset >= start+length }) - index); count > bestCount {
+			part.BaseOffset, part.BaseLength, bestCount = start, length, count
+		}
+	}
+	return part
 }
 
 // canCut reports whether offset divides part. zlib's fastest levels cannot be reproduced from the middle of a stream, so a

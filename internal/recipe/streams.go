@@ -37,19 +37,30 @@ func (s splitter) loadIndex(ctx context.Context, digest object.Digest) (*contain
 	return index, err
 }
 
-// measureWholeWork returns the workSize of current as one item. The items of a bundle share one budget for expansion.
-func (s splitter) measureWholeWork(ctx context.Context, current *file) int64 {
-	if !s.canExpand || (!slices.Contains(archiveTypes, current.fileType) && !slices.Contains(measuredTypes, current.fileType)) {
-		return current.estimateWorkSize()
+// measureWholeExpansion returns the size of current with its streams expanded, or zero if its name and its samples suggest no changed stream.
+func (s splitter) measureWholeExpansion(ctx context.Context, current *file, isExecutable bool) int64 {
+	hasCompressedType := slices.Contains(archiveTypes, current.fileType) || slices.Contains(measuredTypes, current.fileType)
+	if !s.canExpand || (!hasCompressedType && (isExecutable || current.isPredicted || current.Size < s.Limits.MinMeasuredSize)) {
+		return 0
 	}
 	// An unreadable file fails the encoding of its bundle.
 	content, _ := object.ReadAll(ctx, s.source, current.Digest, current.Size)
 	expandedSize, _ := container.MeasureExpandedSize(ctx, content)
+	return expandedSize
+}
+
+// estimateWholeWork returns the workSize of current as one item. The items of a bundle share one budget for expansion, and a large
+// expansion fits a decoder only if its item is alone.
+func (s splitter) estimateWholeWork(current *file, expandedSize int64) int64 {
+	if expandedSize > s.Limits.MaxWholeSize {
+		return expandedSize
+	}
 	return max(current.estimateWorkSize(), expandedSize/bundleExpansionFactor)
 }
 
-// splitContainer returns pieces whose expanded forms fit a decoder, or plain if current has no deflate streams.
-func (s splitter) splitContainer(ctx context.Context, current *file, isExecutable bool, plain []piece) (pieces []piece) {
+// splitContainer returns pieces whose expanded forms fit a decoder, or plain if current has no streams. With prefersWhole, it divides
+// current only if it must.
+func (s splitter) splitContainer(ctx context.Context, current *file, prefersWhole bool, plain []piece) (pieces []piece) {
 	base, target, err := s.loadIndexes(ctx, current)
 	if err != nil || !target.HasStreams() {
 		return plain
@@ -63,14 +74,14 @@ func (s splitter) splitContainer(ctx context.Context, current *file, isExecutabl
 	}
 
 	size, expandedSize := max(current.Size, current.base.Size), max(target.ExpandedSize(), base.ExpandedSize())
-	isIndivisible := isExecutable || target.MaxFrameSize() > maxWholeSize
+	isIndivisible := prefersWhole || target.MaxFrameSize() > s.Limits.MaxWholeSize
 	mustStayWhole := isIndivisible && expandedSize <= s.Limits.GetMaxExpandedSize(size, false)
-	if max(size, expandedSize) <= maxWholeArchiveSize || mustStayWhole {
+	if max(size, expandedSize) <= s.Limits.MaxWholeArchiveSize || mustStayWhole {
 		return []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: target.ExpandedSize()}}
 	}
 	// A few small streams, such as embedded icons, do not justify the loss of whole-file prediction, and nor does a
 	// frame that stays compressed.
-	if growth < current.Size/16 || target.MaxFrameSize() > bundle.MaxExpandedSize {
+	if growth < current.Size/16 || !s.canExpandPieces(current, base, target) {
 		return plain
 	}
 	if pieces = newStreamMatcher(s.source, current, base, target).listContainerPieces(ctx, base, target); s.isReordered(ctx, current, pieces) {
@@ -79,14 +90,26 @@ func (s splitter) splitContainer(ctx context.Context, current *file, isExecutabl
 	return pieces
 }
 
+// canExpandPieces reports whether the site decodes expanded pieces of target, an Index of current or of a part of it.
+func (s splitter) canExpandPieces(current *file, base, target *container.Index) bool {
+	switch maxSize := s.Limits.GetMaxExpandedSize(0, false); {
+	case target.MaxFrameSize() > maxSize:
+		s.ReportFallback(fmt.Errorf("file %q has a frame of %d plain bytes, beyond the limit of %d bytes", current.Path, target.MaxFrameSize(), maxSize))
+	case (base.IsImage() || target.IsImage()) && !s.hasLargeStreams:
+		s.ReportFallback(fmt.Errorf("file %q needs the option %s, which an agent lacks", current.Path, bundle.OptionLargeStreams))
+	default:
+		return true
+	}
+	return false
+}
+
 func (m streamMatcher) listContainerPieces(ctx context.Context, base, target *container.Index) (pieces []piece) {
 	// zlib's fastest levels cannot be reproduced from the middle of a stream, so a range that fits is not divided.
-	targetLimit := int64(maxWholeSize)
-	if max(base.ExpandedSize(), target.ExpandedSize()) <= maxWholeArchiveSize {
-		targetLimit = maxWholeArchiveSize
+	targetLimit, baseLimit := m.Limits.MaxWholeSize, m.Limits.GetMaxPieceBaseSize(base.MaxFrameSize())
+	if max(base.ExpandedSize(), target.ExpandedSize()) <= m.Limits.MaxWholeArchiveSize {
+		targetLimit = m.Limits.MaxWholeArchiveSize
 	}
-	parts := container.Split(base, target, targetLimit, maxWholeArchiveSize)
-	parts = m.moveBaseRanges(ctx, parts, base, target)
+	parts := m.moveBaseRanges(ctx, container.Split(base, target, targetLimit, baseLimit), base, target, baseLimit)
 	for _, part := range parts {
 		item := bundle.NewItem(m.Object(), object.Info{})
 		item.Kind, item.Target.Offset, item.Target.Length = bundle.KindContainerPiece, part.TargetOffset, part.TargetLength
@@ -123,24 +146,24 @@ func (s splitter) isReordered(ctx context.Context, current *file, pieces []piece
 	return movedCount > changedCount
 }
 
-// expandCutStreams replaces the parts of plain, which are the pieces for chunks, that have only some of a changed stream.
-func (s splitter) expandCutStreams(ctx context.Context, current *file, chunks []alignedChunk, plain []piece) []piece {
+// expandCutStreams replaces the parts of plain, which are the pieces for alignment, that have only some of a changed stream.
+func (s splitter) expandCutStreams(ctx context.Context, current *file, alignment chunkAlignment, plain []piece) []piece {
 	// A stream is encoded from its start if at least this fraction of it has changed. See listContainerPieces.
 	const wholeStreamDivisor = 8
 	if measureWork(plain) < minCutSize {
 		return plain
 	}
 	base, target, err := s.loadIndexes(ctx, current)
-	if err != nil {
+	if err != nil || (target.IsImage() && !s.canExpandPieces(current, base, target)) {
 		return plain
 	}
 
 	pieces, baseStreams, matcher := plain, base.ListStreams(), newStreamMatcher(s.source, current, base, target)
 	for streamIndex, stream := range target.ListStreams() {
 		start, end := stream.GetRange()
-		streamChunks := chunks[findChunk(chunks, start) : findChunk(chunks, end-1)+1]
+		streamChunks := clipChunks(alignment.chunks, start, end)
 		changeIndex, isChanged := findChangedSuffix(streamChunks)
-		if !isChanged || len(clipPieces(plain, start, end)) < 2 || len(baseStreams) == 0 {
+		if !isChanged || s.fitsOneWindow(plain, stream) || len(baseStreams) == 0 {
 			continue
 		}
 
@@ -157,12 +180,23 @@ func (s splitter) expandCutStreams(ctx context.Context, current *file, chunks []
 		}
 		pieces = replacePieces(pieces, matcher.listContainerPieces(ctx, baseStream, stream))
 	}
-	return pieces
+	return s.expandCutFrames(ctx, matcher, base, target, alignment, pieces)
+}
+
+// fitsOneWindow reports whether one of pieces has all of stream, and can expand it beside other streams.
+func (s splitter) fitsOneWindow(pieces []piece, stream *container.Index) bool {
+	start, end := stream.GetRange()
+	return len(clipPieces(pieces, start, end)) < 2 && stream.ExpandedSize() <= s.Limits.MaxWholeSize
 }
 
 // findChunk returns the index of the chunk that contains offset.
 func findChunk(chunks []alignedChunk, offset int64) int {
 	return sort.Search(len(chunks), func(index int) bool { return chunks[index].End() > offset })
+}
+
+// clipChunks returns the chunks that overlap the range from start to end.
+func clipChunks(chunks []alignedChunk, start, end int64) []alignedChunk {
+	return chunks[findChunk(chunks, start) : findChunk(chunks, end-1)+1]
 }
 
 // findChangedSuffix returns the index from which the changed bytes exceed the equal ones by most, and whether that is by

@@ -112,7 +112,7 @@ func (g bundleGroup) estimateTemporarySize(ctx context.Context, source object.So
 	mayQueue := decodesAhead && len(g.specs) > 1
 	for offset, spec := range g.specs {
 		size := spec.MeasureInput()
-		if isLarge := size > 2*maxWholeSize || len(spec.OtherBases) > 0; isDecoded(g.firstBundleIndex+offset) && (isLarge || mayQueue) {
+		if isLarge := size > 2*bundle.MaxWholeSize || len(spec.OtherBases) > 0; isDecoded(g.firstBundleIndex+offset) && (isLarge || mayQueue) {
 			if !isLarge {
 				size = min(size, maxCopySize)
 			} else if maxCopySize < g.outputSize {

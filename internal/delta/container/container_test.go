@@ -268,6 +268,9 @@ func FuzzDecode(f *testing.F) {
 		expansion := expandFiles(f, files[0], files[1])
 		f.Add(files[0], uint8(0), expansion.Target, expansion.Record, len(files[1]))
 	}
+	baseImage, image := buildPNG(f, oldText[:300], 50), buildPNG(f, newText[:300], 40)
+	imageExpansion := expandImageRange(f, baseImage, image)
+	f.Add(baseImage, uint8(0), imageExpansion.Target, imageExpansion.Record, len(image))
 	f.Fuzz(func(t *testing.T, base []byte, offset uint8, expanded, record []byte, size int) {
 		const maxSize = 1 << 16
 		input := Input{File: bytes.NewReader(base), Offset: int64(offset), Length: int64(len(base) - int(offset))}

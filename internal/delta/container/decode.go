@@ -2,11 +2,13 @@ package container
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/delta/deflate"
 	"github.com/wisp-registry/wisp/internal/delta/recompress"
+	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/delta/xz"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
@@ -14,13 +16,19 @@ import (
 // MaxTrailingBytes is the number of bytes that Rebuild may write beyond its result.
 const MaxTrailingBytes = 1
 
-// Buffers is memory that decoding overwrites instead of allocating. A buffer may be nil or too small.
+// ScratchMargin is the capacity that Buffers.Scratch needs beyond the plain bytes of the base.
+const ScratchMargin = 1 << 10
+
+// maxSpilledHeapSize limits the plain bytes of a base that are on the heap outside of Buffers.Scratch.
+const maxSpilledHeapSize = 3 * scratch.MaxHeapSize
+
+// Buffers is memory that decoding overwrites instead of allocating. A buffer may be nil or too small. Plain bytes that Scratch cannot
+// hold, and nested archives, are in temporary files in Directory if they are large, so callers need scratch.Guard.
 type Buffers struct {
 	// Result holds the result of the latest call. Scratch is used only during ExpandBase.
 	Result, Scratch []byte
 
 	// Rebuild reads a frame of Base, which expands to ExpandedBaseSize bytes, to restore one of an unknown compressor.
-	// It then needs temporary files in Directory.
 	Base             Input
 	ExpandedBaseSize int
 	Directory        string
@@ -32,9 +40,11 @@ type layoutReader struct {
 	// growthBudget is what remains of the limit of the expanded size.
 	growthBudget int
 	streamBudget int
-	// scratch is the unused part of Buffers.Scratch.
-	scratch []byte
-	buffers Buffers
+	// scratch is the unused part of Buffers.Scratch, or of the latest buffer of arena. heapSize is the total of those on the heap.
+	scratch  []byte
+	arena    scratch.Arena
+	heapSize int
+	buffers  Buffers
 	// frameCoder is nil before the first frame. Allocating one takes several times as long as rebuilding a small frame.
 	frameCoder *recompress.Coder
 }
@@ -80,8 +90,14 @@ func (r *layoutReader) chargeStream(size, plainSize int) bool {
 }
 
 // ExpandBase returns Expansion.Base, in a buffer of maxSize bytes; its exact size suffices. Whatever record contains,
-// ExpandBase otherwise holds only the plain bytes of the streams: at most maxSize for each level of nesting.
+// ExpandBase otherwise holds only the plain bytes of the streams, in Scratch or temporary files: about maxSize for each level of nesting.
 func (b Buffers) ExpandBase(base Input, record []byte, maxSize int) ([]byte, error) {
+	var err error
+	if isImageRangeRecord(record) {
+		if base, record, err = stripBase(base, record); err != nil {
+			return nil, fmt.Errorf("expand base: %w", err)
+		}
+	}
 	data, err := base.readRange(b.Result, maxSize)
 	if err != nil {
 		return nil, fmt.Errorf("expand base: %w", err)
@@ -93,7 +109,8 @@ func (b Buffers) ExpandBase(base Input, record []byte, maxSize int) ([]byte, err
 	if isImage {
 		joinPNGChunks(data)
 	}
-	reader.scratch = b.Scratch[:0]
+	reader.scratch, reader.arena.Directory = b.Scratch[:0], b.Directory
+	defer reader.arena.Close()
 	var resumed deflate.Inflater
 	if lookback := reader.record.ReadUnsigned(base.Offset); lookback > 0 {
 		if resumed, err = resumeStream(base, lookback); err != nil {
@@ -120,9 +137,8 @@ func (r *layoutReader) readBaseLayout(data []byte, inflater deflate.Inflater, de
 		} else {
 			found = r.readBaseStream(data, inflater, streamFraming)
 		}
-		if size := len(found.content.data); size <= cap(r.scratch) {
-			r.scratch, found.content.data = r.scratch[size:size], slices.Clip(found.content.data)
-		}
+		size := min(len(found.content.data), cap(r.scratch))
+		r.scratch, found.content.data = r.scratch[size:size], slices.Clip(found.content.data)
 		if r.record.Err() == nil && r.chargeStream(found.getSize(), len(found.content.data)) && isNested {
 			found.content = r.readBaseLayout(found.content.data, deflate.Inflater{}, depth+1)
 		}
@@ -137,27 +153,51 @@ func (r *layoutReader) readBaseStream(data []byte, inflater deflate.Inflater, st
 	if streamFraming == framingPartial {
 		found.endBit = r.record.ReadCount(found.endBit)
 	}
-	if inflater.UsesRuns = true; inflater.Plain == nil {
-		inflater.Plain = r.scratch
-	}
-	for isComplete := false; !isComplete; isComplete = inflater.IsFinished || inflater.BitOffset >= found.endBit {
-		if err := inflater.ReadBlock(data, r.growthBudget+len(data)); err != nil {
+	inflater.UsesRuns, inflater.Plain = true, append(r.scratch, inflater.Plain...)
+	maxSize := inflater.HistorySize + r.growthBudget + len(data)
+	for isComplete := false; !isComplete; {
+		err := inflater.ReadBlock(data, min(maxSize, cap(r.scratch)-ScratchMargin)-inflater.HistorySize)
+		if errors.Is(err, deflate.ErrTooLarge) && cap(r.scratch) < maxSize+ScratchMargin && r.growScratch(cap(r.scratch)+1, maxSize) {
+			inflater.Plain = append(r.scratch, inflater.Plain...)
+			continue
+		} else if err != nil {
 			r.record.SetError(fmt.Errorf("stream at offset %d: %w", found.getStartOffset(), err))
 			return found
 		}
+		isComplete = inflater.IsFinished || inflater.BitOffset >= found.endBit
 	}
 	found.endBit, found.content.data = inflater.BitOffset, inflater.Plain
 	return found
 }
 
+// growScratch replaces r.scratch by a buffer of at least minSize bytes, and reports whether it has succeeded. maxSize bounds the plain
+// bytes of the remaining streams of the current layout.
+func (r *layoutReader) growScratch(minSize, maxSize int) bool {
+	size := maxSize + ScratchMargin
+	if heapSize := min(size, scratch.MaxHeapSize); minSize <= heapSize && r.heapSize+heapSize <= maxSpilledHeapSize {
+		size, r.heapSize = heapSize, r.heapSize+heapSize
+	} else {
+		size = max(size, 2*scratch.MaxHeapSize) // A smaller buffer would be on the heap.
+	}
+	buffer, err := scratch.Make[byte](&r.arena, size)
+	if err != nil {
+		r.record.SetError(err)
+		return false
+	}
+	r.scratch = buffer[:0]
+	return true
+}
+
 // Rebuild returns the size bytes of the target from Expansion.Target, which it does not modify and which has at most
-// maxSize bytes. Whatever record contains, Rebuild holds the result, at most len(expanded) bytes for each level of
+// maxSize bytes. Whatever record contains, Rebuild holds the result, a temporary file of at most len(expanded) bytes for each level of
 // nested archives, and the memory of deflate.Rebuild or xz.Rebuild. A record has no checksum: callers verify the result.
 func (b Buffers) Rebuild(ctx context.Context, expanded, record []byte, size, maxSize int) ([]byte, error) {
 	if size < 0 || size > len(expanded) || len(expanded) > maxSize {
 		return nil, fmt.Errorf("rebuild target: size %d, expanded size %d and limit %d are not ascending", size, len(expanded), maxSize)
 	}
-	if documentFraming, isDocument := parseDocumentRecord(record); isDocument {
+	if isImageRangeRecord(record) {
+		return b.rebuildImageRange(ctx, expanded, record, size, maxSize)
+	} else if documentFraming, isDocument := parseDocumentRecord(record); isDocument {
 		return b.rebuildDocument(documentFraming, expanded, size)
 	}
 	_, reader, isImage := splitRecord(record, len(expanded)-size)
@@ -177,10 +217,25 @@ func (b Buffers) Rebuild(ctx context.Context, expanded, record []byte, size, max
 	return data[:size], nil
 }
 
+func (b Buffers) rebuildImageRange(ctx context.Context, expanded, record []byte, size, maxSize int) ([]byte, error) {
+	separators, record, err := parseImageRangeRecord(record)
+	if err != nil {
+		return nil, fmt.Errorf("rebuild target: %w", err)
+	}
+	b.Result = ensureCapacity(b.Result, size+MaxTrailingBytes)
+	stripped, err := b.Rebuild(ctx, expanded, record, size-pngChunkFieldSize*len(separators), maxSize)
+	if err != nil {
+		return nil, err
+	}
+	return insertSeparators(stripped, separators)
+}
+
 // rebuildLayout appends the data of the next layout, whose streams must end within maxSize, to the empty output.
 func (r *layoutReader) rebuildLayout(ctx context.Context, output, expanded []byte, historySize, maxSize, depth int) []byte {
 	count, isMasked := r.readStreamCount(depth)
 	var spans []span
+	arena := scratch.Arena{Directory: r.buffers.Directory}
+	defer arena.Close()
 	for ; count > 0 && r.record.Err() == nil; count, historySize = count-1, 0 {
 		gapSize := r.record.ReadCount(len(expanded))
 		streamFraming, isNested := r.readFraming()
@@ -188,7 +243,13 @@ func (r *layoutReader) rebuildLayout(ctx context.Context, output, expanded []byt
 		output, expanded = append(output, expanded[:gapSize]...), expanded[gapSize+len(content):]
 		streamRecord, plain := r.record.ReadRaw(r.record.ReadCount(r.record.Len())), content
 		if isNested {
-			plain = r.rebuildLayout(ctx, nil, content, 0, len(content), depth+1)
+			arena.Close()
+			buffer, err := scratch.Make[byte](&arena, len(content))
+			if err != nil {
+				r.record.SetError(err)
+				return nil
+			}
+			plain = r.rebuildLayout(ctx, buffer[:0], content, 0, len(content), depth+1)
 		}
 		var extended []byte
 		var err error

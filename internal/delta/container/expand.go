@@ -36,6 +36,8 @@ type Expansion struct {
 	XZTime time.Duration
 	// IsExtended means that Record needs Options.IsExtended.
 	IsExtended bool
+	// ExceedsMaxSize means that Options.MaxSize has left some streams of the target compressed.
+	ExceedsMaxSize bool
 }
 
 // Options limits an expansion.
@@ -44,6 +46,10 @@ type Options struct {
 	MaxSize int
 	// IsExtended permits the framings and models that were added after release 3, whose decoders reject them.
 	IsExtended bool
+	// HasImageRanges permits the record for ranges of PNG files, which decoders before release 5 reject.
+	HasImageRanges bool
+	// MaxNestingSize, unless zero, is the expanded size of a side above which the streams within its streams stay compressed.
+	MaxNestingSize int
 	// Directory holds temporary files. Empty means os.TempDir().
 	Directory string
 }
@@ -60,6 +66,23 @@ type side struct {
 // Streams that both have, and streams that do not fit, stay compressed. The result is nil if expansion
 // would not change target. It depends only on the arguments: a failed temporary file is an error. After ctx ends, no further stream is analyzed.
 func Expand(ctx context.Context, base, target Input, options Options) (*Expansion, error) {
+	if !options.HasImageRanges || (!base.Index.IsImage() && !target.Index.IsImage()) {
+		return expandRanges(ctx, base, target, options, false)
+	}
+	result, err := expandRanges(ctx, base.Index.getSeparators().stripInput(base), target.Index.getSeparators().stripInput(target), options, true)
+	if result == nil || int64(len(result.Target)) < target.Length {
+		return nil, err
+	}
+	record, err := describeSeparators(target)
+	if err != nil {
+		return nil, err
+	}
+	result.Record = append(record, result.Record...)
+	return result, nil
+}
+
+// expandRanges is Expand. isStripped means that the inputs are stripped forms of PNG files.
+func expandRanges(ctx context.Context, base, target Input, options Options, isStripped bool) (*Expansion, error) {
 	// A range that ends within a stream shares the last byte of its last block with the next range.
 	hasTrailingByte := target.Index.findLookback(target.Offset+target.Length) > 0
 	if hasTrailingByte {
@@ -73,7 +96,7 @@ func Expand(ctx context.Context, base, target Input, options Options) (*Expansio
 	if err := cmp.Or(targetErr, baseErr); err != nil {
 		return nil, err
 	}
-	record, isImage := wire.Writer{plainFormatVersion}, joinPNGChunks(targetData)
+	record, isImage := wire.Writer{plainFormatVersion}, !isStripped && joinPNGChunks(targetData)
 	if isImage {
 		record = wire.Writer{FormatVersion}
 		joinPNGChunks(baseData)
@@ -85,7 +108,7 @@ func Expand(ctx context.Context, base, target Input, options Options) (*Expansio
 		return nil, err
 	}
 	result := &Expansion{}
-	analyzer := &streamAnalyzer{deflate: deflate.Analyzer{IsImage: isImage}, losses: recompress.MatcherLosses{}, Options: options}
+	analyzer := &streamAnalyzer{deflate: deflate.Analyzer{IsImage: isImage || isStripped}, losses: recompress.MatcherLosses{}, Options: options}
 	result.selectStreams(ctx, baseSide, targetSide, analyzer)
 	if err := cmp.Or(ctx.Err(), analyzer.temporaryFileErr); err != nil {
 		return nil, err
@@ -107,6 +130,7 @@ func Expand(ctx context.Context, base, target Input, options Options) (*Expansio
 	if short := describeDocuments(&baseSide.root, &targetSide.root); short != nil && !hasTrailingByte {
 		record = short
 	}
+	result.ExceedsMaxSize = targetSide.exceedsMaxSize
 	result.Record, result.BaseSeparators, result.Separators = record, baseSide.root.listSeparators(), targetSide.root.listSeparators()
 	parallel.RunTasks(func() { result.Base = baseSide.root.expandInPlace() }, func() { result.Target = targetSide.root.expandInPlace() })
 	return result, nil
@@ -149,7 +173,9 @@ type streamAnalyzer struct {
 // selectStreams decides, depth by depth, which streams are expanded. It sets the times of e and IsExtended.
 func (e *Expansion) selectStreams(ctx context.Context, base, target *side, analyzer *streamAnalyzer) {
 	for depth := range maxDepth {
-		if depth > 0 {
+		if depth == 1 && analyzer.MaxNestingSize > 0 && max(base.root.measureExpandedSize(), target.root.measureExpandedSize()) > analyzer.MaxNestingSize {
+			return
+		} else if depth > 0 {
 			base.descendLevel()
 			target.descendLevel()
 		}

@@ -25,6 +25,9 @@ const (
 	// invalidFrameCost is charged to a search for each signature that starts no frame. It bounds their number.
 	invalidFrameCost = 1 << 20
 
+	// minProbedSize is the plain size from which a frame's counterpart in the base is selected by content.
+	minProbedSize = 256 << 10
+
 	knownFrameTimePerByte   = 15 * time.Nanosecond
 	unknownFrameTimePerByte = 60 * time.Nanosecond
 	// frameSetupTime is spent on the models of each frame, whatever its size.
@@ -48,7 +51,7 @@ func (s *searcher) addFrame(parent *layout, start int, streamFraming framing, mi
 		s.discardBudget -= invalidFrameCost
 		return
 	} else if size < minSize || size > min(plainSize, maxFrameSize) || plainSize-size > s.growthBudget {
-		s.discardBudget -= size
+		s.discardBudget, s.exceedsMaxSize = s.discardBudget-size, s.exceedsMaxSize || plainSize-size > s.growthBudget
 		return
 	}
 
@@ -66,7 +69,7 @@ func (b *indexBuilder) followFrame(start int64, streamFraming framing) (end int6
 	if b.plainBudget <= 0 {
 		return 0
 	}
-	size, plainSize, err := b.measureFrame(start, func(data []byte, maxPlainSize int) (int, int, error) {
+	size, plainSize, err := b.measureFrame(start, streamFraming, func(data []byte, maxPlainSize int) (int, int, error) {
 		return lz.MeasureFrame(streamFraming.getFormat(), data, min(maxPlainSize, lz.MaxPlainSize))
 	}, lz.ErrTruncated)
 	if err != nil {
@@ -77,7 +80,8 @@ func (b *indexBuilder) followFrame(start int64, streamFraming framing) (end int6
 }
 
 // measureFrame calls measure with the bytes from start on, and again with more of them if it returns errTruncated.
-func (b *indexBuilder) measureFrame(start int64, measure func(data []byte, maxPlainSize int) (size, plainSize int, err error), errTruncated error,
+func (b *indexBuilder) measureFrame(start int64, streamFraming framing, measure func(data []byte, maxPlainSize int) (size, plainSize int, err error),
+	errTruncated error,
 ) (size, plainSize int, err error) {
 	arena := scratch.Arena{Directory: b.directory}
 	defer arena.Close()
@@ -94,6 +98,8 @@ func (b *indexBuilder) measureFrame(start int64, measure func(data []byte, maxPl
 	}
 	if err != nil {
 		b.plainBudget -= invalidFrameCost
+	} else if b.visit != nil {
+		b.visitFrame(start, streamFraming, data, size, plainSize, &arena)
 	}
 	return size, plainSize, err
 }
@@ -102,6 +108,7 @@ func (b *indexBuilder) addFrame(size, plainSize int) {
 	if b.plainBudget -= int64(plainSize); size >= minStreamSize && plainSize >= size {
 		b.hasStreams, b.growth = true, b.growth+int64(plainSize-size)
 		b.maxFrameSize = max(b.maxFrameSize, int64(plainSize))
+		b.points[len(b.points)-1].frameSize += int64(size)
 	}
 }
 
@@ -123,7 +130,10 @@ func (r *layoutReader) readBaseFrame(data []byte, start int, streamFraming frami
 		return found
 	}
 
-	found.content.data = ensureCapacity(r.scratch, plainSize)[:plainSize]
+	if plainSize > cap(r.scratch) && !r.growScratch(plainSize, r.growthBudget+len(data)) {
+		return found
+	}
+	found.content.data = r.scratch[:plainSize]
 	if err := streamFraming.decompressWhole(found.content.data, data[start:start+size]); err != nil {
 		r.record.SetError(fmt.Errorf("frame at offset %d: %w", start, err))
 	}
@@ -216,12 +226,45 @@ func takeFrameBase(base *layout, next *int, found *stream) frameBase {
 	index := slices.IndexFunc(candidates, func(old stream) bool {
 		return old.framing == found.framing && old.getSize() <= maxSizeFactor*found.getSize() && found.getSize() <= maxSizeFactor*old.getSize()
 	})
+	if index >= 0 {
+		index += *next
+	}
+	if len(found.content.data) >= minProbedSize {
+		index = findSimilarFrame(base.streams[:*next+len(candidates)], max(*next-1, 0), index, found)
+	}
 	if index < 0 {
 		return frameBase{}
 	}
-	old := &candidates[index]
-	*next += index + 1
+	old := &base.streams[index]
+	*next = index + 1
 	return frameBase{old.getStartOffset(), base.data[old.getStartOffset():old.getEndOffset()], old.content.data}
+}
+
+// findSimilarFrame returns the index, from firstIndex on, of the frame that has the most samples of found. It prefers defaultIndex, which may be -1.
+// The base range of a piece may start with the predecessor of its frame.
+func findSimilarFrame(streams []stream, firstIndex, defaultIndex int, found *stream) (bestIndex int) {
+	const sampleCount, sampleSize = 8, 256
+	countSamples := func(index int) (count int) {
+		for sampleIndex := 0; index >= 0 && sampleIndex < sampleCount && streams[index].framing == found.framing; sampleIndex++ {
+			offset := len(found.content.data) / (2 * sampleCount) * (2*sampleIndex + 1)
+			if bytes.Contains(streams[index].content.data, found.content.data[offset:][:sampleSize]) {
+				count++
+			}
+		}
+		return count
+	}
+	if len(streams)-firstIndex == 1 && defaultIndex >= 0 {
+		return defaultIndex
+	}
+	bestIndex, bestCount := defaultIndex, countSamples(defaultIndex)
+	for index := firstIndex; index < len(streams) && bestCount <= sampleCount/2; index++ {
+		if index == defaultIndex {
+			continue
+		} else if count := countSamples(index); count > bestCount {
+			bestIndex, bestCount = index, count
+		}
+	}
+	return bestIndex
 }
 
 // rebuildFrame appends the frame with the content plain to output, up to maxSize bytes in all.

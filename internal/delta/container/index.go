@@ -29,6 +29,8 @@ type splitPoint struct {
 	offset, expandedOffset int64
 	// lookback is the distance from the start of the stream that contains offset, or zero if there is none.
 	lookback int64
+	// frameSize is the number of compressed bytes of the frames before the next point.
+	frameSize int64
 }
 
 // Index lists the split points of a file. It ignores nested streams. It is immutable.
@@ -38,6 +40,19 @@ type Index struct {
 	hasStreams bool
 	// maxFrameSize is the plain size of the largest frame.
 	maxFrameSize int64
+	isFrameRun   bool
+	isImage      bool
+	separators   separatorList
+}
+
+// IsImage reports whether i is that of a PNG file, whose ranges need Options.HasImageRanges. i may be nil.
+func (i *Index) IsImage() bool { return i != nil && i.isImage }
+
+func (i *Index) getSeparators() separatorList {
+	if i == nil {
+		return nil
+	}
+	return i.separators
 }
 
 // ExpandedSize returns the size of the file with its outermost streams expanded.
@@ -52,11 +67,21 @@ func (i *Index) HasStreams() bool { return i.hasStreams }
 // MeasureExpandedSize returns the size of content with its outermost streams expanded, including one that a PNG file divides.
 func MeasureExpandedSize(ctx context.Context, content []byte) (int64, error) {
 	// A window that has the whole file needs no temporary file.
-	index, err := newIndexBuilder(fileWindow{size: int64(len(content)), data: JoinStreams(content)}, "").scanFile(ctx)
+	index, err := newIndexBuilder(fileWindow{size: int64(len(content)), data: joinStreams(content)}, "").scanFile(ctx, 0)
 	if err != nil {
 		return 0, err
 	}
 	return index.ExpandedSize(), nil
+}
+
+// MeasureRange returns the expanded size of a range between two split points.
+func (i *Index) MeasureRange(offset, length int64) int64 {
+	return i.points[i.findOffset(offset+length)].expandedOffset - i.points[i.findOffset(offset)].expandedOffset
+}
+
+// findOffset returns the index of the last point at or before offset, or 0.
+func (i *Index) findOffset(offset int64) int {
+	return max(sort.Search(len(i.points), func(index int) bool { return i.points[index].offset > offset })-1, 0)
 }
 
 // GetRange returns the offsets in the file between which i has split points.
@@ -74,39 +99,31 @@ func (i *Index) ListStreams() (streams []*Index) {
 			first = index - 1
 		}
 		if i.points[index].lookback > 0 && getStreamStart(index) != getStreamStart(index+1) {
-			streams = append(streams, newPartialIndex(i.points[first:index+2]))
+			streams = append(streams, i.newPartialIndex(i.points[first:index+2]))
 		}
 	}
 	return streams
-}
-
-// InflateBlocks visits the readable blocks of i, a result of ListStreams for file, with their offsets in file.
-func (i *Index) InflateBlocks(ctx context.Context, file io.ReaderAt, visit func(offset int64, plain []byte)) {
-	_, end := i.GetRange()
-	cursor, window := streamCursor{offset: i.points[1].offset - i.points[1].lookback}, fileWindow{file: file, size: end}
-	for offset := cursor.offset; ctx.Err() == nil && !cursor.IsFinished && cursor.readBlock(&window) == nil; offset = cursor.offset {
-		visit(offset, cursor.Plain[cursor.HistorySize:])
-		cursor.TrimHistory()
-	}
 }
 
 // SelectSuffix returns the argument for Split that covers the file from offset, which must be before its end and outside of streams.
 func (i *Index) SelectSuffix(offset int64) *Index {
 	next := slices.IndexFunc(i.points, func(point splitPoint) bool { return point.offset > offset })
 	first := splitPoint{offset: offset, expandedOffset: i.points[next-1].expandedOffset + offset - i.points[next-1].offset}
-	return newPartialIndex(append([]splitPoint{first}, i.points[next:]...))
+	return i.newPartialIndex(append([]splitPoint{first}, i.points[next:]...))
 }
 
 // SkipPointsBefore returns the argument for Split that starts at the last split point at or before offset, and is not empty.
 func (i *Index) SkipPointsBefore(offset int64) *Index {
-	next := sort.Search(len(i.points)-1, func(index int) bool { return i.points[index].offset > offset })
-	return newPartialIndex(i.points[max(next-1, 0):])
+	return i.newPartialIndex(i.points[min(i.findOffset(offset), len(i.points)-2):])
 }
 
-func newPartialIndex(points []splitPoint) *Index {
-	partial := &Index{points: slices.Clone(points)}
+func (i *Index) newPartialIndex(points []splitPoint) *Index {
+	partial := &Index{points: slices.Clone(points), separators: i.separators}
 	for index := range points {
 		partial.points[index].expandedOffset -= points[0].expandedOffset
+		if index > 0 && partial.hasFrames(index-1) {
+			partial.maxFrameSize = max(partial.maxFrameSize, points[index].expandedOffset-points[index-1].expandedOffset)
+		}
 	}
 	return partial
 }
@@ -153,6 +170,8 @@ type streamCursor struct {
 	// Inflater holds the history, and a bit position within the byte at offset.
 	deflate.Inflater
 	offset, plainSize int64
+	// visit may be nil.
+	visit VisitPlainFunc
 }
 
 // readBlock appends the next block to c.Plain.
@@ -166,8 +185,11 @@ func (c *streamCursor) readBlock(window *fileWindow) error {
 }
 
 func (c *streamCursor) skipBlock(window *fileWindow) error {
+	offset := c.offset
 	if err := c.readBlock(window); err != nil {
 		return err
+	} else if c.visit != nil {
+		c.visit(offset, c.Plain[c.HistorySize:])
 	}
 	c.plainSize += int64(len(c.Plain) - c.HistorySize)
 	c.TrimHistory()
@@ -198,6 +220,8 @@ type indexBuilder struct {
 	// plainBudget bounds the time spent on a decompression bomb, or on many invalid streams.
 	plainBudget int64
 	directory   string
+	// visit may be nil.
+	visit VisitPlainFunc
 }
 
 func newIndexBuilder(window fileWindow, directory string) *indexBuilder {
@@ -206,22 +230,34 @@ func newIndexBuilder(window fileWindow, directory string) *indexBuilder {
 
 // BuildIndex reads a file once, inflating its streams, in about 32 MiB of memory. A large frame needs a temporary file in directory.
 func BuildIndex(ctx context.Context, file io.ReaderAt, size int64, directory string) (*Index, error) {
-	return newIndexBuilder(fileWindow{file: file, size: size}, directory).scanFile(ctx)
+	// Beyond this ratio, which sparse maps reach, rebuilding a file takes longer than its download at 1 Mbit/s.
+	const maxUsefulRatio = 256
+	separators, isImage, err := readSeparators(file, size)
+	if err != nil {
+		return nil, err
+	}
+	b := newIndexBuilder(fileWindow{file: separators.stripFile(file), size: separators.stripOffset(size)}, directory)
+	b.plainBudget = max(b.plainBudget, min(maxUsefulRatio*size, maxSkippedSize))
+	index, err := b.scanFile(ctx, 0)
+	if err == nil && isImage {
+		index.points, index.separators, index.isImage = convertPoints(index.points, separators.restoreOffset), separators, true
+	}
+	return index, err
 }
 
-func (b *indexBuilder) scanFile(ctx context.Context) (*Index, error) {
+func (b *indexBuilder) scanFile(ctx context.Context, start int64) (*Index, error) {
 	size := b.window.size
-	for offset := int64(0); offset < size; {
+	for offset := start; offset < size && (b.visit == nil || b.plainBudget > 0); {
 		data := b.window.readFrom(offset)
 		limit := min(pointInterval, len(data))
 		headerStart, streamStart, streamFraming := findHeader(data, 0, limit)
 		next := offset + int64(headerStart)
-		switch b.addPoint(splitPoint{next, next + b.growth, 0}); {
+		switch b.addPoint(splitPoint{offset: next, expandedOffset: next + b.growth}); {
 		case headerStart == limit:
 		case streamFraming.isDeflate():
 			next = max(next+1, b.followStream(ctx, offset+int64(streamStart)))
 		case streamFraming == framingXZ:
-			next = max(next+1, b.followXZBlocks(offset+int64(streamStart)))
+			next = max(next+1, b.followXZBlocks(ctx, offset+int64(streamStart)))
 		default:
 			next = max(next+1, b.followFrame(next, streamFraming))
 		}
@@ -230,7 +266,7 @@ func (b *indexBuilder) scanFile(ctx context.Context) (*Index, error) {
 		}
 		offset = next
 	}
-	return &Index{append(b.points, splitPoint{size, size + b.growth, 0}), b.hasStreams, b.maxFrameSize}, nil
+	return &Index{points: append(b.points, splitPoint{offset: size, expandedOffset: size + b.growth}), hasStreams: b.hasStreams, maxFrameSize: b.maxFrameSize}, nil
 }
 
 func (b *indexBuilder) addPoint(point splitPoint) {
@@ -241,7 +277,7 @@ func (b *indexBuilder) addPoint(point splitPoint) {
 
 // followStream adds the split points of the stream at start, and returns its end, or zero if it is not a stream.
 func (b *indexBuilder) followStream(ctx context.Context, start int64) (end int64) {
-	cursor, initialGrowth := streamCursor{Inflater: deflate.Inflater{UsesRuns: true}, offset: start}, b.growth
+	cursor, initialGrowth := streamCursor{Inflater: deflate.Inflater{UsesRuns: true}, offset: start, visit: b.visit}, b.growth
 	for ctx.Err() == nil && !cursor.IsFinished && cursor.plainSize < min(b.plainBudget, maxSkippedSize-maxBlockPlainSize) && cursor.skipBlock(&b.window) == nil {
 		size := cursor.offset - start
 		if size < minStreamSize {
@@ -249,7 +285,7 @@ func (b *indexBuilder) followStream(ctx context.Context, start int64) (end int64
 		}
 		end, b.hasStreams, b.growth = cursor.offset, true, max(b.growth, initialGrowth+cursor.plainSize-size)
 		if !cursor.IsFinished && cursor.plainSize >= pointInterval {
-			b.addPoint(splitPoint{cursor.offset, cursor.offset + b.growth, size})
+			b.addPoint(splitPoint{offset: cursor.offset, expandedOffset: cursor.offset + b.growth, lookback: size})
 		}
 	}
 	b.plainBudget -= cursor.plainSize + int64(cursor.DiscardedSize)
@@ -292,12 +328,13 @@ func (i *Index) SelectBaseRange(offset, baseLimit int64) (start, length int64) {
 	return i.selectRange(i.points[index].expandedOffset, baseLimit-maxHistorySize)
 }
 
-// selectRange returns the range of at most maxSize expanded bytes around the expanded offset center.
+// selectRange returns the range of at most maxSize expanded bytes around the expanded offset center, or else the frame there.
 func (i *Index) selectRange(center, maxSize int64) (offset, length int64) {
-	last := i.points[i.findPoint(max(center+maxSize/2, maxSize))]
+	centerIndex := min(i.findPoint(center), len(i.points)-2)
+	last := i.points[max(i.findPoint(max(center+maxSize/2, maxSize)), centerIndex+1)]
 	first := i.points[0]
 	if start := last.expandedOffset - max(maxSize, 0); start > 0 {
-		first = i.points[i.findPoint(start-1)+1]
+		first = i.points[min(i.findPoint(start-1)+1, centerIndex)]
 	}
 	return first.offset, last.offset - first.offset
 }

@@ -19,6 +19,8 @@ const (
 	plainFormatVersion = 1
 	// documentFormatVersion is that of a record whose target is a document. It needs Options.IsExtended.
 	documentFormatVersion = 3
+	// imageRangeFormatVersion is that of a record for ranges of PNG files. It needs Options.HasImageRanges.
+	imageRangeFormatVersion = 4
 	// maxDepth is the number of nested streams that are expanded, such as a class in a jar in a .tar.gz.
 	maxDepth = 3
 	// maxStreamCount is the limit of expanded streams on one side of a record.
@@ -115,23 +117,27 @@ func (l *layout) measureExpandedSize() int {
 // expandInPlace returns l.data with each stream replaced by the expanded form of its content.
 // It reuses the memory of l.data if its capacity suffices, and leaves l invalid.
 func (l *layout) expandInPlace() []byte {
+	size := l.measureExpandedSize()
+	output := ensureCapacity(l.data, size)[:size]
+	l.writeExpanded(output)
+	return output
+}
+
+// writeExpanded fills output from its end, so that output may start with l.data. It leaves l invalid.
+func (l *layout) writeExpanded(output []byte) {
 	if l.isMasked {
 		applyMasks(l.data, l.listSpans())
 	}
-	position, remaining, output := l.measureExpandedSize(), l.data, l.data
-	if cap(output) < position {
-		output = make([]byte, position)
-	}
-	output = output[:position]
+	remaining := l.data
 	for index := len(l.streams) - 1; index >= 0; index-- {
 		current := &l.streams[index]
-		for _, part := range [][]byte{remaining[current.getEndOffset():], current.content.expandInPlace()} {
-			position -= copy(output[position-len(part):], part)
-		}
-		remaining = remaining[:current.getStartOffset()]
+		gap := remaining[current.getEndOffset():]
+		end := len(output) - copy(output[len(output)-len(gap):], gap)
+		start := end - current.content.measureExpandedSize()
+		current.content.writeExpanded(output[start:end])
+		output, remaining = output[:start], remaining[:current.getStartOffset()]
 	}
 	copy(output, remaining)
-	return output
 }
 
 func (l *layout) listSpans() []span {

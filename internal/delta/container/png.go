@@ -27,9 +27,10 @@ func findPNGData(data []byte) int {
 	return min(offset, len(data))
 }
 
-func maskChunkChecksum(fields, content []byte) {
+// maskChunkChecksum XORs the checksum at the start of field with that of an IDAT chunk with content.
+func maskChunkChecksum(field, content []byte) {
 	checksum := crc32.Update(crc32.ChecksumIEEE([]byte(pngDataType)), crc32.IEEETable, content)
-	binary.BigEndian.PutUint32(fields[pngChunkHeader:], binary.BigEndian.Uint32(fields[pngChunkHeader:])^checksum)
+	binary.BigEndian.PutUint32(field, binary.BigEndian.Uint32(field)^checksum)
 }
 
 // joinPNGChunks converts data in place, and reports whether it is a PNG file that splitPNGChunks restores.
@@ -45,7 +46,7 @@ func joinPNGChunks(data []byte) bool {
 		}
 		content := data[end+pngChunkHeader:][:size]
 		fields = append(append(fields, data[end:][:pngChunkHeader]...), data[end+pngChunkHeader+size:][:4]...)
-		maskChunkChecksum(fields[len(fields)-pngChunkFieldSize:], content)
+		maskChunkChecksum(fields[len(fields)-crc32.Size:], content)
 		contents, end = append(contents, content), end+pngChunkFieldSize+size
 	}
 	// The stream must not look like the fields of a further chunk.
@@ -70,7 +71,7 @@ func splitPNGChunks(data []byte) {
 
 	for fields := range slices.Chunk(slices.Clone(data[output:input]), pngChunkFieldSize) {
 		content := data[input:][:min(int(binary.BigEndian.Uint32(fields)), len(data)-input)]
-		maskChunkChecksum(fields, content)
+		maskChunkChecksum(fields[pngChunkHeader:], content)
 		input += len(content)
 		output += copy(data[output:], fields[:pngChunkHeader])
 		output += copy(data[output:], content)
@@ -78,8 +79,8 @@ func splitPNGChunks(data []byte) {
 	}
 }
 
-// JoinStreams returns file in a form in which BuildIndex measures every stream that Expand finds.
-func JoinStreams(file []byte) []byte {
+// joinStreams returns file in the form in which Expand searches it.
+func joinStreams(file []byte) []byte {
 	if hasSignature(file, 0, pngSignature) {
 		file = slices.Clone(file)
 		joinPNGChunks(file)

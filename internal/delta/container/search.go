@@ -106,6 +106,8 @@ type searcher struct {
 	// statedSize is the total of allocatePlain.
 	statedSize int
 	isExtended bool
+	// exceedsMaxSize means that growthBudget has excluded a stream.
+	exceedsMaxSize bool
 }
 
 func newSearcher(dataSize int, options Options) searcher {
@@ -185,7 +187,9 @@ func (s *searcher) addStream(parent *layout, inflater deflate.Inflater, streamFr
 	}
 	s.discardBudget -= inflater.DiscardedSize
 	s.chargeStream(&found, 1)
-	if size := found.getSize(); size < minSize || size > len(inflater.Plain) || errors.Is(err, deflate.ErrTooLarge) || s.growthBudget < 0 {
+	isTooLarge := errors.Is(err, deflate.ErrTooLarge) || s.growthBudget < 0
+	if size := found.getSize(); size < minSize || size > len(inflater.Plain) || isTooLarge {
+		s.exceedsMaxSize = s.exceedsMaxSize || isTooLarge
 		s.chargeStream(&found, -1)
 		s.discardBudget -= size + len(inflater.Plain)
 		return

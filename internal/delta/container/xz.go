@@ -1,6 +1,7 @@
 package container
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/wisp-registry/wisp/internal/delta/xz"
@@ -25,7 +26,7 @@ func (s *searcher) addXZBlocks(parent *layout, start, minSize int) {
 			return
 		}
 		if next = xz.FindNextBlock(data, size); size < minSize || size > plainSize || plainSize-size > s.growthBudget {
-			s.discardBudget -= size
+			s.discardBudget, s.exceedsMaxSize = s.discardBudget-size, s.exceedsMaxSize || plainSize-size > s.growthBudget
 			continue
 		}
 
@@ -41,9 +42,9 @@ func (s *searcher) addXZBlocks(parent *layout, start, minSize int) {
 }
 
 // followXZBlocks adds a split point before each of the consecutive blocks from start on, and returns the end of the last.
-func (b *indexBuilder) followXZBlocks(start int64) (end int64) {
-	for next := -1; next != 0 && b.plainBudget > 0; start += int64(next) {
-		size, plainSize, err := b.measureFrame(start, xz.MeasureBlock, xz.ErrTruncated)
+func (b *indexBuilder) followXZBlocks(ctx context.Context, start int64) (end int64) {
+	for next := -1; next != 0 && b.plainBudget > 0 && ctx.Err() == nil; start += int64(next) {
+		size, plainSize, err := b.measureFrame(start, framingXZ, xz.MeasureBlock, xz.ErrTruncated)
 		if err != nil {
 			return end
 		}
@@ -53,7 +54,7 @@ func (b *indexBuilder) followXZBlocks(start int64) (end int64) {
 		end, next = start+int64(size), xz.FindNextBlock(b.window.readFrom(start+int64(size&^3)), size&3)
 		if next != 0 {
 			next += size &^ 3
-			b.addPoint(splitPoint{start + int64(next), start + int64(next) + b.growth, 0})
+			b.addPoint(splitPoint{offset: start + int64(next), expandedOffset: start + int64(next) + b.growth})
 		}
 	}
 	return end
