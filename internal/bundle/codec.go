@@ -93,10 +93,11 @@ func (c Codec) String() string {
 	}
 }
 
-// SupportedCodecs returns the codecs that this build encodes and decodes.
-func SupportedCodecs() []Codec {
-	return append(ListPortableCodecs(), CodecArchive, OptionLargeStreams)
-}
+// SupportedCodecs returns ListSectionCodecs, followed by the options that every agent of this build lists.
+func SupportedCodecs() []Codec { return append(ListSectionCodecs(), OptionLargeStreams) }
+
+// ListSectionCodecs returns the codecs that this build encodes and decodes.
+func ListSectionCodecs() []Codec { return append(ListPortableCodecs(), CodecArchive) }
 
 // ListPortableCodecs returns the codecs of release 3, which every agent that may run beside this build decodes.
 func ListPortableCodecs() []Codec {
@@ -159,7 +160,7 @@ func (d *decoder) decodeSection(ctx context.Context, codec Codec, items []Item, 
 	case CodecExecutable:
 		return d.decodeExecutable(ctx, items, output, payload)
 	}
-	return fmt.Errorf("unsupported codec %d, expected one of %d", codec, SupportedCodecs())
+	return fmt.Errorf("unsupported codec %d, expected one of %d", codec, ListSectionCodecs())
 }
 
 // RecoverPanic stores a panic in *err, and must be deferred. Codecs parse arbitrary files, and a defect in one

@@ -173,9 +173,7 @@ func newContainerInput(content []byte) container.Input {
 
 // decodeContainer decodes an expanded item in two buffers, each of which it uses twice.
 func (d *decoder) decodeContainer(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer) error {
-	// A base that is slightly larger than its target needs no temporary file.
-	scratchSize := min(max(header.expandedBaseSize, header.expandedSize), header.expandedSize+scratch.MaxHeapSize) + container.ScratchMargin
-	buffers := container.Buffers{Result: make([]byte, 0, header.measureBaseBuffer(item)), Scratch: make([]byte, 0, scratchSize)}
+	buffers := container.Buffers{Result: make([]byte, 0, header.measureBaseBuffer(item)), Scratch: make([]byte, 0, header.measureScratchBuffer())}
 	expanded := bytes.NewBuffer(buffers.Scratch)
 	if err := d.decodeExpanded(ctx, stream, item, header, expanded, buffers); err != nil {
 		return err

@@ -4,13 +4,16 @@ import (
 	"archive/tar"
 	"bytes"
 	"compress/gzip"
+	"context"
 	"fmt"
 	"io"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/spool"
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 	"github.com/wisp-registry/wisp/internal/delta/scratch"
@@ -62,4 +65,39 @@ func TestFailedTemporaryFileFailsTheEncoding(t *testing.T) {
 	resources := Resources{ReserveMemory: func(int64) error { return nil }, SpoolDirectory: filepath.Join(t.TempDir(), "absent")}
 	_, err := EncodeWithin(t.Context(), io.Discard, spec, source, SupportedCodecs(), resources)
 	require.ErrorIs(t, err, scratch.ErrTemporaryFile)
+}
+
+// meteredContext measures the temporary files whenever a decoder checks for cancellation.
+type meteredContext struct {
+	context.Context //nolint:containedctx // It is a context.
+	meter           *spool.Meter
+	maxSize         *atomic.Int64
+}
+
+func (c meteredContext) Err() error {
+	c.maxSize.Store(max(c.maxSize.Load(), c.meter.MeasureBytes()))
+	return c.Context.Err()
+}
+
+func TestReportStatesTheTemporaryFilesOfDecoding(t *testing.T) {
+	t.Parallel()
+	text := archivetest.GenerateText(1, 600<<10)
+	for name, build := range map[string]func(edit string) []byte{
+		"xz": func(edit string) []byte { return archivetest.BuildXZ(t, append([]byte(edit), text...)) },
+		"nested": func(edit string) []byte {
+			return archivetest.BuildGzip(t, archivetest.BuildTar(t, archivetest.BuildXZ(t, append([]byte(edit), text[:50_000]...)), make([]byte, 5<<20)))
+		},
+	} {
+		source, directory := &object.MemoryStore{}, t.TempDir()
+		spec := Spec{Items: []Item{NewItem(source.Add(build("second")), source.Add(build("first")))}}
+		var encoded bytes.Buffer
+		report, err := Encode(t.Context(), &encoded, spec, source, ListCodecs(true))
+		require.NoError(t, err)
+
+		ctx := meteredContext{t.Context(), spool.StartMeter(directory), new(atomic.Int64)}
+		t.Cleanup(ctx.meter.Stop)
+		require.NoError(t, Decode(ctx, io.Discard, &encoded, spec, source, directory))
+		require.Positive(t, ctx.maxSize.Load(), name)
+		require.InEpsilon(t, ctx.maxSize.Load(), report.TemporarySize, 0.05, name)
+	}
 }

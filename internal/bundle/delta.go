@@ -13,6 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/bytecode"
 	"github.com/wisp-registry/wisp/internal/delta/container"
 	"github.com/wisp-registry/wisp/internal/delta/member"
+	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/delta/xz"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
@@ -146,6 +147,7 @@ func (e *encoder) encodeDelta(ctx context.Context, items run, level delta.Level)
 			}
 		}
 		result.costs = append(result.costs, ItemCost{Codec: current.getDeltaCodec(), Size: int64(stream.Len() - start), UsesBase: current.base != nil})
+		e.report.TemporarySize = max(e.report.TemporarySize, current.estimateTemporarySize())
 		current.base, current.expansion, current.alignments = nil, nil, nil // No later codec needs their memory.
 	}
 	payload.appendBytes(stream.Finish())
@@ -229,6 +231,33 @@ func (h itemHeader) measureDecoderMemory(stream *delta.Decoder, item Item) int64
 // measureBaseBuffer returns the size of the buffer that holds the expanded base and then the rebuilt target.
 func (h itemHeader) measureBaseBuffer(item Item) int64 {
 	return max(int64(h.expandedBaseSize), item.Target.Length+container.MaxTrailingBytes)
+}
+
+// measureScratchBuffer returns the size of the buffer that holds the plain bytes of the base and then the expanded target. A base that
+// is slightly larger than its target needs no temporary file.
+func (h itemHeader) measureScratchBuffer() int {
+	return min(max(h.expandedBaseSize, h.expandedSize), h.expandedSize+scratch.MaxHeapSize) + container.ScratchMargin
+}
+
+// estimateTemporarySize returns about the most that the temporary files for decoding i occupy at one time.
+func (i *input) estimateTemporarySize() int64 {
+	header := itemHeader{expandedBaseSize: len(i.base), expandedSize: len(i.target)}
+	if i.expansion != nil {
+		header = itemHeader{expandedBaseSize: len(i.expansion.Base), expandedSize: len(i.expansion.Target)}
+	}
+	var streamSize int
+	if len(i.memberTable) > 0 { // The bytes outside members, and one member's base.
+		streamSize = scratch.MeasureFileSize(max(header.expandedSize, header.expandedBaseSize))
+	}
+	if i.expansion == nil {
+		return int64(streamSize)
+	}
+
+	scratchSize := header.measureScratchBuffer()
+	if int64(max(header.expandedSize, header.expandedBaseSize)) > DefaultLimits.GetMaxSharedExpandedSize(0, i.getDeltaCodec() == CodecArchive) {
+		scratchSize, streamSize = 0, streamSize+header.expandedSize // decodeLargeContainer may be needed.
+	}
+	return int64(max(i.expansion.MeasureBaseFiles(scratchSize), streamSize, i.expansion.RebuildSize))
 }
 
 func (d *decoder) decodeDeltaItem(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer) error {

@@ -38,6 +38,8 @@ type Report struct {
 	Content object.Info
 	// DecodeTime approximates the CPU time of Decode on one server core.
 	DecodeTime time.Duration
+	// TemporarySize estimates the temporary files of Decode for compressed streams and archived executables, in bytes.
+	TemporarySize int64
 }
 
 // input is an item with its content.

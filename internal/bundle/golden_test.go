@@ -27,7 +27,7 @@ func readGoldenBundle(t testing.TB, codec bundle.Codec) (filePair, []byte) {
 }
 
 func TestGoldenBundlesDecode(t *testing.T) {
-	for _, codec := range bundle.SupportedCodecs() {
+	for _, codec := range bundle.ListSectionCodecs() {
 		pair, encoded := readGoldenBundle(t, codec)
 		require.Equal(t, codec, bundle.Codec(encoded[1]))
 		spec, store := newDeltaSpec(pair)
@@ -51,7 +51,7 @@ func TestGoldenBundlesOfRelease1Decode(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	var pairs []filePair
-	for _, codec := range bundle.SupportedCodecs() {
+	for _, codec := range bundle.ListSectionCodecs() {
 		pair, encoded := readGoldenBundle(f, codec)
 		pairs = append(pairs, pair)
 		f.Add(uint8(len(pairs)-1), encoded)

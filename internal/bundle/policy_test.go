@@ -203,7 +203,7 @@ func TestCopiedItemsOccupyNoBytes(t *testing.T) {
 
 func TestOnlyUndecodableBundlesAreCorrupt(t *testing.T) {
 	t.Parallel()
-	for _, codec := range bundle.SupportedCodecs() {
+	for _, codec := range bundle.ListSectionCodecs() {
 		pair, encoded := readGoldenBundle(t, codec)
 		spec, store := newDeltaSpec(pair)
 		require.ErrorIs(t, bundle.Decode(t.Context(), io.Discard, bytes.NewReader(encoded[:len(encoded)/2]), spec, store, t.TempDir()), object.ErrCorrupt, codec)
@@ -234,7 +234,8 @@ func TestLargeContainerDecodesThroughTemporaryFile(t *testing.T) {
 func TestRelease3IsNotSentTheArchiveCodec(t *testing.T) {
 	t.Parallel()
 	codecsOfRelease3 := []bundle.Codec{0, 1, 2, 11, 12, 6, 5}
-	require.Equal(t, append(slices.Clone(codecsOfRelease3), bundle.CodecArchive), bundle.SupportedCodecs())
+	require.Equal(t, codecsOfRelease3, bundle.ListPortableCodecs())
+	require.Equal(t, append(slices.Clone(codecsOfRelease3), 7, 16), bundle.SupportedCodecs())
 	for name, pair := range map[string]filePair{
 		"xz":         generatePair(t, bundle.CodecArchive, 16<<10),
 		"tar":        {archivetest.BuildPackage(t, "base", nil), archivetest.BuildPackage(t, "target", nil)},

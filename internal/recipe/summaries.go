@@ -13,6 +13,7 @@ import (
 const (
 	// summaryOverhead approximates the memory of one cache entry, and chunkMemory that of a chunk with its two index entries.
 	summaryOverhead, chunkMemory = 768, 160
+	anchorMemory                 = 32
 )
 
 // The values of summaryKey.kind other than the mean size of the chunks of a list.
@@ -20,6 +21,8 @@ const (
 	kindSketch = -1 - iota
 	kindFormat
 	kindOpacity
+	// The interval of the anchors is subtracted from kindPlainAnchors.
+	kindPlainAnchors
 )
 
 // SummaryCache holds the sketches, chunk lists and formats of objects, so that recipes for the same files read them once. It is safe for
@@ -45,10 +48,13 @@ type summary struct {
 	sketch   *sketch
 	format   *fileFormat
 	isOpaque *bool
+	anchors  *streamAnchors
 }
 
 func (s summary) measureSize() int {
-	if s.chunks == nil {
+	if s.anchors != nil {
+		return summaryOverhead + anchorMemory*len(*s.anchors)
+	} else if s.chunks == nil {
 		return summaryOverhead
 	}
 	return summaryOverhead + chunkMemory*len(s.chunks.chunks)

@@ -7,9 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/bundle"
-	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/recipe"
 )
@@ -52,20 +50,4 @@ func TestUpdateSkipsTheBundlesOfStoredFiles(t *testing.T) {
 	}
 	require.Equal(t, []int64{3 << 20}, update.ListObjectSizes())
 	require.Len(t, update.checkApply(t.Context(), t, built.Target), 1)
-}
-
-func TestKnownIssueTemporarySizeOmitsTheTablesOfXZ(t *testing.T) {
-	t.Parallel()
-	registry, text := &object.MemoryStore{}, archivetest.GenerateText(1, 600<<10)
-	base := fileContents{"a.xz": archivetest.BuildXZ(t, text)}.storeImage(t, registry)
-	target := fileContents{"a.xz": archivetest.BuildXZ(t, editContent(text))}.storeImage(t, registry)
-	update := newDownload(t.Context(), t, buildRecipe(t, registry, target, base), registry)
-	update.SpoolDirectory = t.TempDir() + "/absent"
-	estimate := update.EstimateTemporarySize(t.Context(), registry, nil, update.NeedsBundle)
-
-	_, err := update.Apply(t.Context(), update.openBundle, registry, &object.MemoryStore{})
-	if err != nil {
-		require.ErrorIs(t, err, fs.ErrNotExist)
-	}
-	testenv.ExpectFailure(t, estimate > 0 || err == nil, "the estimate is 0 bytes, and decoding has needed a temporary file:", err)
 }

@@ -93,8 +93,10 @@ type versionedFile struct {
 	// versions has the content in each base, or zero. objects has target and the distinct ones.
 	versions, objects []object.Info
 	chunks            map[object.Info]*chunkList
-	sketches          *sketchSet
-	isModel           bool
+	// scores has the result of rateVersions for each version.
+	scores   map[object.Info]int
+	sketches *sketchSet
+	isModel  bool
 }
 
 // listVersionedFiles returns the files in missing of which another base has a version that the required ones lack.
@@ -133,12 +135,18 @@ func (f *versionedFile) listVersions(isSelected []bool) (versions []object.Info)
 
 func (f *versionedFile) readSummaries(ctx context.Context, source object.Source) {
 	f.chunks, f.sketches = map[object.Info]*chunkList{}, newSketchSet(source)
-	for index, list := range readVersionChunks(ctx, source, f.objects, f.target.Size) {
+	lists := readVersionChunks(ctx, source, f.objects, f.target.Size)
+	for index, list := range lists {
 		f.sketches.addObject(ctx, f.objects[index])
 		f.chunks[f.objects[index]] = list
 	}
 	_ = f.sketches.reads.Wait() // No read returns an error.
-	f.isModel = isModel(ctx, source, f.target)
+	f.isModel, f.scores = isModel(ctx, source, f.target), map[object.Info]int{}
+	if last := len(lists) - 1; lists[last] != nil {
+		for index, score := range rateVersions(ctx, source, f.target, lists[last], f.objects[:last], lists[:last]) {
+			f.scores[f.objects[index]] = score
+		}
+	}
 }
 
 // hasBetterVersion reports whether one of the searches of buildBundles may prefer the version in the base at index to those in the
@@ -155,7 +163,7 @@ func (f *versionedFile) hasBetterVersion(index int, isSelected []bool) bool {
 
 	var bestCount, bestSimilarity, lackedCount, addedCount int
 	for _, info := range held {
-		bestCount = max(bestCount, f.chunks[info].countMatches(target.chunks))
+		bestCount = max(bestCount, f.scores[info])
 		bestSimilarity = max(bestSimilarity, f.sketches.measureSimilarity(f.target, info))
 	}
 	for _, current := range target.chunks {
@@ -166,7 +174,7 @@ func (f *versionedFile) hasBetterVersion(index int, isSelected []bool) bool {
 		}
 	}
 
-	isCloser := candidate.countMatches(target.chunks) > bestCount || f.sketches.measureSimilarity(f.target, version) >= bestSimilarity+minSimilarity
+	isCloser := f.scores[version] > bestCount || f.sketches.measureSimilarity(f.target, version) >= bestSimilarity+minSimilarity
 	hasRegion := addedCount >= minRegionAnchorCount && minMovedShare*addedCount >= lackedCount
 	needsModelSearch := f.isModel && lackedCount >= minRegionAnchorCount
 	return isCloser || hasRegion || needsModelSearch

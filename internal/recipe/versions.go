@@ -1,7 +1,6 @@
 package recipe
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"maps"
@@ -9,7 +8,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -22,8 +20,8 @@ const (
 	maxVersionCount = 4
 	// maxVersionSizeRatio excludes a placeholder, such as a pointer file of Git LFS.
 	maxVersionSizeRatio = 16
-	// maxWhollyComparedSize limits the files that HasReplacedFile reads whole, because it delays the lookup of a plan.
-	maxWhollyComparedSize = 64 << 20
+	// maxSmallFileReadCost limits the files after the largest ones that HasReplacedFile reads, because it delays the lookup of a plan.
+	maxSmallFileReadCost = 64 << 20
 	// largestFileCount is the number of files that HasReplacedFile compares first, and whatever their size.
 	largestFileCount = 64
 	// minConcurrentVersionSize is the size from which the versions of one file are read at once, so that it does not delay the plan.
@@ -96,17 +94,24 @@ func HasReplacedFile(ctx context.Context, source object.Source, selected []int, 
 		}
 	}
 
-	wholeBudget := int64(maxWhollyComparedSize)
-	return hasUnmatchedTarget(targets, bases, func(target, base object.Info) bool {
-		if isSimilar := resemblesSketch(target, base); !isSimilar || target.Size < minLargeSize {
-			return isSimilar
+	var hasReplacedPart atomic.Bool
+	var group parallel.Group
+	group.SetLimit(splitConcurrency)
+	for _, target := range targets {
+		if target.Size < minLargeSize {
+			break
 		}
-		if target.Size > wholeBudget {
-			return !hasReplacedRange(ctx, source, target, base)
-		}
-		wholeBudget -= target.Size
-		return !hasReplacedChunks(ctx, source, target, base)
-	})
+		group.Go(func() error {
+			if !hasReplacedPart.Load() && !slices.ContainsFunc(bases[target], func(base object.Info) bool {
+				return resemblesSketch(target, base) && !hasReplacedChunks(ctx, source, target, base)
+			}) {
+				hasReplacedPart.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // No comparison returns an error.
+	return hasReplacedPart.Load()
 }
 
 // hasUnmatchedTarget reports whether isMatch accepts none of the bases of one of targets.
@@ -116,13 +121,13 @@ func hasUnmatchedTarget(targets []object.Info, bases map[object.Info][]object.In
 	})
 }
 
-// exceedsComparisonLimit reports whether the targets after the largest ones, which come first, exceed maxWhollyComparedSize.
+// exceedsComparisonLimit reports whether the targets after the largest ones, which come first, exceed maxSmallFileReadCost.
 func exceedsComparisonLimit(targets []object.Info) bool {
 	var readCost int64
 	for _, target := range targets[min(len(targets), largestFileCount):] {
 		readCost += max(target.Size, minReadCost)
 	}
-	return readCost > maxWhollyComparedSize
+	return readCost > maxSmallFileReadCost
 }
 
 // hasReplacedChunks reports whether base lacks minCheckedSize consecutive bytes of target. It returns false if either is unreadable.
@@ -139,34 +144,6 @@ func hasReplacedChunks(ctx context.Context, source object.Source, target, base o
 		}
 		return current.End()-matchedEnd >= minCheckedSize
 	})
-}
-
-// hasReplacedRange reports whether base lacks several evenly spaced samples of target near their offsets. It detects any
-// replaced sixteenth of target, whereas a sketch covers only the start, the middle and the end.
-func hasReplacedRange(ctx context.Context, source object.Source, target, base object.Info) bool {
-	const sampleCount, sampleSize, maxShift = 32, 128, 32 << 10
-	var missingCount atomic.Int32
-	var group parallel.Group
-	group.SetLimit(readConcurrency)
-	readExtent := func(info object.Info, extent bundle.Extent) (content []byte) {
-		if extent = intersectExtents(extent, bundle.Extent{Length: info.Size}); extent.Length > 0 {
-			// An unreadable base matches nothing, and an unreadable target fails the encoding of its bundle.
-			content, _ = bundle.ReadBase(ctx, source, bundle.Base{Digest: info.Digest, Extents: []bundle.Extent{extent}})
-		}
-		return content
-	}
-	for index := range int64(sampleCount) {
-		group.Go(func() error {
-			offset := (2*index + 1) * target.Size / (2 * sampleCount)
-			window := readExtent(base, bundle.Extent{Offset: offset - maxShift, Length: sampleSize + 2*maxShift})
-			if !bytes.Contains(window, readExtent(target, bundle.Extent{Offset: offset, Length: sampleSize})) {
-				missingCount.Add(1)
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // No read returns an error.
-	return missingCount.Load() > 1
 }
 
 // addVersions adds to selected the bases with the first versionCount versions of each missing file, among those with minScore.
@@ -223,12 +200,9 @@ func (f *file) selectBestVersion(ctx context.Context, source object.Source, vers
 	}
 
 	bestCount := 0
-	for index, version := range versions {
-		if lists[index] == nil {
-			continue
-		}
-		if count := lists[index].countMatches(target.chunks); count > bestCount {
-			f.base, bestCount = version, count
+	for index, count := range rateVersions(ctx, source, f.Object(), target, versions, lists[:len(versions)]) {
+		if count > bestCount {
+			f.base, bestCount = versions[index], count
 		}
 	}
 }

@@ -7,8 +7,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/recipe"
 )
@@ -32,24 +33,14 @@ func TestReplacedRangeIsDetectedAtEveryOffset(t *testing.T) {
 	assert.False(t, isReplaced(slices.Concat(content[:size/4], content[size/4+20_000:])), "small insertion")
 }
 
-const sampledFileSize = 65 << 20
-
-func isSampledFileReplaced(t *testing.T, replacedSize int) bool {
-	content := archivetest.GenerateNoise(1, sampledFileSize)
+func TestSmallReplacedRangeOfALargeFileIsDetected(t *testing.T) {
+	t.Parallel()
+	content := archivetest.GenerateNoise(1, 65<<20)
 	base := slices.Clone(content)
-	copy(base[1<<20:], archivetest.GenerateNoise(2, replacedSize))
-	return isFileReplaced(t, content, base)
-}
-
-func TestSamplesDetectAReplacedSixteenth(t *testing.T) {
-	t.Parallel()
-	assert.True(t, isSampledFileReplaced(t, sampledFileSize/16))
-	assert.False(t, isSampledFileReplaced(t, 20_000))
-}
-
-func TestKnownIssueSamplesMissASmallReplacedRange(t *testing.T) {
-	t.Parallel()
-	testenv.ExpectFailure(t, isSampledFileReplaced(t, 250_000), "earlier versions are not searched for a replaced range of 250,000 bytes")
+	copy(base[1<<20:], archivetest.GenerateNoise(2, 20_000))
+	assert.False(t, isFileReplaced(t, content, base))
+	copy(base[1<<20:], archivetest.GenerateNoise(2, 250_000))
+	assert.True(t, isFileReplaced(t, content, base))
 }
 
 func TestLargerFilesDoNotHideAReplacedFile(t *testing.T) {
@@ -69,4 +60,30 @@ func TestLargerFilesDoNotHideAReplacedFile(t *testing.T) {
 	assert.False(t, hasReplacedFile(200, 1), "only edited files")
 	assert.True(t, hasReplacedFile(200, 2), "within the read limit")
 	assert.True(t, hasReplacedFile(4200, 2), "beyond the read limit")
+}
+
+func TestCompressedFileGetsTheVersionWithMostOfItsPlainBytes(t *testing.T) {
+	t.Parallel()
+	const addedSize = 20_000
+	original := archivetest.GenerateText(1, 10_000)
+	extended := slices.Concat([]byte("extended"), original, fmt.Appendf(nil, "%x", archivetest.GenerateNoise(1, addedSize)))
+	edited := slices.Clone(extended)
+	for offset := 0; offset < len(edited); offset += 5000 {
+		edited = slices.Insert(edited, offset, []byte("inserted")...)
+	}
+	for name, compress := range map[string]func(plain []byte) []byte{
+		"gzip": func(plain []byte) []byte { return archivetest.BuildGzip(t, plain) },
+		"zstd": func(plain []byte) []byte { return buildZstd(t, plain, bundle.DefaultLimits) },
+		"PNG":  func(plain []byte) []byte { return buildPNG(t, plain, bundle.DefaultLimits) },
+		"xz":   func(plain []byte) []byte { return archivetest.BuildXZ(t, plain) },
+	} {
+		registry := &object.MemoryStore{}
+		storeBuild := func(plain []byte, settings string) *manifest.Manifest {
+			return fileContents{"map": compress(plain), "settings": []byte(settings)}.storeImage(t, registry)
+		}
+		first, second, target := storeBuild(original, "original"), storeBuild(extended, "changed"), storeBuild(edited, "original")
+		assert.Less(t, measureDownload(t, buildRecipe(t, registry, target, first, second), registry), addedSize/4, name)
+		comparisons := []*recipe.Comparison{recipe.Compare(target, first), recipe.Compare(target, second)}
+		assert.Equal(t, []bool{true, true}, recipe.FindBetterVersions(t.Context(), registry, comparisons), name)
+	}
 }

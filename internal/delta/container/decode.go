@@ -19,8 +19,12 @@ const MaxTrailingBytes = 1
 // ScratchMargin is the capacity that Buffers.Scratch needs beyond the plain bytes of the base.
 const ScratchMargin = 1 << 10
 
-// maxSpilledHeapSize limits the plain bytes of a base that are on the heap outside of Buffers.Scratch.
-const maxSpilledHeapSize = 3 * scratch.MaxHeapSize
+const (
+	// maxSpilledHeapSize limits the plain bytes of a base that are on the heap outside of Buffers.Scratch.
+	maxSpilledHeapSize = 3 * scratch.MaxHeapSize
+	// minSpillFileSize keeps any further buffer out of the heap.
+	minSpillFileSize = 2 * scratch.MaxHeapSize
+)
 
 // Buffers is memory that decoding overwrites instead of allocating. A buffer may be nil or too small. Plain bytes that Scratch cannot
 // hold, and nested archives, are in temporary files in Directory if they are large, so callers need scratch.Guard.
@@ -177,7 +181,7 @@ func (r *layoutReader) growScratch(minSize, maxSize int) bool {
 	if heapSize := min(size, scratch.MaxHeapSize); minSize <= heapSize && r.heapSize+heapSize <= maxSpilledHeapSize {
 		size, r.heapSize = heapSize, r.heapSize+heapSize
 	} else {
-		size = max(size, 2*scratch.MaxHeapSize) // A smaller buffer would be on the heap.
+		size = max(size, minSpillFileSize)
 	}
 	buffer, err := scratch.Make[byte](&r.arena, size)
 	if err != nil {
@@ -242,8 +246,7 @@ func (r *layoutReader) rebuildLayout(ctx context.Context, output, expanded []byt
 		content := expanded[gapSize:][:r.record.ReadCount(len(expanded)-gapSize)]
 		output, expanded = append(output, expanded[:gapSize]...), expanded[gapSize+len(content):]
 		streamRecord, plain := r.record.ReadRaw(r.record.ReadCount(r.record.Len())), content
-		if isNested {
-			arena.Close()
+		if arena.Close(); isNested {
 			buffer, err := scratch.Make[byte](&arena, len(content))
 			if err != nil {
 				r.record.SetError(err)

@@ -34,6 +34,10 @@ type Expansion struct {
 	DecodeTime time.Duration
 	// XZTime is the part of DecodeTime that compresses xz blocks.
 	XZTime time.Duration
+	// RebuildSize bounds the temporary files of Rebuild.
+	RebuildSize int
+	// basePlainSizes has, for each depth, the plain bytes of the base's streams.
+	basePlainSizes [maxDepth]int
 	// IsExtended means that Record needs Options.IsExtended.
 	IsExtended bool
 	// ExceedsMaxSize means that Options.MaxSize has left some streams of the target compressed.
@@ -130,7 +134,8 @@ func expandRanges(ctx context.Context, base, target Input, options Options, isSt
 	if short := describeDocuments(&baseSide.root, &targetSide.root); short != nil && !hasTrailingByte {
 		record = short
 	}
-	result.ExceedsMaxSize = targetSide.exceedsMaxSize
+	result.ExceedsMaxSize, result.RebuildSize = targetSide.exceedsMaxSize, targetSide.root.measureRebuildFiles()
+	baseSide.root.addPlainSizes(result.basePlainSizes[:])
 	result.Record, result.BaseSeparators, result.Separators = record, baseSide.root.listSeparators(), targetSide.root.listSeparators()
 	parallel.RunTasks(func() { result.Base = baseSide.root.expandInPlace() }, func() { result.Target = targetSide.root.expandInPlace() })
 	return result, nil
@@ -261,7 +266,7 @@ func (s *stream) computeRecord(ctx context.Context, analyzer *streamAnalyzer, da
 		rebuildTime, err = s.computeFrameRecord(ctx, analyzer, data, oldFrame, hasBase)
 	case s.framing == framingXZ:
 		s.record, err = xz.Analyze(ctx, data[s.getStartOffset():s.getEndOffset()], s.content.data, analyzer.Directory)
-		rebuildTime = xz.EstimateRebuildTime(s.getSize(), len(s.content.data))
+		rebuildTime, s.temporarySize = xz.EstimateRebuildTime(s.getSize(), len(s.content.data)), xz.MeasureTemporarySize(s.record, len(s.content.data))
 	case s.framing.isDocument():
 		rebuildTime, err = documentTimePerByte*time.Duration(len(data)), s.checkDocument(data)
 	default:

@@ -201,9 +201,11 @@ func (s *stream) computeFrameRecord(ctx context.Context, analyzer *streamAnalyze
 	} else if !hasBase {
 		return 0, errors.New("the matches of an unknown compressor cost more than a stronger model gains")
 	}
+	analysisSize := arena.MeasureFiles()
 	if err := coder.Encode(ctx, description, analysis); err != nil {
 		return 0, err
 	}
+	s.temporarySize = arena.MeasureFiles() - analysisSize + scratch.MeasureFileSize(len(base.data)) + scratch.MeasureFileSize(len(base.plain))
 
 	var record wire.Writer
 	if record.WriteCount(len(base.data)); base.data != nil {

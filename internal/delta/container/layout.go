@@ -87,6 +87,8 @@ type stream struct {
 	content layout
 	// record is set in a target.
 	record []byte
+	// temporarySize is the disk space for rebuilding the stream from its plain bytes.
+	temporarySize int
 	// isRequired means that the encoder expands the stream even if the other side has it too.
 	isRequired bool
 	// hasExtendedRecord means that record needs Options.IsExtended, although framing does not.
@@ -105,6 +107,9 @@ type layout struct {
 	// isMasked means that the expanded form has passed through applyMasks.
 	isMasked bool
 }
+
+// isNested reports whether l, the content of a stream, has a layout in the record.
+func (l *layout) isNested() bool { return l.isMasked || len(l.streams) > 0 }
 
 func (l *layout) measureExpandedSize() int {
 	size := len(l.data)
@@ -155,7 +160,7 @@ func (l *layout) writeLayout(record *wire.Writer, isTarget bool) {
 	position := 0
 	for index := range l.streams {
 		current := &l.streams[index]
-		isNested := current.content.isMasked || len(current.content.streams) > 0
+		isNested := current.content.isNested()
 		record.WriteCount(current.getStartOffset() - position)
 		record.WriteCount(packFlag(int(current.framing), isNested))
 		switch {

@@ -85,6 +85,7 @@ type matcher struct {
 	// tuning is the current one. It is usualTuning except in reordered text.
 	tuning
 	usualTuning tuning
+	sparse      sparseSearch
 }
 
 // Find returns matches in ascending target order. They do not overlap in the target.
@@ -142,6 +143,7 @@ func findInPart(ctx context.Context, baseIndex *index, base, target []byte, star
 			m.literalCostEnd = min(offset+costBlockSize, len(target))
 			m.literalCost = estimateLiteralCost(target[offset:m.literalCostEnd])
 			m.tuning = m.selectTuning(offset)
+			m.scanForSparseSample(offset)
 		}
 		if offset >= nextSearch {
 			offset, nextSearch = m.searchDiagonals(offset)

@@ -1,6 +1,7 @@
 package match_test
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -34,4 +35,18 @@ func TestFindJoinsMatchesAcrossParts(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []match.Match{expected}, actual)
 	}
+}
+
+func TestFindFollowsShiftedSparseData(t *testing.T) {
+	t.Parallel()
+	const size, shift = 4 << 20, 1 << 20
+	base, random := bytes.Repeat([]byte{0xfe}, size), rand.New(rand.NewPCG(1, 1))
+	for range size / 80 {
+		base[random.IntN(size)] = 0
+	}
+	actual, err := match.Find(t.Context(), base, base[shift:])
+	require.NoError(t, err)
+	last := actual[len(actual)-1]
+	require.Equal(t, shift, last.Diagonal())
+	require.Less(t, int(last.TargetStart), 64<<10)
 }

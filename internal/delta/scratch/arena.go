@@ -24,6 +24,22 @@ func Make[Element any](arena *Arena, length int) ([]Element, error) {
 	return unsafe.Slice((*Element)(unsafe.Pointer(&buffer.Bytes[0])), length), nil
 }
 
+// MeasureFileSize returns the disk space of a buffer of size bytes.
+func MeasureFileSize(size int) int {
+	if size <= MaxHeapSize {
+		return 0
+	}
+	return size
+}
+
+// MeasureFiles returns the disk space of the buffers of a.
+func (a *Arena) MeasureFiles() (size int) {
+	for _, buffer := range a.buffers {
+		size += len(buffer.Bytes)
+	}
+	return size
+}
+
 // Close frees the buffers of a, which may then be used again.
 func (a *Arena) Close() {
 	for _, buffer := range a.buffers {

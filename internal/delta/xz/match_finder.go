@@ -55,17 +55,28 @@ type matchFinder struct {
 
 var byteHashes = crc32.MakeTable(crc32.IEEE)
 
-// resetFinder allocates at most 16 bytes of heads and 8 of links for each byte of plain.
-func (f *matchFinder) resetFinder(plain []byte, preset settings, dictionarySize int, arena *scratch.Arena) (err error) {
+func countHashBits(dictionarySize int) int {
 	hashBits := max(bits.Len(uint(dictionarySize-1))-1, 16)
 	if hashBits > 24 {
 		hashBits--
 	}
-	*f = matchFinder{settings: preset, plain: plain, dictionarySize: dictionarySize, hashMask: 1<<hashBits - 1, ringSize: min(dictionarySize, len(plain)) + 1}
-	if f.heads, err = scratch.Make[uint32](arena, 1<<min(hashBits, bits.Len(uint(len(plain)))+1)); err != nil {
+	return hashBits
+}
+
+// measureTables returns the lengths of heads and links: at most 16 and 8 bytes for each of plainSize bytes.
+func measureTables(plainSize int, preset settings, dictionarySize int) (headCount, linkCount int) {
+	return 1 << min(countHashBits(dictionarySize), bits.Len(uint(plainSize))+1), (min(dictionarySize, plainSize) + 1) << arith.ToBit(preset.isOptimal)
+}
+
+func (f *matchFinder) resetFinder(plain []byte, preset settings, dictionarySize int, arena *scratch.Arena) (err error) {
+	*f = matchFinder{
+		settings: preset, plain: plain, dictionarySize: dictionarySize, hashMask: 1<<countHashBits(dictionarySize) - 1, ringSize: min(dictionarySize, len(plain)) + 1,
+	}
+	headCount, linkCount := measureTables(len(plain), preset, dictionarySize)
+	if f.heads, err = scratch.Make[uint32](arena, headCount); err != nil {
 		return err
 	}
-	f.links, err = scratch.Make[uint32](arena, f.ringSize<<arith.ToBit(f.isOptimal))
+	f.links, err = scratch.Make[uint32](arena, linkCount)
 	return err
 }
 

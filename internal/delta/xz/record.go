@@ -119,7 +119,7 @@ func (r *recompressor) encodeCorrections(ctx context.Context, preset settings, m
 // checksum: callers verify the result. Temporary files are in directory.
 func Rebuild(ctx context.Context, output, plain, record []byte, maxSize int, directory string) ([]byte, error) {
 	fields := wire.NewReader(record)
-	preset, checkSize := presets[fields.ReadCount(len(presets)-1)], fields.ReadCount(checkSizes[len(checkSizes)-1])
+	preset, checkSize := readSettings(fields)
 	parsed, err := readBlock(fields, len(plain))
 	if err != nil {
 		return nil, err
@@ -144,6 +144,23 @@ func Rebuild(ctx context.Context, output, plain, record []byte, maxSize int, dir
 		return nil, fmt.Errorf("%w: block ends at offset %d, expected at most %d", ErrInvalid, len(output), maxSize)
 	}
 	return output, nil
+}
+
+// MeasureTemporarySize bounds the temporary files of Rebuild for a result of Analyze.
+func MeasureTemporarySize(record []byte, plainSize int) (size int) {
+	const entrySize = 4
+	fields := wire.NewReader(record)
+	preset, _ := readSettings(fields)
+	parsed, _ := readBlock(fields, plainSize) // Rebuild reports an invalid record.
+	if parsed.branchFilter != 0 {
+		size = scratch.MeasureFileSize(plainSize)
+	}
+	headCount, linkCount := measureTables(plainSize, preset, parsed.dictionarySize)
+	return size + scratch.MeasureFileSize(entrySize*headCount) + scratch.MeasureFileSize(entrySize*linkCount)
+}
+
+func readSettings(fields *wire.Reader) (preset settings, checkSize int) {
+	return presets[fields.ReadCount(len(presets)-1)], fields.ReadCount(checkSizes[len(checkSizes)-1])
 }
 
 // readBlock reads the header and the chunks of a record.

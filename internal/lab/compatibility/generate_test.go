@@ -87,7 +87,7 @@ func (d *deployment) requireEveryDeltaCodec() {
 	for _, file := range decodeJSON[protocol.ImageDiff](d.t, d.runAsAdmin("diff app:stable app:candidate --json")).Files {
 		codecNames = append(codecNames, file.Codecs...)
 	}
-	for _, codec := range bundle.SupportedCodecs() {
+	for _, codec := range bundle.ListSectionCodecs() {
 		if codec != bundle.CodecStored && codec != bundle.CodecZstd {
 			require.Contains(d.t, codecNames, codec.String())
 		}
