@@ -145,10 +145,10 @@ func (e *encoder) expandWholeInput(ctx context.Context, current *input, options 
 		return nil, err
 	}
 
-	if current.base != nil && max(baseSize, targetSize) >= options.MaxSize {
+	largestSize, growth := max(baseSize, targetSize), max(baseSize-len(current.base), 0)+max(targetSize-len(current.target), 0)
+	if current.base != nil && growth > 0 && largestSize >= options.MaxSize {
 		e.recordFallback(fmt.Errorf("object %s or its base expands beyond the limit of %d bytes", current.Target.Digest, options.MaxSize))
 	}
-	largestSize, growth := max(baseSize, targetSize), max(baseSize-len(current.base), 0)+max(targetSize-len(current.target), 0)
 	if err := e.memory.reserveGrowth(growth); err != nil {
 		return nil, err
 	}

@@ -136,6 +136,9 @@ func removeUnusedBases(bases []*manifest.Manifest, isNeeded map[object.Digest]bo
 func buildBundles(ctx context.Context, source object.Source, files []*file, target *manifest.Manifest, bases []*manifest.Manifest,
 	prefixes *prefixSearch, isFirstPull bool, codecs []bundle.Codec,
 ) ([]bundle.Spec, error) {
+	if !slices.Contains(codecs, bundle.CodecContainer) {
+		source = skipStreams(source)
+	}
 	slices.SortStableFunc(files, compareForBundles)
 	group := grouper{prefersBytes: slices.Contains(codecs, bundle.OptionPreferBytes), deltaCapacity: getResources(source).Limits.WindowSize}
 	var chunks map[object.Digest]*chunkList

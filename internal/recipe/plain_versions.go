@@ -28,7 +28,7 @@ func rateVersions(ctx context.Context, source object.Source, target object.Info,
 		}
 	}
 	// An equal chunk has two matches.
-	if bestScore >= 2*(len(targetList.chunks)-1) || targetList.isExecutable {
+	if bestScore >= 2*(len(targetList.chunks)-1) || targetList.isExecutable || getResources(source).skipsStreams {
 		return scores
 	}
 

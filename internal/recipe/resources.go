@@ -17,6 +17,8 @@ type Resources struct {
 	Limits bundle.Limits
 	// ReportFallback is called, concurrently, with each failure or limit that makes the recipe's bundles larger.
 	ReportFallback func(cause error)
+	// skipsStreams means that no codec expands streams, so no search decompresses them.
+	skipsStreams bool
 }
 
 // WrapSource returns a source with which the functions of this package use r.
@@ -35,4 +37,11 @@ func getResources(source object.Source) Resources {
 		resources.ReportFallback = func(error) {}
 	}
 	return resources
+}
+
+// skipStreams returns source with Resources.skipsStreams.
+func skipStreams(source object.Source) object.Source {
+	resources := getResources(source)
+	resources.skipsStreams = true
+	return resources.WrapSource(source)
 }

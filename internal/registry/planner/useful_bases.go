@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/recipe"
 )
@@ -13,7 +14,8 @@ import (
 // are cached by content, or for one base, so their number does not grow with the combinations. See journal/planning-many-bases.md.
 func (s *Service) removeUselessBases(ctx context.Context, target object.Digest, bases []object.Digest) (useful []object.Digest, err error) {
 	isUseful, err := s.findUsefulBases(ctx, target, bases)
-	if errors.Is(err, object.ErrNotFound) || errors.Is(err, errEncoderDefect) { // The plan's job reports an unknown base, and falls back by itself.
+	// The plan's job reports an unknown base, and falls back or moves to another node by itself.
+	if errors.Is(err, object.ErrNotFound) || errors.Is(err, errEncoderDefect) || errors.Is(err, scratch.ErrTemporaryFile) {
 		return bases, nil
 	}
 	for index := range isUseful {
