@@ -56,3 +56,15 @@ func TestDefragmentationDoesNotWaitForACopy(t *testing.T) {
 	tasks.Go(func() { assert.NoError(t, instance.defragmentDatabase(-1)); close(finished) })
 	require.Eventually(t, func() bool { return isClosed(finished) }, time.Minute, time.Millisecond)
 }
+
+func TestDefragmentationNeedsASpareVoter(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	canDefragment := func() bool {
+		instance := c.members[0].instance.Load()
+		return instance.isServing() && instance.canDefragment(c.members[0].ListNodes())
+	}
+	require.Eventually(t, canDefragment, testTimeout, stepInterval)
+	c.stopMembers(2)
+	require.Eventually(t, func() bool { return c.members[0].instance.Load().isServing() && !canDefragment() }, testTimeout, stepInterval)
+}

@@ -22,7 +22,9 @@ const (
 	minSparseDatabaseBytes = 64 << 20
 	// A defragmentation of more than maxQuickRecordBytes blocks the member for about a second or longer.
 	maxQuickRecordBytes = 64 << 20
-	defaultQuotaBytes   = 4 << 30
+	// defragmentationMarginBytes is what etcd preallocates for two files of Raft's log.
+	defragmentationMarginBytes = 128 << 20
+	defaultQuotaBytes          = 4 << 30
 	// History is discarded early once the database is maxDatabaseFactor times the quota of its records.
 	maxDatabaseFactor = 2
 	// quotaRetryInterval separates two early compactions.
@@ -46,7 +48,7 @@ func (m *Member) runMaintenance(ctx context.Context) {
 			if instance.Backend().SizeInUse() > maxDatabaseFactor*m.getQuotaBytes() && time.Now().After(quotaCheckTime) {
 				err, quotaCheckTime = instance.startCompaction(ctx, instance.checksums.GetRevision()), time.Now().Add(quotaRetryInterval)
 			}
-			if err == nil && time.Now().After(defragmentationTime) {
+			if err == nil && time.Now().After(defragmentationTime) && instance.canDefragment(nodes) {
 				defragmentedBytes, err = instance.shrinkDatabase(defragmentedBytes)
 				defragmentationTime = time.Now().Add(rand.N(maxDefragmentationInterval))
 			}
@@ -70,6 +72,14 @@ func (m *Member) evictRemovedNodes(ctx context.Context, instance *etcdInstance, 
 		return changeMembership(ctx, instance, instance.RemoveMember, uint64(member.ID))
 	}
 	return nil
+}
+
+// canDefragment reports whether the disk has space for a second copy of the database, and whether the other voters can commit while
+// the member is blocked. A cluster of fewer than three nodes never can, so it accepts the stall.
+func (i *etcdInstance) canDefragment(nodes []metadata.Node) bool {
+	voterNames := i.listVoterNames()
+	hasSpareVoter := i.countLinkedNodes(voterNames)-1 > len(voterNames)/2
+	return (hasSpareVoter || len(nodes) < 3) && i.hasDiskSpace(i.Backend().SizeInUse()+defragmentationMarginBytes)
 }
 
 // shrinkDatabase defragments the database if most of its file is free, or if it is sparse. It takes and returns the size

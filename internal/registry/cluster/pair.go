@@ -215,11 +215,14 @@ func (i *etcdInstance) needsPair(ctx context.Context) bool {
 func (i *etcdInstance) canStartPairGeneration(ctx context.Context, maxSize int64) bool {
 	canStart, _ := callEtcd(ctx, i, func(context.Context) (bool, error) {
 		size := i.Backend().SizeInUse()
-		var disk unix.Statfs_t
-		err := unix.Statfs(i.path, &disk)
-		return err == nil && size <= maxSize && int64(disk.Bavail)*disk.Bsize >= stagingSpaceFactor*size+maxExclusionBytes, err
+		return size <= maxSize && i.hasDiskSpace(stagingSpaceFactor*size+maxExclusionBytes), nil
 	})
 	return canStart
+}
+
+func (i *etcdInstance) hasDiskSpace(requiredBytes int64) bool {
+	var disk unix.Statfs_t
+	return unix.Statfs(i.path, &disk) == nil && int64(disk.Bavail)*disk.Bsize >= requiredBytes
 }
 
 // trackSilence notes for how long one of three nodes, which was the only one at first, has not answered the comparisons or hangs.
