@@ -22,7 +22,7 @@ type historyEntry struct {
 }
 
 // scanHistory calls visit with the entries of a tag after lastKey, which may be empty, oldest first. It needs no
-// snapshot, because a history only grows.
+// snapshot, because no entry is rewritten.
 func (s *TagStore) scanHistory(ctx context.Context, reference protocol.Reference, lastKey string, visit func(kv.Record[historyEntry]) error) error {
 	prefix := reference.String() + "/"
 	for startKey := max(prefix, lastKey+"\x00"); startKey != ""; {
