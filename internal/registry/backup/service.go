@@ -100,6 +100,10 @@ func (s Service) readRequestedSnapshot(ctx context.Context, request protocol.Exp
 }
 
 func (s Service) exportMetadata(ctx context.Context, request protocol.ExportRequest, output *protocol.ResponseStream) error {
+	ctx, err := s.Packs.AcceptLostReplicas(ctx)
+	if err != nil {
+		return err
+	}
 	content, err := s.readRequestedSnapshot(ctx, request)
 	if err != nil {
 		return err
@@ -150,6 +154,10 @@ func splitBySize[T any](elements []T, maxCount int, maxBytes int64, getSize func
 }
 
 func (s Service) exportObjects(ctx context.Context, request protocol.DigestList, output *protocol.ResponseStream) error {
+	ctx, err := s.Packs.AcceptLostReplicas(ctx)
+	if err != nil {
+		return err
+	}
 	unconfirmed, err := s.Packs.FindMissing(ctx, request.Digests)
 	if err != nil {
 		return err

@@ -66,6 +66,10 @@ func (s Service) listPacks(ctx context.Context) (packs []protocol.PackInfo, err 
 }
 
 func (s Service) exportPack(ctx context.Context, packID uuid.UUID, output *protocol.ResponseStream) error {
+	ctx, err := s.Packs.AcceptLostReplicas(ctx)
+	if err != nil {
+		return err
+	}
 	content, err := s.Packs.ExportPack(ctx, packID)
 	if isRemoved := errors.Is(err, catalog.ErrRetired); isRemoved || packstore.IsDataLoss(err) {
 		return protocol.WriteFrame(output, protocol.ExportedPack{IsRemoved: isRemoved})

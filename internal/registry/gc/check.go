@@ -46,6 +46,10 @@ type storageCheck struct {
 // CheckStorage implements protocol.StorageCheckJob. Damage is part of the report. An error means that the check is
 // incomplete, for example because the nodes that may hold an object are unreachable.
 func (s *Service) CheckStorage(ctx context.Context, _ protocol.Empty) (protocol.CheckReport, error) {
+	ctx, err := s.packs.AcceptLostReplicas(ctx)
+	if err != nil {
+		return protocol.CheckReport{}, err
+	}
 	c := &storageCheck{Service: s, checkpoints: rate.Sometimes{Interval: checkpointInterval}, rootFailures: map[object.Digest]error{}}
 	c.smallObjects.Capacity, c.largeObjects.Capacity = s.Limits.CachedObjectCount, s.Limits.CachedObjectCount
 	c.walker = manifest.Walker{Source: s.packs, VisitedCapacity: s.Limits.CachedPageCount, VisitObjects: func(ctx context.Context, files []object.Info) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/gc/markset"
 	"github.com/wisp-registry/wisp/internal/registry/jobs"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 )
 
@@ -22,6 +23,8 @@ type collection struct {
 	marker  *marker
 	marks   *markset.Set
 	report  protocol.CollectionReport
+	// space is measured before the candidates are selected. It determines the sizes of packs and groups.
+	space packstore.Space
 }
 
 // setSink is the markSink that fills a markset.Set.
@@ -99,6 +102,12 @@ func (c *collection) expireRoots(ctx context.Context) error {
 	if err := c.deleteLayerListings(ctx); err != nil {
 		return err
 	}
+	if c.metadata.KV.IsFull() {
+		jobs.SetProgress(ctx, "deleting the history of deleted versions", 0, 0)
+		if err := c.metadata.Tags.PruneHistories(ctx); err != nil {
+			return err
+		}
+	}
 	return c.expireDeletedVersions(ctx)
 }
 
@@ -113,6 +122,7 @@ func (c *collection) deleteLayerListings(ctx context.Context) error {
 }
 
 func (c *collection) collectPacks(ctx context.Context) error {
+	ctx = packstore.AcceptDiskErrors(ctx)
 	// Packs are listed before the first mark, so that the packs of later pushes are not taken for garbage.
 	uploading, readable, err := c.listUnheldPacks(ctx)
 	if err != nil {
@@ -122,6 +132,7 @@ func (c *collection) collectPacks(ctx context.Context) error {
 		return err
 	}
 	c.report.KeptVersionCount = c.marker.keptVersionCount
+	c.space = c.packs.MeasureSpace(ctx)
 	candidates, small, err := c.selectCandidates(ctx, readable)
 	if err != nil {
 		return err

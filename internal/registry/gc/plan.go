@@ -57,7 +57,7 @@ func (c *collection) selectCandidates(ctx context.Context, records []catalog.Rec
 			return
 		}
 		c.report.RemainingGarbageBytes += usage.garbageBytes
-		if usage.isSmall() && !usage.record.Value.IsCached {
+		if usage.isSmall(c.space.GetLargePackSize()) && !usage.record.Value.IsCached {
 			small = append(small, usage.candidate)
 		}
 	})

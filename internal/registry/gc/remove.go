@@ -58,14 +58,42 @@ func listRecords(candidates []candidate) (records []catalog.Record) {
 	return records
 }
 
+func sumLiveBytes(candidates []candidate) (byteCount int64) {
+	for _, next := range candidates {
+		byteCount += next.liveBytes
+	}
+	return byteCount
+}
+
+// removeCandidates condemns no pack whose live objects do not fit on the disks, because pushes would then find those missing. It
+// defers such a pack until the others have freed their space, and fails with protocol.CodeNoSpace if one remains.
 func (c *collection) removeCandidates(ctx context.Context, candidates []candidate) error {
-	doneCount := 0
-	for _, batch := range splitIntoBatches(candidates) {
-		jobs.SetProgress(ctx, "removing packs", doneCount, len(candidates))
-		if err := c.removePacks(ctx, batch); err != nil {
-			return err
+	doneCount, totalCount := 0, len(candidates)
+	for len(candidates) > 0 {
+		var deferred []candidate
+		var spaceErr error
+		for _, batch := range splitIntoBatches(candidates) {
+			jobs.SetProgress(ctx, "removing packs", doneCount, totalCount)
+			space := c.packs.MeasureSpace(ctx)
+			batch = slices.DeleteFunc(batch, func(next candidate) bool {
+				err := space.CheckRepack(next.liveBytes)
+				if err != nil {
+					deferred, spaceErr = append(deferred, next), err
+				}
+				return err != nil
+			})
+			if len(batch) == 0 {
+				continue
+			}
+			if err := c.removePacks(ctx, batch); err != nil {
+				return err
+			}
+			doneCount += len(batch)
 		}
-		doneCount += len(batch)
+		if len(deferred) == len(candidates) {
+			return spaceErr
+		}
+		candidates = deferred
 	}
 	return ctx.Err()
 }
@@ -81,7 +109,7 @@ func (c *collection) removePacks(ctx context.Context, batch []candidate) error {
 	}
 
 	var lostTables []catalog.Record
-	groups := splitIntoGroups(batch, maxGroupBytes, c.Limits.RepackLength)
+	groups := splitIntoGroups(batch, min(maxGroupBytes, c.space.GetMaxRepackBytes()), c.Limits.RepackLength)
 	for index, group := range groups {
 		result, err := c.repackMarkedObjects(ctx, listRecords(group))
 		if err != nil {

@@ -90,6 +90,9 @@ func (s *Service) StartScheduler() (stop func()) {
 
 // collectIfDue runs a collection if one is due, or was interrupted, and this node is the one that advances the schedule.
 func (s *Service) collectIfDue(ctx context.Context) error {
+	if isReady := s.packs.CheckReadiness() == nil; !isReady {
+		return nil
+	}
 	record, recordErr := s.schedules.Get(ctx, scheduleKey)
 	uptime, uptimeErr := s.metadata.Clock.GetUptime(ctx)
 	floor, floorErr := s.metadata.Counters.GetCounterFloor(ctx)
@@ -161,8 +164,8 @@ func (s *Service) runAttempt(ctx context.Context, attempt collectionAttempt) err
 		if failure != nil {
 			current.LastError = failure.Error()
 		}
-		// A collection also fails if its node loses the quorum, which is no reason against a repetition on another.
-		if current.Attempt.isSameAttempt(attempt) && !errors.Is(failure, kv.ErrUnavailable) {
+		// A collection also fails if its node loses the quorum or its index, which is no reason against a repetition on another.
+		if current.Attempt.isSameAttempt(attempt) && !errors.Is(failure, kv.ErrUnavailable) && s.packs.CheckReadiness() == nil {
 			current.Attempt = collectionAttempt{}
 		}
 		return current

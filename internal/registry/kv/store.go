@@ -69,6 +69,7 @@ type Store struct {
 	client          *clientv3.Client
 	logger          *slog.Logger
 	keyPrefix       string
+	nodeName        string
 	interceptCommit func(context.Context, Transaction, CommitFunc) (int64, error)
 	outcomeSlots    chan *outcomeSlot
 	unknownFields   unknownFields
@@ -94,6 +95,7 @@ func New(ctx context.Context, backend Backend, options Options) *Store {
 		client:          backend.Client(),
 		logger:          options.Logger,
 		keyPrefix:       "/wisp/v1/" + options.ClusterID + "/",
+		nodeName:        options.NodeName,
 		interceptCommit: options.InterceptCommit,
 		shouldCompress:  options.ShouldCompress,
 		conflictRetries: semaphore.NewWeighted(1),
@@ -116,6 +118,9 @@ func (s *Store) Close() {
 func (s *Store) StartTask(task func(ctx context.Context)) {
 	s.background.Go(func() { task(s.lifetime) })
 }
+
+// GetNodeName returns Options.NodeName.
+func (s *Store) GetNodeName() string { return s.nodeName }
 
 // IsFull reports whether the records exceed the database's quota.
 func (s *Store) IsFull() bool { return s.backend.IsFull() }

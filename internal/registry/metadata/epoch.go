@@ -7,7 +7,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 )
 
-const epochKey = "epoch"
+const (
+	// Release 2 also omits epochTableName from backups.
+	epochTableName  = "pack-history"
+	epochKey        = "epoch"
+	epochNodePrefix = "epoch-node/"
+)
 
 // epochState records the progress of BeginEpoch.
 type epochState struct {
@@ -24,12 +29,15 @@ func (s *CounterStore) BeginEpoch(ctx context.Context, epoch uint64) error {
 	if epoch == 0 {
 		return nil
 	}
+	if _, err := s.store.Nodes.getEpochNodeTable().Update(ctx, epochNodePrefix+s.db.GetNodeName(), func(uint64) uint64 { return epoch }); err != nil {
+		return err
+	}
 	floor, err := s.GetCounterFloor(ctx)
 	if err != nil {
 		return err
 	}
 
-	table := kv.NewTable[epochState](s.db, "pack-history") // Release 2 also omits this table from backups.
+	table := kv.NewTable[epochState](s.db, epochTableName)
 	state, err := table.Update(ctx, epochKey, func(state epochState) epochState {
 		if state.Epoch == epoch {
 			return state
@@ -56,4 +64,32 @@ func (s *CounterStore) BeginEpoch(ctx context.Context, epoch uint64) error {
 	state.IsFinished = true
 	_, err = table.Update(ctx, epochKey, func(epochState) epochState { return state })
 	return err
+}
+
+// getEpochNodeTable has, under epochNodePrefix and a node's name, the latest epoch in which that node has served.
+func (s *NodeStore) getEpochNodeTable() *kv.Table[uint64] {
+	return kv.NewTable[uint64](s.db, epochTableName)
+}
+
+// ListLostNodes returns the nodes that the latest forced quorum has left out, and that have not returned. It omits those of
+// releases before format version 5, which do not record their epochs.
+func (s *NodeStore) ListLostNodes(ctx context.Context) (names []string, err error) {
+	state, err := kv.NewTable[epochState](s.db, epochTableName).Get(ctx, epochKey)
+	if err != nil || !state.Exists() {
+		return nil, err
+	}
+	nodes, err := s.ListNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range nodes.ListCoreNodes() {
+		recorded, err := s.getEpochNodeTable().Get(ctx, epochNodePrefix+node.Name)
+		if err != nil {
+			return nil, err
+		}
+		if node.FormatVersion >= Release5FormatVersion && recorded.Value != state.Value.Epoch {
+			names = append(names, node.Name)
+		}
+	}
+	return names, nil
 }

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 )
@@ -26,7 +26,7 @@ func (b *brokenLinkTransport) RoundTrip(request *http.Request) (*http.Response, 
 	return b.RoundTripper.RoundTrip(request)
 }
 
-func TestKnownIssueBrokenLinkBetweenTwoNodesRepeatsARepair(t *testing.T) {
+func TestBrokenLinkBetweenTwoNodesRepeatsNoRepair(t *testing.T) {
 	t.Parallel()
 	backend, nodes := metadatatest.StartBackend(t), make([]*testNode, 5)
 	for index := range nodes {
@@ -44,7 +44,7 @@ func TestKnownIssueBrokenLinkBetweenTwoNodesRepeatsARepair(t *testing.T) {
 		require.Len(t, found.records, 1)
 		return found.records[0].Value
 	}
-	ranked := nodes[0].cluster.rankNodes(readPack().ID)
+	ranked := nodes[0].cluster.rankNodes(readPack())
 	slices.SortFunc(nodes, func(left, right *testNode) int {
 		return slices.Index(ranked, left.config.NodeName) - slices.Index(ranked, right.config.NodeName)
 	})
@@ -52,18 +52,19 @@ func TestKnownIssueBrokenLinkBetweenTwoNodesRepeatsARepair(t *testing.T) {
 	// The second holder and the first node without a replica have not reached each other for over replacementDelay.
 	for node, other := range map[*testNode]*testNode{nodes[1]: nodes[3], nodes[3]: nodes[1]} {
 		node.config.Transport.(*brokenLinkTransport).unreachable.Store(other)
-		node.cluster.conditions.Store(&nodeConditions{other.config.NodeName: {health: nodeFailed}})
+		node.cluster.conditions.Store(&nodeConditions{other.config.NodeName: {health: nodeFailed, unreachableSince: time.Now().Add(-2 * replacementDelay)}})
 	}
 	const settlingRoundCount, roundCount = 2, 5
 	changeCount := 0
 	for round := range roundCount {
 		for _, node := range nodes {
 			previous := readPack().Replicas
+			node.probeNodes(t.Context())
 			_ = node.ScanPacks(t.Context()) // It may report the unreachable node.
 			if round >= settlingRoundCount && !slices.Equal(previous, readPack().Replicas) {
 				changeCount++
 			}
 		}
 	}
-	testenv.ExpectFailure(t, changeCount == 0, "the replicas of an idle pack have changed", changeCount, "times")
+	require.Zero(t, changeCount, "changes of the replicas of an idle pack")
 }

@@ -9,12 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/google/uuid"
-
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
@@ -91,16 +90,20 @@ func (c *cluster) callNode(name string, use func(replica.Node) error) error {
 	return nil
 }
 
+func (c *cluster) pingNode(ctx context.Context, name string) error {
+	return c.callNode(name, func(node replica.Node) error { return node.Ping(ctx) })
+}
+
 // rankNodes returns all node names in the order in which to try them for a new replica of a pack: rendezvous
 // order, with full or unresponsive nodes later and draining nodes last.
-func (c *cluster) rankNodes(packID uuid.UUID) []string {
+func (c *cluster) rankNodes(value catalog.Pack) []string {
 	var healthy, degraded, draining []string
 	conditions := *c.conditions.Load()
-	for _, member := range c.getLayout().rankNodes(packID) {
+	for _, member := range c.getLayout().rankNodes(value.ID) {
 		switch node, err := c.getNode(member.Name); {
 		case member.IsDraining:
 			draining = append(draining, member.Name)
-		case err == nil && node.IsResponsive() && conditions[member.Name].health == nodeWritable:
+		case err == nil && node.IsResponsive() && conditions[member.Name].canStore(value.Summary.Size):
 			healthy = append(healthy, member.Name)
 		default:
 			degraded = append(degraded, member.Name)

@@ -15,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/lab/fault/damage"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // moveToFaultyDisk restarts the node's store on a filesystem whose accesses can fail.
@@ -186,4 +187,26 @@ func TestVerificationNamesTheNodesThatItCouldNotCheck(t *testing.T) {
 	require.Contains(t, unchecked[0].Error, "too many levels of symbolic links")
 	require.False(t, unchecked[0].IsUnreachable)
 	require.True(t, unchecked[1].IsUnreachable)
+}
+
+func TestUnreadableOnlyReplicaIsDataLossOnlyWhereThatIsAccepted(t *testing.T) {
+	t.Parallel()
+	node := startCluster(t, 1)[0]
+	digest := node.commitObjects(t, testContent)[0]
+	path, err := filepath.Rel(node.config.Directory, listReplicaFiles(t, node)[0])
+	require.NoError(t, err)
+	filesystem := node.moveToFaultyDisk(t)
+	node.waitUntilReadable(t, testContent)
+	filesystem.StartFailing(damage.Access{Operation: damage.Read, Kind: damage.GetKind(path)})
+	filesystem.DropCache()
+	_, _, err = node.VerifyReplicas(t.Context())
+	require.NoError(t, err)
+
+	_, err = object.ReadAll(t.Context(), node, digest, object.MaxSize)
+	require.True(t, protocol.HasCode(err, protocol.CodeUnavailable), err)
+	_, err = object.ReadAll(AcceptDiskErrors(t.Context()), node, digest, object.MaxSize)
+	require.True(t, IsDataLoss(err), err)
+
+	filesystem.StopFailing()
+	node.waitUntilReadable(t, testContent)
 }

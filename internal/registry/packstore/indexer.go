@@ -47,6 +47,8 @@ type indexer struct {
 type indexStatus struct {
 	// unavailable is the error of a pack that is not indexed because its nodes are unreachable, or nil.
 	unavailable error
+	// unavailableKeys lists all such packs.
+	unavailableKeys []string
 	// isComplete reports that every readable pack is indexed.
 	isComplete bool
 }
@@ -122,7 +124,7 @@ func (x *indexer) runPass() (status indexStatus, err error) {
 	if err := x.resetFailedIndex(); err != nil {
 		return status, err
 	}
-	var setUnavailable sync.Once
+	var statusMutex sync.Mutex
 	var hasFailed atomic.Bool
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentTableReads)
@@ -134,7 +136,9 @@ func (x *indexer) runPass() (status indexStatus, err error) {
 				hasFailed.Store(true)
 			}
 			if protocol.HasCode(err, protocol.CodeUnavailable) {
-				setUnavailable.Do(func() { status.unavailable = err })
+				statusMutex.Lock()
+				defer statusMutex.Unlock()
+				status.unavailable, status.unavailableKeys = err, append(status.unavailableKeys, key)
 			} else if !IsDataLoss(err) {
 				return err
 			}

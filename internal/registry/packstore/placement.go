@@ -26,7 +26,7 @@ const (
 	nodeWritable nodeHealth = iota
 	// nodeFull lacks space or inodes, or its writes fail.
 	nodeFull
-	// nodeUnreachable becomes nodeFailed after replacementDelay.
+	// nodeUnreachable becomes nodeFailed once no other node has reached it for replacementDelay.
 	nodeUnreachable
 	// nodeInZoneOutage is unreachable like all nodes of its zone. It becomes nodeFailed after zoneReplacementDelay.
 	nodeInZoneOutage
@@ -38,35 +38,66 @@ type nodeCondition struct {
 	isDraining       bool
 	zone             string
 	unreachableSince time.Time
+	// packSizeLimit, unless 0, is the size of the largest pack that a writable node has space for.
+	packSizeLimit int64
+}
+
+func (c nodeCondition) canStore(packSize int64) bool {
+	return c.health == nodeWritable && (c.packSizeLimit == 0 || packSize <= c.packSizeLimit)
 }
 
 // nodeConditions has the condition of every member, by name.
 type nodeConditions map[string]nodeCondition
 
-func (n nodeConditions) listFullNodes() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(n)), func(name string) bool { return n[name].health != nodeFull })
+// listFullNodes returns the reachable nodes that cannot store a pack of packSize.
+func (n nodeConditions) listFullNodes(packSize int64) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(n)), func(name string) bool { return n[name].health > nodeFull || n[name].canStore(packSize) })
 }
 
-// probeNodes updates c.conditions and reports whether they changed. Calls must not overlap.
-func (c *cluster) probeNodes(ctx context.Context) (hasChanged bool) {
-	responses := queryNodes(c, func(name string) (hasSpace bool, err error) {
-		err = c.callNode(name, func(node replica.Node) (err error) {
-			hasSpace, err = node.HasSpace(ctx)
-			return err
-		})
-		return hasSpace, err
-	})
+// probeNodes updates the cluster's conditions and reports whether they changed. Calls must not overlap.
+func (s *Store) probeNodes(ctx context.Context) (hasChanged bool) {
+	c := s.cluster
+	spaceByNode, nodes := c.measureNodes(ctx), c.getLayout().nodes
 	previous := *c.conditions.Load()
-	current := previous.applyProbes(c.getLayout().nodes, responses, time.Now())
+	current := previous.applyProbes(nodes, spaceByNode, s.pingIndirectly(ctx, nodes, spaceByNode), time.Now())
 	c.conditions.Store(&current)
 	return !maps.Equal(previous, current)
 }
 
-// applyProbes returns the conditions that follow n. hasSpaceByNode has an entry for each of nodes that has answered.
-func (n nodeConditions) applyProbes(nodes metadata.Topology, hasSpaceByNode map[string]bool, now time.Time) nodeConditions {
+// pingIndirectly returns those of nodes that spaceByNode lacks, and that answer another node. Without that, the two ends of a
+// broken link would replace each other's replicas, and the other nodes would delete those copies again.
+func (s *Store) pingIndirectly(ctx context.Context, nodes metadata.Topology, spaceByNode map[string]replica.Space) []string {
+	hasAnswered := func(name string) bool {
+		_, found := spaceByNode[name]
+		return found
+	}
+	unreachable := slices.DeleteFunc(metadata.ListNodeNames(nodes), hasAnswered)
+	if len(unreachable) == 0 {
+		return nil
+	}
+	responses := queryNodes(s.cluster, func(name string) ([]string, error) {
+		if name == s.cluster.localName || !hasAnswered(name) {
+			return nil, nil
+		}
+		return s.calls.pingNodes.invokeOnNode(ctx, s.cluster, name, unreachable)
+	})
+	return slices.Concat(slices.Collect(maps.Values(responses))...)
+}
+
+// pingNodes returns those of names that answer this node.
+func (s *Store) pingNodes(ctx context.Context, names []string) ([]string, error) {
+	answers := queryNodes(s.cluster, func(name string) (bool, error) {
+		return slices.Contains(names, name) && s.cluster.pingNode(ctx, name) == nil, nil
+	})
+	return slices.DeleteFunc(names, func(name string) bool { return !answers[name] }), nil
+}
+
+// applyProbes returns the conditions that follow n. spaceByNode has an entry for each of nodes that has answered, and
+// indirectNames lists those that answer only other nodes.
+func (n nodeConditions) applyProbes(nodes metadata.Topology, spaceByNode map[string]replica.Space, indirectNames []string, now time.Time) nodeConditions {
 	isZoneReachable := map[string]bool{}
 	for _, node := range nodes {
-		if _, isReachable := hasSpaceByNode[node.Name]; isReachable {
+		if _, isReachable := spaceByNode[node.Name]; isReachable || slices.Contains(indirectNames, node.Name) {
 			isZoneReachable[node.Zone] = true
 		}
 	}
@@ -74,12 +105,16 @@ func (n nodeConditions) applyProbes(nodes metadata.Topology, hasSpaceByNode map[
 	current := nodeConditions{}
 	for _, node := range nodes {
 		condition := nodeCondition{isDraining: node.IsDraining, zone: node.Zone}
-		switch hasSpace, isReachable := hasSpaceByNode[node.Name]; {
+		switch space, isReachable := spaceByNode[node.Name]; {
+		case slices.Contains(indirectNames, node.Name):
+			condition.health = nodeUnreachable
 		case !isReachable:
 			isZoneOutage := node.Zone != "" && !isZoneReachable[node.Zone]
 			condition.health, condition.unreachableSince = n[node.Name].continueOutage(isZoneOutage, now)
-		case !hasSpace:
+		case !space.IsWritable:
 			condition.health = nodeFull
+		default:
+			condition.packSizeLimit = computePackSizeLimit(space)
 		}
 		current[node.Name] = condition
 	}
@@ -111,7 +146,7 @@ func (c *cluster) assignNodes(value catalog.Pack, holders []string) []string {
 		isListed := isListedOn(value, node.Name)
 		switch conditions[node.Name].health {
 		case nodeWritable:
-			isEligible = true
+			isEligible = conditions[node.Name].canStore(value.Summary.Size)
 		case nodeUnreachable:
 			isEligible = isListed
 		case nodeInZoneOutage:

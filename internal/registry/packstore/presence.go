@@ -24,11 +24,14 @@ type ReplicationSummary struct {
 	UnavailableCount     int `json:"unavailable_count"`
 	// UnreachableNodes names, in order, the nodes that have listed replicas and did not answer.
 	UnreachableNodes []string `json:"unreachable_nodes"`
-	// FullNodes names, in order, the nodes whose free space is at or near the reserve, or whose writes fail.
+	// FullNodes names, in order, the nodes whose free space is at or near the reserve or too small for an under-replicated
+	// pack, or whose writes fail.
 	FullNodes []string `json:"full_nodes"`
 	// NeededPackCounts counts, by node, the packs listed on it that are in fewer than ReplicationFactor failure domains
 	// without it and without the draining nodes. A draining node can be removed once its count is zero.
 	NeededPackCounts map[string]int `json:"needed_pack_counts"`
+
+	maxUnderReplicatedSize int64
 }
 
 // SummarizeReplication asks every node which replicas it holds.
@@ -41,7 +44,6 @@ func (s *Store) SummarizeReplication(ctx context.Context) (ReplicationSummary, e
 	summary := ReplicationSummary{
 		PackCount:         len(found.records),
 		ReplicationFactor: current.replicationFactor,
-		FullNodes:         s.cluster.conditions.Load().listFullNodes(),
 		NeededPackCounts:  map[string]int{},
 		UnreachableNodes:  found.listUnreachableNodes(),
 	}
@@ -55,12 +57,14 @@ func (s *Store) SummarizeReplication(ctx context.Context) (ReplicationSummary, e
 		defer mutex.Unlock()
 		summary.addCounts(part)
 	})
+	summary.FullNodes = s.cluster.conditions.Load().listFullNodes(summary.maxUnderReplicatedSize)
 	return summary, nil
 }
 
 func (r *ReplicationSummary) addCounts(part ReplicationSummary) {
 	r.PackBytes += part.PackBytes
 	r.UnderReplicatedCount += part.UnderReplicatedCount
+	r.maxUnderReplicatedSize = max(r.maxUnderReplicatedSize, part.maxUnderReplicatedSize)
 	r.UnavailableCount += part.UnavailableCount
 	for name, count := range part.NeededPackCounts {
 		r.NeededPackCounts[name] += count
@@ -76,6 +80,7 @@ func (r *ReplicationSummary) addPack(current *layout, value catalog.Pack, holder
 	activeHolders := slices.DeleteFunc(holders, current.isDraining)
 	if current.countDomains(activeHolders) < r.ReplicationFactor {
 		r.UnderReplicatedCount++
+		r.maxUnderReplicatedSize = max(r.maxUnderReplicatedSize, value.Summary.Size)
 	}
 	buffer := make([]string, 0, metadata.MaxNodeCount)
 	for _, name := range listHolders(value.Replicas) {

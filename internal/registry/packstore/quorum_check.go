@@ -81,7 +81,7 @@ func (s *Store) newQuorumCheck(records []catalog.Record, selections verifiedCont
 func (c *quorumCheck) addPack(record catalog.Record) {
 	c.records[record.Value.ID] = record
 	holders := listHolders(record.Value.Replicas)
-	ranked := slices.DeleteFunc(c.store.cluster.rankNodes(record.Value.ID), func(name string) bool { return !slices.Contains(holders, name) })
+	ranked := slices.DeleteFunc(c.store.cluster.rankNodes(catalog.Pack{ID: record.Value.ID}), func(name string) bool { return !slices.Contains(holders, name) })
 	ranked = c.layout.selectOnePerDomain(ranked)
 	for _, listed := range record.Value.Replicas {
 		c.isPrimary[listed.ID] = slices.Contains(ranked[:min(len(ranked), c.quorum)], listed.Node)

@@ -64,7 +64,7 @@ func (s *Store) loadObject(ctx context.Context, digest object.Digest) (loadedObj
 		}
 		loaded, err := s.loadIndexedObject(ctx, digest, catalog.State.IsReadable)
 		switch {
-		case IsDataLoss(err) && status.unavailable != nil:
+		case IsDataLoss(err) && s.mayHaveUnindexedObjects(ctx, status):
 			err = fmt.Errorf("locate object %s: %w", digest, status.unavailable)
 		case IsDataLoss(err) && s.indexer.removalCount.Load() != removalCount:
 			// A collection may have moved the object to a pack that is newer than the index.
@@ -122,7 +122,7 @@ func (s *Store) findLocations(digests ...object.Digest) ([]index.Location, error
 }
 
 // readPackRange returns the result of decode, which verifies its input, for the first replica that it accepts.
-// The error satisfies IsDataLoss only if every replica is known to be absent or corrupt.
+// The error satisfies IsDataLoss only if every replica is known to be absent or corrupt, or ctx accepts its loss.
 func readPackRange[T any](ctx context.Context, s *Store, record catalog.Record, offset, length int64, decode func([]byte) (T, error)) (result T, err error) {
 	var failures error
 	cause, isDefinite := object.ErrNotFound, true
@@ -153,11 +153,13 @@ func readPackRange[T any](ctx context.Context, s *Store, record catalog.Record, 
 			return result, context.Cause(ctx)
 		case errors.Is(err, object.ErrCorrupt):
 			cause = object.ErrCorrupt
-		case !protocol.HasCode(err, protocol.CodeNotFound):
+		case protocol.HasCode(err, protocol.CodeNotFound):
+		case s.isAcceptedLoss(ctx, record, listed, err):
+			cause = object.ErrCorrupt
+		default:
 			isDefinite = false
 		}
-		// Another node reports a disk error as protocol.CodeInternal.
-		if errors.Is(err, object.ErrCorrupt) || replica.IsDiskError(err) || protocol.HasCode(err, protocol.CodeInternal) {
+		if errors.Is(err, object.ErrCorrupt) || isDiskFailure(err) {
 			s.requestVerification(record, listed)
 		}
 		failures = errors.Join(failures, err)

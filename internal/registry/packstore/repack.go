@@ -18,7 +18,7 @@ import (
 const (
 	// repackLookupLength is small enough for the index to use one goroutine.
 	repackLookupLength = 2048
-	// LargePackSize is the target size of a repacked pack.
+	// LargePackSize is the target size of a repacked pack, unless a disk is small. See Space.GetLargePackSize.
 	LargePackSize = 128 << 20
 	// MaxRepackedEntryCount limits the objects of a repacked pack, whose indexing a concurrent push must wait for.
 	MaxRepackedEntryCount = 16_384
@@ -51,7 +51,8 @@ type repacker struct {
 	targetSize int64
 	// remainingBytes estimates what is still to be copied.
 	remainingBytes int64
-	mayUseReserve  bool
+	// isMerge is set by MergeObjects.
+	isMerge bool
 	// locations is sorted by digest. It omits chunk lists.
 	locations []index.Location
 	buffers   *lru.Cache[uuid.UUID, readAheadBuffer]
@@ -72,7 +73,6 @@ func (s *Store) RepackObjects(ctx context.Context, digests []object.Digest) (Rep
 	}
 	r := s.newRepacker()
 	defer r.holder.Close()
-	r.mayUseReserve = true
 	confirmation, err := s.confirmObjects(ctx, digests, confirmationMethod{locate: r.locateObjects, readsContent: true})
 	if err != nil {
 		return RepackResult{}, err
@@ -80,10 +80,12 @@ func (s *Store) RepackObjects(ctx context.Context, digests []object.Digest) (Rep
 	return r.copyObjects(ctx, digests, func(digestIndex int) bool { return confirmation.Sizes[digestIndex] >= 0 })
 }
 
-// MergeObjects is RepackObjects that also copies the objects of live packs, and does not use the disks' reserve.
+// MergeObjects is RepackObjects that also copies the objects of live packs. It does not use the disks' reserve, and fails
+// unless each new pack gets all its replicas, because the packs that it replaces may have them.
 func (s *Store) MergeObjects(ctx context.Context, digests []object.Digest) (RepackResult, error) {
 	r := s.newRepacker()
 	defer r.holder.Close()
+	r.isMerge = true
 	if _, err := s.locateCurrent(ctx, digests, r.locateObjects); err != nil {
 		return RepackResult{}, err
 	}
@@ -101,7 +103,7 @@ func (r *repacker) copyObjects(ctx context.Context, digests []object.Digest, isC
 	if isUpgraded, err := r.store.metadata.Format.HasRelease4Format(ctx); err != nil {
 		return result, err
 	} else if isUpgraded {
-		r.targetSize = LargePackSize
+		r.targetSize = r.store.MeasureSpace(ctx).GetLargePackSize()
 	}
 
 	for digestIndex, digest := range digests {
@@ -217,9 +219,12 @@ func (r *repacker) uploadOutput(ctx context.Context) error {
 	if r.output == nil {
 		return nil
 	}
-	created, content := catalog.Pack{ID: uuid.New(), MayUseReserve: r.mayUseReserve}, r.output.Finish()
+	created, content := catalog.Pack{ID: uuid.New(), MayUseReserve: !r.isMerge}, r.output.Finish()
 	r.output = nil
 	r.store.heldPacks.Store(created.ID, r.holder)
 	context.AfterFunc(r.holder.lifetime, func() { r.store.heldPacks.Delete(created.ID) })
+	if r.isMerge {
+		return r.store.uploadToDomains(ctx, created, content, func(current *layout) int { return max(current.writeQuorum, current.replicationFactor) })
+	}
 	return r.store.uploadPack(ctx, created, content)
 }

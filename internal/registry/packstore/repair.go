@@ -35,7 +35,7 @@ func (s *Store) runRepairLoop() {
 			return
 		}
 		var err error
-		if hasChanged := s.cluster.probeNodes(ctx); hasChanged || time.Now().After(nextScanTime) {
+		if hasChanged := s.probeNodes(ctx); hasChanged || time.Now().After(nextScanTime) {
 			if err = s.ScanPacks(ctx); err == nil {
 				nextScanTime = time.Now().Add(max(minScanInterval, time.Duration(s.catalog.CountRecords())*scanIntervalPerPack))
 			}
@@ -133,6 +133,9 @@ func (s *Store) planRepair(record catalog.Record, confirmed []catalog.Replica) f
 func (s *Store) fetchReplica(ctx context.Context, record catalog.Record) error {
 	// The pass was planned before the failure. Its end changes the node conditions, which starts a scan.
 	if err := s.cluster.local.WriteFailure(); err != nil {
+		return err
+	}
+	if err := s.cluster.local.CheckSpace(record.Value.Summary.Size); err != nil {
 		return err
 	}
 	content, err := s.readPack(ctx, record)

@@ -118,7 +118,7 @@ func TestReplicasOfRemovedNodeAreReplaced(t *testing.T) {
 func TestAssignmentSkipsFailedAndFullNodes(t *testing.T) {
 	t.Parallel()
 	cluster, value := startCluster(t, 5)[0].cluster, catalog.Pack{ID: uuid.New()}
-	ranked := cluster.rankNodes(value.ID)
+	ranked := cluster.rankNodes(value)
 	value.Replicas = []catalog.Replica{{Node: ranked[0]}}
 	for health, expected := range map[nodeHealth][]string{nodeUnreachable: ranked[:3], nodeFailed: ranked[1:4], nodeFull: ranked[1:4]} {
 		cluster.conditions.Store(&nodeConditions{ranked[0]: {health: health}})

@@ -23,7 +23,15 @@ import (
 const maxBackgroundBytes = 512 << 20
 
 // uploadPack catalogs content as a new pack, writes its replicas, and makes it live at the write quorum.
-func (s *Store) uploadPack(ctx context.Context, created catalog.Pack, content []byte) (err error) {
+func (s *Store) uploadPack(ctx context.Context, created catalog.Pack, content []byte) error {
+	return s.uploadToDomains(ctx, created, content, func(current *layout) int { return current.writeQuorum })
+}
+
+// domainCounter returns the number of failure domains that must hold a new pack before it becomes live.
+type domainCounter func(*layout) int
+
+// uploadToDomains is uploadPack with the result of getDomainCount in place of the write quorum.
+func (s *Store) uploadToDomains(ctx context.Context, created catalog.Pack, content []byte, getDomainCount domainCounter) (err error) {
 	if created.Summary, err = pack.Summarize(content); err != nil {
 		return err
 	}
@@ -33,11 +41,11 @@ func (s *Store) uploadPack(ctx context.Context, created catalog.Pack, content []
 	if err := s.flagCachedPack(ctx, &created); err != nil {
 		return err
 	}
-	record, err := s.catalog.Create(ctx, created, s.cluster.getLayout().selectOnePerDomain(s.cluster.rankNodes(created.ID)))
+	record, err := s.catalog.Create(ctx, created, s.cluster.getLayout().selectOnePerDomain(s.cluster.rankNodes(created)))
 	if err != nil {
 		return err
 	}
-	if err = s.writeAndPublish(ctx, record, content); err != nil {
+	if err = s.writeAndPublish(ctx, record, content, getDomainCount); err != nil {
 		if created.IsUpdate && protocol.HasCode(err, protocol.CodeNoSpace) {
 			s.updateRefusalTime.Store(new(time.Now()))
 		}
@@ -47,13 +55,13 @@ func (s *Store) uploadPack(ctx context.Context, created catalog.Pack, content []
 	return err
 }
 
-func (s *Store) writeAndPublish(ctx context.Context, record catalog.Record, content []byte) error {
-	holders, err := s.writeInitialReplicas(ctx, record.Value, content)
+func (s *Store) writeAndPublish(ctx context.Context, record catalog.Record, content []byte, getDomainCount domainCounter) error {
+	holders, err := s.writeInitialReplicas(ctx, record.Value, content, getDomainCount)
 	if err != nil {
 		return err
 	}
 	_, err = retryWhileUnavailable(ctx, func() (catalog.Record, error) {
-		if holders, err = s.replicatePack(ctx, record, content, holders, s.cluster.getLayout().writeQuorum); err != nil {
+		if holders, err = s.replicatePack(ctx, record, content, holders, getDomainCount(s.cluster.getLayout())); err != nil {
 			return record, err
 		}
 		return s.catalog.Publish(ctx, record)
@@ -65,8 +73,8 @@ func (s *Store) writeAndPublish(ctx context.Context, record catalog.Record, cont
 }
 
 // writeInitialReplicas writes all listed replicas in parallel. It returns the nodes that hold one, as soon as
-// they form a write quorum or all writes have ended. The remaining write continues in the background.
-func (s *Store) writeInitialReplicas(ctx context.Context, created catalog.Pack, content []byte) (holders []string, err error) {
+// they are in enough failure domains or all writes have ended. The remaining write continues in the background.
+func (s *Store) writeInitialReplicas(ctx context.Context, created catalog.Pack, content []byte, getDomainCount domainCounter) (holders []string, err error) {
 	writeContext, cancelWrites := context.WithCancel(s.lifetime)
 	written := make(chan string, len(created.Replicas))
 	s.startTask(func() {
@@ -82,7 +90,7 @@ func (s *Store) writeInitialReplicas(ctx context.Context, created catalog.Pack, 
 		}
 		writes.Wait()
 	})
-	for current := s.cluster.getLayout(); current.countDomains(holders) < current.writeQuorum; {
+	for current := s.cluster.getLayout(); current.countDomains(holders) < getDomainCount(current); {
 		select {
 		case node, isOpen := <-written:
 			if !isOpen {
@@ -107,7 +115,7 @@ func (s *Store) writeInitialReplicas(ctx context.Context, created catalog.Pack, 
 // no client retries, only if too few domains would have space with all of them running.
 func (s *Store) replicatePack(ctx context.Context, record catalog.Record, content []byte, holders []string, domainCount int) ([]string, error) {
 	var failures error
-	current, nodes := s.cluster.getLayout(), s.cluster.rankNodes(record.Value.ID)
+	current, nodes := s.cluster.getLayout(), s.cluster.rankNodes(record.Value)
 	code, nodesWithSpace := protocol.CodeUnavailable, slices.Clone(nodes)
 	for _, node := range nodes {
 		if current.countDomains(holders) >= domainCount || current.sharesDomain(holders, node) {
@@ -140,7 +148,7 @@ func (s *Store) replicatePack(ctx context.Context, record catalog.Record, conten
 // addReplica writes a replica with a new name on the named node, where it replaces any other.
 func (s *Store) addReplica(ctx context.Context, record catalog.Record, content []byte, nodeName string) error {
 	// Without the ping, each attempt on a stopped node would leave another name in the record.
-	if err := s.cluster.callNode(nodeName, func(node replica.Node) error { return node.Ping(ctx) }); err != nil {
+	if err := s.cluster.pingNode(ctx, nodeName); err != nil {
 		return err
 	}
 	record, added, err := s.catalog.AddReplica(ctx, record, nodeName)

@@ -106,6 +106,7 @@ type nodeCalls struct {
 	listAbsentReplicas nodeCall[int64, []uuid.UUID]
 	deleteOrphans      nodeCall[protocol.Empty, protocol.Empty]
 	verifyReplicas     nodeCall[[]uuid.UUID, nodeVerification]
+	pingNodes          nodeCall[[]string, []string]
 }
 
 // Open returns the store in config.Directory. ctx bounds only the call. It waits for no other node.
@@ -134,6 +135,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		listAbsentReplicas: newNodeCall("replicas/list-absent", time.Minute, s.listLocalAbsentReplicas),
 		deleteOrphans:      newNodeCall("replicas/delete-orphans", 10*time.Minute, s.deleteLocalOrphans),
 		verifyReplicas:     newNodeCall("replicas/verify-packs", 10*time.Minute, s.verifyLocalReplicas),
+		pingNodes:          newNodeCall("replicas/ping-nodes", 5*time.Second, s.pingNodes),
 	}
 	s.lifetime, s.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	if err := s.openComponents(ctx, config); err != nil {
@@ -178,6 +180,7 @@ func (s *Store) RegisterRoutes(router *access.Router) {
 	s.calls.listAbsentReplicas.registerRoute(router)
 	s.calls.deleteOrphans.registerRoute(router)
 	s.calls.verifyReplicas.registerRoute(router)
+	s.calls.pingNodes.registerRoute(router)
 }
 
 // CallNode runs send, a request to the named node, with a context that ends after timeout or as soon as the node

@@ -11,7 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
 
-// packRangeLength is small enough for the timeout of one read.
+// packRangeLength limits the memory and the disk time of one read.
 const packRangeLength = 16 << 20
 
 // ExportPack returns the verified file of a pack. If some of its chunks are lost, it returns a pack of the others.

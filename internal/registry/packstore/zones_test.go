@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
 // setZones gives each of nodes the letter of zones with its index.
@@ -75,11 +76,11 @@ func TestZoneOutageStartsNoRepair(t *testing.T) {
 	cluster, now := nodes[4].cluster, time.Now()
 	applyProbes := func(delay time.Duration, reachableNames ...string) {
 		now = now.Add(delay)
-		hasSpaceByNode := map[string]bool{}
+		spaceByNode := map[string]replica.Space{}
 		for _, name := range reachableNames {
-			hasSpaceByNode[name] = true
+			spaceByNode[name] = replica.Space{IsWritable: true, FreeBytes: 1 << 40}
 		}
-		cluster.conditions.Store(new(cluster.conditions.Load().applyProbes(cluster.getLayout().nodes, hasSpaceByNode, now)))
+		cluster.conditions.Store(new(cluster.conditions.Load().applyProbes(cluster.getLayout().nodes, spaceByNode, nil, now)))
 	}
 	value, assigned := catalog.Pack{}, []string{}
 	for !slices.Contains(assigned, "node0") {

@@ -3,8 +3,10 @@ package replica
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -14,7 +16,8 @@ import (
 )
 
 const (
-	// These timeouts apply to a node that answers pings but not the request, as when its disk hangs.
+	// These timeouts apply to a node that answers pings but not the request, as when its disk hangs. For the content of a
+	// pack they restart with each byte, so that a slow link only takes longer.
 	readTimeout  = 15 * time.Second
 	writeTimeout = 2 * time.Minute
 	// contentCheckTimeout includes the wait in the node's checkQueue.
@@ -40,9 +43,14 @@ func NewClient(lifetime context.Context, transport http.RoundTripper, endpoint s
 // Ping implements Node.
 func (c *Client) Ping(ctx context.Context) error { return c.RunRequest(ctx, readTimeout, c.sendPing) }
 
-// HasSpace implements Node.
-func (c *Client) HasSpace(ctx context.Context) (bool, error) {
-	return Call(ctx, c, readTimeout, spaceRoute, protocol.Empty{})
+// MeasureSpace implements Node. A node of an earlier release has unlimited Space.FreeBytes.
+func (c *Client) MeasureSpace(ctx context.Context) (Space, error) {
+	space, err := Call(ctx, c, readTimeout, spaceRoute, protocol.Empty{})
+	if errors.Is(err, protocol.ErrUnknownRoute) {
+		space.FreeBytes = math.MaxInt64
+		space.IsWritable, err = Call(ctx, c, readTimeout, writableRoute, protocol.Empty{})
+	}
+	return space, err
 }
 
 // Call invokes route on the node of client. It fails after timeout, or once the node stops answering pings.
@@ -60,21 +68,21 @@ func (c *Client) WriteFile(ctx context.Context, request WriteRequest, content io
 	if err := protocol.WriteFrame(&header, request); err != nil {
 		return err
 	}
-	return c.RunRequest(ctx, writeTimeout, func(ctx context.Context) error {
-		return c.postBody(ctx, writeRoute.Path, io.MultiReader(&header, content))
+	return c.runTransfer(ctx, writeTimeout, func(ctx context.Context, restartTimeout func()) error {
+		return c.postBody(ctx, writeRoute.Path, progressReader{io.MultiReader(&header, content), restartTimeout})
 	})
 }
 
 // ReadRange implements Node.
 func (c *Client) ReadRange(ctx context.Context, selected Range) (content []byte, err error) {
-	err = c.RunRequest(ctx, readTimeout, func(ctx context.Context) error {
+	err = c.runTransfer(ctx, readTimeout, func(ctx context.Context, restartTimeout func()) error {
 		body, err := readRoute.Open(ctx, c.transport, c.endpoint, selected)
 		if err != nil {
 			return err
 		}
 		defer body.Close()
 		content = make([]byte, selected.Length)
-		_, err = io.ReadFull(body, content)
+		_, err = io.ReadFull(progressReader{body, restartTimeout}, content)
 		return err
 	})
 	return content, err
@@ -109,4 +117,18 @@ func (c *Client) postBody(ctx context.Context, path string, body io.Reader) erro
 		return err
 	}
 	return response.Close()
+}
+
+// progressReader calls reportProgress after each read that returns data.
+type progressReader struct {
+	input          io.Reader
+	reportProgress func()
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	count, err := r.input.Read(buffer)
+	if count > 0 {
+		r.reportProgress()
+	}
+	return count, err
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -49,11 +50,30 @@ func (d *failureDetector) IsResponsive() bool { return d.period.Load().Err() == 
 
 // RunRequest calls send with a context that ends after timeout or when the node is found unresponsive.
 func (d *failureDetector) RunRequest(ctx context.Context, timeout time.Duration, send func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return d.runWhileResponsive(ctx, send)
+}
+
+// runTransfer is RunRequest with a timeout that starts again whenever send calls restartTimeout.
+func (d *failureDetector) runTransfer(ctx context.Context, timeout time.Duration, send func(_ context.Context, restartTimeout func()) error) error {
+	transferContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(timeout, cancel)
+	defer timer.Stop()
+	err := d.runWhileResponsive(transferContext, func(ctx context.Context) error { return send(ctx, func() { timer.Reset(timeout) }) })
+	if errors.Is(err, context.Canceled) && transferContext.Err() != nil {
+		return cmp.Or(ctx.Err(), context.DeadlineExceeded)
+	}
+	return err
+}
+
+func (d *failureDetector) runWhileResponsive(ctx context.Context, send func(context.Context) error) error {
 	period := d.period.Load()
 	if period.Err() != nil {
 		return ErrUnresponsive
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(period, cancel)()
 	switch err := send(ctx); {

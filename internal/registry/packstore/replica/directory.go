@@ -58,8 +58,8 @@ type WriteRequest struct {
 type Node interface {
 	// Ping returns nil if the node answers.
 	Ping(ctx context.Context) error
-	// HasSpace reports whether the node's free space is well above its reserve, and its writes succeed.
-	HasSpace(ctx context.Context) (bool, error)
+	// MeasureSpace returns the current state of the node's filesystem.
+	MeasureSpace(ctx context.Context) (Space, error)
 	// IsResponsive is false while requests fail immediately because an earlier one timed out.
 	IsResponsive() bool
 	// WriteFile returns once content is verified and fsynced. A refused file is never present.

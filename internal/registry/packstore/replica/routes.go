@@ -21,9 +21,11 @@ var (
 	// writeRoute takes a WriteRequest frame followed by the pack.
 	writeRoute        = protocol.NewRoute[protocol.Stream, protocol.Stream]("replicas/write", protocol.ScopeNode)
 	readRoute         = protocol.NewRoute[Range, protocol.Stream]("replicas/read", protocol.ScopeNode)
-	spaceRoute        = protocol.NewRoute[protocol.Empty, bool]("replicas/space", protocol.ScopeNode)
+	spaceRoute        = protocol.NewRoute[protocol.Empty, Space]("replicas/measure-space", protocol.ScopeNode)
 	checkRoute        = protocol.NewRoute[checkRequest, checkResponse]("replicas/check", protocol.ScopeNode)
 	contentCheckRoute = protocol.NewRoute[contentCheckRequest, bool]("replicas/check-content", protocol.ScopeNode)
+	// writableRoute returns Space.IsWritable. Releases 3 and 4 lack spaceRoute.
+	writableRoute = protocol.NewRoute[protocol.Empty, bool]("replicas/space", protocol.ScopeNode)
 )
 
 type contentCheckRequest struct {
@@ -52,7 +54,11 @@ func (d *Directory) RegisterRoutes(router *access.Router) {
 	access.Register(router, contentCheckRoute, func(ctx context.Context, request contentCheckRequest) (bool, error) {
 		return d.CheckContent(withRequestDigest(ctx, request.RequestDigest), request.File, request.Summary, request.Selection)
 	})
-	access.Register(router, spaceRoute, func(ctx context.Context, _ protocol.Empty) (bool, error) { return d.HasSpace(ctx) })
+	access.Register(router, spaceRoute, func(ctx context.Context, _ protocol.Empty) (Space, error) { return d.MeasureSpace(ctx) })
+	access.Register(router, writableRoute, func(ctx context.Context, _ protocol.Empty) (bool, error) {
+		space, err := d.MeasureSpace(ctx)
+		return space.IsWritable, err
+	})
 }
 
 func (d *Directory) handlePing(ctx context.Context, _ io.Reader, _ *protocol.ResponseStream) error {

@@ -19,27 +19,56 @@ const (
 	maxReserveInodes = 256
 )
 
-// HasSpace implements Node.
-func (d *Directory) HasSpace(context.Context) (bool, error) {
-	return accessDisk(d, diskReadTimeout, d.hasSpace)
+// Space describes the filesystem of a node.
+type Space struct {
+	// IsWritable reports that the free space is well above the reserve, and that writes succeed.
+	IsWritable bool  `cbor:"1,keyasint,omitempty"`
+	FreeBytes  int64 `cbor:"2,keyasint,omitempty"`
+	// ReserveBytes is 0 if it is unknown.
+	ReserveBytes int64 `cbor:"3,keyasint,omitempty"`
 }
 
-func (d *Directory) hasSpace() (bool, error) {
-	freeBytes, reserveBytes, err := d.measureSpace()
-	if err != nil {
-		d.health.recordWrite(err)
+// getReserveBytes returns the part of the reserve that request must leave free.
+func (s Space) getReserveBytes(request WriteRequest) int64 {
+	switch {
+	case request.MayUseReserve:
+		return s.ReserveBytes / 2
+	case request.IsUpdate:
+		return s.ReserveBytes - s.ReserveBytes/4
+	default:
+		return s.ReserveBytes
 	}
-	return d.WriteFailure() == nil && freeBytes > reserveBytes+min(reserveBytes/2, MaxRangeLength), nil
+}
+
+// GetAvailableBytes returns the size of the largest replica that fits with the flags of request.
+func (s Space) GetAvailableBytes(request WriteRequest) int64 {
+	return max(0, s.FreeBytes-s.getReserveBytes(request))
+}
+
+// MeasureSpace implements Node.
+func (d *Directory) MeasureSpace(context.Context) (Space, error) {
+	return accessDisk(d, diskReadTimeout, func() (Space, error) {
+		freeBytes, reserveBytes, err := d.measureSpace()
+		if err != nil {
+			d.health.recordWrite(err)
+		}
+		isWritable := d.WriteFailure() == nil && freeBytes > reserveBytes+min(reserveBytes/2, MaxRangeLength)
+		return Space{IsWritable: isWritable, FreeBytes: freeBytes, ReserveBytes: reserveBytes}, nil
+	})
+}
+
+// CheckSpace fails with protocol.CodeNoSpace if WriteFile would now refuse a replica of size bytes for lack of space.
+func (d *Directory) CheckSpace(size int64) error {
+	_, err := accessDisk(d, diskReadTimeout, func() (struct{}, error) {
+		return struct{}{}, d.checkSpace(d.pendingBytes.Load()+size, WriteRequest{})
+	})
+	return err
 }
 
 // checkSpace fails with protocol.CodeNoSpace unless requiredBytes fit.
 func (d *Directory) checkSpace(requiredBytes int64, request WriteRequest) error {
 	freeBytes, reserveBytes, err := d.measureSpace()
-	if request.MayUseReserve {
-		reserveBytes /= 2
-	} else if request.IsUpdate {
-		reserveBytes -= reserveBytes / 4
-	}
+	reserveBytes = Space{ReserveBytes: reserveBytes}.getReserveBytes(request)
 	if err != nil || freeBytes-requiredBytes >= reserveBytes {
 		return err
 	}
