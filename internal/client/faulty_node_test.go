@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -56,7 +55,7 @@ func callFaultyNode(t *testing.T, pattern string, faulty, healthy http.Handler, 
 	return nil
 }
 
-func TestKnownIssueFailedJobRestartsOnTheSameNode(t *testing.T) {
+func TestFailedJobRestartsOnAnotherNode(t *testing.T) {
 	t.Parallel()
 	newHandler := func(status protocol.JobStatus) http.Handler {
 		return echoJob.Start.NewHandler(func(context.Context, protocol.JobRequest[string]) (protocol.JobStatus, error) { return status, nil })
@@ -67,7 +66,7 @@ func TestKnownIssueFailedJobRestartsOnTheSameNode(t *testing.T) {
 		_, err := RunJob(t.Context(), client, echoJob, "text", ignoreProgress)
 		return err
 	})
-	testenv.ExpectFailure(t, err == nil, err)
+	require.NoError(t, err)
 }
 
 func TestCallLeavesANodeThatResetsEveryResponse(t *testing.T) {

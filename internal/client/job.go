@@ -54,6 +54,11 @@ func RunJob[Request, Response any](ctx context.Context, client *Client, route pr
 		if time.Now().After(deadline) {
 			return response, client.describeFailure(status.Failure, nil)
 		}
+		if status.State == protocol.JobFailed { // The failure came in a successful response, so the client is still connected to that node.
+			if current, err := client.getConnection(ctx); err == nil {
+				_ = current.handleFailure(status.Failure) // It returns its argument.
+			}
+		}
 		if err := notify.Sleep(ctx, jobRetryDelay); err != nil {
 			return response, err
 		}
