@@ -247,10 +247,28 @@ func TestRemovalNeedsTheCountOfUndrainedPacks(t *testing.T) {
 		status.Nodes = append(status.Nodes, protocol.NodeStatus{Name: name, State: protocol.NodeVoter})
 	}
 	request := protocol.RemoveNodeRequest{Name: "drained"}
-	require.True(t, protocol.HasCode(server.CheckRemoval(status, request), protocol.CodeUnavailable))
+	require.True(t, protocol.HasCode(server.CheckRemoval(status, request, metadata.Node{}), protocol.CodeUnavailable))
 
 	status.HasQuorum, status.Replication = true, &protocol.ReplicationStatus{}
-	require.NoError(t, server.CheckRemoval(status, request))
+	require.NoError(t, server.CheckRemoval(status, request, metadata.Node{}))
+}
+
+func TestAddedNodesThatCannotJoinAreRemoved(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.New(t, 7)
+	addresses := cluster.Configs[0].Nodes
+	for index := range 3 {
+		cluster.Configs[index].Nodes = addresses[:3]
+	}
+	cluster.Endpoints = cluster.Endpoints[:3]
+	cluster.LaunchNodes(0, 1, 2)()
+	registry := createTag(t, cluster)
+	for index, address := range addresses[3:] {
+		servertest.CallRoute(t, registry, protocol.AddNode, newAddRequest(address, 4+index))
+	}
+
+	removeNode(t, cluster, 6)
+	require.EqualValues(t, 2, advanceTag(t, registry))
 }
 
 // A node of release 4 ignores IsJoining, finds its record complete, and so does not rewrite it.

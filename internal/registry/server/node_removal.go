@@ -29,20 +29,20 @@ func (n *Node) removeNode(ctx context.Context, request protocol.RemoveNodeReques
 
 func (n *Node) deleteNodeRecord(ctx context.Context, request protocol.RemoveNodeRequest) error {
 	return n.updateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
-		_, isCoreNode := metadata.FindNode(metadata.Topology(nodes).ListCoreNodes(), request.Name)
+		removed, isCoreNode := metadata.FindNode(metadata.Topology(nodes).ListCoreNodes(), request.Name)
 		nodes = slices.DeleteFunc(nodes, func(node metadata.Node) bool { return node.Name == request.Name })
 		if !isCoreNode {
 			return nodes, nil
 		}
 		status, err := n.getClusterStatus(ctx, protocol.Empty{})
 		if err == nil {
-			err = checkRemoval(status, request)
+			err = checkRemoval(status, request, removed)
 		}
 		return nodes, err
 	})
 }
 
-func checkRemoval(status protocol.ClusterStatus, request protocol.RemoveNodeRequest) error {
+func checkRemoval(status protocol.ClusterStatus, request protocol.RemoveNodeRequest, removed metadata.Node) error {
 	if status.Replication == nil { // Each NeededPackCount is then 0.
 		return protocol.Errorf(protocol.CodeUnavailable, "cannot count the packs of node %s without a quorum", request.Name)
 	}
@@ -54,6 +54,9 @@ func checkRemoval(status protocol.ClusterStatus, request protocol.RemoveNodeRequ
 		case node.NeededPackCount > 0 && !request.IsDataLossAccepted:
 			return protocol.Errorf(protocol.CodeConflict, "%d packs of node %s are not yet fully replicated on other nodes", node.NeededPackCount, node.Name)
 		}
+	}
+	if removed.IsUnstarted || removed.IsJoining { // No write quorum counts it, so its removal changes none.
+		return nil
 	}
 	if voterCount, remainingCount := countOtherVoters(status, request.Name), len(status.ListCoreNodes())-1; voterCount <= remainingCount/2 {
 		return protocol.Errorf(protocol.CodeConflict, "only %d of the %d remaining nodes vote, which is no quorum", voterCount, remainingCount)
