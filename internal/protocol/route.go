@@ -163,11 +163,17 @@ func (r Route[Request, Response]) Open(ctx context.Context, transport http.Round
 	return Post(ctx, transport, baseURL+r.Path, bytes.NewReader(Marshal(request)))
 }
 
+// DeferredBody is a body that Post sends only once the server starts to read it. That costs a round trip, and a refusal wastes no bytes.
+type DeferredBody struct{ io.Reader }
+
 // Post sends body and returns the body of a successful response. A refusal is returned as an *Error.
 func Post(ctx context.Context, transport http.RoundTripper, url string, body io.Reader) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
 	if err != nil {
 		return nil, err
+	}
+	if _, isDeferred := body.(DeferredBody); isDeferred {
+		request.Header.Set("Expect", "100-continue")
 	}
 	if requestID, found := ctx.Value(outgoingRequestIDKey{}).(string); found {
 		request.Header.Set(RequestIDHeader, requestID)

@@ -34,7 +34,9 @@ const (
 	ServerPingInterval = 4*MaxHeartbeatInterval - 5*time.Second
 	serverPingTimeout  = 30 * time.Second
 	handshakeTimeout   = 30 * time.Second
-	receiveWindow      = 4<<20 - 1
+	// continueTimeout is how long a protocol.DeferredBody waits, in case a proxy ignores the Expect header.
+	continueTimeout = 2 * time.Second
+	receiveWindow   = 4<<20 - 1
 )
 
 // Listen opens a registry's TCP listener with BBR, which fills a lossy link where cubic does not, and without
@@ -100,11 +102,12 @@ func NewTransport(tlsConfig *tls.Config) *http.Transport {
 	protocols := &http.Protocols{}
 	protocols.SetHTTP2(true)
 	return &http.Transport{
-		DialContext:         (&net.Dialer{KeepAlive: -1, Timeout: handshakeTimeout}).DialContext,
-		TLSClientConfig:     tlsConfig,
-		TLSHandshakeTimeout: handshakeTimeout,
-		DisableCompression:  true,
-		Protocols:           protocols,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: ComputePingInterval(0), PingTimeout: ClientPingTimeout},
+		DialContext:           (&net.Dialer{KeepAlive: -1, Timeout: handshakeTimeout}).DialContext,
+		TLSClientConfig:       tlsConfig,
+		TLSHandshakeTimeout:   handshakeTimeout,
+		ExpectContinueTimeout: continueTimeout,
+		DisableCompression:    true,
+		Protocols:             protocols,
+		HTTP2:                 &http.HTTP2Config{SendPingTimeout: ComputePingInterval(0), PingTimeout: ClientPingTimeout},
 	}
 }

@@ -47,8 +47,9 @@ type uploader struct {
 	uploadedBytes       *atomic.Int64
 	// sendsPieces is set once a batch has reached maxBatchInterruptionCount.
 	sendsPieces atomic.Bool
-	// hasRepeatedRequest keeps each later batch among the senders until its response. A node refuses the uploads beyond its limit,
-	// which two pushes with maxActiveBatchCount batches exceed, and the bytes that were sent before a refusal are wasted.
+	// hasRepeatedRequest keeps each later batch among the senders until its response, and defers its body until the node
+	// admits it. A node refuses the uploads beyond its limit, which two pushes with maxActiveBatchCount batches exceed, and the
+	// bytes that were sent before a refusal are wasted.
 	hasRepeatedRequest atomic.Bool
 
 	mutex sync.Mutex
@@ -179,7 +180,11 @@ func (u *uploader) postBatch(ctx context.Context, body io.ReaderAt, bodySize int
 		if attemptCount++; attemptCount > 1 {
 			u.hasRepeatedRequest.Store(true)
 		}
-		return io.NewSectionReader(observedBody{body, bodySize, reportEnd}, 0, bodySize)
+		reader := io.NewSectionReader(observedBody{body, bodySize, reportEnd}, 0, bodySize)
+		if u.hasRepeatedRequest.Load() {
+			return protocol.DeferredBody{Reader: reader}
+		}
+		return reader
 	}
 
 	err := u.registry.Do(ctx, protocol.UploadObjects.Path, openBody,
