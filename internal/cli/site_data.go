@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 
@@ -53,9 +54,12 @@ func addSiteDataFlag(command *cobra.Command, referenceIndexes []int) {
 }
 
 func prepareSiteData(ctx context.Context, registry *client.Client, target protocol.Reference) error {
-	_, err := client.Call(ctx, registry, protocol.PrepareSiteData, protocol.SiteDataRequest{Repository: target.Repository})
+	response, err := client.Call(ctx, registry, protocol.PrepareSiteData, protocol.SiteDataRequest{Repository: target.Repository})
 	if errors.Is(err, protocol.ErrUnknownRoute) {
 		return fmt.Errorf("site data needs the current release on all nodes: %w", err)
+	}
+	if site, name, _ := protocol.SplitSiteData(target.Repository); response.IsUnreadable {
+		slog.Warn(`the site's robots get these files only after "wisp site access" has added the repository to its patterns`, "site", site, "repository", name)
 	}
 	return err
 }

@@ -24,11 +24,17 @@ var plainSitePattern = regexp.MustCompile(`^[a-z0-9]+(([._]|-+)[a-z0-9]+)*$`)
 
 // PrepareSiteData must succeed before any content of site data is uploaded. It fails unless the site exists and every node
 // hides site data from other sites.
-var PrepareSiteData = NewRoute[SiteDataRequest, Empty]("push/site-data", ScopePush)
+var PrepareSiteData = NewRoute[SiteDataRequest, SiteDataResponse]("push/site-data", ScopePush)
 
 // SiteDataRequest names the repository of one site's data.
 type SiteDataRequest struct {
 	Repository string `cbor:"1,keyasint"`
+}
+
+// SiteDataResponse answers a SiteDataRequest.
+type SiteDataResponse struct {
+	// IsUnreadable reports that the site's patterns exclude the repository. Release 4 omits it.
+	IsUnreadable bool `cbor:"1,keyasint,omitempty"`
 }
 
 // IsSiteData reports whether repository, or a pattern, starts with SiteDataPrefix.

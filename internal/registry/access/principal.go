@@ -53,7 +53,11 @@ func (p Principal) IsLimited() bool { return len(p.Repositories) > 0 }
 func (p Principal) CheckRepositories(repositories ...string) error {
 	for _, repository := range repositories {
 		if !p.Repositories.Allows(repository) {
-			return protocol.Errorf(protocol.CodeForbidden, "the token allows only the repositories %s, not %.255q", strings.Join(p.Repositories, ", "), repository)
+			remedy := ""
+			if p.Site != "" {
+				remedy = `: see "wisp site access"`
+			}
+			return protocol.Errorf(protocol.CodeForbidden, "the token allows only the repositories %s, not %.255q%s", strings.Join(p.Repositories, ", "), repository, remedy)
 		}
 	}
 	return nil

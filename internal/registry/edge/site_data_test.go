@@ -198,3 +198,23 @@ func TestLimitedTokenLearnsNoOtherSiteOrRepositoryFromARollout(t *testing.T) {
 	require.Contains(t, fmt.Sprint(servertest.CallRoute(t, f.admin, protocol.GetRolloutStatus, shared).Behind), "rival/launch")
 	require.NotContains(t, fmt.Sprint(servertest.CallRoute(t, limited, protocol.GetRolloutStatus, shared).Behind), "rival")
 }
+
+func TestLimitedTokenSelectsByPercentNoSiteOfAnotherCustomer(t *testing.T) {
+	f := startFixture(t, 1)
+	f.acquireLease("depot")
+	f.CreateLimitedToken(protocol.CreateTokenRequest{Scope: protocol.ScopeSite, Site: "quarry", Repositories: protocol.RepositoryPatterns{"acme/*"}})
+	tag := protocol.Reference{Repository: "acme/app", Tag: "current"}
+	source := protocol.Reference{Repository: tag.Repository, Digest: f.pushFiles(tag.Repository, []byte("one")).Version}
+	f.pushFiles(tag.Repository, []byte("two"))
+	limited := f.NewClient(f.CreateLimitedToken(protocol.CreateTokenRequest{Scope: protocol.ScopePush, Repositories: protocol.RepositoryPatterns{"acme/*"}}))
+	servertest.CallRoute(t, limited, protocol.ChangeRollout, protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutStart, Tag: tag, Source: source, Percent: 99})
+	require.Equal(t, []string{"quarry"}, servertest.CallRoute(t, f.admin, protocol.GetRolloutStatus, tag).Tag.Rollout.Sites)
+}
+
+func TestSiteDataResponseReportsASiteThatCannotReadIt(t *testing.T) {
+	f := startFixture(t, 1)
+	f.CreateLimitedToken(protocol.CreateTokenRequest{Scope: protocol.ScopeSite, Site: "quarry", Repositories: protocol.RepositoryPatterns{"maps"}})
+	for name, expected := range map[string]bool{"maps": false, "routes": true} {
+		require.Equal(t, expected, servertest.CallRoute(t, f.admin, protocol.PrepareSiteData, protocol.SiteDataRequest{Repository: "wisp-site/quarry/" + name}).IsUnreadable)
+	}
+}

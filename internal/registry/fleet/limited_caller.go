@@ -33,7 +33,5 @@ func hideOtherRepositories(ctx context.Context, robot *protocol.RobotStatus, rea
 
 // selectReadingSites returns those of sites that may read repository. It modifies sites.
 func (s *Service) selectReadingSites(sites []string, repository string) []string {
-	return slices.DeleteFunc(sites, func(site string) bool {
-		return !s.store.Sites.GetCachedRepositories(protocol.TokenInfo{Site: site}).ApplySiteData(protocol.ScopeSite, site).Allows(repository)
-	})
+	return slices.DeleteFunc(sites, func(site string) bool { return !s.store.Sites.MaySiteRead(site, repository) })
 }

@@ -77,6 +77,11 @@ func (s *Service) describeFleetForCommand(ctx context.Context, request protocol.
 	switch {
 	case selectsByPercent:
 		fleet.Sites = s.selectReadingSites(slices.Clone(fleet.Sites), request.Tag.Repository)
+		if len(access.GetPrincipal(ctx).StatedRepositories) > 0 && !protocol.IsSiteData(request.Tag.Repository) { // A site without patterns may be any customer's.
+			fleet.IsHidden = func(site string) bool {
+				return len(s.store.Sites.GetCachedRepositories(protocol.TokenInfo{Site: site})) == 0
+			}
+		}
 		return preloadRobots(fleet, fleet.Sites), nil
 	case request.Action == protocol.RolloutRollBack, request.Action == protocol.RolloutPin:
 		return fleet, nil

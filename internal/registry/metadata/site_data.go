@@ -25,6 +25,11 @@ func (s *SiteStore) getEffectiveRepositories(token protocol.TokenInfo) protocol.
 	return patterns
 }
 
+// MaySiteRead reports whether the patterns of site allow repository, by this node's possibly stale state.
+func (s *SiteStore) MaySiteRead(site, repository string) bool {
+	return s.GetCachedRepositories(protocol.TokenInfo{Site: site}).ApplySiteData(protocol.ScopeSite, site).Allows(repository)
+}
+
 // PrepareSiteData implements protocol.PrepareSiteData.
 func (s *SiteStore) PrepareSiteData(ctx context.Context, request protocol.SiteDataRequest) error {
 	caller := access.GetPrincipal(ctx)

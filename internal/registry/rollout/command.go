@@ -34,6 +34,8 @@ type Fleet struct {
 	GetSiteLabels func(site string) protocol.Labels
 	// FindRelease3Robot returns the name of a robot of site that ignores protocol.TagRecord.Robots, or "".
 	FindRelease3Robot func(site string) string
+	// IsHidden, unless nil, reports whether the caller may learn of site only as a follower of the tag.
+	IsHidden func(site string) bool
 	// CanNameRobots is false while a node of release 3 may read the tag.
 	CanNameRobots bool
 }
@@ -136,7 +138,7 @@ func (c Command) expandRollout(event *protocol.TagEvent) error {
 func (c Command) selectByPercent(rollout protocol.Rollout) []string {
 	population := c.Fleet.selectScopes(c.Fleet.Sites, func(robot Robot) bool { return robot.FollowsTag })
 	if len(population) == 0 {
-		population = c.Fleet.Sites
+		population = slices.DeleteFunc(slices.Clone(c.Fleet.Sites), func(site string) bool { return c.Fleet.IsHidden != nil && c.Fleet.IsHidden(site) })
 	}
 
 	var others []string

@@ -43,7 +43,11 @@ func (n *Node) registerRoutes(router *access.Router) {
 	})
 	access.Register(router, protocol.ChangeLabels, store.Labels.ChangeLabels)
 	access.Register(router, protocol.ChangeSiteAccess, store.Sites.ChangeAccess)
-	access.Register(router, protocol.PrepareSiteData, withEmptyResponse(store.Sites.PrepareSiteData))
+	access.Register(router, protocol.PrepareSiteData, func(ctx context.Context, request protocol.SiteDataRequest) (protocol.SiteDataResponse, error) {
+		err := store.Sites.PrepareSiteData(ctx, request)
+		site, _, _ := protocol.SplitSiteData(request.Repository)
+		return protocol.SiteDataResponse{IsUnreadable: !store.Sites.MaySiteRead(site, request.Repository)}, err
+	})
 	access.Register(router, protocol.ListAuditEntries, store.Audit.ListAuditEntries)
 	access.Register(router, protocol.GetTrust, n.getTrust)
 	access.Register(router, protocol.GetTrustChain, n.getTrustChain)
