@@ -8,9 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/wisp-registry/wisp/internal/base/testenv"
-	"github.com/wisp-registry/wisp/internal/manifest"
 )
 
 // gpuSpecification has the kinds of edits that "nvidia-ctk cdi generate" writes. Its device is /dev/zero under another name.
@@ -84,18 +81,4 @@ func TestContainerInHostNetworkReadsHostsFile(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, buildBusyboxImage(t, `{"User": "robot"}`))
 	require.Equal(t, readText(t, "/etc/hosts"), f.getRunOutput(t, "--network", "host", "--", "cat", "/etc/hosts"))
-}
-
-func TestKnownIssueVolumeHidesTheTargetOfASymlinkedResolvConf(t *testing.T) {
-	t.Parallel()
-	image, volumeDirectory := buildBusyboxImage(t, `{}`), t.TempDir()
-	image.AddEntry(manifest.Entry{Path: "etc/resolv.conf", Type: manifest.TypeSymlink, Mode: 0o777, LinkTarget: "/network/resolv.conf"})
-	image.AddFile(manifest.Entry{Path: "network/resolv.conf", Mode: 0o644}, "# image\n")
-	require.NoError(t, os.WriteFile(filepath.Join(volumeDirectory, "resolv.conf"), []byte("# volume\n"), 0o644))
-	f := newFixture(t, image)
-	expected := f.getRunOutput(t, "--network", "host", "--", "cat", "/etc/resolv.conf")
-	require.NotEqual(t, "# image\n", expected)
-
-	actual := f.getRunOutput(t, "--network", "host", "--volume", volumeDirectory+":/network", "--", "cat", "/etc/resolv.conf")
-	testenv.ExpectFailure(t, actual == expected, "/etc/resolv.conf:", actual)
 }

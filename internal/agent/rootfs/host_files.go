@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/wisp-registry/wisp/internal/base/notify"
 )
 
@@ -21,7 +23,52 @@ const hostFilePollInterval = 500 * time.Millisecond
 // hostNetworkFiles are replaced by network managers with a rename, which a bind mount of the host's inode would miss.
 var hostNetworkFiles = []string{"/etc/hosts", "/etc/resolv.conf"}
 
-// getHostFileCopyPath returns the copy of hostPath that the container of the instance in directory mounts.
+// networkDirectory is the entry of an instance directory that has the copies which its container mounts.
+const networkDirectory = "network"
+
+// shareHostNetworkFiles is followHostFiles on a tmpfs, which outlasts a full or read-only disk. The calling thread has its own
+// mount namespace, with the container's root filesystem on mountPoint.
+func (i *instance) shareHostNetworkFiles(mountPoint string) (stopUpdates func(), err error) {
+	if err := removeSymlinks(mountPoint, hostNetworkFiles); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(i.directory, networkDirectory)
+	if err := os.Mkdir(path, 0o700); err != nil {
+		return nil, err
+	}
+	if err := mountTmpfs(path); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(path) // Other threads reach the tmpfs only through this descriptor.
+	if err != nil {
+		return nil, err
+	}
+	stopFollowing, err := followHostFiles(getDescriptorPath(directory), hostNetworkFiles)
+	if err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return func() {
+		stopFollowing()
+		_, _ = directory.Close(), unix.Unmount(path, unix.MNT_DETACH) // The mount also ends with its namespace.
+	}, nil
+}
+
+// removeSymlinks makes the runtime mount on paths themselves, because a volume could cover their targets.
+func removeSymlinks(mountPoint string, paths []string) error {
+	root, err := os.OpenRoot(mountPoint)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for _, path := range paths {
+		if info, statErr := root.Lstat(path[1:]); statErr == nil && info.Mode().Type() == fs.ModeSymlink {
+			err = errors.Join(err, root.Remove(path[1:]))
+		}
+	}
+	return err
+}
+
+// getHostFileCopyPath returns the copy of hostPath in directory.
 func getHostFileCopyPath(directory, hostPath string) string {
 	return filepath.Join(directory, filepath.Base(hostPath))
 }
@@ -72,7 +119,7 @@ func updateHostFileCopy(hostPath, copyPath string) error {
 	if err != nil {
 		return err
 	}
-	// The truncation comes last, so that the file keeps its blocks on a full disk. Until then, newlines replace its former end.
+	// The truncation comes last, so that no reader sees an empty file. Until then, newlines replace its former end.
 	padding := bytes.Repeat([]byte("\n"), max(len(actual)-len(expected), 0))
 	if _, err = file.Write(append(expected, padding...)); err == nil {
 		err = errors.Join(file.Truncate(int64(len(expected))), file.Chmod(0o644)) // Chmod ignores the umask.

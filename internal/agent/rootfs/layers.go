@@ -112,6 +112,9 @@ func (m *Manager) openLayers(ctx context.Context, request layerRequest) (layerSt
 	}
 
 	stack, err := m.createLayers(ctx, request, names)
+	if !request.isForLaterStart { // An agent without root writes no layers, and removes none. The new ones have locked their bases.
+		m.removeOldTrees()
+	}
 	if err != nil {
 		return nil, errors.Join(err, stack.Close())
 	}

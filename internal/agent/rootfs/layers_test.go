@@ -300,3 +300,20 @@ func TestStubsThatAreCorruptedOnTheDiskAreRebuilt(t *testing.T) {
 		}
 	}
 }
+
+// An agent without root collects the store, but cannot remove layers.
+func TestStartsRemoveTheLayersOfCollectedImages(t *testing.T) {
+	t.Parallel()
+	f := newFixtureAt(t, t.TempDir(), buildBusyboxImage(t, `{}`))
+	var treeCounts []int
+	for build := range uint64(5) {
+		image := buildBusyboxImage(t, `{}`)
+		image.AddFile(manifest.Entry{Path: fmt.Sprint("build", build), Mode: 0o644}, "content")
+		image.MakeReady(t, f.store, reference, 2+build)
+		_, err := f.store.Collect(t.Context(), store.CollectOptions{})
+		require.NoError(t, err)
+		f.getRunOutput(t, "--", "echo")
+		treeCounts = append(treeCounts, len(f.listTreePaths(t, "*")))
+	}
+	require.LessOrEqual(t, treeCounts[4], treeCounts[2], "entries of trees/ after each build: %v", treeCounts)
+}

@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"github.com/dustin/go-humanize/english"
+	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -76,7 +77,11 @@ func (m *Manager) RemoveUnusedFiles() {
 	}
 
 	m.removeStaleInstances()
-	if err := m.removeUnusedTrees(); err != nil {
+	m.removeOldTrees()
+}
+
+func (m *Manager) removeOldTrees() {
+	if err := m.removeUnusedTrees(); err != nil && !errors.Is(err, unix.EROFS) {
 		slog.Warn("cannot remove the layers of old images", "error", err)
 	}
 }

@@ -167,7 +167,7 @@ func (i *instance) runContainer(ctx context.Context, options RunOptions) (exitCo
 		defer relay.Close()
 	}
 	if options.UsesHostNetwork {
-		stopUpdates, err := followHostFiles(i.directory, hostNetworkFiles)
+		stopUpdates, err := i.shareHostNetworkFiles(mountPoint)
 		if err != nil {
 			return 0, err
 		}

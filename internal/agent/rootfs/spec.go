@@ -146,7 +146,7 @@ func configureNetwork(spec *specs.Spec, directory string, usesHostNetwork bool) 
 		return writeLoopbackHosts(hostsPath)
 	}
 	for _, hostPath := range hostNetworkFiles {
-		addBindMount(spec, getHostFileCopyPath(directory, hostPath), hostPath, "ro")
+		addBindMount(spec, getHostFileCopyPath(filepath.Join(directory, networkDirectory), hostPath), hostPath, "ro")
 	}
 	return nil
 }
