@@ -163,6 +163,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	}
 	r.coordinator.Publish(func(self *site.Member) {
 		self.IsTransient, self.Agent.RequiresSignatures = isTransient, len(keys.Keys) > 0
+		self.Agent.VerifiedTags = listVerifiedTags(keys, config.Followed)
 	})
 	r.runtimes = runtimes.NewDispatcher(config.DataDirectory, imageStore, config.Runtimes.started, config.failureSources...)
 	r.updater, err = updater.New(ctx, updater.Config{

@@ -1,10 +1,6 @@
 package agent_test
 
 import (
-	"fmt"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -38,19 +34,4 @@ func TestKnownIssueArchiveActivatesOutsideAWindowThatTheSiteHasNotReceived(t *te
 	s.runAdmin("archive", "load", directory, "--data-dir", robot.directory)
 	s.waitUntil("the robot has decided", func() bool { return robot.getActiveDigest() != first || robot.getStatus().Images[0].IsDeferred })
 	testenv.ExpectFailure(t, robot.getActiveDigest() == first, "the update is active outside the window")
-}
-
-func TestKnownIssueRegistryAcceptsAnUnsignedVersionForTheKeyOfAReference(t *testing.T) {
-	s := startSite(t)
-	first, configPath := s.pushImage(followedTag, fileSizes{"first": 100}), filepath.Join(t.TempDir(), "wisp.toml")
-	config := fmt.Sprintf("[[agent.reference]]\nfollow = '%s'\nsite_data = false\npublisher_key = ['%s']\n", followedTag, s.newPublisher().publicKeyPath)
-	require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
-	s.newRobot().startAgent("--config-file", configPath).waitForMissingSignature("app", first)
-	s.waitUntil("the registry has the robot's report", func() bool {
-		return strings.Contains(s.runAdmin("fleet", "status", "--json"), unsignedReason)
-	})
-
-	s.pushImage("app:unsigned", fileSizes{"unsigned": 100})
-	_, err := s.runCommand(s.registryEndpoint, s.cluster.AdminToken, "tag", "set", "app:unsigned", followedTag)
-	testenv.ExpectFailure(t, err != nil, "the tag names an unsigned version")
 }

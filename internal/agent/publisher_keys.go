@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/publisher"
 )
 
@@ -109,4 +110,14 @@ func acceptsOtherSigner(accepted, required []publisher.Key) bool {
 		return !slices.ContainsFunc(required, func(other publisher.Key) bool { return bytes.Equal(key, other) })
 	}
 	return len(accepted) == 0 || slices.ContainsFunc(accepted, isUnlisted)
+}
+
+// listVerifiedTags returns protocol.AgentInfo.VerifiedTags.
+func listVerifiedTags(keys store.PublisherKeys, followed []protocol.Reference) (tags []protocol.Reference) {
+	for _, tag := range followed {
+		if len(keys.Keys) == 0 && len(keys.GetKeys(tag.Repository)) > 0 && len(tags) < protocol.MaxRobotImageCount {
+			tags = append(tags, tag)
+		}
+	}
+	return tags
 }

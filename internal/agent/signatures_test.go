@@ -286,3 +286,17 @@ func TestRegistryRefusesUnsignedVersionsForVerifyingFollowers(t *testing.T) {
 	s.runAdmin("rollout", "expand", followedTag, "--percent", "100")
 	s.waitForVersion(third, robot)
 }
+
+func TestRegistryRefusesAnUnsignedVersionForTheKeyOfAReference(t *testing.T) {
+	s := startSite(t)
+	first, configPath := s.pushImage(followedTag, fileSizes{"first": 100}), filepath.Join(t.TempDir(), "wisp.toml")
+	config := fmt.Sprintf("[[agent.reference]]\nfollow = '%s'\nsite_data = false\npublisher_key = ['%s']\n", followedTag, s.newPublisher().publicKeyPath)
+	require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
+	s.newRobot().startAgent("--config-file", configPath).waitForMissingSignature("app", first)
+	s.waitUntil("the registry has the robot's report", func() bool {
+		return strings.Contains(s.runAdmin("fleet", "status", "--json"), unsignedReason)
+	})
+
+	s.pushImage("app:unsigned", fileSizes{"unsigned": 100})
+	s.requireAdminError("--force", "tag", "set", "app:unsigned", followedTag)
+}

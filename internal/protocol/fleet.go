@@ -196,8 +196,10 @@ type AgentInfo struct {
 	Platform string `cbor:"4,keyasint,omitempty"`
 	// FeatureLevel is the agent's CurrentFeatureLevel. It is zero for release 3, and if a leader of release 3 relays the report.
 	FeatureLevel int `cbor:"20,keyasint,omitempty"`
-	// RequiresSignatures reports that the robot has publisher keys. A leader of release 3 drops it.
+	// RequiresSignatures reports that the robot has publisher keys for every repository. A leader of release 3 drops it.
 	RequiresSignatures bool `cbor:"71,keyasint,omitempty"`
+	// VerifiedTags are the followed tags that have publisher keys, if RequiresSignatures is false. A leader of release 4 drops it.
+	VerifiedTags []Reference `cbor:"72,keyasint,omitempty"`
 }
 
 // The values of AgentInfo.FeatureLevel. Each includes the lower ones.

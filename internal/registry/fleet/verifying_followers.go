@@ -23,7 +23,7 @@ func (s *Service) FindVerifyingFollower(tag protocol.Reference) string {
 
 func (s *Service) observeVerifyingRobots(site kv.Record[siteRecord]) {
 	for _, record := range site.Value.Robots {
-		if record.Agent.RequiresSignatures {
+		if record.Agent.RequiresSignatures || len(record.Agent.VerifiedTags) > 0 {
 			s.verifyingSites.Store(site.Key, true)
 			return
 		}
@@ -35,7 +35,8 @@ func (s *Service) findVerifyingFollowerAtSites(tag protocol.Reference, scopes []
 	for _, scope := range scopes {
 		site := protocol.GetScopeSite(scope)
 		for name, record := range s.sites.mirror.Get(site).Value.Robots {
-			if !record.Agent.RequiresSignatures || !slices.Contains(record.State.ListFollowedTags(), tag) {
+			hasKeys := record.Agent.RequiresSignatures || slices.Contains(record.Agent.VerifiedTags, tag)
+			if !hasKeys || !slices.Contains(record.State.ListFollowedTags(), tag) {
 				continue
 			}
 			if enrollment, found := findRobot(s.store.Robots.ListRobots(site), name); found && enrollment.IsActive() && record.matchesRobot(enrollment) {
