@@ -8,8 +8,11 @@
 
 **Failed attempt.** In 8cc5f435, no reference named the ready or active version of one whose starts are refused. An independent model's test then moved two tags to one healthy release, without any fault.
 The reference with the directory was waiting for its first files, so the other's hook found no version name, and the release was rejected for good, in 5 of 5 runs.
-That takes only plain use. The mix takes an empty store beside old files, and `wisp verify --before-start` refuses it. The change was therefore reverted, and the bug is open.
+That takes only plain use. The mix takes an empty store beside old files, and `wisp verify --before-start` refuses it. The change was therefore reverted.
 
-**Not tried.** The other reference's hook and health check could wait for the names, as for an activation window. A directory without old files could keep its names.
+**Fix.** That change again, with two differences. It applies only while the directory has other files, so a first installation is unaffected. And the registration of the other reference fails
+until the names exist, so its hook and health check wait, as for an engine that is down.
 
-**Test.** `TestKnownIssueSecondReferenceGivesVersionNamesBeforeTheFiles`.
+**Cost.** Beside old files that cannot be replaced, the second reference's hook waits too.
+
+**Test.** `TestSecondReferenceGivesVersionNamesAndRunsItsHookOnlyAfterTheFiles`.

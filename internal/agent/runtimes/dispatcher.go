@@ -62,7 +62,10 @@ func (d *Dispatcher) RegisterImage(ctx context.Context, reference string) error 
 	if image, err := d.store.ResolveImage(reference); err == nil && d.isDataImage(ctx, image) {
 		return nil
 	}
-	return d.enabled.RegisterImage(ctx, reference)
+	if err := d.enabled.RegisterImage(ctx, reference); err != nil || len(d.enabled) == 0 {
+		return err
+	}
+	return d.store.CheckVersionNames(reference) // A hook would fail without them, which rejects the image.
 }
 
 // ListFailures returns one reason for each reference whose image any runtime cannot start, or that has a damaged copy.

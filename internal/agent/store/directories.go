@@ -58,11 +58,11 @@ func (s *Store) SetUnpreparedManifest(reference string, root object.Digest) erro
 	})
 }
 
-// readPublishedImages sets s.publishedImages. It reads a symlink only in PhaseApplying, which ends after its rename.
+// readPublishedImages sets s.publishedImages and s.versionsWithoutFiles. It reads a symlink only in PhaseApplying, which ends after its rename.
 func (s *state) readPublishedImages() {
-	s.publishedImages = map[string]Image{}
-	for reference, directory := range s.Directories {
-		p := s.Pointers[reference]
+	s.publishedImages, s.versionsWithoutFiles = map[string]Image{}, nil
+	for _, reference := range slices.Sorted(maps.Keys(s.Directories)) {
+		directory, p := s.Directories[reference], s.Pointers[reference]
 		if p.Phase != PhaseApplying {
 			continue
 		}
@@ -79,6 +79,9 @@ func (s *state) readPublishedImages() {
 			s.publishedImages[reference] = candidates[index]
 		} else if index < 0 {
 			s.publishedImages[reference] = Image{}
+			if _, err := os.Stat(directory.LinkPath); err == nil {
+				s.versionsWithoutFiles = append(s.versionsWithoutFiles, p.Current.Version, p.Active.Version)
+			}
 		}
 	}
 }
@@ -96,4 +99,14 @@ func (s *state) getStartImage(reference string) Image {
 		return published
 	}
 	return s.Pointers[reference].Active
+}
+
+// CheckVersionNames fails with ErrUnprepared while the active image of reference lacks its version names, because the directory of
+// another reference has not yet got the files of that version.
+func (s *Store) CheckVersionNames(reference string) error {
+	current, err := s.readState()
+	if err == nil && slices.Contains(current.versionsWithoutFiles, current.getStartImage(reference).Version) {
+		return fmt.Errorf("another reference has the same release, and %w", ErrUnprepared)
+	}
+	return err
 }

@@ -56,7 +56,7 @@ func (v *MemberView) FormatVersionName(image Image) string {
 }
 
 // LacksFiles reports whether image, an image of v, may belong to a reference whose starts are refused until its published directory
-// has the files of a held version. Such an image gets no version name, which would start it beside other files.
+// has the files of a held version, or has a version of such a reference. It gets no version name, which would start it beside other files.
 func (v *MemberView) LacksFiles(image Image) (bool, error) {
 	current, err := v.store.readState()
 	if err != nil {
@@ -67,10 +67,13 @@ func (v *MemberView) LacksFiles(image Image) (bool, error) {
 			return true, nil
 		}
 	}
-	return false, nil
+	return slices.Contains(current.versionsWithoutFiles, image.Version), nil
 }
 
-func (r ReferenceStatus) lacksFiles() bool { return r.StartImage == Image{} }
+// lacksFiles is LacksFiles for an image of r.
+func (r ReferenceStatus) lacksFiles(image Image) bool {
+	return r.StartImage == Image{} || slices.Contains(r.versionsWithoutFiles, image.Version)
+}
 
 func isVersionNameOf(name string, images ...Image) bool {
 	return slices.ContainsFunc(images, func(image Image) bool { return IsNameOf(name, versionRepository+":sha256-"+image.Version.Hex()) })
@@ -89,7 +92,11 @@ func (v *MemberView) ListPointers(ctx context.Context) (map[string]NamedPointer,
 		}
 		for name, pointer := range own {
 			pointer.Owner = reference
-			pointers[name] = v.selectOwner(name, pointers[name], pointer)
+			selected := v.selectOwner(name, pointers[name], pointer)
+			if selected.IsVersionName && statuses[reference].hasDirectory && selected.Active.Manifest == pointer.Active.Manifest {
+				selected.Owner = reference // Its registration adds the name, once the directory has the files.
+			}
+			pointers[name] = selected
 		}
 	}
 
@@ -119,7 +126,7 @@ func (v *MemberView) expandPointer(ctx context.Context, source ReferenceStatus) 
 			set(&pointer, member)
 			pointers[member.Reference] = pointer
 			// Of two platforms of one version, the first keeps the name.
-			if name := v.FormatVersionName(member); member != image && !pointers[name].IsVersionName && !source.lacksFiles() {
+			if name := v.FormatVersionName(member); member != image && !pointers[name].IsVersionName && !source.lacksFiles(image) {
 				pointers[name] = NamedPointer{Active: member, IsVersionName: true}
 			}
 		}
@@ -165,7 +172,8 @@ func (v *MemberView) rankOwner(name, reference string) (rank int) {
 func (v *MemberView) IsUnused(ctx context.Context, name string) bool {
 	statuses, err := v.store.ListReferences()
 	for reference, status := range statuses {
-		if !status.lacksFiles() && isVersionNameOf(name, slices.DeleteFunc([]Image{status.Current, status.StartImage, status.Fallback}, status.IsUnsigned)...) {
+		isUnnamed := func(image Image) bool { return status.IsUnsigned(image) || status.lacksFiles(image) }
+		if isVersionNameOf(name, slices.DeleteFunc([]Image{status.Current, status.StartImage, status.Fallback}, isUnnamed)...) {
 			return false
 		}
 		if !IsNameOf(name, reference) || status.IsUnsigned(status.StartImage) {

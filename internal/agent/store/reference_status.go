@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 // ReferenceStatus is a Pointer and what follows from the rest of the store's state.
@@ -39,6 +41,10 @@ type ReferenceStatus struct {
 	IsHealthCheckPending bool
 	// ActiveFailure is as in protocol.ImageStatus.
 	ActiveFailure string
+
+	hasDirectory bool
+	// versionsWithoutFiles is that of the state, which covers all references.
+	versionsWithoutFiles []object.Digest
 }
 
 // NeedsStep reports whether the hook or the health check of the active image is due, and may run.
@@ -98,6 +104,8 @@ func (s *state) describeReference(reference string) ReferenceStatus {
 	status := ReferenceStatus{Pointer: p, Selected: s.selectActive(p), HealthFailure: p.findRejection(p.Current)}
 	status.CurrentRefusal, status.ActiveRefusal = s.checkEligibility(p.Current), s.checkEligibility(p.Active)
 	status.StartImage = s.getStartImage(reference)
+	_, status.hasDirectory = s.Directories[reference]
+	status.versionsWithoutFiles = s.versionsWithoutFiles
 	status.IsStartImageUsable = s.isUsableFallback(&p, status.StartImage)
 	status.ChangeConditions = s.listChangeConditions(status.Selected, s.selectExemption(p, status.Selected))
 	status.StepConditions = s.listConditions(reference, p.getStepExemption())

@@ -60,6 +60,8 @@ type state struct {
 	// publishedImages has, by reference, the image that a directory still shows in place of the active one. That image is zero
 	// if the directory has no files of a held image. Only readState sets it.
 	publishedImages map[string]Image
+	// versionsWithoutFiles are the ready and active versions of the references whose directories have the files of no held image, but others.
+	versionsWithoutFiles []object.Digest
 }
 
 // Pointer is the state of one reference. Current is its ready image.

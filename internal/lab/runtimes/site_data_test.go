@@ -16,7 +16,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/snapshotter"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
-	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -126,21 +125,28 @@ func TestFirstReleaseHasNoVersionNamesBeforeItsFiles(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSecondReferenceGivesVersionNamesBeforeTheFiles(t *testing.T) {
+func TestSecondReferenceGivesVersionNamesAndRunsItsHookOnlyAfterTheFiles(t *testing.T) {
 	forEachEngine(t, func(t *testing.T, e *engine) {
 		e.startDaemon("containerd")
 		e.writeFile("maps/current/former", "") // The agent cannot replace a directory with its symlink.
 		versionTag := e.createRelease("1", "arm", "map")
 		e.writeFile("wisp.toml", fmt.Sprintf(
 			"[[agent.reference]]\nfollow = 'stack:stable'\nsite_data = false\ndirectory = '%s/maps'\nmember = 'map'\n", e.directory))
-		e.startAgent("--config-file=wisp.toml", "--follow=stack:other", "--"+e.name+"-address", e.socketPath)
+		e.startAgent("--config-file=wisp.toml", "--follow=stack:other", "--"+e.name+"-address", e.socketPath,
+			"--on-activate", fmt.Sprintf("ctr images list --quiet >> %s/hook-names", e.directory))
 		e.waitForOutput(`"is_site_leader":true`, "wisp", "status", "--json")
 		e.waitForOutput("is not a symlink", "wisp", "status")
 		e.runProgram("wisp", "--token-file", "token", "tag", "set", "stack:stable", "stack:other")
 		e.runProgram("wisp", "pull", "stack:other")
 		e.waitForOutput("stack/arm:other", "ctr", "images", "list")
 		names := e.runProgram(e.name, "images") + e.runProgram("ctr", "images", "list")
-		testenv.ExpectFailure(t, !strings.Contains(names, versionTag), "the release has a version name without its files")
+		require.NotContains(t, names, versionTag)
+		e.waitForOutput("another reference has the same release", "wisp", "status")
+		require.NoFileExists(t, e.directory+"/hook-names")
+
+		require.NoError(t, os.RemoveAll(e.directory+"/maps/current"))
+		e.waitForOutput("arm:"+versionTag, "cat", "hook-names")
+		e.requireMemberVersion("1", "wisp-versions/arm:"+versionTag)
 	})
 }
 
