@@ -18,7 +18,8 @@ That voided all archives at each restore, and [a later restore with earlier dire
 A later test found that attempt incomplete too: the registry applied a list of a superseded key in full, so an old machine could revoke the current nodes. It still can. Limiting such lists as for removed nodes
 needs the registry to know the old keys, and a restore into the existing directories has no old keys at all.
 
-**Not tried.** An option of `backup confirm` with which the operator states that the old directories will never be used again.
+**Rejected.** An option of `backup confirm` that ends the old keys would be a second form of the rotation, and change no default. Nor can the registry ignore a returned list that revokes a running node:
+a restore from outdated secrets can give that node the key of a removed machine, and the honest list that says so has the signature of an old machine too.
 
 **What no fix can cover.** By the argument above, an old machine can still pose as a robot that the snapshot lacks: it can read that site's images, and return revocations.
 If both the secrets and the snapshot precede a machine's directory, its number is that of a new node or a spare one, as below.
