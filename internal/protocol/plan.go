@@ -249,6 +249,8 @@ type Descriptor struct {
 	Content    object.Info   `cbor:"5,keyasint,omitzero"`
 	DecodeTime time.Duration `cbor:"6,keyasint,omitempty"`
 	PatchSize  int64         `cbor:"7,keyasint,omitempty"`
+	// TemporarySize estimates the bytes of temporary files for a bundle's compressed streams and archived executables. Releases 3 and 4 omit it.
+	TemporarySize int64 `cbor:"20,keyasint,omitempty"`
 }
 
 // NewDescriptor describes content as part index of plan.

@@ -15,7 +15,7 @@ import (
 // maxSearchedBaseCount limits the manifests that are selected only to be searched for similar files.
 const maxSearchedBaseCount = 4
 
-// Comparison summarizes a base manifest relative to a target, in two bits for each target entry. It is immutable.
+// Comparison summarizes a base manifest relative to a target, in a few bits for each target entry. It is immutable.
 type Comparison struct {
 	// isOtherPlatform means that the executables of the base are useless, however many other files it shares.
 	isOtherPlatform bool
@@ -26,7 +26,8 @@ type Comparison struct {
 	// missingContent and missingPaths have a bit for each target file whose content or path the base lacks.
 	missingContent, missingPaths big.Int
 	// otherPaths is the digest of the base's file paths that the target lacks, or zero if there are none.
-	otherPaths object.Digest
+	otherPaths   object.Digest
+	resemblances resemblances
 	// versions has, by index, the changed target files that isSampled selects, unless the base has only a placeholder.
 	versions map[int]fileVersion
 	// getVersionsDigest caches computeVersionsDigest.
@@ -70,7 +71,8 @@ func newComparison(targetConfig, baseConfig []byte) *Comparison {
 
 // compareEntries returns the indexes of the target entries for each content that differs from that at its path in base.
 func (c *Comparison) compareEntries(target, base []manifest.Run) map[object.Digest][]int {
-	changed, cursor := map[object.Digest][]int{}, pathCursor{runs: base, skippedPaths: object.NewHasher()}
+	changed, cursor := map[object.Digest][]int{}, pathCursor{runs: base, keepsSkipped: true}
+	added := map[int]*manifest.Entry{}
 	for _, run := range target {
 		for index := range run.Entries {
 			entry := &run.Entries[index]
@@ -82,6 +84,9 @@ func (c *Comparison) compareEntries(target, base []manifest.Run) map[object.Dige
 				changed[entry.Digest] = append(changed[entry.Digest], run.Start+index)
 				if previous == nil || !previous.HasObject() {
 					c.missingPaths.SetBit(&c.missingPaths, run.Start+index, 1)
+					if isSampled(entry) {
+						added[run.Start+index] = entry
+					}
 				} else if isSampled(entry) && canBeVersions(entry, previous) {
 					c.versions[run.Start+index] = fileVersion{target: entry.Object(), base: previous.Object()}
 				}
@@ -90,17 +95,23 @@ func (c *Comparison) compareEntries(target, base []manifest.Run) map[object.Dige
 	}
 
 	cursor.advanceTo(nil)
-	if info := cursor.skippedPaths.Info(); info.Size > 0 {
-		c.otherPaths = info.Digest
+	if len(cursor.skipped) > 0 {
+		paths := object.NewHasher()
+		for _, entry := range cursor.skipped {
+			_, _ = paths.Write([]byte(entry.Path)) // Hasher.Write never fails.
+		}
+		c.otherPaths = paths.Info().Digest
 	}
+	c.resemblances.markFiles(added, cursor.skipped)
 	return changed
 }
 
 // pathCursor consumes runs in the order of their paths.
 type pathCursor struct {
 	runs []manifest.Run
-	// skippedPaths, unless nil, hashes the paths of the files that advanceTo did not return.
-	skippedPaths *object.Hasher
+	// With keepsSkipped, skipped has the files that advanceTo did not return.
+	keepsSkipped bool
+	skipped      []*manifest.Entry
 }
 
 // advanceTo returns the entry with the path of target, or nil. A nil target consumes all entries.
@@ -113,8 +124,8 @@ func (c *pathCursor) advanceTo(target *manifest.Entry) *manifest.Entry {
 				return next
 			case target != nil && manifest.ComparePaths(next.Path, target.Path) > 0:
 				return nil
-			case next.HasObject() && c.skippedPaths != nil:
-				_, _ = c.skippedPaths.Write([]byte(next.Path)) // Hasher.Write never fails.
+			case next.HasObject() && c.keepsSkipped:
+				c.skipped = append(c.skipped, next)
 			}
 		}
 	}
@@ -148,11 +159,11 @@ func (c *Comparison) markMissingContent(indexes []int) {
 // MeasureSize returns about the bytes that c occupies.
 func (c *Comparison) MeasureSize() int {
 	const versionSize = 128
-	return (c.missingContent.BitLen()+c.missingPaths.BitLen())/8 + versionSize*len(c.versions)
+	return (c.missingContent.BitLen()+(1+resemblanceCount)*c.missingPaths.BitLen())/8 + versionSize*len(c.versions)
 }
 
 // SelectBases returns the indexes of the bases that affect a recipe: the most similar one, each that adds a
-// content of the target, and a few that may have a file similar to one at a new path. Sites with different
+// content of the target or a file that resembles one at a new path, and a few that may have a similar content. Sites with different
 // histories can therefore share a recipe. Of equally similar bases, it takes the first.
 func SelectBases(comparisons []*Comparison) []int {
 	ranked := make([]int, len(comparisons))
@@ -179,7 +190,7 @@ func SelectBases(comparisons []*Comparison) []int {
 			unmatched.And(unmatched, missing).And(unmatched, &current.missingPaths)
 		}
 	}
-	maxCount := len(isSelected) + maxSearchedBaseCount
+	maxCount, newFiles := len(isSelected)+maxSearchedBaseCount, new(big.Int).Set(unmatched)
 	for _, index := range ranked[1:] {
 		if unmatched.Sign() == 0 || len(isSelected) == maxCount {
 			break
@@ -188,6 +199,7 @@ func SelectBases(comparisons []*Comparison) []int {
 			isSelected[index], isSearched[current.otherPaths] = true, true
 		}
 	}
+	selectResemblingBases(comparisons, ranked, isSelected, newFiles)
 	return slices.DeleteFunc(ranked, func(index int) bool { return !isSelected[index] })
 }
 

@@ -70,9 +70,10 @@ func BuildContentOnly(ctx context.Context, source object.Source, target *manifes
 	return built, err
 }
 
-// BuildManifestOnly returns a recipe without bundles, which yields only the target manifest.
+// BuildManifestOnly returns a recipe without bundles, which yields only the target manifest. It keeps the bases that offer only
+// earlier versions of files, because the site's request for the content names those of this recipe.
 func BuildManifestOnly(target *manifest.Manifest, bases []*manifest.Manifest) *Recipe {
-	return newRecipe(target, selectManifests(target, bases), nil)
+	return &Recipe{Target: target, Bases: selectManifests(target, bases)}
 }
 
 // selectManifests returns the result of SelectBases, and the bases with other versions of missing files, as a new slice.

@@ -87,3 +87,20 @@ func TestCompressedFileGetsTheVersionWithMostOfItsPlainBytes(t *testing.T) {
 		assert.Equal(t, []bool{true, true}, recipe.FindBetterVersions(t.Context(), registry, comparisons), name)
 	}
 }
+
+func TestOldBuildsDoNotHideTheBaseInAnotherImage(t *testing.T) {
+	t.Parallel()
+	registry, model := &object.MemoryStore{}, archivetest.GenerateNoise(1, 100_000)
+	var bases []*manifest.Manifest
+	for index := range byte(8) {
+		files := fileContents{"shared": []byte("shared"), fmt.Sprintf("main-%d.js", index): archivetest.GenerateNoise(10+index, 100)}
+		bases = append(bases, files.storeImage(t, registry))
+	}
+	bases = append(bases, fileContents{"tools/model.bin": model}.storeImage(t, registry))
+
+	for _, path := range []string{"app/model.bin", "tools/renamed.bin"} {
+		target := fileContents{"shared": []byte("shared"), path: editContent(model)}.storeImage(t, registry)
+		assert.Less(t, measureDownload(t, buildRecipe(t, registry, target, bases...), registry), len(model)/10, path)
+		assert.Contains(t, recipe.BuildManifestOnly(target, bases).Bases, bases[len(bases)-1], path)
+	}
+}

@@ -56,7 +56,7 @@ func (e decoderEstimate) isDecoded(bundleIndex int) bool {
 func (e decoderEstimate) computeUsage(ctx context.Context) spaceUsage {
 	usage := e.others
 	usage.manifests, usage.spoolDirectory = e.output.manifests, e.update.SpoolDirectory
-	usage.temporary = store.ComputeSpace([]int64{e.update.EstimateTemporarySize(ctx, e.bases, e.plan.HoleSizes, e.isDecoded)})
+	usage.temporary = store.ComputeSpace([]int64{e.update.EstimateTemporarySize(ctx, e.bases, e.plan.HoleSizes, e.isDecoded) + e.sumStatedTemporaryBytes()})
 	if e.isPresent == nil {
 		usage.files = store.ComputeSpace(e.update.ListObjectSizes())
 		usage.files.Bytes -= sumHoleSizes(e.plan, e.isDecoded)
@@ -64,6 +64,18 @@ func (e decoderEstimate) computeUsage(ctx context.Context) spaceUsage {
 	}
 	usage.files = store.ComputeSpace(e.presentSizes) // The holes of a file may lie in its absent bundles, so none is deducted.
 	return usage
+}
+
+// sumStatedTemporaryBytes returns the two largest protocol.Descriptor.TemporarySize of the decoded bundles. Such bundles need so much
+// memory that more of them rarely run at once.
+func (e decoderEstimate) sumStatedTemporaryBytes() int64 {
+	var largest, second int64
+	for index := 0; e.others.source != nil && index < e.update.BundleCount(); index++ {
+		if descriptor, isDescribed := e.others.source.Descriptor(index + 1); isDescribed && e.isDecoded(index) {
+			largest, second = max(largest, descriptor.TemporarySize), max(second, min(largest, descriptor.TemporarySize))
+		}
+	}
+	return largest + second
 }
 
 // estimateUndescribedBytes returns about the most that the segments of the bundles without a descriptor can occupy.

@@ -186,3 +186,19 @@ func TestQuickEncodingNeedsSpaceForItsLargerSegments(t *testing.T) {
 		sink.release()
 	}
 }
+
+func TestEstimateCountsTheTemporaryFilesOfDescriptors(t *testing.T) {
+	estimate, _, _ := newTestEstimate(t, 8<<20, 1<<10)
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	signer := protocol.Signer{ClusterID: "cluster", Key: key}
+	trust := protocol.Trust{ClusterID: signer.ClusterID, SigningKeys: []ed25519.PublicKey{key.Public().(ed25519.PublicKey)}}
+	source, err := transfer.Open(transfer.Config{Directory: t.TempDir(), Trust: trust}).Add(protocol.Sign(signer, protocol.Plan{ID: object.Digest{1}, PartCount: 2}))
+	require.NoError(t, err)
+	estimate.others.source = source
+	require.Zero(t, estimate.computeLeastUsage(t.Context()).temporary.Bytes)
+
+	descriptor := protocol.NewDescriptor(source.ID(), 1, []byte("bundle"))
+	descriptor.TemporarySize = 80 << 20
+	require.NoError(t, source.PutDescriptor(1, protocol.Sign(signer, descriptor)))
+	require.Equal(t, descriptor.TemporarySize, estimate.computeLeastUsage(t.Context()).temporary.Bytes)
+}

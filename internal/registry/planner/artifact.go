@@ -75,10 +75,10 @@ type jobOutput struct {
 	// bases lists the objects that the bundles of a plan will read besides their targets.
 	bases   []object.Digest
 	bundles []bundle.Spec
-	// content, decodeTime and patchSize are those of a bundle's protocol.Descriptor.
-	content    object.Info
-	decodeTime time.Duration
-	patchSize  int64
+	// content, decodeTime, patchSize and temporarySize are those of a bundle's protocol.Descriptor.
+	content                  object.Info
+	decodeTime               time.Duration
+	patchSize, temporarySize int64
 	// isProvisional is artifact.IsProvisional.
 	isProvisional bool
 }
@@ -287,7 +287,7 @@ func (s *Service) encodeAndSave(ctx context.Context, job job) (artifact, error) 
 // saveArtifact commits a result as a push commits a version: only at the generation at which its objects were confirmed.
 func (s *Service) saveArtifact(ctx context.Context, job job, output jobOutput) (artifact, error) {
 	descriptor := storedDescriptor{protocol.NewDescriptor(object.Digest{}, 0, output.part), output.costs}
-	if output.decodeTime >= protocol.MinSharedDecodeTime {
+	if descriptor.TemporarySize = output.temporarySize; output.decodeTime >= protocol.MinSharedDecodeTime {
 		descriptor.Content, descriptor.DecodeTime, descriptor.PatchSize = output.content, output.decodeTime, output.patchSize
 	}
 	contents := [][]byte{output.part, protocol.Marshal(descriptor)}

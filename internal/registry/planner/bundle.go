@@ -172,7 +172,7 @@ func (s *Service) encodeSpec(ctx context.Context, job job, source object.Source,
 	}
 	return jobOutput{
 		part: encoded.Bytes(), costs: protocol.Marshal(report.Costs),
-		content: report.Content, decodeTime: report.DecodeTime, patchSize: estimatePatchSize(spec, report.Costs),
+		content: report.Content, decodeTime: report.DecodeTime, patchSize: estimatePatchSize(spec, report.Costs), temporarySize: report.TemporarySize,
 	}, err
 }
 
