@@ -50,7 +50,7 @@ type channel struct {
 }
 
 // openChannel does not wait for the node.
-func (c *Client) openChannel(primary *connection) (*channel, error) {
+func (c *Client) openChannel(primary *connection, isRetry bool) (*channel, error) {
 	request := protocol.ChannelRequest{
 		Salt: make([]byte, protocol.ChannelSaltSize), ExpectedRate: c.getExpectedRate(primary),
 		RoundTripMilliseconds: uint16(min(primary.getMinRoundTrip(), time.Minute).Milliseconds()),
@@ -64,7 +64,7 @@ func (c *Client) openChannel(primary *connection) (*channel, error) {
 	if err != nil {
 		return nil, err
 	}
-	datagrams, err := datagram.NewClient(socket, datagram.ClientConfig{Keys: keys, RoundTrip: primary.getMinRoundTrip()})
+	datagrams, err := datagram.NewClient(socket, datagram.ClientConfig{Keys: keys, RoundTrip: primary.getMinRoundTrip(), IsRetry: isRetry})
 	if err != nil {
 		return nil, err
 	}

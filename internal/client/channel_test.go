@@ -425,7 +425,7 @@ func TestIdleSessionEndsWhenItsConnectionIsDropped(t *testing.T) {
 	require.ErrorIs(t, context.Cause(session.connection.lifetime), errNoResponse)
 }
 
-func TestKnownIssueDownloadWithUnderAMinuteLeftStaysOnThrottledUDP(t *testing.T) {
+func TestKnownIssueShortDownloadStaysOnThrottledUDP(t *testing.T) {
 	t.Parallel()
 	const udpBytesPerSecond = 32_000
 	triesTCP := func(byteCount int64) bool {
@@ -441,5 +441,20 @@ func TestKnownIssueDownloadWithUnderAMinuteLeftStaysOnThrottledUDP(t *testing.T)
 		return false
 	}
 	require.True(t, triesTCP(600*udpBytesPerSecond))
-	testenv.ExpectFailure(t, triesTCP(55*udpBytesPerSecond), "a download of 55 s at 256 kbit/s has not tried TCP")
+	require.True(t, triesTCP(55*udpBytesPerSecond))
+	testenv.ExpectFailure(t, triesTCP(35*udpBytesPerSecond), "a download of 35 s at 256 kbit/s has not tried TCP")
+}
+
+func TestLateCreditsDoNotMarkTheNodeAsLimiting(t *testing.T) {
+	t.Parallel()
+	const segmentCount = 4
+	bed := newChannelTestbed(t, segmentCount, true)
+	credit := bed.buildCredit("plan")
+	credit.SegmentCount, credit.UnrequestedBytes = 1, 1<<30
+	for credit.FirstSegment = 0; credit.FirstSegment < segmentCount; credit.FirstSegment++ {
+		require.NoError(t, bed.client.ReadCredit(t.Context(), credit, discardSegment))
+		time.Sleep(2 * time.Second) // The client's disk is slow.
+	}
+	status := bed.client.getCurrentConnection().channel.Load().datagrams.GetStatus()
+	require.Less(t, status.NodeLimitedBytes, int64(segmentCount-1)*protocol.SegmentSize*9/10)
 }

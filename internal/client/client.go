@@ -73,6 +73,7 @@ type Client struct {
 	// streamDropTime, unless nil, is when a NAT last dropped an idle connection and kept its channel.
 	streamDropTime atomic.Pointer[time.Time]
 	channels       channelSelector
+	stalls         stallDetector
 	// needsInterfaceTest is set by RequestInterfaceTest.
 	needsInterfaceTest atomic.Bool
 	// unavailability has the refusals that have closed a connection since the latest successful call.
@@ -114,7 +115,7 @@ func newOrderedClient(config Config) (*Client, error) {
 		config.SelectProxy = http.ProxyFromEnvironment
 	}
 
-	client := &Client{endpoints: endpointList{lookupHost: net.DefaultResolver.LookupHost}}
+	client := &Client{endpoints: endpointList{lookupHost: net.DefaultResolver.LookupHost}, stalls: stallDetector{initialTimeout: stallTimeout}}
 	if config.RemovalQueryTimeout > 0 {
 		config.removalCheck = &removalCheck{endpoints: &client.endpoints}
 	}

@@ -117,7 +117,7 @@ func (c *Client) prepareChannel(primary *connection) *channel {
 	}
 
 	if s.current == nil && primary.isOpen() && time.Now().After(s.retryTime) {
-		opened, err := c.openChannel(primary)
+		opened, err := c.openChannel(primary, s.failure != nil)
 		if s.current, s.openTime = opened, time.Now(); err != nil {
 			s.recordFailureLocked(err)
 		}
@@ -207,7 +207,7 @@ func (s *channelSelector) recordFailureLocked(cause error) {
 	}
 	s.retryDelay = min(max(2*s.retryDelay, minChannelRetryDelay), maxChannelRetryDelay)
 	if s.failure, s.retryTime = cause, time.Now().Add(s.retryDelay); errors.Is(cause, errUDPSlow) {
-		s.retryTime = time.Now().Add(maxChannelRetryDelay)
+		s.retryTime = time.Now().Add(s.trial.getRetryDelay())
 	}
 }
 

@@ -23,7 +23,7 @@ type Credit struct {
 
 // ReadCredit downloads the segments of credit and passes each to receive, in order, once it is verified. receive
 // owns data, and must not wait for another credit. After a failure the download continues at the first segment that
-// has not arrived, on any node.
+// has not arrived, on any node. It fails with protocol.CodeUnavailable after stallTimeout without content.
 func (c *Client) ReadCredit(ctx context.Context, credit Credit, receive func(index int, data []byte) error) error {
 	download := &segmentDownload{
 		Credit: credit, receive: receive, owner: c,
@@ -33,6 +33,16 @@ func (c *Client) ReadCredit(ctx context.Context, credit Credit, receive func(ind
 		return nil
 	}
 
+	ctx, stopWatch := c.watchProgress(ctx)
+	defer stopWatch()
+	err := c.readSegments(ctx, download)
+	if cause := context.Cause(ctx); err != nil && protocol.HasCode(cause, protocol.CodeUnavailable) {
+		return cause
+	}
+	return err
+}
+
+func (c *Client) readSegments(ctx context.Context, download *segmentDownload) error {
 	if isFinal, err := c.readFromChannel(ctx, download); isFinal {
 		return err
 	}
@@ -74,6 +84,7 @@ func (d *segmentDownload) acceptResult(result segmentResult) error {
 	if err := d.Descriptor.VerifySegment(d.index, result.data); err != nil {
 		return Permanent(err)
 	}
+	defer d.owner.stalls.beginSegment()()
 	if err := d.receive(d.index, result.data); err != nil {
 		return Permanent(err)
 	}

@@ -12,6 +12,10 @@ const (
 	steadyTolerance, minUplinkRate = 0.2, 90e3
 	// A trial costs bytes and seconds, so it needs minTrialTime of download, and is repeated only after trialInterval.
 	minTrialTime, trialInterval = time.Minute, 6 * time.Hour
+	// Below minUplinkRate it repeats few bytes, and needs only minSlowTrialTime: it then ends within the download unless TCP is faster.
+	minSlowTrialTime = 3 * trialPeriod
+	// UDP is tried again after maxChannelRetryDelay, which each consecutive win of TCP doubles, at most maxWinCount times.
+	maxWinCount = 4
 	// minTrialGain is how much faster TCP must be.
 	minTrialGain = 1.4
 	// The path may have recovered during a trial. So UDP is measured again retestDelay after a win of TCP, once in trialInterval.
@@ -46,6 +50,8 @@ type transportTrial struct {
 	// throttledRate is that of UDP when TCP last won. retestTime is zero unless that win needs a confirmation.
 	throttledRate              float64
 	retestTime, nextRetestTime time.Time
+	// winCount is the number of trials that TCP has won since UDP was last as fast.
+	winCount int
 }
 
 func (t *transportTrial) addSample(sample trialSample) trialDecision {
@@ -65,10 +71,14 @@ func (t *transportTrial) addSample(sample trialSample) trialDecision {
 	rate, previousRate := float64(t.periodBytes)/sample.time.Sub(t.periodTime).Seconds(), t.previousRate
 	t.startPeriod(sample.time, rate)
 
+	if sample.isUDP && rate > minTrialGain*t.throttledRate {
+		t.winCount = 0
+	}
+
 	switch {
 	case t.udpRate > 0 && previousRate > 0: // The first period includes the slow start of TCP.
 		return t.finishTrial(rate, sample.time)
-	case sample.isUDP && isSuspectRate(rate, previousRate, sample.isPoliced) && sample.isLongAt(rate) && sample.time.After(t.nextTrialTime):
+	case sample.isUDP && isSuspectRate(rate, previousRate, sample.isPoliced) && sample.isWorthATrialAt(rate) && sample.time.After(t.nextTrialTime):
 		t.udpRate, t.previousRate, t.retestTime = max(rate, previousRate), 0, time.Time{}
 		return switchToTCP
 	case !sample.isUDP && !t.retestTime.IsZero() && sample.time.After(t.retestTime) && sample.isLongAt(t.throttledRate):
@@ -93,13 +103,22 @@ func (s trialSample) isLongAt(rate float64) bool {
 	return float64(s.remainingBytes) > rate*minTrialTime.Seconds()
 }
 
+func (s trialSample) isWorthATrialAt(rate float64) bool {
+	return s.isLongAt(rate) || (rate < minUplinkRate && float64(s.remainingBytes) > rate*minSlowTrialTime.Seconds())
+}
+
+// getRetryDelay returns how long UDP stays unused after switchToTCP, unless the trial decides otherwise.
+func (t *transportTrial) getRetryDelay() time.Duration {
+	return maxChannelRetryDelay << min(t.winCount, maxWinCount)
+}
+
 func (t *transportTrial) finishTrial(tcpRate float64, now time.Time) trialDecision {
 	isTCPFaster := tcpRate > minTrialGain*t.udpRate
 	if t.udpRate, t.throttledRate = 0, t.udpRate; !isTCPFaster {
-		t.nextTrialTime = now.Add(trialInterval)
+		t.nextTrialTime, t.winCount = now.Add(trialInterval), 0
 		return switchToUDP
 	}
-	if now.After(t.nextRetestTime) {
+	if t.winCount++; now.After(t.nextRetestTime) {
 		t.retestTime, t.nextRetestTime = now.Add(retestDelay), now.Add(trialInterval)
 	}
 	return keepTransport

@@ -7,6 +7,7 @@
 **Cause.** The trial counted whole segments, and took a gap of 10 s for a pause. Below 26 kbit/s, every gap is longer.
 
 **Fix.** The channel's watchdog counts the bytes of its packets every 100 ms. Two periods below 180 kbit/s start a trial even if they are unsteady.
+Below 0.7 Mbit/s, a trial needs 24 s of remaining download instead of a minute: with less, a slow link would stay on TCP without a result. Each consecutive win of TCP doubles the time until UDP is tried again.
 
 **Cost.** None measured.
 

@@ -30,6 +30,7 @@ func (*slowSite) LeaveQueue()                                         {}
 func (*slowSite) SetRateLimit(int64)                                  {}
 func (*slowSite) GetPermit() *transport.Permit                        { return new(transport.Permit) }
 func (*slowSite) RecordSent(object.Digest, protocol.SegmentSet) error { return nil }
+func (*slowSite) RecordLateCredit()                                   {}
 func (s *slowSite) CloseInput(error)                                  { _ = s.input.Close() }
 
 func (s *slowSite) SendFrame(_ protocol.SegmentFrame, segment []byte) error {

@@ -98,6 +98,9 @@ func readFrames(input *bufio.Reader) (frames []protocol.CreditFrame, err error) 
 // receiveCredits always returns an error, which is io.EOF if the client has ended the stream.
 func (s *stream) receiveCredits(ctx context.Context, input *bufio.Reader, frames []protocol.CreditFrame) (err error) {
 	for ; err == nil; frames, err = readFrames(input) {
+		if creditedBytes, _ := s.countUnsentBytes(); creditedBytes == 0 {
+			s.sender.RecordLateCredit()
+		}
 		s.service.waitForCheck()
 		if err := s.applyFrames(ctx, frames); err != nil {
 			return err

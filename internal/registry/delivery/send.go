@@ -15,6 +15,8 @@ type segmentSender interface {
 	// after the returned delay or a value on stream.wake, or calls LeaveQueue.
 	RequestTurn(rank transport.Rank, byteCount int) time.Duration
 	LeaveQueue()
+	// RecordLateCredit follows the arrival of a credit after all earlier ones have been served.
+	RecordLateCredit()
 	// SetRateLimit limits the IP bits per second of the uplink. Zero removes the limit.
 	SetRateLimit(bitsPerSecond int64)
 	GetPermit() *transport.Permit

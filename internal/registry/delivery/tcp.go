@@ -46,4 +46,6 @@ func (s responseSender) SendFrame(frame protocol.SegmentFrame, segment []byte) e
 	return s.output.Flush()
 }
 
+func (responseSender) RecordLateCredit() {}
+
 func (s responseSender) CloseInput(error) { _ = s.body.Close() } // Closing a request body never fails.

@@ -77,6 +77,8 @@ func (s *Service) serveChannel(router *access.Router, request *http.Request, cha
 }
 
 func (s *Service) serveChannelStream(router *access.Router, request *http.Request, channel *datagram.Channel, input *bufio.Reader, frames []protocol.CreditFrame) error {
+	channel.SetHasStream(true)
+	defer channel.SetHasStream(false)
 	if s.config.WatchAccess != nil {
 		ctx, cancel := s.config.WatchAccess(request.Context(), request)
 		defer cancel()
@@ -101,6 +103,8 @@ func (s channelSender) RequestTurn(transport.Rank, int) time.Duration {
 }
 
 func (channelSender) LeaveQueue() {}
+
+func (s channelSender) RecordLateCredit() { s.channel.RecordRequest() }
 
 // SetRateLimit divides the limit among the site's robots that download separately.
 func (s channelSender) SetRateLimit(bitsPerSecond int64) {

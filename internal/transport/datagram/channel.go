@@ -15,6 +15,9 @@ const (
 	mappingLifetime = 25 * time.Second
 	// A port that changes within rebindingTime of a report shows a NAT that has dropped all its mappings.
 	rebindingTime = 3 * time.Second
+	// A client of release 4 can wait without end for a message of its previous channel. The node ends such a wait after
+	// futileWaitTimeout of requests for a reply that are at most maxReplyInterval apart.
+	futileWaitTimeout, maxReplyInterval = 10 * time.Second, 3 * time.Second
 )
 
 // clockOrigin is the zero of all times in this process.
@@ -61,6 +64,9 @@ type Channel struct {
 	// While hasHeartbeats, the mapping is trusted at any time, unless it has once expired. sendTime is that of the latest packet.
 	hasHeartbeats, hasExpired bool
 	sendTime                  time.Duration
+	// hasStream is the argument of SetHasStream. The client has waited in vain from waitTime to replyTime.
+	hasStream           bool
+	waitTime, replyTime time.Duration
 	// roomAdded, unless nil, receives a value when HasRoom has become true.
 	roomAdded chan<- struct{}
 }
@@ -146,10 +152,37 @@ func (c *Channel) handleDatagram(datagram []byte, source netip.AddrPort, reader 
 	if err := c.sender.handleReport(received, now); err != nil {
 		c.cancel(err)
 	}
+	if received.flags&flagReply != 0 {
+		c.recordWaitLocked(now)
+	}
 	if len(c.sender.input) > 0 {
 		sendSignal(c.inputAdded)
 	}
 	c.scheduleLocked(now)
+}
+
+func (c *Channel) recordWaitLocked(now time.Duration) {
+	if c.hasStream || c.sender.completeCount < c.sender.messageCount || c.replyTime == 0 || now-c.replyTime > maxReplyInterval {
+		c.waitTime = now
+	}
+	if c.replyTime = now; now-c.waitTime > futileWaitTimeout {
+		c.cancel(errFutileWait)
+	}
+}
+
+// RecordRequest states that the caller had nothing to send until the request that has just arrived. The client, and not the
+// node, has left the path unused meanwhile.
+func (c *Channel) RecordRequest() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sender.recordRequest(readClock())
+}
+
+// SetHasStream states whether the caller is serving requests of the client, for which that may wait for any time.
+func (c *Channel) SetHasStream(hasStream bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasStream, c.replyTime = hasStream, 0
 }
 
 func (c *Channel) handleRebindingLocked(now time.Duration) {

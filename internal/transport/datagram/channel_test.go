@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 var (
@@ -180,4 +181,46 @@ func TestMessagesWaitForAReportOnceTheMappingMayHaveExpired(t *testing.T) {
 	require.False(t, channel.IsReachable())
 	sendReport()
 	require.True(t, channel.IsReachable())
+}
+
+func TestNodeEndsAWaitForWhichItHasNothingToSend(t *testing.T) {
+	t.Parallel()
+	for _, hasStream := range []bool{false, true} {
+		channel, _ := openTestChannel(t, "127.0.0.1:0", loopback)
+		channel.SetHasStream(hasStream)
+		channel.mutex.Lock()
+		for now := time.Second; now < time.Hour; now += 2 * maxReplyInterval { // These are separate waits.
+			channel.recordWaitLocked(now)
+		}
+		isOpen := channel.lifetime.Err() == nil
+		for now := time.Hour; now < time.Hour+2*futileWaitTimeout; now += time.Second {
+			channel.recordWaitLocked(now)
+		}
+		channel.mutex.Unlock()
+		require.True(t, isOpen)
+		require.Equal(t, hasStream, channel.lifetime.Err() == nil)
+	}
+}
+
+func TestPrivilegedProcessExceedsTheLimitOnSocketBuffers(t *testing.T) {
+	t.Parallel()
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: loopback.AsSlice()})
+	require.NoError(t, err)
+	defer socket.Close()
+	raw, err := socket.SyscallConn()
+	require.NoError(t, err)
+	if err := setSocketOption(raw, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 0); err != nil {
+		t.Skip("the process lacks CAP_NET_ADMIN:", err)
+	}
+
+	const size = 512 << 20
+	for _, buffer := range []socketBuffer{receiveBuffer, sendBuffer} {
+		require.NoError(t, setBufferSize(raw, buffer, size))
+		var actual int
+		require.NoError(t, raw.Control(func(descriptor uintptr) {
+			actual, err = unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, buffer.option)
+		}))
+		require.NoError(t, err)
+		require.Equal(t, 2*size, actual)
+	}
 }

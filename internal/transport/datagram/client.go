@@ -24,10 +24,15 @@ const (
 // ErrClosedByNode is the cause of a channel that its node has closed although the path works.
 var ErrClosedByNode = fmt.Errorf("%w for a reason of its own", errClosedByPeer)
 
+// errPathFailed is also the cause of each channel that a node of release 4 closes.
+var errPathFailed = fmt.Errorf("%w, probably because the path drops large datagrams", errClosedByPeer)
+
 // ClientConfig describes the client's end of a channel.
 type ClientConfig struct {
 	Keys      Keys
 	RoundTrip time.Duration
+	// IsRetry establishes the channel only if the path carries large packets. That costs about 6 KB.
+	IsRetry bool
 }
 
 // Client is the client's end of a channel. It is safe for concurrent use.
@@ -54,7 +59,7 @@ type Client struct {
 func NewClient(socket *net.UDPConn, config ClientConfig) (*Client, error) {
 	raw, err := socket.SyscallConn()
 	if err == nil {
-		err = errors.Join(setSocketOption(raw, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1), socket.SetReadBuffer(socketBufferSize))
+		err = errors.Join(setSocketOption(raw, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1), setBufferSize(raw, receiveBuffer, socketBufferSize))
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("configure a UDP socket: %w", err), socket.Close())
@@ -63,6 +68,9 @@ func NewClient(socket *net.UDPConn, config ClientConfig) (*Client, error) {
 	c := &Client{
 		config: config, socket: socket, messages: make(chan []byte, maxWaitingMessages), dropReports: make(chan struct{}, 1),
 		receiver: newReceiver(config.RoundTrip), sealer: newPacketCipher(config.Keys.reports),
+	}
+	if config.IsRetry {
+		c.receiver.flags = flagPadding
 	}
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
 	c.timer = time.AfterFunc(never, c.handleTimer)
@@ -142,7 +150,7 @@ func (c *Client) handlePacket(number int, received packet, arrivalTime time.Dura
 		if received.flags&flagNodeLimited != 0 {
 			c.cancel(ErrClosedByNode)
 		} else {
-			c.cancel(errClosedByPeer)
+			c.cancel(errPathFailed)
 		}
 	case kindFragment:
 		c.isPoliced, c.contentBytes = received.flags&flagPoliced != 0, c.contentBytes+int64(len(received.fragment.data))
@@ -246,6 +254,8 @@ type ClientStatus struct {
 	// Silence is the time since the start of the wait or the latest packet, whichever is later. It is negative
 	// while the channel waits for its turn at the node.
 	Silence time.Duration
+	// IsQueued means that the latest packet, if it is recent, has stated that the channel waits for its turn.
+	IsQueued bool
 	// IsPoliced means that the node has found a rate above which the path drops datagrams without queueing them.
 	IsPoliced bool
 	// ContentBytes have arrived so far, and NodeLimitedBytes of them while the node left the path partly unused.
@@ -259,6 +269,6 @@ func (c *Client) GetStatus() ClientStatus {
 	return ClientStatus{
 		IsEstablished: c.receiver.recent.endPacket > 0, ArrivalTime: clockOrigin.Add(c.receiver.arrivalTime),
 		IsWaiting: c.receiver.isWaiting, Silence: readClock() - c.receiver.getSilenceStart(), IsPoliced: c.isPoliced,
-		ContentBytes: c.contentBytes, NodeLimitedBytes: c.nodeLimitedBytes,
+		IsQueued: c.receiver.excusedTime > readClock(), ContentBytes: c.contentBytes, NodeLimitedBytes: c.nodeLimitedBytes,
 	}
 }

@@ -5,6 +5,8 @@ const (
 	maxMTUProbeCount, tunnelMTU = 3, 1400
 	// A path is useless after minBlackHoleRounds round trips in which only pings arrived, and minBlackHoleLosses other packets did not.
 	minBlackHoleRounds, minBlackHoleLosses = 3, 24
+	// After the first of those rounds, each has only suspectPacketCount large packets.
+	suspectPacketCount = 8
 )
 
 // mtuSearch finds the largest IP packet of a path by enlarging single fragments. It trusts no ICMP message.
@@ -18,8 +20,8 @@ type mtuSearch struct {
 	hasLostContent bool
 	// roundCount and lossCount are since the last arrival of content.
 	roundCount, lossCount int
-	// roundStart is the first packet since the size was last reduced.
-	roundStart int
+	// roundStart is the first packet since the size was last reduced. roundPacketCount of the packets from it on are large.
+	roundStart, roundPacketCount int
 }
 
 func newMTUSearch(limit int) mtuSearch {
@@ -40,17 +42,28 @@ func (m *mtuSearch) resolveProbe(size int, isLost bool) {
 }
 
 // resolvePacket starts again from baseMTU when a ping arrives after the loss of content, and no content does.
-func (m *mtuSearch) resolvePacket(number int, hasContent, isLost bool, sentCount int) {
-	switch {
+func (m *mtuSearch) resolvePacket(number int, sent sentPacket, isLost bool, sentCount int) {
+	switch hasContent := sent.kind == kindFragment || sent.kind == kindRepair; {
 	case isLost && number < m.roundStart:
+	case hasContent && !sent.isLarge && m.isSuspect(): // A filter passes the halves of a lost fragment.
 	case hasContent && isLost:
 		m.hasLostContent, m.lossCount = true, m.lossCount+1
 	case hasContent:
 		m.hasLostContent, m.roundCount, m.lossCount = false, 0, 0
 	case !isLost && m.hasLostContent:
 		m.hasLostContent, m.confirmed, m.candidate, m.failureCount = false, min(baseMTU, m.limit), m.limit, 0
-		m.roundCount, m.roundStart = m.roundCount+1, sentCount
+		m.roundCount, m.roundStart, m.roundPacketCount = m.roundCount+1, sentCount, 0
 	}
+}
+
+// isLarge reports whether a packet of size IP bytes is about as large as those of an evenly divided segment.
+func (m *mtuSearch) isLarge(size int) bool { return size >= min(baseMTU, m.limit)*7/8 }
+
+func (m *mtuSearch) isSuspect() bool { return m.roundCount > 0 && m.lossCount >= minBlackHoleLosses }
+
+// allowsContent is false while the packets that test a suspected black hole are in flight.
+func (m *mtuSearch) allowsContent() bool {
+	return !m.isSuspect() || m.roundPacketCount < suspectPacketCount
 }
 
 func (m *mtuSearch) isBlackHole() bool {

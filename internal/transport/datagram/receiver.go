@@ -107,7 +107,7 @@ func (r *receiver) handlePacket(number int, received packet, now time.Duration) 
 		return false
 	}
 	r.arrivalTime = max(r.arrivalTime, now)
-	r.silenceTime = max(r.silenceTime, now)
+	r.silenceTime, r.flags = max(r.silenceTime, now), r.flags&^flagPadding
 	if r.excusedTime = 0; received.kind == kindPing && received.flags&flagNodeLimited != 0 {
 		r.excusedTime = now + queuedSilence
 	}

@@ -15,6 +15,8 @@ const (
 	never = time.Duration(math.MaxInt64)
 	// A ping follows the last packet after pingDelay, and is repeated at doubling intervals up to maxPingInterval.
 	pingDelay, maxPingInterval = 30 * time.Millisecond, 8 * time.Second
+	// Further pings without a report would keep a client whose reports are dropped from moving to TCP. A waiting client asks for them.
+	maxUnansweredPingCount = 2
 	// The backlog holds minBacklogBytes, which suffice for a probe, or backlogDuration at the link's rate.
 	minBacklogBytes, backlogDuration = 40 << 10, 0.1
 	// The interval between bursts is a multiple of burstStep, and leaves that much for a late timer.
@@ -34,6 +36,7 @@ const (
 
 var (
 	errBlackHole    = errors.New("the path drops all large datagrams")
+	errFutileWait   = errors.New("the client waits for a message that was not sent on this channel")
 	errUnreported   = errors.New("the client reports none of its packets")
 	errExhausted    = errors.New("the channel has used all its packet numbers")
 	errClosedByPeer = errors.New("the other end has closed the datagram channel")
@@ -41,6 +44,7 @@ var (
 
 type sentPacket struct {
 	kind    packetKind
+	isLarge bool
 	content messageRange
 	// probeSize is the IP size of a probe of the MTU, or zero.
 	probeSize int
@@ -87,8 +91,11 @@ type sender struct {
 	repairBudget float64
 
 	pingTime, pingInterval time.Duration
+	unansweredPingCount    int
 	// isPingRequested means that the next packet is due by pingTime even if all messages have arrived.
 	isPingRequested bool
+	// padsPings is the flagPadding of the latest report.
+	padsPings bool
 	// pendingFlags go with the next packet.
 	pendingFlags packetFlags
 
@@ -99,7 +106,7 @@ type sender struct {
 	queueTime time.Duration
 	// packetTime is that of the latest packet, and contentTime that of the latest with content, or zero after the last of a transfer.
 	packetTime, contentTime time.Duration
-	// windowTime is when a report last opened the controller's window.
+	// windowTime is when a report last opened the controller's window, or a request ended a wait for the client.
 	windowTime, unusedTime time.Duration
 
 	// input holds the unread bytes of the client's stream, up to inputEnd.
@@ -136,7 +143,7 @@ func (s *sender) addMessage(header, body []byte, followingBytes int64) {
 
 // canSendContent reports whether content would become due without another message or report.
 func (s *sender) canSendContent() bool {
-	return (s.backlog.byteCount > 0 || len(s.repairs) > 0) && s.controller.IsWindowOpen()
+	return (s.backlog.byteCount > 0 || len(s.repairs) > 0) && s.controller.IsWindowOpen() && s.mtu.allowsContent()
 }
 
 func (s *sender) getContentTime() time.Duration {
@@ -160,6 +167,13 @@ func (s *sender) leaveQueue(now time.Duration) {
 func (s *sender) recordDelay(delay time.Duration) {
 	if delay > ratecontrol.MaxBurstDuration {
 		s.controller.RecordPause()
+	}
+}
+
+// recordRequest implements Channel.RecordRequest.
+func (s *sender) recordRequest(now time.Duration) {
+	if s.backlog.byteCount == 0 {
+		s.windowTime = now
 	}
 }
 
@@ -190,7 +204,9 @@ func (s *sender) buildPacket(output []byte, now time.Duration) (number int, plai
 			s.pendingFlags, s.pingTime = s.pendingFlags|flagNodeLimited, now+queuedPingInterval
 		} else if s.completeCount < s.messageCount && s.pingInterval < maxPingInterval {
 			s.pendingFlags |= flagReportNow
-			s.pingTime, s.pingInterval = now+s.pingInterval, 2*s.pingInterval
+			if s.unansweredPingCount++; s.unansweredPingCount < maxUnansweredPingCount {
+				s.pingTime, s.pingInterval = now+s.pingInterval, 2*s.pingInterval
+			}
 		}
 		return s.buildEmptyPacket(output, kindPing, now)
 	}
@@ -204,15 +220,19 @@ func (s *sender) buildPacket(output []byte, now time.Duration) (number int, plai
 	s.controller.StartTransfer(s.backlog.byteCount+s.followingBytes, now)
 	number, status := s.getSentCount(), s.controller.GetStatus()
 	sent, plaintext := s.appendContent(append(output, make([]byte, packetHeaderSize)...))
+	size := s.computeIPSize(len(plaintext) - len(output))
+	if sent.isLarge = s.mtu.isLarge(size); sent.isLarge {
+		s.mtu.roundPacketCount++
+	}
 	s.inFlight = append(s.inFlight, sent)
-	if s.controller.RecordPacket(s.computeIPSize(len(plaintext)-len(output)), s.backlog.byteCount, s.backlog.byteCount+s.followingBytes, now) {
+	if s.controller.RecordPacket(size, s.backlog.byteCount, s.backlog.byteCount+s.followingBytes, now) {
 		s.pendingFlags |= flagReportNow
 	}
 	if status.IsPoliced {
 		s.pendingFlags |= flagPoliced
 	}
 	appendPacketHeader(plaintext[:len(output)], sent.kind, s.pendingFlags, s.inputEnd)
-	s.pendingFlags, s.pingInterval = 0, status.RoundTrip+2*reportInterval
+	s.pendingFlags, s.pingInterval, s.unansweredPingCount = 0, status.RoundTrip+2*reportInterval, 0
 
 	s.repairBudget += maxUnusedRepairFraction + status.LeastLoss
 	// Under a rate limit, the client's credits are so far apart that each one looks like the last.
@@ -234,8 +254,11 @@ func (s *sender) computeIPSize(plaintextSize int) int {
 
 func (s *sender) buildEmptyPacket(output []byte, kind packetKind, now time.Duration) (number int, plaintext []byte) {
 	plaintext, s.pendingFlags = appendPacketHeader(output, kind, s.pendingFlags, s.inputEnd), 0
+	if s.padsPings && kind != kindClose {
+		plaintext = append(plaintext, make([]byte, s.mtu.confirmed-s.computeIPSize(packetHeaderSize))...)
+	}
 	s.inFlight = append(s.inFlight, sentPacket{kind: kind})
-	s.controller.RecordPing(s.computeIPSize(packetHeaderSize), now)
+	s.controller.RecordPing(s.computeIPSize(len(plaintext)-len(output)), now)
 	return s.getSentCount() - 1, plaintext
 }
 
@@ -252,7 +275,7 @@ func (s *sender) appendContent(output []byte) (sentPacket, []byte) {
 		sent.content, sent.probeSize, s.mtu.isProbeInFlight = s.backlog.takeRange(s.mtu.candidate-overhead, false), s.mtu.candidate, true
 		s.protectedCount = s.getSentCount() + 1
 	} else {
-		sent.content = s.backlog.takeRange(s.mtu.confirmed-overhead-repairOverhead, true)
+		sent.content = s.backlog.takeRange(s.mtu.confirmed-overhead-repairOverhead, !s.mtu.isSuspect())
 	}
 	return sent, sent.content.appendFragment(output)
 }
@@ -316,13 +339,14 @@ func (s *sender) checkReport(r report) error {
 // handleReport takes a report that has passed checkReport, and is newer than all earlier ones. An error ends the channel.
 func (s *sender) handleReport(r report, now time.Duration) error {
 	s.completeCount += int(r.completeCount - uint16(s.completeCount))
+	s.padsPings, s.unansweredPingCount = r.flags&flagPadding != 0, 0
 	s.receiveInput(r, now)
 	if s.isQueued && (r.endPacket <= s.resolvedCount || r.flags&flagReply != 0) {
 		s.requestPing(0, s.packetTime+minQueuedPingInterval)
 	} else if r.flags&flagReply != 0 {
 		s.requestPing(0, now)
 	}
-	if !s.controller.IsWindowOpen() {
+	if !s.controller.IsWindowOpen() || !s.mtu.allowsContent() {
 		s.windowTime = now
 	}
 	if r.endPacket > s.resolvedCount {
@@ -384,7 +408,7 @@ func listOutcomes(r report, start int) []ratecontrol.Outcome {
 func (s *sender) resolvePackets(outcomes []ratecontrol.Outcome, now time.Duration) {
 	for index := range outcomes {
 		sent, outcome := s.inFlight[index], &outcomes[index]
-		s.mtu.resolvePacket(s.resolvedCount+index, sent.kind == kindFragment || sent.kind == kindRepair, outcome.IsLost, s.getSentCount())
+		s.mtu.resolvePacket(s.resolvedCount+index, sent, outcome.IsLost, s.getSentCount())
 		if outcome.IsLost {
 			s.handleLoss(sent)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// socketBufferSize is a request, which net.core.rmem_max and wmem_max limit.
+	// socketBufferSize holds what is in flight while the process is paused.
 	socketBufferSize = 4 << 20
 	// A batch is below the limits of UDP_SEGMENT, which are 64 datagrams and 64 KiB.
 	maxBatchCount = 40
@@ -62,6 +63,35 @@ func setSocketOption(raw syscall.RawConn, level, option, value int) (err error) 
 	return errors.Join(controlErr, err)
 }
 
+// socketBuffer has the options that set the size of a buffer with and without CAP_NET_ADMIN, and the sysctl that limits the latter.
+type socketBuffer struct {
+	forcedOption, option int
+	sysctl               string
+	warning              *sync.Once
+}
+
+var (
+	receiveBuffer = socketBuffer{unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, "net.core.rmem_max", new(sync.Once)}
+	sendBuffer    = socketBuffer{unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, "net.core.wmem_max", new(sync.Once)}
+)
+
+// setBufferSize warns, once, if the kernel has silently limited size. The default limit is 208 KiB before Linux 6.18.
+func setBufferSize(raw syscall.RawConn, buffer socketBuffer, size int) error {
+	if setSocketOption(raw, unix.SOL_SOCKET, buffer.forcedOption, size) == nil {
+		return nil
+	}
+	if err := setSocketOption(raw, unix.SOL_SOCKET, buffer.option, size); err != nil {
+		return err
+	}
+	return raw.Control(func(descriptor uintptr) {
+		if actual, err := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, buffer.option); err == nil && actual/2 < size { // The kernel doubles it.
+			buffer.warning.Do(func() {
+				slog.Warn("a UDP socket buffer is small, so a pause of this process repeats bytes: raise the sysctl", "sysctl", buffer.sysctl, "expected", size, "actual", actual/2)
+			})
+		}
+	})
+}
+
 // openSocket forbids fragmentation, and makes the kernel ignore ICMP messages about the path's MTU.
 func openSocket(ctx context.Context, config *net.ListenConfig, address string) (*nodeSocket, error) {
 	connection, err := config.ListenPacket(ctx, "udp", address)
@@ -72,7 +102,7 @@ func openSocket(ctx context.Context, config *net.ListenConfig, address string) (
 	if s.raw, err = s.SyscallConn(); err == nil {
 		s.isIPv6 = setSocketOption(s.raw, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE) == nil
 		err = errors.Join(setSocketOption(s.raw, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE),
-			s.SetReadBuffer(socketBufferSize), s.SetWriteBuffer(socketBufferSize))
+			setBufferSize(s.raw, receiveBuffer, socketBufferSize), setBufferSize(s.raw, sendBuffer, socketBufferSize))
 	}
 	if err != nil {
 		return nil, errors.Join(err, connection.Close())

@@ -94,7 +94,7 @@ func TestChannelsShareOneTurnAndASilentClientDoesNotHoldIt(t *testing.T) {
 
 func TestClientLearnsWhetherItsPathHasClosedTheChannel(t *testing.T) {
 	t.Parallel()
-	for cause, expected := range map[error]error{io.EOF: ErrClosedByNode, errBlackHole: errClosedByPeer} {
+	for cause, expected := range map[error]error{io.EOF: ErrClosedByNode, errBlackHole: errPathFailed} {
 		channel, address := openTestChannel(t, "127.0.0.1:0", loopback)
 		socket, err := net.DialUDP("udp", nil, address)
 		require.NoError(t, err)

@@ -151,6 +151,8 @@ const (
 	// flagReply requests a packet, so that the client can tell an idle node from a broken path.
 	flagReply reportFlags = 1 << iota
 	flagClose
+	// flagPadding requests packets of the size of content, so that the first to arrive shows a usable path. Release 4 ignores it.
+	flagPadding
 )
 
 // untimedTick replaces the arrival time of a packet that arrived out of order.

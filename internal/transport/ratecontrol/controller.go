@@ -156,6 +156,7 @@ func (c *Controller) RecordPacket(size int, queuedBytes, remainingBytes int64, n
 	c.startProbeIfDue(float64(queuedBytes), float64(remainingBytes))
 	c.activeTime = now.Seconds()
 	c.addPacket(size, c.activeTime)
+	c.history.getPacket(c.history.getSentCount() - 1).isLast = remainingBytes == 0
 
 	rate := c.rate
 	if c.IsProbing() {

@@ -16,6 +16,8 @@ type packetRecord struct {
 	endOffset       float64
 	size            float64
 	isLost, isTimed bool
+	// isLast means that the sender had nothing further to send.
+	isLast bool
 }
 
 func (p packetRecord) getArrivalTime() float64 { return p.sendTime + p.delay }

@@ -1,6 +1,9 @@
 package ratecontrol
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 const (
 	// A run of more than maxLossRun lost packets is an outage, which says nothing about the rate.
@@ -26,6 +29,8 @@ type lossTest struct {
 	// verification is the first packet at the final reduced rate, or zero until that is known.
 	verification int
 	previous     path
+	// original, unless nil, preceded the first of the earlier tests, which have ended with the loss still excessive.
+	original *path
 	// lossBefore is that of the resolved packets from start to reduction.
 	lossBefore float64
 }
@@ -70,7 +75,11 @@ func (c *Controller) detectExcessLoss(firstNew int) {
 }
 
 func (c *Controller) startLossTest(start, detection int) {
-	c.loss.test = &lossTest{start: start, detection: detection, reduction: c.history.getSentCount(), previous: c.path}
+	test := &lossTest{start: start, detection: detection, reduction: c.history.getSentCount(), previous: c.path}
+	if failed := c.loss.test; failed != nil {
+		test.original = cmp.Or(failed.original, &failed.previous)
+	}
+	c.loss.test = test
 	c.reduceCapacity(c.history.resolvedCount)
 }
 
@@ -81,9 +90,10 @@ func (c *Controller) reduceCapacity(end int) {
 	if end-test.detection >= 60 {
 		start = max(start, test.detection) // Earlier packets may have emptied a token bucket.
 	}
-	for number := start + 20; number < end; number++ {
-		if c.history.getPacket(number).sendTime-c.history.getPacket(number-1).sendTime > minStallDuration {
-			end = number // The sender waited for a credit.
+	for number := start + 1; number < end; number++ {
+		previous := c.history.getPacket(number - 1)
+		if previous.isLast || (number >= start+20 && c.history.getPacket(number).sendTime-previous.sendTime > minStallDuration) {
+			end = number // The sender waited for a report of a loss, or for a credit.
 		}
 	}
 	sample, isValid := c.measureRate(start, end)
@@ -112,6 +122,9 @@ func (c *Controller) evaluateLossTest() {
 	randomLoss, lossBefore := c.path.getRandomLoss(), test.lossBefore
 	if test.verification == 0 {
 		if test.reduction-test.detection >= 40 && packets.measureLoss(test.detection, test.reduction) <= 1.25*randomLoss+0.005 {
+			if c.endFade() {
+				return
+			}
 			c.path, c.loss.test = test.previous, nil // The loss ended without a lower rate.
 			c.learnRandomLoss(test.start)
 			c.loss.start = packets.resolvedCount
@@ -130,6 +143,8 @@ func (c *Controller) evaluateLossTest() {
 	case lossAfter > maxRandomLoss || isStillExcessive:
 		c.startLossTest(test.verification, packets.resolvedCount)
 		return
+	case c.endFade():
+		return
 	case lossAfter > randomLoss+0.35*(lossBefore-randomLoss) || !c.isLossSignificant(max(lossAfter, randomLoss)): // The loss is random.
 		c.path = test.previous
 		c.learnRandomLoss(test.detection)
@@ -143,10 +158,24 @@ func (c *Controller) evaluateLossTest() {
 	c.loss.test, c.loss.start = nil, packets.resolvedCount
 }
 
+// endFade reports whether the loss of the running test has outlasted a reduction to the delivered rate. Its end is then no
+// effect of the last reduction, so the next probe verifies the capacity from before the first.
+func (c *Controller) endFade() bool {
+	test := c.loss.test
+	if test.original == nil {
+		return false
+	}
+	capacity := c.path.capacity
+	c.path, c.loss.test, c.loss.start = *test.original, nil, c.history.resolvedCount
+	c.path.capacity = min(capacity, test.original.capacity)
+	c.probe.restart(test.original.capacity, &c.path)
+	return true
+}
+
 // abandonLossTest follows a transfer that has ended during a test. Moderate loss without a queue is then no policer, because
 // that verdict stops all probes of short transfers.
 func (c *Controller) abandonLossTest() {
-	if test := c.loss.test; test != nil && c.path.isPoliced() && test.lossBefore < maxRandomLoss {
+	if test := c.loss.test; test != nil && !c.endFade() && c.path.isPoliced() && test.lossBefore < maxRandomLoss {
 		c.path.hasOverflowed, c.path.queueDepth = test.previous.hasOverflowed, test.previous.queueDepth
 	}
 }

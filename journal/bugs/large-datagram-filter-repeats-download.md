@@ -1,0 +1,16 @@
+# A filter of large datagrams cost several windows
+
+**Found by** an independent model's test.
+
+**How it showed.** A router began to drop datagrams above 1,100 bytes. The node sent 3.8 to 5.5 MB in vain, and TCP began after 11 to 15 s. A later attempt dropped 2.3 MB more.
+
+**Cause.** Each report of a ping reopened the window. The node also divided each lost fragment into halves, which passed the filter and counted as proof of a working path. A retry needed only a ping.
+
+**Fix.** After 24 losses and a ping, a round trip has 8 packets of full size, and smaller ones prove nothing. In the simulation, 0.81 MB are sent in vain. A retry asks for padded pings.
+The node sends only two pings without a report, because they delayed the move to TCP by 4 s when only reports were dropped.
+
+The first attempt only limited the packets, and still cost 3.1 MB through the halves.
+
+**Cost.** One slow round trip after an outage: 2% more time on the simulated link with handovers. About 6 KB for each retry of UDP.
+
+**Test.** `TestFilterOfLargeDatagramsCostsAtMostOneWindow`, `TestRetryIsEstablishedOnlyIfThePathCarriesLargeDatagrams`, `TestNodeFallsSilentSoonAfterReportsAreDropped`.
