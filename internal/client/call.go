@@ -140,7 +140,7 @@ func (c *Client) runAttempt(ctx context.Context, attempt func(*connection) error
 		err = current.handleFailure(err)
 		if _, isRefusal := findRefusal(err); !isRefusal && current.isOpen() {
 			if *resetCount++; *resetCount == maxResetCount && c.endpoints.hasSeveralTargets() {
-				current.target.recordFailure()
+				current.target.recordRefusal(time.Now().Add(-refusalDelayDivisor * maxRefusalDelay)) // The call moves only once.
 				current.close(err)
 			}
 		}

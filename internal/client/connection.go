@@ -163,7 +163,7 @@ func (c *connection) handleFailure(err error) error {
 	}
 	// A node that is shutting down keeps the connection open but accepts no stream.
 	if protocol.HasCode(err, protocol.CodeUnavailable) || protocol.HasCode(err, protocol.CodeInternal) || c.http.Available() == 0 {
-		c.target.recordFailure()
+		c.target.recordRefusal(time.Now())
 		c.close(err)
 	}
 	return err

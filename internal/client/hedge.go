@@ -22,6 +22,7 @@ type hedgedDial struct {
 
 	events                   chan dialEvent
 	timer                    *time.Timer
+	startTime                time.Time
 	startedCount, errorCount int
 	waitingSockets           []dialedSocket
 	// isHandshakeDue is false while a TLS handshake runs that is not overdue.
@@ -50,7 +51,7 @@ func (h *hedgedDial) runDial(ctx context.Context) (_ *connection, err error) {
 		}
 	}()
 
-	h.events, h.timer, h.isHandshakeDue = make(chan dialEvent), time.NewTimer(0), true
+	h.events, h.timer, h.startTime, h.isHandshakeDue = make(chan dialEvent), time.NewTimer(0), time.Now(), true
 	for h.errorCount < len(h.targets) {
 		select {
 		case <-ctx.Done():
@@ -95,6 +96,10 @@ func (h *hedgedDial) startNextStep(ctx context.Context) {
 		}()
 	case h.startedCount < len(h.targets):
 		destination := h.targets[h.startedCount]
+		if delay := destination.getRefusalDelay() - time.Since(h.startTime); delay > 0 && h.errorCount < h.startedCount {
+			h.timer.Reset(delay)
+			return
+		}
 		h.startedCount++
 		h.timer.Reset(connectHedgeDelay + 5*h.options.roundTrip/4)
 		if h.startedCount < h.urgentCount {

@@ -96,7 +96,7 @@ func (c *Client) watchProgress(ctx context.Context) (_ context.Context, stop fun
 		err := protocol.Errorf(protocol.CodeUnavailable, "node %s has sent no content for %s", stalled.target, timeout)
 		c.stalls.stallCount.CompareAndSwap(stallCount, stallCount+1)
 		cancel(err)
-		stalled.target.recordFailure()
+		stalled.target.recordRefusal(time.Now().Add(-timeout))
 		stalled.close(err)
 		c.channels.closeChannel()
 	}

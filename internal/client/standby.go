@@ -196,7 +196,7 @@ func (s *standbySet) openLink(ctx context.Context, excluded []target, acceptsMov
 	link.standbyAlerts, err = standby.openAlerts(ctx, protocol.WatchNodesRequest{PeerEndpoint: s.primary.baseURL})
 	opening.Wait()
 	if _, isRefusal := findRefusal(err); isRefusal {
-		standby.target.recordFailure()
+		standby.target.recordRefusal(time.Now())
 	}
 	if err != nil {
 		link.closeLink()

@@ -6,11 +6,11 @@
 
 **Cause.** Each report of a ping reopened the window. The node also divided each lost fragment into halves, which passed the filter and counted as proof of a working path. A retry needed only a ping.
 
-**Fix.** After 24 losses and a ping, a round trip has 8 packets of full size, and smaller ones prove nothing. In the simulation, 0.81 MB are sent in vain. A retry asks for padded pings.
+**Fix.** After 24 losses and a ping, the next round trip has 48 packets of full size and later ones 8, and smaller ones prove nothing. TCP then began after 4 s. A retry asks for padded pings.
 The node sends only two pings without a report, because they delayed the move to TCP by 4 s when only reports were dropped.
 
-The first attempt only limited the packets, and still cost 3.1 MB through the halves.
+The first attempt only limited the packets, and still cost 3.1 MB through the halves. With 8 packets in the first of those round trips, the link with handovers failed its test.
 
-**Cost.** One slow round trip after an outage: 2% more time on the simulated link with handovers. About 6 KB for each retry of UDP.
+**Cost.** One slower round trip after an outage. About 6 KB for each retry of UDP.
 
 **Test.** `TestFilterOfLargeDatagramsCostsAtMostOneWindow`, `TestRetryIsEstablishedOnlyIfThePathCarriesLargeDatagrams`, `TestNodeFallsSilentSoonAfterReportsAreDropped`.

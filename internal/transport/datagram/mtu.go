@@ -5,8 +5,8 @@ const (
 	maxMTUProbeCount, tunnelMTU = 3, 1400
 	// A path is useless after minBlackHoleRounds round trips in which only pings arrived, and minBlackHoleLosses other packets did not.
 	minBlackHoleRounds, minBlackHoleLosses = 3, 24
-	// After the first of those rounds, each has only suspectPacketCount large packets.
-	suspectPacketCount = 8
+	// The second of those rounds has only secondRoundCount large packets, which keep the link in use after a mere outage.
+	secondRoundCount, laterRoundCount = 48, 8
 )
 
 // mtuSearch finds the largest IP packet of a path by enlarging single fragments. It trusts no ICMP message.
@@ -63,7 +63,7 @@ func (m *mtuSearch) isSuspect() bool { return m.roundCount > 0 && m.lossCount >=
 
 // allowsContent is false while the packets that test a suspected black hole are in flight.
 func (m *mtuSearch) allowsContent() bool {
-	return !m.isSuspect() || m.roundPacketCount < suspectPacketCount
+	return !m.isSuspect() || m.roundPacketCount < laterRoundCount || (m.roundCount == 1 && m.roundPacketCount < secondRoundCount)
 }
 
 func (m *mtuSearch) isBlackHole() bool {

@@ -49,14 +49,15 @@ func TestLossBurstDoesNotSlowLaterUpdates(t *testing.T) {
 	require.Less(t, actual, 2*expected)
 }
 
-func TestTransferThatEndsDuringALossTestDoesNotLowerTheRateBehindAPolicer(t *testing.T) {
+func TestPauseDuringALossTestDoesNotLowerTheRateBehindAPolicer(t *testing.T) {
 	t.Parallel()
 	const size = 3e6
-	conditions := newConditions(5, 400, 0, 0, withPolicer(256e3))
-	for firstSize := 400_000; firstSize <= 1_200_000; firstSize += 50_000 {
-		simulated := newSimulation(conditions, 1)
-		requireTransfer(t, simulated, firstSize, conditions)
-		require.Less(t, requireTransfer(t, simulated, size, conditions).duration, 3*conditions.TransmissionTime(size)/2, firstSize)
+	for _, conditions := range []link.Conditions{newConditions(5, 400, 0, 0, withPolicer(256e3)), newConditions(2, 400, 0, 0, withPolicer(16e3))} {
+		for firstSize := 200_000; firstSize <= 1_200_000; firstSize += 50_000 {
+			simulated := newSimulation(conditions, 1)
+			requireTransfer(t, simulated, firstSize, conditions)
+			require.Less(t, requireTransfer(t, simulated, size, conditions).duration, 3*conditions.TransmissionTime(size)/2, firstSize)
+		}
 	}
 }
 

@@ -78,6 +78,25 @@ func (h *history) measureLoss(start, end int) float64 {
 	return float64(lostCount) / float64(max(len(packets), 1))
 }
 
+// findSaturatedRange returns the longest part of the packets from start to end without a gap above maxGap, and within one transfer.
+// A part that follows a pause begins at its first loss, because a token bucket passes more than its rate until then.
+func (h *history) findSaturatedRange(start, end int, maxGap float64) (longestStart, longestEnd int) {
+	longestStart, longestEnd = start, start
+	for number, isSaturated := start, true; number < end; number++ {
+		packet := h.getPacket(number)
+		if !isSaturated && packet.isLost {
+			start, isSaturated = number, true
+		}
+		if isSaturated && number+1-start > longestEnd-longestStart {
+			longestStart, longestEnd = start, number+1
+		}
+		if packet.isLast || (number+1 < end && h.getPacket(number+1).sendTime-packet.sendTime > maxGap) {
+			isSaturated = false
+		}
+	}
+	return longestStart, longestEnd
+}
+
 // rateSample describes the packets between the first and the last timed packet of a range.
 type rateSample struct {
 	// linkRate counts lost packets, and deliveryRate does not.

@@ -1,15 +1,16 @@
 package ratecontrol
 
-import (
-	"cmp"
-	"math"
-)
+import "math"
 
 const (
 	// A run of more than maxLossRun lost packets is an outage, which says nothing about the rate.
 	maxLossRun = 3
 	// lossMemoryCount is the number of packets over which the random loss is averaged.
 	lossMemoryCount = 3000
+	// A longer gap between two packets is a wait for a credit or a report.
+	maxPacketGap = 4 * maxBurstDuration
+	// A rate that is measured over fewer packets may be far too high.
+	minReliableCount = 40
 )
 
 // lossDetector separates random loss from that which a lower rate removes.
@@ -31,6 +32,8 @@ type lossTest struct {
 	previous     path
 	// original, unless nil, preceded the first of the earlier tests, which have ended with the loss still excessive.
 	original *path
+	// isReliable means that the reduced rate was measured over minReliableCount packets.
+	isReliable bool
 	// lossBefore is that of the resolved packets from start to reduction.
 	lossBefore float64
 }
@@ -77,7 +80,9 @@ func (c *Controller) detectExcessLoss(firstNew int) {
 func (c *Controller) startLossTest(start, detection int) {
 	test := &lossTest{start: start, detection: detection, reduction: c.history.getSentCount(), previous: c.path}
 	if failed := c.loss.test; failed != nil {
-		test.original = cmp.Or(failed.original, &failed.previous)
+		if test.original = failed.original; test.original == nil && failed.isReliable {
+			test.original = &failed.previous
+		}
 	}
 	c.loss.test = test
 	c.reduceCapacity(c.history.resolvedCount)
@@ -90,17 +95,13 @@ func (c *Controller) reduceCapacity(end int) {
 	if end-test.detection >= 60 {
 		start = max(start, test.detection) // Earlier packets may have emptied a token bucket.
 	}
-	for number := start + 1; number < end; number++ {
-		previous := c.history.getPacket(number - 1)
-		if previous.isLast || (number >= start+20 && c.history.getPacket(number).sendTime-previous.sendTime > minStallDuration) {
-			end = number // The sender waited for a report of a loss, or for a credit.
-		}
-	}
+	start, end = c.history.findSaturatedRange(start, end, max(maxPacketGap, 3*fullPacketSize/min(test.previous.capacity, c.getRateLimit())))
 	sample, isValid := c.measureRate(start, end)
 	if !isValid {
 		return
 	}
 
+	test.isReliable = end-start >= minReliableCount
 	deliveryRate, loss := sample.deliveryRate, c.history.measureLoss(start, end)
 	if loss < maxRandomLoss { // The delivery rate is too low if the sender paused.
 		deliveryRate = max(deliveryRate, 0.9*test.previous.capacity*(1-loss))
