@@ -130,3 +130,28 @@ func TestUnpinnedPlansExpireBeyondTheRecordLimit(t *testing.T) {
 	require.Empty(t, f.findMissingAfterCollection(plans[0]))
 	require.Len(t, f.findMissingAfterCollection([]object.Digest{plans[1][0], plans[2][0]}), 1)
 }
+
+func TestBundlesExpireWhilePlansAreBeingRecorded(t *testing.T) {
+	f := newFixture(t, 1)
+	deleted, kept := f.pushImage(f.newImage(1)), f.pushImage(f.newImage(2))
+	deletedParts, keptParts := f.createPlan(deleted)[1:], f.createPlan(kept)[1:]
+	f.deleteImage(deleted)
+	node := f.Nodes[0]
+	service, err := planner.NewService(t.Context(), planner.Config{Metadata: node.Metadata, Packs: node.Packs})
+	require.NoError(t, err)
+	defer service.Close()
+
+	// A plan is recorded during each listing of all records.
+	seed := 10
+	listPinnedPlans := func(context.Context) ([]object.Digest, error) {
+		seed++
+		keptParts = append(keptParts, f.createPlan(f.pushImage(f.newImage(seed)))[1:]...)
+		return nil, nil
+	}
+	require.NoError(t, planner.ArtifactRoots{Planner: service, ListPinnedPlans: listPinnedPlans}.ExpireRoots(t.Context()))
+
+	roots, err := node.Collector.ListProviderRoots(t.Context())
+	require.NoError(t, err)
+	require.Subset(t, roots.CachedObjects, keptParts)
+	require.NotContains(t, roots.CachedObjects, deletedParts[len(deletedParts)-1])
+}

@@ -23,6 +23,7 @@ const (
 	describeTimeout = 5 * time.Second
 	// maxDescribedMoveCount is the number of latest moves that a listing describes if no record does.
 	maxDescribedMoveCount = 3
+	movePageSize          = 1000
 	maxRevisionLength     = 128
 )
 
@@ -36,9 +37,26 @@ func (m tagMove) getKey() string {
 	return m.repository + "@" + m.version.Hex() + "/" + m.previous.Hex()
 }
 
-// getMoveTable returns the descriptions of moves, which outlive their versions and plans.
+// getMoveTable returns the descriptions of moves, which outlive their versions and plans until the metadata is full.
 func (s *Service) getMoveTable() *kv.Table[protocol.MoveDescription] {
 	return kv.NewTable[protocol.MoveDescription](s.config.Metadata.KV, "tag-moves")
+}
+
+// expireMoves deletes the descriptions of the moves to deleted versions, if the metadata is at its quota.
+func (s *Service) expireMoves(ctx context.Context) error {
+	store := s.config.Metadata
+	if !store.KV.IsFull() {
+		return nil
+	}
+	isStored, err := store.Versions.ListStoredKeys(ctx)
+	if err != nil {
+		return err
+	}
+	return kv.DeleteMatching(ctx, s.getMoveTable(), movePageSize, func(record kv.Record[protocol.MoveDescription]) bool {
+		repository, versions, _ := strings.Cut(record.Key, "@")
+		version, _, _ := strings.Cut(versions, "/")
+		return !isStored[repository+"@sha256:"+version]
+	})
 }
 
 // listMoves returns, for each of events, the move that it makes, or the zero move. The base of a move is the tag's

@@ -21,7 +21,7 @@ const (
 	planLifetime = 7 * 24 * time.Hour
 	// shortagePlanLifetime applies while updates stall for lack of space. A site pins its plan within that time.
 	shortagePlanLifetime = 2 * time.Minute
-	// maxExpiryAttempts limits the retries of bundle expiry while plans are being created.
+	// maxExpiryAttempts limits the consecutive conflicts of bundle expiry while plans are being created.
 	maxExpiryAttempts = 5
 	// maxCachedArtifactCount limits the records of unpinned plans and their bundles that a collection leaves, to about 10 MB.
 	maxCachedArtifactCount = 50_000
@@ -89,13 +89,9 @@ func (r ArtifactRoots) buildRoots(ctx context.Context, records []kv.Record[artif
 // ExpireRoots implements gc.RootProvider. A plan expires if no lease pins it and it is older than planLifetime
 // or its version was deleted, or newer plans need maxCachedArtifactCount records. A bundle expires with the last plan that contains it.
 func (r ArtifactRoots) ExpireRoots(ctx context.Context) error {
-	for _, expire := range []func(context.Context) error{r.expireLostArtifacts, r.expirePlans, r.Planner.attempts.expireAttempts} {
+	steps := []func(context.Context) error{r.expireLostArtifacts, r.expirePlans, r.Planner.attempts.expireAttempts, r.expireBundles, r.Planner.expireMoves}
+	for _, expire := range steps {
 		if err := expire(ctx); err != nil {
-			return err
-		}
-	}
-	for range maxExpiryAttempts {
-		if err := r.expireBundles(ctx); !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 	}
@@ -191,7 +187,8 @@ func (r ArtifactRoots) selectExpiredPlans(ctx context.Context, records []kv.Reco
 	return expired, nil
 }
 
-// expireBundles fails with metadata.ErrConflict if a plan, which may contain any bundle, is recorded meanwhile.
+// expireBundles deletes only while no plan is recorded, because that may contain any bundle. After a conflict it examines only the new
+// plans, so that the next attempt is short. It gives up after maxExpiryAttempts without a deletion.
 func (r ArtifactRoots) expireBundles(ctx context.Context) error {
 	latestPlanTable := r.Planner.getLatestPlanTable()
 	latestPlan, err := latestPlanTable.Get(ctx, latestPlanKey)
@@ -206,7 +203,40 @@ func (r ArtifactRoots) expireBundles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.Planner.deleteRecords(ctx, unused, latestPlanTable.IfUnchanged(latestPlan))
+
+	for failureCount := 0; len(unused) > 0 && failureCount < maxExpiryAttempts; failureCount++ {
+		deleted, err := gc.DeleteUnchanged(ctx, r.Planner.config.Metadata, r.Planner.artifactTable, unused, latestPlanTable.IfUnchanged(latestPlan))
+		if !errors.Is(err, kv.ErrConflict) {
+			return err
+		}
+		if len(deleted) > 0 {
+			failureCount = 0
+		}
+		examinedRevision := latestPlan.Revision
+		if latestPlan, err = latestPlanTable.Get(ctx, latestPlanKey); err != nil {
+			return err
+		}
+		if unused, err = r.reviewUnusedBundles(ctx, unused, examinedRevision); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reviewUnusedBundles returns those of unused whose records are unchanged, and that no plan contains that was recorded after examinedRevision.
+func (r ArtifactRoots) reviewUnusedBundles(ctx context.Context, unused []kv.Record[artifact], examinedRevision int64) ([]kv.Record[artifact], error) {
+	mirror := r.Planner.recordedPlans.artifacts
+	if err := mirror.Sync(ctx); err != nil {
+		return nil, err
+	}
+	unused = slices.DeleteFunc(unused, func(record kv.Record[artifact]) bool { return mirror.Get(record.Key).Revision != record.Revision })
+	var newPlanIDs []object.Digest
+	for _, record := range mirror.ListUnordered() {
+		if record.Revision > examinedRevision && !record.Value.Plan.IsZero() {
+			newPlanIDs = append(newPlanIDs, record.Value.Plan)
+		}
+	}
+	return r.selectUnusedBundles(ctx, unused, newPlanIDs)
 }
 
 func (r ArtifactRoots) selectUnusedBundles(ctx context.Context, records []kv.Record[artifact], pinnedIDs []object.Digest) ([]kv.Record[artifact], error) {
