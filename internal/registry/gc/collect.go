@@ -94,6 +94,8 @@ func (c *collection) expireRoots(ctx context.Context) error {
 	if err := c.applyRetention(ctx); err != nil || c.request.IsDryRun {
 		return err
 	}
+	ctx, endBarrier := c.metadata.KV.WithBarrier(ctx)
+	defer endBarrier()
 	for _, provider := range c.providers {
 		if err := provider.ExpireRoots(ctx); err != nil {
 			return err

@@ -101,15 +101,17 @@ func (m *marker) markAllRoots(ctx context.Context) error {
 // begun to use since were committed versions, so it marks those, and the versions that have been deleted by hand meanwhile.
 func (m *marker) markNewRoots(ctx context.Context) error {
 	return retryAfterDataLoss(func() error {
-		versions, err := m.service.listVersionDigests(ctx)
+		listContext, endBarrier := m.service.metadata.KV.WithBarrier(ctx)
+		defer endBarrier()
+		versions, err := m.service.listVersionDigests(listContext)
 		if err != nil {
 			return err
 		}
 		if err := m.markVersions(ctx, versions); err != nil {
 			return err
 		}
-		roots, rootsErr := m.service.listContentRoots(ctx)
-		deletions, _, deletionsErr := m.service.metadata.Versions.DeletedVersions().List(ctx, "")
+		roots, rootsErr := m.service.listContentRoots(listContext)
+		deletions, _, deletionsErr := m.service.metadata.Versions.DeletedVersions().List(listContext, "")
 		if err := errors.Join(rootsErr, deletionsErr); err != nil {
 			return err
 		}
@@ -165,6 +167,8 @@ func (m *marker) markVersions(ctx context.Context, versions []object.Digest) err
 }
 
 func (m *marker) listProviderRoots(ctx context.Context, keptVersions []versionRecord) (Roots, error) {
+	ctx, endBarrier := m.service.metadata.KV.WithBarrier(ctx)
+	defer endBarrier()
 	if isDryRun := m.isExcluded != nil; isDryRun {
 		return m.service.estimateProviderRoots(ctx, keptVersions)
 	}

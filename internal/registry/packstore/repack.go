@@ -73,7 +73,9 @@ func (s *Store) RepackObjects(ctx context.Context, digests []object.Digest) (Rep
 	}
 	r := s.newRepacker()
 	defer r.holder.Close()
-	confirmation, err := s.confirmObjects(ctx, digests, confirmationMethod{locate: r.locateObjects, readsContent: true})
+	confirmContext, endBarrier := s.metadata.KV.WithBarrier(ctx)
+	confirmation, err := s.confirmObjects(confirmContext, digests, confirmationMethod{locate: r.locateObjects, readsContent: true})
+	endBarrier()
 	if err != nil {
 		return RepackResult{}, err
 	}
