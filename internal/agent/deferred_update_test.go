@@ -95,3 +95,24 @@ func TestUrgentRollbackAtAnotherSiteExemptsNoLaterRollback(t *testing.T) {
 	robot.waitForDeferral(first, "outside the activation window")
 	require.Equal(t, second, robot.getActiveDigest())
 }
+
+func TestArchiveWaitsForAPolicyThatTheSiteHasNotReceived(t *testing.T) {
+	s := startSite(t)
+	first := s.pushImage(followedTag, fileSizes{"first": 100})
+	robots := s.startAgents(2)
+	for _, robot := range robots {
+		require.Empty(t, robot.waitForActivationResult(first))
+	}
+	robots[1].stopAgent(syscall.SIGTERM)
+	robots[0].restartWithoutUplink()
+	robots[1].restartWithoutUplink(robots[0])
+
+	s.closeWindow()
+	second := s.pushImage(followedTag, fileSizes{"second": 100})
+	directory, _ := s.saveArchive()
+	s.runAdmin("archive", "load", directory, "--data-dir", robots[0].directory)
+	for _, robot := range robots {
+		robot.waitForDeferral(second, "latest activation policy")
+		require.Equal(t, first, robot.getActiveDigest())
+	}
+}

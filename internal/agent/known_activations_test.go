@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/wisp-registry/wisp/internal/base/testenv"
 )
 
@@ -20,18 +18,4 @@ func TestKnownIssueReturnToAnAgentOfRelease3ActivatesOutsideTheWindow(t *testing
 		isActivated = robot.getActiveDigest() != first
 	}
 	testenv.ExpectFailure(t, !isActivated, "the update is active outside the window")
-}
-
-func TestKnownIssueArchiveActivatesOutsideAWindowThatTheSiteHasNotReceived(t *testing.T) {
-	s := startSite(t)
-	first, robot := s.pushImage(followedTag, fileSizes{"first": 100}), s.newRobot().startAgent("--follow", followedTag)
-	require.Empty(t, robot.waitForActivationResult(first))
-	robot.restartWithoutUplink()
-
-	s.closeWindow()
-	s.pushImage(followedTag, fileSizes{"second": 100})
-	directory, _ := s.saveArchive()
-	s.runAdmin("archive", "load", directory, "--data-dir", robot.directory)
-	s.waitUntil("the robot has decided", func() bool { return robot.getActiveDigest() != first || robot.getStatus().Images[0].IsDeferred })
-	testenv.ExpectFailure(t, robot.getActiveDigest() == first, "the update is active outside the window")
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -12,6 +13,9 @@ var (
 	ChangeActivationPolicy = NewRoute[ActivationChange, SiteActivation]("activation/change", ScopeAdmin).WithRequestIDHeader()
 	// ListActivationPolicies returns the sites that have a restrictive policy, in name order.
 	ListActivationPolicies = NewRoute[Empty, []SiteActivation]("activation/list", ScopeAdmin)
+	// GetPolicyRevisions supplies an archive, which may be loaded at a site that has not received its policy. A site token gets only
+	// the entry of its site.
+	GetPolicyRevisions = NewRoute[Empty, PolicyRevisions]("activation/revisions", ScopePull)
 	// RequestPermit takes the token of any robot of the site, usually that of the leader. Repeating a request is harmless.
 	RequestPermit = NewRoute[PermitRequest, PermitResponse]("activation/permit", ScopeSite).WithRequestLimit(1 << 10)
 )
@@ -40,6 +44,15 @@ func (ActivationPolicy) SignatureDomain() string { return "wisp.activation-polic
 
 // IsRestrictive reports whether p can delay a restart.
 func (p ActivationPolicy) IsRestrictive() bool { return len(p.Windows) > 0 || p.MaxConcurrent > 0 }
+
+// PolicyRevisions has the Revision of each restrictive policy, by the HashSiteName of its site.
+type PolicyRevisions map[uint64]uint64
+
+// HashSiteName keeps PolicyRevisions from listing the names of sites.
+func HashSiteName(site string) uint64 {
+	digest := object.ComputeDigest([]byte(site))
+	return binary.BigEndian.Uint64(digest[:])
+}
 
 // NewRelease3Refusal is the answer to an agent of release 3 at a site with a restrictive policy, which it would ignore.
 func NewRelease3Refusal(site string) error {

@@ -16,6 +16,7 @@ import (
 // LoadArchive makes the image of an archive ready, with bases from this robot or its peers. The site learns of
 // the tag record only afterwards, so that it downloads nothing.
 func (u *Updater) LoadArchive(ctx context.Context, source *archive.Archive) (status protocol.ImageStatus, err error) {
+	source.Resolution.PolicyRevision = source.PolicyRevisions[protocol.HashSiteName(u.config.Site)]
 	release, err := coordinator.VerifyResolution(source.Reference, source.Resolution, u.config.Trust)
 	if err != nil {
 		return status, err

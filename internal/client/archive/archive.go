@@ -23,24 +23,26 @@ const (
 )
 
 type index struct {
-	FormatVersion int                                    `cbor:"1,keyasint"`
-	Reference     protocol.Reference                     `cbor:"2,keyasint"`
-	Resolution    protocol.Resolution                    `cbor:"3,keyasint"`
-	Plan          protocol.Signed[protocol.Plan]         `cbor:"4,keyasint"`
-	Descriptors   []protocol.Signed[protocol.Descriptor] `cbor:"5,keyasint"`
-	TrustChain    protocol.TrustChain                    `cbor:"6,keyasint,omitempty"`
-	RevokedNodes  protocol.Signed[protocol.RevokedNodes] `cbor:"7,keyasint,omitzero"`
+	FormatVersion   int                                    `cbor:"1,keyasint"`
+	Reference       protocol.Reference                     `cbor:"2,keyasint"`
+	Resolution      protocol.Resolution                    `cbor:"3,keyasint"`
+	Plan            protocol.Signed[protocol.Plan]         `cbor:"4,keyasint"`
+	Descriptors     []protocol.Signed[protocol.Descriptor] `cbor:"5,keyasint"`
+	TrustChain      protocol.TrustChain                    `cbor:"6,keyasint,omitempty"`
+	RevokedNodes    protocol.Signed[protocol.RevokedNodes] `cbor:"7,keyasint,omitzero"`
+	PolicyRevisions protocol.PolicyRevisions               `cbor:"8,keyasint,omitempty"`
 }
 
 // Archive is an archive whose plan and descriptors are verified.
 type Archive struct {
 	Reference protocol.Reference
-	// Resolution and TrustUpdate are not verified.
-	Resolution  protocol.Resolution
-	TrustUpdate protocol.TrustUpdate
-	directory   string
-	plan        protocol.Plan
-	parts       []object.Info
+	// Resolution, TrustUpdate and PolicyRevisions are not verified.
+	Resolution      protocol.Resolution
+	TrustUpdate     protocol.TrustUpdate
+	PolicyRevisions protocol.PolicyRevisions
+	directory       string
+	plan            protocol.Plan
+	parts           []object.Info
 }
 
 // Open reads the index of the archive in directory. It verifies it with trust, after the valid rotations that the index lists.
@@ -55,7 +57,7 @@ func Open(directory string, trust protocol.Trust) (*Archive, error) {
 	if err := wire.CheckFormatVersion(formatVersion, stored.FormatVersion, err); err != nil {
 		return nil, fmt.Errorf("read %s: %w", file.Name(), err)
 	}
-	opened := &Archive{Reference: stored.Reference, Resolution: stored.Resolution, directory: directory}
+	opened := &Archive{Reference: stored.Reference, Resolution: stored.Resolution, PolicyRevisions: stored.PolicyRevisions, directory: directory}
 	opened.TrustUpdate = protocol.TrustUpdate{Chain: stored.TrustChain, RevokedNodes: stored.RevokedNodes}
 	if err := opened.verifyIndex(stored, trust.ApplyChain(stored.TrustChain)); err != nil {
 		return nil, fmt.Errorf("read %s: %w", file.Name(), err)

@@ -78,6 +78,10 @@ func (s Saver) Save(ctx context.Context, reference protocol.Reference, directory
 	if err != nil && !errors.Is(err, protocol.ErrUnknownRoute) {
 		return result, err
 	}
+	stored.PolicyRevisions, err = client.Call(ctx, s.Registry, protocol.GetPolicyRevisions, protocol.Empty{})
+	if err != nil && !errors.Is(err, protocol.ErrUnknownRoute) { // Nodes of releases 3 and 4 lack the route.
+		return result, err
+	}
 	// The chain is read last, so that it has the key of every signature.
 	if stored.TrustChain, err = client.Call(ctx, s.Registry, protocol.GetTrustChain, protocol.Empty{}); err != nil {
 		return result, err

@@ -31,7 +31,7 @@ import (
 var routesWithoutDigest = []string{
 	"ping", "node/readiness", "identity/renew", "enroll", "session", "lease/check", "standby", "standby/heartbeats", "channel", "trust", "trust/chain", "trust/return", "tags/return-withdrawals",
 	"login/begin", "login/exchange", "login/renew", "login/cache-secret", "tokens/classify",
-	"activation/permit", "trust/revoked-nodes", "tags/list", "images/list", "fleet/status", "uplink/usage", "events", "jobs/poll", "push/site-data",
+	"activation/permit", "activation/revisions", "trust/revoked-nodes", "tags/list", "images/list", "fleet/status", "uplink/usage", "events", "jobs/poll", "push/site-data",
 }
 
 // TestLimitedTokenCannotTellHiddenContentFromAbsentContent sends the same requests, which name content of other/app by

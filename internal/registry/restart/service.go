@@ -48,6 +48,7 @@ func NewService(store *metadata.Store, fleet Fleet, signer protocol.Signer) *Ser
 func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.ChangeActivationPolicy, s.changePolicy)
 	access.Register(router, protocol.ListActivationPolicies, s.listPolicies)
+	access.Register(router, protocol.GetPolicyRevisions, s.getPolicyRevisions)
 	access.Register(router, protocol.RequestPermit, s.IssuePermit)
 }
 

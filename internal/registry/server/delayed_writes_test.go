@@ -27,7 +27,7 @@ var routesWithoutRequestID = []string{
 	"ping", "node/readiness", "resolve", "tags/withdrawals", "trust", "trust/chain", "trust/revoked-nodes", "tags/list", "tags/history", "tags/describe", "images/list", "diff", "tokens/list", "audit",
 	"cluster/status", "cluster/check-metadata", "fsck", "retention/list", "fleet/status", "rollout/status", "rollout/check-soak", "backup/metadata", "backup/objects",
 	"backup/confirm", "backup/pin", "plan", "plan/compare", "plan/get", "descriptor", "page", "manifest-diff", "segments", "channel", "lease/check", "standby", "standby/heartbeats", "push/missing",
-	"robots/related", "uplink/usage", "events", "images/files", "fleet/find", "fleet/find/start", "webhooks/list", "activation/list",
+	"robots/related", "uplink/usage", "events", "images/files", "fleet/find", "fleet/find/start", "webhooks/list", "activation/list", "activation/revisions",
 	"jobs/poll", "backup/pack", "diff/start", "fsck/start",
 	"oidc/list", "login/begin", "login/cache-secret", "tokens/classify",
 	// They store content that nothing references.
