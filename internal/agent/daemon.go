@@ -27,10 +27,9 @@ import (
 )
 
 const (
-	// maxEnrollmentInterval applies while the registry is unreachable, and maxRefusedEnrollmentInterval while each attempt costs a
-	// TLS handshake.
-	maxEnrollmentInterval, maxRefusedEnrollmentInterval = 10 * time.Second, 15 * time.Minute
-	tokenPollInterval                                   = time.Second
+	// maxEnrollmentInterval applies while the registry is unreachable. A refused attempt costs a TLS handshake.
+	maxEnrollmentInterval = 10 * time.Second
+	tokenPollInterval     = time.Second
 	// memoryReleaseDelay lets the collection that follows an update start first.
 	memoryReleaseDelay = 5 * time.Second
 )
@@ -197,7 +196,7 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 // waitForEnrollment does not return a refusal: a service manager would restart the agent at a constant interval.
 func (d *daemon) waitForEnrollment(ctx context.Context, config Config) (*identity, error) {
 	delays, refusalDelays := backoff.NewExponentialBackOff(), backoff.NewExponentialBackOff()
-	delays.MaxInterval, refusalDelays.MaxInterval = maxEnrollmentInterval, maxRefusedEnrollmentInterval
+	delays.MaxInterval = maxEnrollmentInterval
 	for {
 		enrolled, err := establishIdentity(ctx, config)
 		if err == nil || (config.TokenError != nil && !isRegistryUnavailable(err)) {
@@ -206,7 +205,8 @@ func (d *daemon) waitForEnrollment(ctx context.Context, config Config) (*identit
 		config.Logger.Warn("enrollment failed and will be retried", "error", err)
 		failure, delay := fmt.Errorf("enroll with a site token: %w", err), delays.NextBackOff()
 		if client.IsUntrusted(err) || !isRegistryUnavailable(err) {
-			delay = refusalDelays.NextBackOff()
+			refusalDelays.MaxInterval = coordinator.GetMaxRefusalDelay(err)
+			delay = min(refusalDelays.NextBackOff(), refusalDelays.MaxInterval)
 			d.enrollmentRefusal.Store(&failure)
 		}
 		d.reportEnrollmentFailure(failure)

@@ -1,26 +1,33 @@
 package agent_test
 
 import (
-	"bytes"
 	"os"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
-	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-func TestKnownIssueRefusedAgentRestartsWithoutBackoff(t *testing.T) {
+func TestKnownIssueLoneAgentOfRelease3GetsNoUpdateAtASiteWithAPolicy(t *testing.T) {
 	s := startSite(t)
-	robot := s.newRobot()
-	robot.token = s.createToken("--scope", "site", "--site", "refused")
-	s.runAdmin("token", "revoke", protocol.ComputeTokenID(protocol.HashToken(robot.token)))
-	_, err := robot.runCommand("agent", "--follow", followedTag)
-	require.ErrorContains(t, err, "token")
-	unit, err := os.ReadFile("../../packaging/root/lib/systemd/system/wisp-agent.service")
+	current := s.executable
+	binary, err := os.ReadFile(current)
 	require.NoError(t, err)
+	s.runAdmin("activation", "set", "depot", "--max-concurrent", "1")
+	robot := s.newRobot()
+	robot.pushAgent(binary)
 
-	hasBackoff := bytes.Contains(unit, []byte("RestartSteps=")) || bytes.Contains(unit, []byte("RestartPreventExitStatus="))
-	testenv.ExpectFailure(t, hasBackoff, "the agent exits, and its unit restarts it at a constant interval")
+	s.executable = testenv.BuildRelease3(t)
+	robot.startAgent("--self-update", agentTag)
+	t.Cleanup(func() { robot.stopAgent(syscall.SIGTERM) })
+	s.executable = current
+	var isRefused bool
+	s.waitUntil("the agent is refused or updated", func() bool {
+		isRefused = strings.Contains(robot.getStatus().StallReason, "has an activation policy")
+		return isRefused || robot.isRunningBinary(binary)
+	})
+	testenv.ExpectFailure(t, !isRefused, "the registry refuses the lease")
 }

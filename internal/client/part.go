@@ -50,7 +50,12 @@ func (c *Client) readSegments(ctx context.Context, download *segmentDownload) er
 	request := func(selected *connection) error {
 		return selected.segments.readCredit(ctx, download, download.buildFrame())
 	}
-	return c.retryCall(ctx, func(primary *connection) error {
+	return c.retryCall(ctx, func(primary *connection) (err error) {
+		defer func() {
+			if protocol.HasCode(err, protocol.CodeOverloaded) {
+				c.stalls.answerCount.Add(1)
+			}
+		}()
 		if stripes := c.openStripes(primary); stripes != nil {
 			return stripes.runRequest(ctx, int64(download.endIndex-download.index)*protocol.SegmentSize, request)
 		}

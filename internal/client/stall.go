@@ -25,8 +25,8 @@ const (
 type stallDetector struct {
 	// initialTimeout is stallTimeout, except in tests.
 	initialTimeout time.Duration
-	// segmentCount segments have arrived, and their callers are still processing receivingCount of them.
-	segmentCount, receivingCount atomic.Int64
+	// answerCount counts the processed segments, and the answers that ask the client to wait. receivingCount segments are being processed.
+	answerCount, receivingCount atomic.Int64
 	// stallCount is the number of stalls since the latest segment.
 	stallCount atomic.Int64
 }
@@ -36,26 +36,26 @@ func (d *stallDetector) beginSegment() (endSegment func()) {
 	d.stallCount.Store(0)
 	d.receivingCount.Add(1)
 	return func() {
-		d.segmentCount.Add(1)
+		d.answerCount.Add(1)
 		d.receivingCount.Add(-1)
 	}
 }
 
 // downloadProgress has the counters of a Client at one time.
 type downloadProgress struct {
-	connection                               *connection
-	segmentCount, streamBytes, datagramBytes int64
+	connection                              *connection
+	answerCount, streamBytes, datagramBytes int64
 	// isExcused means that the download waits for its caller, or for its turn at an overloaded node.
 	isExcused bool
 }
 
 func (p downloadProgress) isAheadOf(previous downloadProgress) bool {
-	return p.isExcused || p.connection != previous.connection || p.segmentCount != previous.segmentCount ||
+	return p.isExcused || p.connection != previous.connection || p.answerCount != previous.answerCount ||
 		p.datagramBytes != previous.datagramBytes || p.streamBytes >= previous.streamBytes+minProgressBytes
 }
 
 func (c *Client) measureProgress() downloadProgress {
-	progress := downloadProgress{connection: c.getCurrentConnection(), segmentCount: c.stalls.segmentCount.Load(), isExcused: c.stalls.receivingCount.Load() > 0}
+	progress := downloadProgress{connection: c.getCurrentConnection(), answerCount: c.stalls.answerCount.Load(), isExcused: c.stalls.receivingCount.Load() > 0}
 	if progress.connection == nil || !progress.connection.isOpen() {
 		progress.isExcused = true // The call's own retries have a timeout.
 	} else if info, err := transport.ReadTCPInfo(progress.connection.socket); err == nil {

@@ -51,3 +51,17 @@ func TestSlowReceiverIsNoStallOfTheNode(t *testing.T) {
 	endSegment()
 	<-ctx.Done()
 }
+
+func TestDownloadThatIsAskedToWaitKeepsItsNode(t *testing.T) {
+	t.Parallel()
+	bed := newChannelTestbed(t, 1, false)
+	bed.client.stalls.initialTimeout = 4 * time.Second
+	endTime := time.Now().Add(5 * time.Second)
+	bed.beforeLoad = func() error {
+		if time.Now().Before(endTime) {
+			return &protocol.Error{Code: protocol.CodeOverloaded, Message: "the uplink is paused", RetryAfter: time.Millisecond}
+		}
+		return nil
+	}
+	bed.requireDownload(t, func(int) {})
+}

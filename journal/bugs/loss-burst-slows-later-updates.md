@@ -13,5 +13,6 @@ The rate is measured over the longest range without a pause, and a reduction tha
 With two failed reductions as the condition, bursts of 2 to 3 s still slowed later updates up to fivefold; one costs nothing on the simulated policers.
 
 **Cost.** Up to 1.6% more bytes in one of 16 simulated policers, where the slowest update takes 1.07 times its transmission time instead of 2.08.
+Behind a bucket of 2 MB, the worst of 20 first downloads costs 1.17 times its bytes instead of 1.13; the median is unchanged.
 
 **Test.** `TestLossBurstDoesNotSlowLaterUpdates`, `TestPauseDuringALossTestDoesNotLowerTheRateBehindAPolicer`.

@@ -32,8 +32,14 @@ type TrustStore interface {
 // Copies of one identity would take the lease from each other without end, so each waits longer after every grant.
 const minDuplicateDelay, maxDuplicateDelay = 10 * time.Second, 15 * time.Minute
 
-// maxRefusalDelay is the longest interval between the lease requests of a robot that the registry refuses, or that distrusts it.
-const maxRefusalDelay = 10 * time.Minute
+// GetMaxRefusalDelay returns the longest interval between the attempts of a robot that the registry refuses, or that distrusts its
+// certificate. Only a revocation or an expiry lasts: a restore or a captive portal causes the other failures, and may end at any time.
+func GetMaxRefusalDelay(refusal error) time.Duration {
+	if IsRefusal(refusal) && (strings.Contains(refusal.Error(), "is revoked") || strings.Contains(refusal.Error(), "expired")) {
+		return 15 * time.Minute
+	}
+	return 45 * time.Second
+}
 
 // requestHistory describes the earlier lease requests of this process.
 type requestHistory struct {
@@ -71,7 +77,7 @@ func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseReq
 	if request.IsDuplicate && time.Since(c.requests.grantTime) < c.requests.duplicateDelay {
 		return nil, errors.New(snapshot.View[0].Agent.DescribeDuplicate())
 	}
-	if c.requests.refusals.GetRemainingDelay(maxRefusalDelay) > 0 {
+	if c.requests.refusals.GetRemainingDelay(GetMaxRefusalDelay(c.requests.refusal)) > 0 {
 		return nil, c.requests.refusal
 	}
 	if c.requests.wasRefused {

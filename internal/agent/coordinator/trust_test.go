@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"log/slog"
@@ -139,4 +140,14 @@ func TestRegistryCheckAppliesTheRevocationsInItsAnswer(t *testing.T) {
 	c := &Coordinator{config: Config{Registry: registry, TrustStore: &memoryTrustStore{}}}
 	require.NoError(t, c.CheckRegistry(t.Context()))
 	require.Equal(t, expected, c.config.TrustStore.GetUpdate())
+}
+
+func TestOnlyARevocationOrAnExpiryDelaysARobotForMinutes(t *testing.T) {
+	for refusal, isLasting := range map[error]bool{
+		protocol.ErrUnknownToken: false,
+		&tls.CertificateVerificationError{Err: errors.New("the certificate has expired")}:          false,
+		protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: token 1 is revoked"): true,
+	} {
+		require.Equal(t, isLasting, GetMaxRefusalDelay(refusal) > time.Minute, refusal)
+	}
 }
