@@ -67,7 +67,7 @@ func TestNoPlanIsComputedAfterTheTagMoves(t *testing.T) {
 	}
 }
 
-func TestKnownIssuePlanOfALimitedSiteWithEarlierImagesIsNotPrecomputed(t *testing.T) {
+func TestPlanOfALimitedSiteWithEarlierImagesIsPrecomputed(t *testing.T) {
 	s := startSite(t)
 	s.runAdmin("uplink", "set", "depot", "--mbps", "100")
 	robot := s.startAgents(1)[0]
@@ -75,12 +75,16 @@ func TestKnownIssuePlanOfALimitedSiteWithEarlierImagesIsNotPrecomputed(t *testin
 		s.waitForVersion(s.pushImage(followedTag, fileSizes{name: 20_000}), robot)
 	}
 	version := s.pushImage("app:staged", fileSizes{"first": 20_000, "second": 20_000, "third": 100})
-	s.runAdmin("diff", followedTag, "app:staged") // This waits for the plan from the previous version alone, which is precomputed second.
+	tagCount := 0
+	s.waitUntil("the plan with both images is precomputed", func() bool {
+		tagCount++ // The offer follows the update by up to a second, and only a tag move starts another precomputation.
+		s.runAdmin("tag", "set", "app@"+version.String(), fmt.Sprint("app:staged-", tagCount))
+		return s.countComputedPlans("base_count=2 is_precomputed=true") > 0
+	})
 
 	s.moveTag(version)
 	s.waitForVersion(version, robot)
-	require.Positive(t, s.countComputedPlans("base_count=2"))
-	testenv.ExpectFailure(t, s.countComputedPlans("base_count=2 is_precomputed=true") > 0, "the plan with both images was computed at the site's request")
+	require.Zero(t, s.countComputedPlans("base_count=2 is_precomputed=false"))
 }
 
 func TestKnownIssueImageThatASiteMayNoLongerReadDefeatsPrecomputation(t *testing.T) {

@@ -225,6 +225,11 @@ type PlanOffer struct {
 	Codecs  []uint8         `cbor:"3,keyasint,omitempty"`
 	// InlineBytes is a credit for the parts of all those plans together.
 	InlineBytes int64 `cbor:"4,keyasint,omitempty"`
+	// PredictedTargets get no unasked plan, but the registry precomputes theirs too. Releases 3 and 4 ignore them.
+	PredictedTargets []OfferedTarget `cbor:"5,keyasint,omitempty"`
+	// FollowerCounts has, for each of Targets, about how many robots follow its tag. A record that gives as many robots their own
+	// versions comes without a plan. Releases 3 and 4 omit and ignore it.
+	FollowerCounts []int `cbor:"6,keyasint,omitempty"`
 }
 
 // OfferedTarget is a tag that robots of one platform follow. It yields one plan.

@@ -14,7 +14,7 @@ The size of the inputs also shows a successor that keeps few files of every bund
 **Still open.** A plan that is used lists its inputs. An index set over the source's outputs cannot replace that list: a recipe omits its files' digests, so a robot could decode the
 new recipe only after the last input, and the plan's own bundles would wait for that.
 
-A small update of another tag also still waits for the bundles that hold its shared files. Sending those files at once was not built: the large plan keeps
+A small update of another tag also still waits for the bundles that hold its shared files, unless those have at most 64 KiB, which two updates may have in common. Sending more at once was not built: the large plan keeps
 requesting them until it is replaced, which costs its recipe and a new encoding for one site, so two updates would have more in common than Single transfer allows.
 
 **Test.** `TestEstimateReplacesOnlyAPlanWithManyInputs`, `TestEstimatedSuccessorGetsAPlanOnlyOnceItIsRequested`, `TestSuccessorThatKeepsFewFilesOfEveryBundleIsAccepted`.

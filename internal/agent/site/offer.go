@@ -26,7 +26,7 @@ type offering struct {
 // updateOffer changes the offer when that is due.
 func (l *leader) updateOffer() {
 	offer := l.buildOffer()
-	if reflect.DeepEqual(offer, l.offer) {
+	if isOfferCurrent(l.offer, offer) {
 		return
 	}
 
@@ -41,15 +41,17 @@ func (l *leader) updateOffer() {
 }
 
 func (l *leader) buildOffer() (offer protocol.PlanOffer) {
-	if l.hasAbsentHolders() || !l.allowsInlineBytes() {
+	if l.hasAbsentHolders() {
 		return offer
 	}
 
+	followerCounts := map[protocol.Reference]int{}
 	for index := range l.view {
 		for _, tag := range l.view[index].FollowedTags {
 			if target := (protocol.OfferedTarget{Reference: tag, Platform: l.view[index].Agent.Platform}); !slices.Contains(offer.Targets, target) {
 				offer.Targets = append(offer.Targets, target)
 			}
+			followerCounts[tag]++
 		}
 	}
 	bases, isExhaustive := l.view.ListBases("")
@@ -58,11 +60,26 @@ func (l *leader) buildOffer() (offer protocol.PlanOffer) {
 	}
 
 	slices.SortFunc(bases, object.Digest.Compare)
-	offer.Bases, offer.Codecs, offer.InlineBytes = bases, l.view.ListCommonCodecs(), protocol.MaxInlineBytes
+	if offer.Bases, offer.Codecs = bases, l.view.ListCommonCodecs(); !l.allowsInlineBytes() {
+		offer.Targets, offer.PredictedTargets = nil, offer.Targets
+		return offer
+	}
+	for _, target := range offer.Targets {
+		offer.FollowerCounts = append(offer.FollowerCounts, followerCounts[target.Reference])
+	}
+	offer.InlineBytes = protocol.MaxInlineBytes
 	if len(offer.Targets) == 1 && slices.ContainsFunc(l.downloads, func(d *download) bool { return d.isActive && d.isRecorded() }) {
 		offer.InlineBytes = 0 // No other tag can overtake that download, so it gets the whole window.
 	}
 	return offer
+}
+
+// isOfferCurrent reports whether sent equals offer, except for lower FollowerCounts. Those cost at most a round trip at a site with
+// pinned robots, and a message for each robot that returns would cost every idle site.
+func isOfferCurrent(sent, offer protocol.PlanOffer) bool {
+	isSufficient := slices.EqualFunc(sent.FollowerCounts, offer.FollowerCounts, func(sentCount, count int) bool { return sentCount <= count })
+	offer.FollowerCounts = sent.FollowerCounts
+	return isSufficient && reflect.DeepEqual(offer, sent)
 }
 
 // allowsInlineBytes reports whether the uplink policy allows a burst.

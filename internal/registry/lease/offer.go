@@ -25,7 +25,7 @@ var releaseLimiter = batch.NewLimiter(releasesPerCore, maxReleaseDuration)
 type standingOffer struct {
 	mutex sync.Mutex
 	protocol.PlanOffer
-	// allTargets includes the targets that have been taken.
+	// allTargets includes the predicted targets, and those that have been taken.
 	allTargets []protocol.OfferedTarget
 }
 
@@ -45,14 +45,15 @@ func (o *standingOffer) replaceOffer(offer *protocol.PlanOffer) error {
 	if offer == nil {
 		return nil
 	}
-	if len(offer.Targets) > protocol.MaxOfferedTargets || len(offer.Bases) > protocol.MaxPlanBases {
+	allTargets := slices.Concat(offer.Targets, offer.PredictedTargets)
+	if len(allTargets) > protocol.MaxOfferedTargets || len(offer.Bases) > protocol.MaxPlanBases {
 		return protocol.Errorf(protocol.CodeInvalid, "an offer has %d targets and %d bases; the limits are %d and %d",
-			len(offer.Targets), len(offer.Bases), protocol.MaxOfferedTargets, protocol.MaxPlanBases)
+			len(allTargets), len(offer.Bases), protocol.MaxOfferedTargets, protocol.MaxPlanBases)
 	}
 
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.PlanOffer, o.allTargets = *offer, slices.Clone(offer.Targets)
+	o.PlanOffer, o.allTargets = *offer, allTargets
 	return nil
 }
 
@@ -68,7 +69,7 @@ func (o *standingOffer) takeRequests(record protocol.TagRecord, version *manifes
 	defer o.mutex.Unlock()
 
 	o.Targets = slices.DeleteFunc(o.Targets, func(target protocol.OfferedTarget) bool {
-		if target.Reference != record.Reference() {
+		if target.Reference != record.Reference() || o.hasOnlyOverriddenFollowers(target, record) {
 			return false
 		}
 		root, err := version.SelectPlatform(target.Platform)
@@ -83,6 +84,21 @@ func (o *standingOffer) takeRequests(record protocol.TagRecord, version *manifes
 		return true
 	})
 	return requests
+}
+
+// hasOnlyOverriddenFollowers reports whether no robot is expected to install the version of record. The caller holds the mutex.
+func (o *standingOffer) hasOnlyOverriddenFollowers(target protocol.OfferedTarget, record protocol.TagRecord) bool {
+	index := slices.Index(o.allTargets, target)
+	if record.Robots == nil || index >= len(o.FollowerCounts) {
+		return false
+	}
+	overriddenCount := 0
+	for _, override := range *record.Robots {
+		if len(override.Version) > 0 {
+			overriddenCount += len(override.Keys)
+		}
+	}
+	return overriddenCount >= o.FollowerCounts[index]
 }
 
 // takeBytes deducts byteCount from the credit, or reports that too little remains.

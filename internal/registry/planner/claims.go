@@ -19,6 +19,8 @@ import (
 const (
 	// maxSharedBytes is how much a plan may repeat of other plans. Avoiding less would delay a small update.
 	maxSharedBytes = 64 << 10
+	// minAvoidedBytes of another plan's bundles delay an update by more than maxSharedBytes of its own and a round trip.
+	minAvoidedBytes = 512 << 10
 	// minEqualBytes is the size from which equal files are worth decoding another plan.
 	minEqualBytes = 4 << 10
 	// maxSpeculativeBytes, about one bundle, are downloaded to finish a file that may be a base.
@@ -222,7 +224,36 @@ func (s *Service) selectClaimedFiles(ctx context.Context, compared indexedPlan, 
 			selected = append(selected, file)
 		}
 	}
-	return selected, err
+	return omitScatteredFiles(selected, stored, claim), err
+}
+
+// omitScatteredFiles removes the files that wait for scheduled segments of claim, if they have at most maxSharedBytes together and
+// their bundles of stored are far larger.
+func omitScatteredFiles(files []claimedFile, stored *storedPlan, claim protocol.Claim) []claimedFile {
+	isAwaited := func(file claimedFile) bool {
+		return !file.getOwnSource().Segments.Intersection(claim.Scheduled).IsEmpty()
+	}
+	var fileBytes, bundleBytes int64
+	var segments protocol.SegmentSet
+	for _, file := range files {
+		if isAwaited(file) {
+			if fileBytes += file.Length; fileBytes > maxSharedBytes {
+				return files
+			}
+			segments = segments.Union(file.getOwnSource().Segments.Intersection(claim.Scheduled))
+		}
+	}
+	for index, count := range countClaimedSegments(stored, segments) {
+		if count > 0 {
+			for _, item := range stored.Bundles[index].Items {
+				bundleBytes += item.Target.Length
+			}
+		}
+	}
+	if bundleBytes <= minAvoidedBytes {
+		return files
+	}
+	return slices.DeleteFunc(files, isAwaited)
 }
 
 // relatedFiles are the files of one plan that equal or resemble files of a compared plan.

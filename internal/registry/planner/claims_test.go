@@ -347,6 +347,24 @@ func TestEstimateReplacesOnlyAPlanWithManyInputs(t *testing.T) {
 	require.NotEmpty(t, protocol.FindSourceSegments(response.Estimate.Sources, running.ID))
 }
 
+func TestUpdateWaitsForScatteredFilesOnlyIfTheyExceedWhatPlansMayShare(t *testing.T) {
+	f := startFixture(t, 1)
+	const fileCount, fileSize = 200, 10_000
+	files, _, claim := f.startLargeDownload(fileCount, fileSize)
+	for sharedCount, expectedCount := range map[int]int{6: 0, 7: 7} {
+		update := fileContents{"own": testenv.GenerateContent("own", 100_000)}
+		for index := range sharedCount {
+			name := fmt.Sprintf("file%04d", index*fileCount/sharedCount)
+			update[name] = files[name]
+		}
+		request := f.pushContents(update)
+		request.Claims = []protocol.Claim{claim}
+		plan, err := servertest.CallRoute(t, f.registry, protocol.CreatePlan, request).Plan.DecodeUnverified()
+		require.NoError(t, err)
+		require.Len(t, plan.Inputs.Objects, expectedCount)
+	}
+}
+
 // startLargeDownload returns files of fileSize bytes, and the claim of a site that is going to download them.
 func (f fixture) startLargeDownload(fileCount, fileSize int) (fileContents, *receivedPlan, protocol.Claim) {
 	files := fileContents{}

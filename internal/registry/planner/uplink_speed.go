@@ -15,7 +15,7 @@ import (
 const minRestDivisor = 16
 
 // findQuickVariant returns the variant of plain with the quick encoding for each bundle that no claim of request has begun. It
-// returns nil unless every plan that request names is plain or one of its variants.
+// returns nil if request.Current is no variant of plain, or if the claims of other plans yield inputs.
 func (s *Service) findQuickVariant(ctx context.Context, plain *storedPlan, site siteContent, request protocol.PlanRequest) (*planVariant, error) {
 	_, hasCurrentClaim := site.findClaim(request.Current)
 	if !slices.ContainsFunc(plain.Bundles, bundle.Spec.IsDeferred) || (!request.Current.IsZero() && !hasCurrentClaim) {
@@ -23,10 +23,15 @@ func (s *Service) findQuickVariant(ctx context.Context, plain *storedPlan, site 
 	}
 
 	variant, largestCounts := plain.newVariant(choiceQuick), make([]int, len(plain.Bundles))
+	var otherClaims []protocol.Claim
 	for _, claim := range request.Claims {
 		claimed, err := s.loadVisiblePlan(ctx, claim.Plan)
 		if isPlanLost(err) || (err == nil && claimed.getParent().Plan.ID != plain.Plan.ID) {
-			return nil, nil
+			if claim.Plan == request.Current {
+				return nil, nil
+			}
+			otherClaims = append(otherClaims, claim)
+			continue
 		} else if err != nil {
 			return nil, err
 		}
@@ -40,6 +45,9 @@ func (s *Service) findQuickVariant(ctx context.Context, plain *storedPlan, site 
 				variant.Round = claimed.Variant.Round
 			}
 		}
+	}
+	if inputs, err := s.selectInputs(ctx, plain, site, otherClaims); err != nil || len(inputs) > 0 {
+		return nil, err
 	}
 	return &variant, nil
 }

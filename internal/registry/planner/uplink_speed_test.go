@@ -69,6 +69,13 @@ func TestEncodingFollowsTheUplinkSpeedAndKeepsBegunBundles(t *testing.T) {
 	require.Equal(t, protocol.VerdictKeep, reviewPlan(modelled, protocol.UplinkSlow))
 	require.Equal(t, protocol.VerdictReplace, reviewPlan(modelled, protocol.UplinkFast))
 
+	unrelated := f.pushContents(fileContents{"other": testenv.GenerateContent("other", 200_000)})
+	unrelated.Epoch = request.Epoch
+	other, err := servertest.CallRoute(t, robot, protocol.CreatePlan, unrelated).Plan.DecodeUnverified()
+	require.NoError(t, err)
+	request.Claims = append(request.Claims, protocol.Claim{Plan: other.ID, Scheduled: protocol.NewPartSet(1, other.PartCount)})
+	require.Equal(t, protocol.VerdictReplace, reviewPlan(modelled, protocol.UplinkFast), "beside another download")
+
 	request.UplinkSpeed = protocol.UplinkFast
 	quick := createPlan()
 	require.Empty(t, quick.Inputs.Objects, "inputs would become the bases of modelled deltas")
