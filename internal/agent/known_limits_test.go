@@ -61,6 +61,16 @@ func TestKnownIssueFileOfAnotherRepositoryOnAbsentRobotCrossesAgain(t *testing.T
 	robot.expectExpensivePull()
 }
 
+func TestKnownIssueFileWithItsOnlyBaseOnAnAbsentRobotIsSentWhole(t *testing.T) {
+	s := startSite(t)
+	robot, holder := s.newRobot(), s.newRobot()
+	s.pushImage("vision:stable", fileSizes{"library": mebibyte})
+	holder.pullImage("vision:stable")
+
+	s.pushImage(followedTag, fileSizes{"library": mebibyte + 1})
+	robot.expectExpensivePull()
+}
+
 func TestKnownIssueCloneWithoutAnyDistinctHardwareSharesTheEntryOfItsOriginal(t *testing.T) {
 	s := startSite(t)
 	original := s.newRobot()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -85,6 +86,24 @@ func TestPlanOfALimitedSiteWithEarlierImagesIsPrecomputed(t *testing.T) {
 	s.moveTag(version)
 	s.waitForVersion(version, robot)
 	require.Zero(t, s.countComputedPlans("base_count=2 is_precomputed=false"))
+}
+
+func TestKnownIssuePlanOfAnOfflineSiteWithEarlierImagesIsNotPrecomputed(t *testing.T) {
+	s := startSite(t)
+	robot := s.startAgents(1)[0]
+	for _, name := range []string{"first", "second"} {
+		s.waitForVersion(s.pushImage(followedTag, fileSizes{name: 20_000}), robot)
+	}
+	robot.stopAgent(syscall.SIGTERM)
+	s.cluster.Nodes[0].Stop() // The site's session, and with it its offer, has then ended.
+	require.NoError(t, s.cluster.Nodes[0].Start(t.Context()))
+	version := s.pushImage("app:staged", fileSizes{"first": 20_000, "second": 20_000, "third": 100})
+	s.runAdmin("diff", followedTag, "app:staged") // This waits for the plan from the previous version alone, which is precomputed second.
+
+	s.moveTag(version)
+	s.waitForVersion(version, robot.startAgent("--follow", followedTag))
+	require.Positive(t, s.countComputedPlans("base_count=2"))
+	testenv.ExpectFailure(t, s.countComputedPlans("base_count=2 is_precomputed=true") > 0, "the plan with both images was computed at the site's request")
 }
 
 func TestKnownIssueImageThatASiteMayNoLongerReadDefeatsPrecomputation(t *testing.T) {
