@@ -26,6 +26,9 @@ func (s *simulation) continueBaseCopies(r *robot) {
 	if len(r.baseCopies) == 0 {
 		return
 	}
+	if r.machine.IsLeader() { // No bundle may precede the copy, so its duration adds to that of a takeover.
+		s.activityTime = min(s.activityTime+tickDuration, s.now)
+	}
 	if r.baseCopyDuration -= tickDuration; r.baseCopyDuration > 0 {
 		return
 	}
@@ -91,16 +94,26 @@ func TestSimulatedLeaderThatCopiesBasesSlowlyYieldsToAHolderWithAnUplink(t *test
 	}
 }
 
-// The copies are no longer than an idle uplink may last, so the limits of the other schedules apply.
-func TestSimulatedFaultsDuringCopiesOfBasesCostOneWindowEach(t *testing.T) {
-	t.Parallel()
+// runSchedulesWithBaseCopies applies the limits of the other schedules, but does not count a leader's copy as idle time.
+func runSchedulesWithBaseCopies(t *testing.T, maxCopyDuration time.Duration) {
+	t.Helper()
 	runSchedules(t, func(seed uint64) error {
 		s := newRandomSimulation(seed, site.DefaultHolderTimeout)
 		for _, r := range s.robots[:s.random.IntN(len(s.robots))] {
-			r.removeInitialImage(s.drawDuration(maxIdleDuration / 2))
+			r.removeInitialImage(s.drawDuration(maxCopyDuration))
 		}
 		return s.runSchedule()
 	})
+}
+
+func TestSimulatedFaultsDuringCopiesOfBasesCostOneWindowEach(t *testing.T) {
+	t.Parallel()
+	runSchedulesWithBaseCopies(t, maxIdleDuration/2)
+}
+
+func TestSimulatedFaultsDuringYieldsForBasesCostOneWindowEach(t *testing.T) {
+	t.Parallel()
+	runSchedulesWithBaseCopies(t, 2*time.Minute)
 }
 
 // startBaseCopyAtLeader returns the leader "a" after it has begun to open testPlan, whose base only holder has.
