@@ -16,4 +16,7 @@ Encoding every matrix both ways would have tripled the time. On 11 trained pairs
 **Not shown.** The expensive training run could not be reproduced: a new one cost 1,012,920 bytes before the fix. So it is an inference that the correction catches that pair, from its 2.2 times
 larger bundle, and why one orientation cost so much remains unknown.
 
-**Test.** `TestMatrixGetsItsShorterOrientation`, with a matrix whose corner is unchanged (27,372 bytes instead of 3,464 before), and one whose sampled bands are.
+**Second fix.** A sweep over random mixes of low-rank updates, factors and frozen rows compared the result with both orientations. In 12 of 150 matrices it was 1.2 to 25 times the better one.
+All were over twice as wide as tall, which excluded them from the sample. Wide matrices with 32 rows or more are now sampled too, which adds about an eighth to their encoding time. No result of 200 is then an eighth above the better orientation.
+
+**Test.** `TestSelectedOrientationIsNearlyTheBest`, and `TestMatrixGetsItsShorterOrientation`, with a matrix whose corner is unchanged (27,372 bytes instead of 3,464 before), and one whose sampled bands are.

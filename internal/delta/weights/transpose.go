@@ -16,6 +16,8 @@ const (
 	bandCount        = 8
 	// A correction encodes all matrices again, so it must save this fraction of its own.
 	minSavingDivisor = 16
+	// minColumnLength excludes a wide matrix whose columns are too short to pay for their coefficients.
+	minColumnLength = 32
 )
 
 // canTranspose reports whether s is a matrix of whole rows whose columns are valid rows.
@@ -76,7 +78,7 @@ func measureMatrix(current segment, base, target []byte, isTransposed bool) int 
 // selectOrientation encodes a sample of a matrix in both orientations. The shape alone does not decide, because only rows have
 // factors and kernels. It sets isTransposed and expectedSize.
 func (s *segment) selectOrientation(base, target []byte) {
-	if !s.canTranspose() || !s.hasBase || 2*s.countNumbers()/s.rowLength < s.rowLength {
+	if !s.canTranspose() || !s.hasBase || s.countNumbers()/s.rowLength < min(s.rowLength/2, minColumnLength) {
 		return
 	}
 
