@@ -88,15 +88,19 @@ func TestCompressedFileGetsTheVersionWithMostOfItsPlainBytes(t *testing.T) {
 	}
 }
 
-func TestOldBuildsDoNotHideTheBaseInAnotherImage(t *testing.T) {
-	t.Parallel()
-	registry, model := &object.MemoryStore{}, archivetest.GenerateNoise(1, 100_000)
-	var bases []*manifest.Manifest
+// storeOldBuilds returns builds that share one file, and have one file name of their own.
+func storeOldBuilds(t *testing.T, registry *object.MemoryStore) (bases []*manifest.Manifest) {
 	for index := range byte(8) {
 		files := fileContents{"shared": []byte("shared"), fmt.Sprintf("main-%d.js", index): archivetest.GenerateNoise(10+index, 100)}
 		bases = append(bases, files.storeImage(t, registry))
 	}
-	bases = append(bases, fileContents{"tools/model.bin": model}.storeImage(t, registry))
+	return bases
+}
+
+func TestOldBuildsDoNotHideTheBaseInAnotherImage(t *testing.T) {
+	t.Parallel()
+	registry, model := &object.MemoryStore{}, archivetest.GenerateNoise(1, 100_000)
+	bases := append(storeOldBuilds(t, registry), fileContents{"tools/model.bin": model}.storeImage(t, registry))
 
 	for _, path := range []string{"app/model.bin", "tools/renamed.bin"} {
 		target := fileContents{"shared": []byte("shared"), path: editContent(model)}.storeImage(t, registry)

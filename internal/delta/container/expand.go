@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,7 +41,7 @@ type Expansion struct {
 	basePlainSizes [maxDepth]int
 	// IsExtended means that Record needs Options.IsExtended.
 	IsExtended bool
-	// ExceedsMaxSize means that Options.MaxSize has left some streams of the target compressed.
+	// ExceedsMaxSize means that Options.MaxSize or MaxNestingSize has left some streams of the target compressed.
 	ExceedsMaxSize bool
 }
 
@@ -178,14 +179,18 @@ type streamAnalyzer struct {
 // selectStreams decides, depth by depth, which streams are expanded. It sets the times of e and IsExtended.
 func (e *Expansion) selectStreams(ctx context.Context, base, target *side, analyzer *streamAnalyzer) {
 	for depth := range maxDepth {
-		if depth == 1 && analyzer.MaxNestingSize > 0 && max(base.root.measureExpandedSize(), target.root.measureExpandedSize()) > analyzer.MaxNestingSize {
-			return
-		} else if depth > 0 {
+		isTooLarge := depth == 1 && analyzer.MaxNestingSize > 0 && max(base.root.measureExpandedSize(), target.root.measureExpandedSize()) > analyzer.MaxNestingSize
+		if depth > 0 {
 			base.descendLevel()
 			target.descendLevel()
 		}
 		baseHashes, targetHashes, changedBaseCount := base.hashStreams(), target.hashStreams(), 0
-		if depth == 0 && base.isExtended {
+		if isTooLarge {
+			target.exceedsMaxSize = target.exceedsMaxSize || !maps.Equal(baseHashes, targetHashes)
+			base.retainStreams(func([]byte, *stream) bool { return false })
+			target.retainStreams(func([]byte, *stream) bool { return false })
+			return
+		} else if depth == 0 && base.isExtended {
 			base.root.markExecutableBlocks(targetHashes)
 			target.root.markExecutableBlocks(baseHashes)
 		}

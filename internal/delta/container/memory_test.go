@@ -37,4 +37,5 @@ func TestLargeNestedArchiveIsNotOnTheHeap(t *testing.T) {
 	expansion, err = Expand(t.Context(), newInput(base), newInput(target), Options{MaxSize: 2 * plainSize, MaxNestingSize: plainSize})
 	require.NoError(t, err)
 	require.False(t, bytes.Contains(expansion.Target, sharedText), "the nested stream exceeds MaxNestingSize")
+	require.True(t, expansion.ExceedsMaxSize)
 }

@@ -182,7 +182,7 @@ func insertSeparators(stripped []byte, separators []targetSeparator) ([]byte, er
 		return nil, fmt.Errorf("separator at offset %d exceeds the stripped size %d", start, inputEnd)
 	}
 
-	data := append(stripped, make([]byte, pngChunkFieldSize*len(separators))...)
+	data := slices.Grow(stripped, pngChunkFieldSize*len(separators))[:inputEnd+pngChunkFieldSize*len(separators)]
 	for index, separator := range slices.Backward(separators) {
 		output := data[start+pngChunkFieldSize*index:]
 		copy(output[pngChunkFieldSize:], data[start:inputEnd])

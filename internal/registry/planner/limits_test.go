@@ -163,6 +163,17 @@ func TestRestartedNodeCountsItsOwnLostAttempt(t *testing.T) {
 	require.Equal(t, 1, lostCount)
 }
 
+func TestKnownIssueThreeCrashesDuringOneJobCacheACheaperEncoding(t *testing.T) {
+	t.Parallel()
+	const crashCount = 3
+	survivor, killNode := startAttemptsElsewhere(t, crashCount)
+	for range crashCount {
+		killNode()
+	}
+	tiers := listTiers(t, survivor, boundedTask{timeLimit: time.Hour}, succeed)
+	testenv.ExpectFailure(t, tiers[0] == tierFull, "the job has tier", tiers[0])
+}
+
 func TestHeapGrowthCancelsAJob(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithCancelCause(t.Context())
