@@ -116,3 +116,27 @@ func TestArchiveWaitsForAPolicyThatTheSiteHasNotReceived(t *testing.T) {
 		require.Equal(t, first, robot.getActiveDigest())
 	}
 }
+
+func TestUrgentRollbackOutlastsAPauseAndARolloutToAnotherSite(t *testing.T) {
+	s := startSite(t)
+	s.createToken("--site", "harbor")
+	startRollout := func(name, site string) object.Digest {
+		candidate := s.pushImage("app:candidate", fileSizes{name: 100})
+		s.runAdmin("rollout", "start", "app:candidate", followedTag, "--site", site)
+		return candidate
+	}
+	first := s.pushImage(followedTag, fileSizes{"first": 100})
+	robot := s.newRobot().startAgent("--follow", followedTag)
+	require.Empty(t, robot.waitForActivationResult(first))
+	second := startRollout("second", "depot")
+	require.Empty(t, robot.waitForActivationResult(second))
+	s.closeWindow()
+	robot.waitForDeferral(startRollout("third", "depot"), "outside the activation window")
+	robot.stopAgent(syscall.SIGTERM)
+
+	s.runAdmin("rollout", "pause", followedTag)
+	s.runAdmin("rollout", "rollback", followedTag, "--ignore-window")
+	s.runAdmin("rollout", "start", "app@"+second.String(), followedTag, "--site", "harbor")
+	robot.startAgent("--follow", followedTag)
+	s.waitUntil("the robot has returned", func() bool { return robot.getActiveDigest() == first })
+}

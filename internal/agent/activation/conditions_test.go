@@ -119,3 +119,39 @@ func TestRequestedHookKeepsTheImageHealthyUntilItMayRun(t *testing.T) {
 	r.requireRunning(image)
 	require.Equal(t, 2, strings.Count(r.readFile("log"), "activate"))
 }
+
+func TestHookRunsForARevertedImageWhoseSuccessorIsRolledBack(t *testing.T) {
+	t.Parallel()
+	r := newTestRobot(t)
+	setDocked := r.addActivationCheck()
+	r.requireRunning(r.releaseImage("first"))
+	second := r.releaseImage("second")
+	setDocked(true)
+	require.Equal(t, second, r.runSteps(1).Active)
+	setDocked(false)
+	r.runSteps(10)
+
+	first := r.releaseImage("first")
+	setDocked(true)
+	r.requireRunning(first)
+	require.Equal(t, 2, strings.Count(r.readFile("log"), "activate"))
+}
+
+func TestHookOfOneReferenceBeginsTheRestartOfAnotherThatHasChanged(t *testing.T) {
+	t.Parallel()
+	r, camera := newTestRobot(t), protocol.Reference{Repository: "camera", Tag: "stable"}
+	setDocked := r.addActivationCheck()
+	r.supervisor.Followed = append([]protocol.Reference{camera}, r.supervisor.Followed...)
+	r.supervisor.ReadyHook = ""
+	r.supervisor.ReferenceActions = map[string]Actions{camera.String(): {ActivationHook: "rm -f " + filepath.Join(r.directory, "docked")}}
+	require.NoError(t, r.supervisor.ConfigureStore())
+	storetest.NewImage("old camera").MakeReady(t, r.store, camera.String(), 1)
+	r.requireRunning(r.releaseImage("first"))
+
+	storetest.NewImage("new camera").MakeReady(t, r.store, camera.String(), 2)
+	second := r.releaseImage("second")
+	r.runSteps(10)
+	setDocked(true)
+	r.requireRunning(second)
+	require.NoFileExists(t, filepath.Join(r.directory, "docked"))
+}

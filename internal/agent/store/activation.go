@@ -64,7 +64,7 @@ type Activation struct {
 	Replaced replacedImage `json:"replaced,omitzero"`
 	// IsOnTrial is set from the start of the first step of Active until PhaseHealthy.
 	IsOnTrial bool `json:"is_on_trial,omitempty"`
-	// IsHookRequested is set from a RequestHook that has to wait until the steps begin anew.
+	// IsHookRequested is set from a RequestHook that has to wait, or a RevertChange, until the steps begin anew.
 	IsHookRequested bool `json:"is_hook_requested,omitempty"`
 	// WasDamaged means that Active has lacked an object since its steps began.
 	WasDamaged bool `json:"was_damaged,omitempty"`

@@ -78,6 +78,7 @@ func (s *Store) BeginStep(ctx context.Context, step Activation) error {
 		p.AttemptCount, p.WaitReason, p.IsOnTrial, p.Replaced = p.AttemptCount+1, "", true, replacedImage{}
 		if p.Phase == PhaseApplying {
 			p.DeferralReason = ""
+			current.recordOtherHook()
 		}
 		return nil
 	})
@@ -86,8 +87,7 @@ func (s *Store) BeginStep(ctx context.Context, step Activation) error {
 // SetWaitReason stores why the step of step.Phase cannot begin.
 func (s *Store) SetWaitReason(step Activation, reason string) error {
 	return s.updateStep(step, func(_ *state, p *Pointer) error {
-		p.WaitReason = reason
-		p.Replaced.recordWait(reason)
+		p.setWaitReason(reason)
 		return nil
 	})
 }

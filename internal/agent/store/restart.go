@@ -116,12 +116,12 @@ func (s *state) isUnpublishedFirstImage(p Pointer) bool {
 }
 
 // getStepExemption returns that of the step of a.Phase. Only the activation hook restarts the application. After an interrupted
-// attempt or a boot, the application may run the unchecked image, so its restart has begun.
+// attempt, a boot or another reference's hook, the application may run the unchecked image, so its restart has begun.
 func (a *Activation) getStepExemption() Exemption {
 	switch {
 	case a.Phase != PhaseApplying:
 		return ExemptFromAll
-	case a.AttemptCount > 0, a.Replaced.hasBootStartedSuccessor():
+	case a.AttemptCount > 0, a.Replaced.mayHaveStartedSuccessor():
 		return max(a.HookExemption, ExemptFromCheck)
 	default:
 		return a.HookExemption
@@ -197,17 +197,30 @@ type replacedImage struct {
 	BootID string `json:"boot_id,omitempty"`
 	// IsStillRegistered means that a container runtime had not accepted the successor at the last attempt of that boot.
 	IsStillRegistered bool `json:"is_still_registered,omitempty"`
+	// HasOtherHookBegun is set by the hook of another reference, which may restart all applications.
+	HasOtherHookBegun bool `json:"has_other_hook_begun,omitempty"`
 }
 
-// hasBootStartedSuccessor reports whether the application has started since the change, and not with r.Image.
-func (r replacedImage) hasBootStartedSuccessor() bool {
-	return r.BootID != "" && r.BootID != readBootID() && !r.IsStillRegistered
+// mayHaveStartedSuccessor reports whether the application may have started since the change, and not with r.Image.
+func (r replacedImage) mayHaveStartedSuccessor() bool {
+	return r.BootID != "" && (r.BootID != readBootID() || r.HasOtherHookBegun) && !r.IsStillRegistered
 }
 
-// recordWait takes an Activation.WaitReason. The verification precedes the registration, and the update lock follows it.
-func (r *replacedImage) recordWait(reason string) {
-	if r.BootID == readBootID() && reason != ErrUnverified.Error() {
-		r.IsStillRegistered = reason != ErrUpdatesLocked.Error()
+// setWaitReason also updates a.Replaced. The verification precedes the registration with the runtimes, and the Conditions and the
+// update lock follow it.
+func (a *Activation) setWaitReason(reason string) {
+	if a.WaitReason = reason; a.Replaced.BootID == readBootID() && reason != ErrUnverified.Error() {
+		a.Replaced.IsStillRegistered = reason != ErrUpdatesLocked.Error() && reason != a.DeferralReason
+	}
+}
+
+// recordOtherHook precedes an activation hook, and marks the references whose own hook is still due.
+func (s *state) recordOtherHook() {
+	for reference, p := range s.Pointers {
+		if p.Replaced.BootID != "" && !p.Replaced.IsStillRegistered {
+			p.Replaced.HasOtherHookBegun = true
+			s.Pointers[reference] = p
+		}
 	}
 }
 
@@ -240,6 +253,8 @@ func (s *Store) RevertChange(step Activation, reason string) error {
 		p.restartSteps()
 		p.Active, p.RepeatedFailure, p.SoakedDuration = replaced.Image, replaced.RepeatedFailure, replaced.SoakedDuration
 		p.Phase, p.HookExemption, p.DeferralReason = PhaseHealthy, ExemptFromNothing, reason
+		// The application may have restarted by itself meanwhile. This hook runs only if no other image follows.
+		p.IsHookRequested = replaced.BootID != ""
 		return nil
 	})
 }

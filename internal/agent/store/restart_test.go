@@ -192,6 +192,8 @@ func TestBootBetweenAChangeAndItsHookBeginsTheRestart(t *testing.T) {
 	r.installVersion("second")
 	require.NoError(t, r.activateWithPermit(r.getStatus().ChangeConditions))
 	require.True(t, r.getStatus().CanRevertChange)
+	require.NoError(t, r.store.SetDeferralReason(guardedTag, "not docked"))
+	require.NoError(t, r.store.SetWaitReason(r.getStatus().Activation, "not docked"))
 
 	require.NoError(t, r.store.SetBootOfChange(guardedTag, "earlier boot"))
 	require.False(t, r.getStatus().CanRevertChange)

@@ -15,17 +15,18 @@ func (s *State) SetUrgency(next *protocol.TagEvent, previous protocol.TagEvent, 
 		if next.Version != previous.Version { // Robots may still run what an earlier, ordinary rollback has withdrawn.
 			left = s.ListWithdrawals("").Versions
 		}
+		// A pause may already have withdrawn the candidates.
 		for index := range s.withdrawnVersions.listIndexes() {
-			if version := &s.versions[index]; version.withdrawalSequence == next.Sequence {
+			if version := &s.versions[index]; version.withdrawalSequence > previous.ReleaseSequence {
 				left = left.AppendMissing(protocol.FormatVersionPrefix(version.digest))
 			}
 		}
-		left = left.AppendMissing(protocol.FormatVersionPrefix(previous.GetNewestVersion())) // A pause has already withdrawn a candidate.
+		left = left.AppendMissing(protocol.FormatVersionPrefix(previous.GetNewestVersion()))
 		sequence, versions = next.Sequence, versions.RemoveVersions(left).AppendMissing(left).KeepLast(maxUrgentVersionCount)
 	}
 
-	next.UrgentSequence, next.UrgentVersions = sequence, versions.RemoveVersions(protocol.FormatVersionPrefix(next.GetNewestVersion()))
-	if versions != "" && next.UrgentVersions == "" { // Each has been released again.
+	next.UrgentSequence, next.UrgentVersions = sequence, versions.RemoveVersions(protocol.FormatVersionPrefix(next.Version))
+	if versions != "" && next.UrgentVersions == "" { // The tag has named each again.
 		next.UrgentSequence = 0
 	}
 }
