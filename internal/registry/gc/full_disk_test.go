@@ -88,3 +88,26 @@ func TestCollectionCondemnsNoPackThatItCannotRewrite(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, missing)
 }
+
+func TestKnownIssueCollectionCannotRewriteAnExistingLargePackOnAFullDisk(t *testing.T) {
+	f := startWithSmallDisk(t, 1)
+	resizeDisk := func(option string) {
+		require.NoError(t, unix.Mount("", filepath.Dir(f.DataDirectories[0]), "", unix.MS_REMOUNT, option))
+	}
+	resizeDisk("size=6g")
+	first, second := testenv.GenerateContent(1, 10<<20), testenv.GenerateContent(2, 10<<20)
+	deleted := gctest.NewImage(t, nil, first, testenv.GenerateContent(3, 10<<20))
+	f.pushImage(deleted)
+	f.pushImage(gctest.NewImage(t, nil, first, second))
+	collector := f.Nodes[0].Collector
+	collector.Limits.UnmergedPackCount = 0
+	_, err := collector.CollectGarbage(t.Context(), protocol.CollectionRequest{})
+	require.NoError(t, err)
+	testenv.WaitUntil(t, func() bool { return len(f.listReplicaFiles()) == 1 })
+
+	resizeDisk("size=320m")
+	f.fillSmallDisk(48 << 20)
+	f.deleteImage(deleted)
+	_, err = collector.CollectGarbage(t.Context(), protocol.CollectionRequest{})
+	testenv.ExpectFailure(t, err == nil, err)
+}

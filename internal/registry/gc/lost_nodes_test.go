@@ -45,7 +45,7 @@ func TestCheckAndBackupContinueWithoutTheNodesThatAForcedQuorumHasLeftOut(t *tes
 
 	snapshot, err := backup.OpenDirectory(t.TempDir()).CreateSnapshot(t.Context(), f.admin)
 	require.NoError(t, err)
-	require.Len(t, snapshot.Damage.Versions, 1)
+	require.Len(t, snapshot.Versions, 1)
 
 	_, err = f.Nodes[0].Collector.CollectGarbage(t.Context(), protocol.CollectionRequest{})
 	require.True(t, protocol.HasCode(err, protocol.CodeUnavailable), "a collection still waits for those nodes: %v", err)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/kv"
@@ -253,4 +254,21 @@ func TestRolloutOfRelease2InheritsNoFailures(t *testing.T) {
 	event, err := store.Tags.GetTag(t.Context(), stableTag)
 	require.NoError(t, err)
 	require.Empty(t, event.Rollout.FailedKeys)
+}
+
+func TestKnownIssueRestartedNodeReplaysTheWholeLogOfATag(t *testing.T) {
+	t.Parallel()
+	backend := metadatatest.StartBackend(t)
+	store := metadatatest.OpenStore(t, backend, "node")
+	require.NoError(t, store.Format.CompleteUpgrade(t.Context()))
+	for index := range 300 {
+		commitVersion(t, store, fmt.Sprint(index), stableTag.Tag)
+	}
+	_, err := metadatatest.OpenStore(t, backend, "control").Tags.GetTag(t.Context(), stableTag)
+	require.NoError(t, err)
+
+	// A node that started from a checkpoint would not notice that the first entry is absent.
+	metadatatest.CommitOperations(t, store, kv.NewTable[[]byte](store.KV, "tag-log").Delete(stableTag.String()+"/0000000000"))
+	_, err = metadatatest.OpenStore(t, backend, "restarted").Tags.GetTag(t.Context(), stableTag)
+	testenv.ExpectFailure(t, err == nil, err)
 }
