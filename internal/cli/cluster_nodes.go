@@ -24,6 +24,7 @@ const drainPollInterval = 2 * time.Second
 func addClusterDirectoryFlag(command *cobra.Command, run func(server.ClusterDirectory, protocol.ClusterStatus) error) *cobra.Command {
 	directory := command.Flags().String("cluster-dir", "", "directory that 'wisp registry init' created")
 	cobra.CheckErr(command.MarkFlagRequired("cluster-dir"))
+	acceptsOutdatedKeys := command.Flags().Bool("accept-outdated-keys", false, "announce keys although robots may have newer keys; those robots get no further release")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		status, err := getClusterStatus(command)
 		if err != nil {
@@ -31,6 +32,12 @@ func addClusterDirectoryFlag(command *cobra.Command, run func(server.ClusterDire
 		}
 		if !status.HasQuorum {
 			return errors.New("the cluster has no quorum: see 'wisp cluster status'")
+		}
+		if *acceptsOutdatedKeys {
+			for index := range status.Nodes {
+				status.Nodes[index].RobotTrustSignatures = nil
+			}
+			status.AwaitedRobot = ""
 		}
 		installationName, err := kubernetes.ReadInstallationName(server.ClusterDirectory(*directory))
 		if err == nil {

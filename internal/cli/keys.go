@@ -23,14 +23,7 @@ func init() {
 
 func newKeysCommand(name, summary string, change func(server.ClusterDirectory, protocol.ClusterStatus, server.KeyNumberRecorder) error) *cobra.Command {
 	command := &cobra.Command{Use: name + " --cluster-dir DIRECTORY", Short: summary, Args: cobra.NoArgs}
-	acceptsOutdatedKeys := command.Flags().Bool("accept-outdated-keys", false, "proceed although robots may have newer keys; those robots get no further release")
 	return addClusterDirectoryFlag(command, func(directory server.ClusterDirectory, status protocol.ClusterStatus) error {
-		if *acceptsOutdatedKeys {
-			for index := range status.Nodes {
-				status.Nodes[index].RobotTrustSignatures = nil
-			}
-			status.AwaitedRobot = ""
-		}
 		recordNumbers := func(numbers protocol.KeyNumbers) error {
 			_, err := callRegistry(command, protocol.RecordKeyNumbers, numbers)
 			return err

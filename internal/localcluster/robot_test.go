@@ -309,6 +309,18 @@ func TestRotationAfterARestoreWaitsForEveryRobot(t *testing.T) {
 	cluster.requireSuccess("keys", "rotate", "--cluster-dir", outdatedKeys)
 }
 
+func TestReplacementBeyondTheSpareKeysCanOverrideAnAbsentRobot(t *testing.T) {
+	t.Parallel()
+	cluster, keysDirectory, _, _ := restoreWithOutdatedKeys(t, "rotate")
+	arguments := []string{"cluster", "replace", "node1", "--cluster-dir", keysDirectory}
+	var err error
+	for attemptCount := 0; err == nil && attemptCount < 30; attemptCount++ {
+		_, err = cluster.runWisp(arguments...)
+	}
+	require.ErrorContains(t, err, "add --accept-outdated-keys")
+	cluster.requireSuccess(append(arguments, "--accept-outdated-keys")...)
+}
+
 func TestKnownIssueRotationIgnoresNewerKeysOfARobotThatTheSnapshotLacks(t *testing.T) {
 	t.Parallel()
 	directory, backupDirectory, outdatedKeys := t.TempDir(), t.TempDir(), t.TempDir()

@@ -133,7 +133,7 @@ func TestSecondReferenceGivesVersionNamesAndRunsItsHookOnlyAfterTheFiles(t *test
 		e.writeFile("wisp.toml", fmt.Sprintf(
 			"[[agent.reference]]\nfollow = 'stack:stable'\nsite_data = false\ndirectory = '%s/maps'\nmember = 'map'\n", e.directory))
 		e.startAgent("--config-file=wisp.toml", "--follow=stack:other", "--"+e.name+"-address", e.socketPath,
-			"--on-activate", fmt.Sprintf("ctr images list --quiet >> %s/hook-names", e.directory))
+			"--on-activate", fmt.Sprintf("ctr --address %s/containerd.sock --namespace %s images list --quiet >> %[1]s/hook-names", e.directory, filepath.Base(e.directory)))
 		e.waitForOutput(`"is_site_leader":true`, "wisp", "status", "--json")
 		e.waitForOutput("is not a symlink", "wisp", "status")
 		e.runProgram("wisp", "--token-file", "token", "tag", "set", "stack:stable", "stack:other")

@@ -5,8 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 func TestReturnedRecordWidensNoWithdrawalThatTheRegistryStillHas(t *testing.T) {
@@ -30,4 +32,24 @@ func TestReturnedRecordWidensNoWithdrawalThatTheRegistryStillHas(t *testing.T) {
 	record.Sequence += 4
 	record.Withdrawn = record.Withdrawn.AppendMissing(protocol.FormatVersionPrefix(lost))
 	require.Equal(t, []object.Digest{lost}, returnRecord(record))
+}
+
+func TestKnownIssueWithdrawalOfALostPinAppliesToAllSites(t *testing.T) {
+	t.Parallel()
+	lost, restored := newUpgradedStore(t), newUpgradedStore(t)
+	var second object.Digest
+	for _, store := range []*metadata.Store{lost, restored} {
+		commitVersion(t, store, "first", "stable")
+		second = commitVersion(t, store, "second", "stable").Version
+	}
+	runCommand(t, lost, protocol.RolloutPin, "first", "lab")
+	record := resolveSites(t, lost, "lab")[0]
+	require.True(t, record.Withdrawn.HasVersion(second))
+	require.NoError(t, restored.Counters.RaiseCounterFloor(t.Context(), record.Sequence+10))
+	commitVersion(t, restored, "third", "stable")
+
+	require.NoError(t, restored.Tags.RecoverWithdrawals(t.Context(), record))
+	result, err := restored.Tags.FindWithdrawals(t.Context(), protocol.WithdrawalQuery{Tag: stableTag, Versions: []object.Digest{second}}, "depot")
+	require.NoError(t, err)
+	testenv.ExpectFailure(t, len(result.Withdrawn) == 0, "another site loses the version as its fallback")
 }

@@ -70,7 +70,7 @@ func (d ClusterDirectory) checkKeyChange(secrets clusterSecrets, status protocol
 	}
 	if status.AwaitedRobot != "" && len(chain) > knownCount {
 		return fmt.Errorf("robot %s has not connected since the restore or forced quorum, or reports newer keys without a proof, and might not follow this change: "+
-			"wait for it, upgrade its agent, or run 'wisp keys' with --accept-outdated-keys if directory %s has the latest key change", status.AwaitedRobot, d)
+			"wait for it, upgrade its agent, or add --accept-outdated-keys if directory %s has the latest key change", status.AwaitedRobot, d)
 	}
 	return nil
 }
