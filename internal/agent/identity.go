@@ -62,6 +62,8 @@ type identity struct {
 	UnlistedKeyNumbers []int `cbor:"62,keyasint,omitempty"`
 	// RevokedCertificateNumbers is the union of the CertificateNumbers of all verified revocation lists.
 	RevokedCertificateNumbers []int `cbor:"63,keyasint,omitempty"`
+	// Padding is set only in a file that was overwritten on a full disk.
+	Padding []byte `cbor:"64,keyasint,omitempty"`
 
 	// isUnsaved reports that the identity has changed since it was read.
 	isUnsaved bool
@@ -141,36 +143,46 @@ func decodeIdentity(data []byte) (*identity, error) {
 			return nil, errors.New("the certificate does not match the key")
 		}
 	}
+	decoded.Padding = nil
 	decoded.revokeNodeKeys(decoded.getRevocationList()) // An agent of release 3 stores the list, but does not apply this part.
 	return &decoded, nil
 }
 
 // writeFile replaces both copies. After a crash the second may be outdated, but never holds an earlier key.
 func (i *identity) writeFile(path string) error {
-	copyPath, content := path+identityCopySuffix, protocol.Marshal(i)
+	copyPath := path + identityCopySuffix
 	if previous, err := readIdentity(copyPath); err == nil && !slices.Equal(previous.KeySeed, i.KeySeed) {
 		if err := os.Remove(copyPath); err != nil {
 			return err
 		}
 	}
 
-	if err := writeIdentityCopy(path, copyPath, content); err != nil {
+	if err := i.writeCopy(path, copyPath); err != nil {
 		return err
 	}
-	return writeIdentityCopy(copyPath, path, content)
+	return i.writeCopy(copyPath, path)
 }
 
-// writeIdentityCopy overwrites path on a full disk, if otherPath would outlast a crash meanwhile.
-func writeIdentityCopy(path, otherPath string, content []byte) error {
-	err := durable.WriteChecksummed(path, content, 0o600)
+// writeCopy overwrites path on a full disk, if otherPath would outlast a crash meanwhile.
+func (i *identity) writeCopy(path, otherPath string) error {
+	err := durable.WriteChecksummed(path, protocol.Marshal(i), 0o600)
 	if err == nil {
 		reserveIdentityGrowth(path)
 	} else if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		if _, otherErr := readIdentity(otherPath); otherErr == nil {
-			return durable.OverwriteChecksummed(path, content)
+			return durable.OverwriteChecksummed(path, i.encodeWithPadding)
 		}
 	}
 	return err
+}
+
+func (i *identity) encodeWithPadding(minLength int) []byte {
+	const minFieldOverhead = 3
+	padded := *i
+	if missingLength := minLength - len(protocol.Marshal(i)); missingLength > 0 {
+		padded.Padding = make([]byte, max(1, missingLength-minFieldOverhead))
+	}
+	return protocol.Marshal(&padded)
 }
 
 // reserveIdentityGrowth allows for several key changes, without which a robot with a full disk would refuse even a rollback.

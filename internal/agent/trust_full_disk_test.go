@@ -22,10 +22,13 @@ func TestRobotWithAFullDiskStoresAKeyRotation(t *testing.T) {
 	rotated.trust.Authorities = make([]byte, 16<<10) // It needs further blocks.
 	robot, path := nodes.newRobot(), getIdentityPath(filesystem.MountPoint)
 	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	robot.UnlistedKeyNumbers = make([]int, 100)
 	require.NoError(t, robot.writeFile(path))
 	trust := newTrustStore(Config{DataDirectory: filesystem.MountPoint, Logger: slog.New(slog.DiscardHandler)}, robot)
 	trust.mesh, _ = peertest.Start(t, peertest.NewConfig(t, t.Name(), "depot", "picker"))
 
+	filesystem.FillSpace()
+	require.NoError(t, trust.modifyIdentity(func(next *identity) { next.UnlistedKeyNumbers = nil })) // A shorter identity must keep the reserve.
 	filesystem.FillSpace()
 	require.NoError(t, trust.ApplyUpdate(protocol.TrustUpdate{Chain: protocol.TrustChain{protocol.Sign(protocol.Signer{Key: updateKey}, rotated.trust)}}))
 	_, err := protocol.Sign(rotated.remaining, protocol.TagRecord{Sequence: 1}).Verify(trust.GetTrust())

@@ -102,8 +102,8 @@ type NodeStatus struct {
 	StorageError string `cbor:"19,keyasint,omitempty" json:"storage_error,omitempty"`
 	// Metadata is of the same revision for all nodes of a ClusterStatus.
 	Metadata MetadataStatus `cbor:"20,keyasint,omitzero" json:"metadata"`
-	// FormatVersion is that of the node's metadata records. Releases 1 and 2 omit it. For an unreachable node, it is
-	// the last recorded one, which release 4 omits.
+	// FormatVersion is that of the node's metadata records. Releases 1 and 2 omit it. For an unreachable node with
+	// a directory of release 3, it is the last recorded one, which release 4 omits.
 	FormatVersion int `cbor:"25,keyasint,omitempty" json:"-"`
 	// RobotTrustSignatures are the signatures of the longest extension of the cluster's TrustChain that a robot has proved.
 	RobotTrustSignatures [][]byte `cbor:"35,keyasint,omitempty" json:"-"`

@@ -9,6 +9,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 )
 
@@ -16,6 +17,9 @@ import (
 type Key []byte
 
 func trimByteOrderMark(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\uFEFF")) }
+
+// boundaryPattern matches the first and the last line of a PEM block, even a damaged one, unless it is commented out.
+var boundaryPattern = regexp.MustCompile(`(?m)^[ \t\x{FEFF}]*-+ ?(BEGIN|END) `)
 
 // DecodeKeys parses one or more PEM blocks of type "PUBLIC KEY".
 func DecodeKeys(content []byte) (keys []Key, err error) {
@@ -32,7 +36,7 @@ func DecodeKeys(content []byte) (keys []Key, err error) {
 		return nil, errors.New(`expected a PEM block of type "PUBLIC KEY", found none`)
 	}
 	// pem.Decode skips a malformed block.
-	if blockCount := max(bytes.Count(content, []byte("-BEGIN ")), bytes.Count(content, []byte("-END "))); blockCount != len(keys) {
+	if blockCount := (len(boundaryPattern.FindAll(content, -1)) + 1) / 2; blockCount > len(keys) {
 		return nil, fmt.Errorf("only %d of the %d PEM blocks are well-formed", len(keys), blockCount)
 	}
 	return keys, nil

@@ -9,6 +9,7 @@ import (
 	"encoding/pem"
 	"math/big"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -103,4 +104,11 @@ func TestKeysAndBundlesMayHaveAByteOrderMarkAndCRLF(t *testing.T) {
 	require.NoError(t, err)
 	_, found := statement.FindSignature(keys, []publisher.Signature{signature})
 	require.True(t, found)
+}
+
+func TestCommentedOutKeyIsIgnored(t *testing.T) {
+	key := readFixture(t, "cosign.pub")
+	keys, err := publisher.DecodeKeys(slices.Concat([]byte("# "), bytes.ReplaceAll(key, []byte("\n"), []byte("\n# ")), []byte("\n"), key))
+	require.NoError(t, err)
+	require.Len(t, keys, 1)
 }

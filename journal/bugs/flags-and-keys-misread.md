@@ -6,7 +6,7 @@
 
 **Cause.** Each flag had its own parser, and `pem.Decode` skips a malformed block.
 
-**Fix.** The flags share the parsers of `activation set` and `token create`. A key file must have as many keys as blocks.
+**Fix.** The flags share the parsers of `activation set` and `token create`. A key file must have as many keys as blocks. The first version also counted a block that was commented out, and stopped such agents at their upgrade; an independent model's test found that.
 
 **Cost.** An agent with such a file no longer starts until it is corrected.
 

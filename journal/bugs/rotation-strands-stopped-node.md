@@ -6,7 +6,7 @@
 
 **Cause.** The command checked only the nodes that answered.
 
-**Fix.** The status has the recorded format of an unreachable node, and the command refuses the rotation.
+**Fix.** The status has the recorded format of an unreachable node, and the command refuses the rotation. That leaves out replaced nodes, whose records keep the old format until they start; an independent model's test found that they blocked the rotation.
 
 **Cost.** A lost node of release 3 must be removed or replaced before a rotation.
 

@@ -92,7 +92,8 @@ func WriteChecksummed(path string, content []byte, mode fs.FileMode) error {
 }
 
 // OverwriteChecksummed is WriteChecksummed within the blocks of an existing file, for a full disk. A crash can damage the file.
-func OverwriteChecksummed(path string, content []byte) error {
+// encode returns at least minLength bytes, because a truncation would free the blocks of ReserveGrowth.
+func OverwriteChecksummed(path string, encode func(minLength int) []byte) error {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
@@ -103,15 +104,10 @@ func OverwriteChecksummed(path string, content []byte) error {
 		return err
 	}
 
-	content = binaryFormat.addHeader(content)
+	content := binaryFormat.addHeader(encode(int(info.Size()) - len(binaryFormat.addHeader(nil))))
 	// This fails before any byte has changed, if the blocks do not suffice.
 	if err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, int64(len(content))); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
-	}
-	if info.Size() > int64(len(content)) {
-		if err := file.Truncate(int64(len(content))); err != nil {
-			return err
-		}
 	}
 	return writeAndCompare(file, content)
 }

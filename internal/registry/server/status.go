@@ -183,7 +183,10 @@ func (n *Node) queryNodeStatus(ctx context.Context, node metadata.Node) (status 
 		status, err = getNodeStatus.Invoke(ctx, transport.RequirePeer(n.transport, node.Name), node.Endpoint, protocol.Empty{})
 	}
 	if err != nil {
-		status = protocol.NodeStatus{State: protocol.NodeUnreachable, Error: err.Error(), FormatVersion: max(node.FormatVersion, 1)}
+		status = protocol.NodeStatus{State: protocol.NodeUnreachable, Error: err.Error()}
+		if node.KeyNumber == protocol.SharedKeyNumber { // The record of a replaced node still has the format of the former machine.
+			status.FormatVersion = max(node.FormatVersion, 1)
+		}
 	}
 	status.Name, status.Endpoint, status.RaftAddress, status.IsDraining = node.Name, node.Endpoint, node.RaftAddress, node.IsDraining
 	status.KeyNumber, status.Zone, status.Role = node.KeyNumber, node.Zone, node.Role
