@@ -82,7 +82,9 @@ func (i *identity) isSignedByRevokedNode(list protocol.Signed[protocol.Revocatio
 // verifyNode implements client.Config.VerifyNode. A removed machine at one of the robot's endpoints would otherwise receive
 // its tokens, and could enroll it with other keys.
 func (i *identity) verifyNode(leaf *x509.Certificate) error {
-	if number := protocol.ParseKeyNumber(leaf); i.isKeyNumberRevoked(number) || slices.Contains(i.RevokedCertificateNumbers, protocol.ParseCertificateNumber(leaf)) {
+	// The retirement of the shared key also ends those certificates, and any number that a thief of that key has listed.
+	isCertificateRevoked := i.Enrollment.Trust.HasSharedKey() && slices.Contains(i.RevokedCertificateNumbers, protocol.ParseCertificateNumber(leaf))
+	if number := protocol.ParseKeyNumber(leaf); i.isKeyNumberRevoked(number) || isCertificateRevoked {
 		return fmt.Errorf("node %q with key number %d was removed from the registry", leaf.Subject.CommonName, number)
 	}
 	return nil

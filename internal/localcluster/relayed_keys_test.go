@@ -58,9 +58,8 @@ func TestLeaderProvesTheKeysThatAFollowerRelays(t *testing.T) {
 	waitForRefusedRotation(t, cluster, keysDirectory)
 }
 
-func TestKnownIssueLeaderOfRelease3HidesTheKeysThatAFollowerRelays(t *testing.T) {
+func TestRotationAfterARestoreWaitsForASiteWithALeaderOfRelease3(t *testing.T) {
 	t.Parallel()
 	cluster, keysDirectory := restoreAndRelayNewerKeys(t, testenv.BuildRelease3(t))
-	_, err := cluster.runWisp("keys", "rotate", "--cluster-dir", keysDirectory)
-	testenv.ExpectFailure(t, err != nil, "the rotation has forked the keys of both robots")
+	cluster.requireFailure("upgrade its agent", "keys", "rotate", "--cluster-dir", keysDirectory)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
 	"github.com/wisp-registry/wisp/internal/registry/server"
@@ -77,6 +78,22 @@ func TestRobotsAndCommandsRefuseARemovedNodeOfRelease3(t *testing.T) {
 	waitForImage(cluster.pushFile("three", "app:stable"), robot)
 }
 
+func TestListWithTheSharedKeyCannotPreventTheRotation(t *testing.T) {
+	t.Parallel()
+	cluster := startReleaseCluster(t, testenv.BuildRelease3(t), 1)
+	directory := server.ClusterDirectory(filepath.Dir(cluster.CAFile))
+	cluster.executable = ""
+	cluster.upgradeNode(cluster.Nodes[0])
+	robot := cluster.startSiteOnFirstNode(testenv.BuildWisp(t))[0]
+	list := protocol.Sign(loadNodeCredentials(t, directory, "node1").Signer, protocol.RevocationList{Site: "depot", CounterFloor: 1, CertificateNumbers: []int{1, 2, 1000}})
+	_, err := client.Call(t.Context(), cluster.newClient(), protocol.ReturnRevocations, []protocol.Signed[protocol.RevocationList]{list})
+	require.NoError(t, err)
+	status, err := client.Call(t.Context(), cluster.newClient(), protocol.GetClusterStatus, protocol.Empty{})
+	require.NoError(t, err)
+	require.Zero(t, status.MaxKeyNumber)
+	waitForImage(cluster.pushFile("two", "app:stable"), robot)
+}
+
 func loadNodeCredentials(t *testing.T, directory server.ClusterDirectory, name string) *credentials.Node {
 	config, err := server.LoadConfig(directory.ConfigPath(name))
 	require.NoError(t, err)
@@ -91,7 +108,7 @@ func startRefusedMachine(t *testing.T, endpoint string, node *credentials.Node, 
 	require.NoError(t, err)
 	machine := &httptest.Server{Listener: listener, TLS: node.NewServerTLSConfig(), EnableHTTP2: true, Config: &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if isFromNode := len(request.TLS.VerifiedChains) > 0; !isFromNode { // Nodes probe a removed one until it answers.
+			if isFromNode := len(request.TLS.VerifiedChains) > 0; !isFromNode || len(allowedPaths) == 0 { // Nodes probe a removed one until it answers.
 				assert.Contains(t, allowedPaths, request.URL.Path, "the removed machine has received a request")
 			}
 			writer.WriteHeader(http.StatusServiceUnavailable)

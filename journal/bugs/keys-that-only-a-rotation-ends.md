@@ -20,6 +20,8 @@ needs the registry to know the old keys, and a restore into the existing directo
 
 **Rejected.** An option of `backup confirm` that ends the old keys would be a second form of the rotation, and change no default. Nor can the registry ignore a returned list that revokes a running node:
 a restore from outdated secrets can give that node the key of a removed machine, and the honest list that says so has the signature of an old machine too.
+An independent review agreed that only a rotation ends the signatures of old machines and of the shared key. It proposed to hold the revocation of a running node until an admin accepts it. That is not built:
+uninformed robots would trust a removed machine's key meanwhile, and the old machine could still stop releases by revoking tokens and robots.
 
 **What no fix can cover.** By the argument above, an old machine can still pose as a robot that the snapshot lacks: it can read that site's images, and return revocations.
 If both the secrets and the snapshot precede a machine's directory, its number is that of a new node or a spare one, as below.
@@ -43,6 +45,8 @@ An earlier version of this entry claimed that for all agents, because the remove
 **Partial fix.** A removal now revokes that certificate, by a number that is derived from the node's name, in the table and lists that revoke other nodes. Upgraded robots and commands refuse it, so the machine can no longer
 answer at its old address, receive tokens, or serve tags. Its signatures still reach a robot through a peer or an archive, and it can still return revocation lists to the registry.
 A fingerprint instead of the name would miss nodes that died before their upgrade. The cost: a directory of the same name that release 3 wrote for a restore counts as revoked, until `wisp cluster replace`.
+Release 3 has no such command, so a return to it needs other names. An independent model's test found that, and that a forged list could revoke the numbers of the coming rotation:
+the registry now ignores unassigned numbers, and robots all of them after the retirement.
 
 Two designs for the signatures were worked out, but not built:
 

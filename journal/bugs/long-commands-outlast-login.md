@@ -6,7 +6,7 @@
 
 **Cause.** Only `push` and `rollout wait` renewed it.
 
-**Fix.** Backups, restores, archives, jobs and drains do too. An OCI client has only the password, and the renewal secret is deliberately separate from it, so that case stays open.
+**Fix.** Backups, archives, jobs and drains do too. An OCI client has only the password, and the renewal secret is deliberately separate from it, so that case stays open.
 
 **Cost.** One more request for such a command with a login.
 

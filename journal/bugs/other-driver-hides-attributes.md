@@ -12,6 +12,7 @@ The first version learned the omitted xattrs in that way too, which gave each ea
 
 **Still open.** An xattr that the export omits is not compared. The engines' API has no other way to read it, and names no directory for vfs and btrfs.
 A container of Docker's vfs driver does not get such an xattr either; btrfs and zfs were not tested.
+An independent review proposed to list them in a temporary container that runs the agent's binary. That has not been tried.
 
 **Cost.** If an engine changes an attribute during a load, the image is reported and imported again once.
 

@@ -19,7 +19,7 @@
 Once the disk is writable, the repair unmounts the mask and renames the symlink, which also removes the mask's copies in containers.
 
 **Still open.** Both means need `CAP_SYS_ADMIN`; without it, the kernel offers no way to change what another process reads from a read-only filesystem. While no agent runs, only
-the mount remains. Open files stay readable, as after a removal.
+the mount remains. Open files stay readable, as after a removal. An independent review confirmed that no fix exists for this layout; fs-verity, or a symlink in `/run` that containers mount too, would each need the operator's set-up.
 
 **Cost.** One mount. A plain `umount` of the disk, as before an `fsck`, fails with `EBUSY`; `umount --recursive` succeeds. The mount stays, because only it outlasts the agent.
 

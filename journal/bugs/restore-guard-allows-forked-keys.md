@@ -13,3 +13,5 @@ a proof, so `--accept-outdated-keys` now overrides it: an operator who has lost 
 **Cost.** One record, which backups omit and release 2 ignores. After a restore or forced quorum, a retirement needs a robot or the flag.
 
 **Tests.** `TestProofOfNewerKeysPersistsUntilTheOperatorOverridesIt`, `TestRotationIsRefusedOnceARobotProvesNewerKeys`, `TestRobotTrustChainCountsWhileItExtendsThePublishedChain`.
+
+An independent review confirmed that nothing can detect a change that only unknown, absent robots have. Requiring `--accept-outdated-keys` after every restore was rejected: operators would then always pass it, which also overrides the refusals that have evidence.

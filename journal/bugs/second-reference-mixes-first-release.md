@@ -13,6 +13,9 @@ That takes only plain use. The mix takes an empty store beside old files, and `w
 **Fix.** That change again, with two differences. It applies only while the directory has other files, so a first installation is unaffected. And the registration of the other reference fails
 until the names exist, so its hook and health check wait, as for an engine that is down.
 
+A further independent test moved the second tag while the first one's hook ran, which removed the names under that hook. A release therefore keeps its names once a reference has begun its hook.
+So it also does if a reference without a directory gets it first: the robot cannot know that a directory will follow.
+
 **Cost.** Beside old files that cannot be replaced, the second reference's hook waits too.
 
 **Test.** `TestSecondReferenceGivesVersionNamesAndRunsItsHookOnlyAfterTheFiles`.

@@ -84,6 +84,13 @@ func (s *state) readPublishedImages() {
 			}
 		}
 	}
+
+	// The hook and the health check of another reference may be using the names that they have already got.
+	for reference, p := range s.Pointers {
+		if hasBegun := p.Phase != PhaseApplying || p.AttemptCount > 0; hasBegun && s.getStartImage(reference) == p.Active {
+			s.versionsWithoutFiles = slices.DeleteFunc(s.versionsWithoutFiles, func(version object.Digest) bool { return version == p.Active.Version })
+		}
+	}
 }
 
 // readLink returns "" if there is no symlink. isVisible is false for a process that lacks the directory, as in another mount namespace.

@@ -71,11 +71,14 @@ func (s *Service) FindAwaitedRobot(ctx context.Context, nodes []protocol.NodeSta
 		return "", err
 	}
 	for _, site := range s.store.Robots.ListSites() {
-		for _, robot := range s.listMembers(site, counterFloor) {
+		members := s.listMembers(site, counterFloor)
+		for _, robot := range members {
 			name, isEarlierRobot := site+"/"+robot.enrollment.Name, robot.enrollment.PatternsVersion < counterFloor
 			hasUnprovenKeys := slices.ContainsFunc(nodes, func(node protocol.NodeStatus) bool { return slices.Contains(node.RobotsWithUnprovenKeys, name) })
 			hasUnprovenKeys = hasUnprovenKeys || s.store.Trust.IsChainUnproven(robot.record.UnprovenChainLength)
-			if hasUnprovenKeys || robot.record.IsOutdated || (isEarlierRobot && !robot.record.IsReported) {
+			// A leader of release 3 reports neither the feature levels of its followers nor the key changes that they bring.
+			areKeysReported := robot.record.IsReported && (robot.record.Agent.FeatureLevel > 0 || len(members) == 1)
+			if hasUnprovenKeys || robot.record.IsOutdated || (isEarlierRobot && !areKeysReported) {
 				return name, nil
 			}
 		}

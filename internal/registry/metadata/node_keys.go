@@ -184,8 +184,14 @@ func (s *NodeStore) FollowMembership(ctx context.Context, apply func(nodes Topol
 func (s *NodeStore) recoverRevokedKeys(ctx context.Context, list protocol.RevocationList) error {
 	var numbers []int
 	trust := s.store.Trust.getAnnouncedTrust()
-	if trust.HasSharedKey() {
-		numbers = slices.Clone(list.CertificateNumbers)
+	if trust.HasSharedKey() && len(list.CertificateNumbers) > 0 {
+		// Any former node can sign the list, and must not revoke the numbers that the rotation will assign.
+		nodes, nodesErr := s.ListNodes(ctx)
+		maxNumber, err := s.GetMaxKeyNumber(ctx, nodes)
+		if err := errors.Join(nodesErr, err); err != nil {
+			return err
+		}
+		numbers = slices.DeleteFunc(slices.Clone(list.CertificateNumbers), func(number int) bool { return number > maxNumber })
 	}
 	for _, key := range trust.ListNodeKeys() {
 		if protocol.ContainsKey(list.NodeKeys, key.Key) {

@@ -69,7 +69,7 @@ func (d ClusterDirectory) checkKeyChange(secrets clusterSecrets, status protocol
 		knownCount = max(knownCount, len(node.RobotTrustSignatures))
 	}
 	if status.AwaitedRobot != "" && len(chain) > knownCount {
-		return fmt.Errorf("robot %s has not connected since the restore or forced quorum, or reports newer keys without a proof, and might not follow this change: "+
+		return fmt.Errorf("robot %s has not connected since the restore or forced quorum, is at a site with release 3, or reports newer keys without a proof, and might not follow this change: "+
 			"wait for it, upgrade its agent, or add --accept-outdated-keys if directory %s has the latest key change", status.AwaitedRobot, d)
 	}
 	return nil

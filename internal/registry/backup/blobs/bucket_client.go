@@ -19,7 +19,7 @@ import (
 const (
 	// idleTimeout ends a connection on which no byte moves in either direction.
 	idleTimeout = time.Minute
-	// maxRetryDuration applies while the server asks for fewer requests. The library gives up within 10 s.
+	// maxRetryDuration applies while the server is unavailable or asks for fewer requests. The library gives up within 10 s.
 	maxRetryDuration = 5 * time.Minute
 )
 
@@ -84,7 +84,7 @@ func isRegionRefusal(response minio.ErrorResponse) bool {
 }
 
 func isTemporaryFailure(err error) bool {
-	return minio.ToErrorResponse(err).Code == "SlowDown" || errors.Is(err, os.ErrDeadlineExceeded)
+	return minio.ToErrorResponse(err).StatusCode == http.StatusServiceUnavailable || errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 // idleTimeoutConnection moves both deadlines, because a response is awaited while its request is still being written.
