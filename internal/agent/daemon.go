@@ -199,12 +199,13 @@ func (d *daemon) waitForEnrollment(ctx context.Context, config Config) (*identit
 	delays.MaxInterval = maxEnrollmentInterval
 	for {
 		enrolled, err := establishIdentity(ctx, config)
-		if err == nil || (config.TokenError != nil && !isRegistryUnavailable(err)) {
+		isRefused := client.IsUntrusted(err) || (coordinator.IsRefusal(err) && config.TokenError == nil)
+		if !isRefused && !isRegistryUnavailable(err) {
 			return enrolled, err
 		}
 		config.Logger.Warn("enrollment failed and will be retried", "error", err)
 		failure, delay := fmt.Errorf("enroll with a site token: %w", err), delays.NextBackOff()
-		if client.IsUntrusted(err) || !isRegistryUnavailable(err) {
+		if isRefused {
 			refusalDelays.MaxInterval = coordinator.GetMaxRefusalDelay(err)
 			delay = min(refusalDelays.NextBackOff(), refusalDelays.MaxInterval)
 			d.enrollmentRefusal.Store(&failure)

@@ -91,8 +91,7 @@ func (s *coreSet) waitForPolls() {
 
 func (s *coreSet) closeIdleConnections() {
 	for _, core := range s.listUpstreams() {
-		core.transports[classBulk].CloseIdleConnections()
-		core.transports[classSessions].CloseIdleConnections()
+		core.closeIdleConnections(classBulk, classSessions)
 	}
 }
 

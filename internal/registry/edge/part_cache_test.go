@@ -3,7 +3,6 @@ package edge
 import (
 	"bytes"
 	"context"
-	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -169,9 +168,10 @@ func TestCacheWithoutSpaceFetchesSingleBlocks(t *testing.T) {
 func blockFile(t *testing.T, path string) {
 	require.NoError(t, unix.Mkfifo(path, 0o600))
 	t.Cleanup(func() {
-		pipe, err := os.OpenFile(path, os.O_RDWR, 0)
+		require.NoError(t, os.Rename(path, path+"-pipe")) // No further open blocks.
+		pipe, err := os.OpenFile(path+"-pipe", os.O_RDWR, 0)
 		require.NoError(t, err)
-		require.NoError(t, errors.Join(os.Remove(path), pipe.Close()))
+		require.NoError(t, pipe.Close())
 	})
 }
 

@@ -204,7 +204,11 @@ func (u *upstream) recordFailure(err error, otherAnswerTime time.Time) bool {
 // closeConnections ends the requests to a node that is no longer used.
 func (u *upstream) closeConnections() {
 	u.recordFailure(net.ErrClosed, time.Time{})
-	for _, pool := range u.transports {
-		pool.CloseIdleConnections()
+	u.closeIdleConnections(classControl, classSessions, classBulk)
+}
+
+func (u *upstream) closeIdleConnections(classes ...trafficClass) {
+	for _, class := range classes {
+		u.transports[class].CloseIdleConnections()
 	}
 }
