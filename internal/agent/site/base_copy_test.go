@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -92,6 +93,19 @@ func TestSimulatedLeaderThatCopiesBasesSlowlyYieldsToAHolderWithAnUplink(t *test
 		require.EqualValues(t, 2, s.registry.record.Epoch, "seed %d", seed)
 		require.Zero(t, s.repeatedCount, "seed %d", seed)
 	}
+}
+
+func TestKnownIssueSlowLeaderYieldsToNoRobotThatMustCopyTheBasesToo(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(0, 3, site.DefaultHolderTimeout)
+	s.robots[0].removeInitialImage(time.Hour)
+	s.robots[1].removeInitialImage(time.Second)
+	s.advanceBy(15 * time.Second)
+	s.injectFault(uplinkFailure, s.robots[2:], forever)
+	s.releaseTimes[firstImage] = s.now
+	s.advanceBy(10 * time.Minute)
+	holder := s.robots[2]
+	testenv.ExpectFailure(t, slices.Contains(holder.ready, firstImage), holder.published.StallReason)
 }
 
 // runSchedulesWithBaseCopies applies the limits of the other schedules, but does not count a leader's copy as idle time.
