@@ -9,6 +9,9 @@
 **Fix.** Core nodes state their endpoint in their pings, and an edge without a serving node polls the caller. A removed node has a valid certificate too, so the edge stores the highest
 key number that it has seen, and adopts an unlisted caller only above that. An edge whose record is outdated calls `edge/register`, at most every 10 s.
 
+That left an edge that moved alone refusing the running core nodes, because it expected the key numbers of their new, unused directories. Only a polled number is now a minimum,
+as it already was for an edge that `wisp cluster add` had written.
+
 **Cost.** An edge that has lost its data, and reaches no configured node, cannot tell a node that was added and removed since from a current one. It already trusted removed nodes of its configuration then.
 
-**Test.** `TestEdgeWithoutItsDataFindsReplacedCoreNodes`, `TestMovedEdgeIsListedAtItsNewAddress`, `TestEdgeAdoptsNoRemovedOrReplacedCaller`.
+**Test.** `TestEdgeWithoutItsDataFindsReplacedCoreNodes`, `TestMovedEdgeIsListedAtItsNewAddress`, `TestEdgeAdoptsNoRemovedOrReplacedCaller`, `TestOnlyAPolledKeyNumberIsAMinimum`.

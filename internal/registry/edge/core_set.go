@@ -67,7 +67,11 @@ func startCoreSet(ctx context.Context, config Config, processID lease.ProcessID)
 
 	nodes := slices.Clone(stored)
 	for _, configured := range config.Nodes {
+		if configured.Role == protocol.RoleCore {
+			s.maxKeyNumber = max(s.maxKeyNumber, configured.KeyNumber)
+		}
 		if known, _ := metadata.FindNode(stored, configured.Name); known.Endpoint != configured.Endpoint {
+			configured.KeyNumber = known.KeyNumber // The node may not have started with the directory that was written with the edge's.
 			nodes = append(nodes, configured)
 		}
 	}

@@ -72,3 +72,19 @@ func TestStalledConnectionLimitsTheSegmentsOfLaterOnes(t *testing.T) {
 		require.Equal(t, !isNodeSilent, isLimited)
 	}
 }
+
+func TestOnlyAPolledKeyNumberIsAMinimum(t *testing.T) {
+	t.Parallel()
+	config := Config{TLS: &tls.Config{}, Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Nodes: metadata.Topology{{Name: "a", Endpoint: "new", KeyNumber: 11}}}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	first := startCoreSet(ctx, config, 1)
+	defer first.waitForPolls()
+	require.Equal(t, metadata.Topology{{Name: "a", Endpoint: "new"}}, first.listNodes())
+
+	first.replaceNodes(metadata.Topology{{Name: "a", Endpoint: "old", KeyNumber: 3}})
+	first.saveNodes()
+	restarted := startCoreSet(ctx, config, 1)
+	defer restarted.waitForPolls()
+	require.Equal(t, metadata.Topology{{Name: "a", Endpoint: "old", KeyNumber: 3}, {Name: "a", Endpoint: "new", KeyNumber: 3}}, restarted.listNodes())
+}
