@@ -35,6 +35,8 @@ var (
 	boundarySeed = flag.Uint64("boundary-seed", 1, "seed of the edits of TestEditsAtEverySizeLimit")
 )
 
+const belowLimitFactor, aboveLimitFactor = 0.97, 1.03
+
 // fileKind is a format that the codecs expand.
 type fileKind struct {
 	path string
@@ -119,7 +121,7 @@ func listBoundarySizes(limits bundle.Limits, ratio float64) (sizes []int) {
 		float64(limits.WindowSize), float64(limits.MaxWholeSize), float64(limits.MaxWholeArchiveSize), float64(maxExpandedSize),
 		float64(limits.GetMaxSharedExpandedSize(int64(float64(limits.MaxWholeArchiveSize)/ratio), true)),
 	} {
-		sizes = append(sizes, int(limit*0.97), int(limit*1.03))
+		sizes = append(sizes, int(limit*belowLimitFactor), int(limit*aboveLimitFactor))
 	}
 	slices.Sort(sizes)
 	return slices.Compact(sizes)
@@ -201,12 +203,16 @@ func TestEditsAtEverySizeLimit(t *testing.T) {
 	maxExpandedSize := int(limits.GetMaxExpandedSize(0, true))
 	text := archivetest.GenerateText(*boundarySeed, 2*maxExpandedSize)
 	for kindIndex, kind := range fileKinds {
+		// The race detector is ten times slower, and needs only one divided file of some kinds.
+		if hasRaceDetector() && kindIndex%3 != 0 {
+			continue
+		}
 		t.Run(kind.path, func(t *testing.T) {
-			sample := text[:min(len(text), 4<<20)]
-			ratio := float64(len(sample)) / float64(len(kind.build(t, sample, limits)))
-			for sizeIndex, size := range listBoundarySizes(limits, ratio) {
-				// The race detector is ten times slower, and needs only some sizes of each kind.
-				if size > len(text) || (hasRaceDetector() && (kindIndex+sizeIndex)%8 != 0) {
+			sample := text[:limits.WindowSize]
+			ratio := float64(len(sample)/2) / float64(len(kind.build(t, sample, limits))-len(kind.build(t, sample[:len(sample)/2], limits)))
+			for _, size := range listBoundarySizes(limits, ratio) {
+				isRaceCase := size == int(float64(limits.MaxWholeArchiveSize)*aboveLimitFactor)
+				if size > len(text) || (hasRaceDetector() && !isRaceCase) {
 					continue
 				}
 				t.Run(fmt.Sprint(size), func(t *testing.T) {
