@@ -140,3 +140,40 @@ func TestUrgentRollbackOutlastsAPauseAndARolloutToAnotherSite(t *testing.T) {
 	robot.startAgent("--follow", followedTag)
 	s.waitUntil("the robot has returned", func() bool { return robot.getActiveDigest() == first })
 }
+
+func TestUrgentRollbackOfTheTagIncludesAWithdrawnCandidate(t *testing.T) {
+	s := startSite(t)
+	first, second := s.pushImage(followedTag, fileSizes{"first": 100}), s.pushImage(followedTag, fileSizes{"second": 100})
+	robot := s.newRobot().startAgent("--follow", followedTag)
+	require.Empty(t, robot.waitForActivationResult(second))
+	candidate := s.pushImage("app:candidate", fileSizes{"candidate": 100})
+	s.runAdmin("rollout", "start", "app:candidate", followedTag, "--site", "depot")
+	require.Empty(t, robot.waitForActivationResult(candidate))
+	s.closeWindow()
+
+	s.runAdmin("rollout", "rollback", followedTag)
+	s.runAdmin("rollout", "rollback", followedTag, "--ignore-window")
+	s.waitUntil("the robot has returned", func() bool { return robot.getActiveDigest() == first })
+}
+
+func TestStagesAtAnotherSiteStartNoSoakOfAPinnedVersion(t *testing.T) {
+	s := startSite(t)
+	s.pushImage(followedTag, fileSizes{"first": 100})
+	robot, canary := s.newRobot().startAgent("--follow", followedTag), s.newRobot()
+	canary.token = s.createToken("--site", "harbor")
+	canary.startAgent("--follow", followedTag, "--health-check", "true")
+	s.runAdmin("rollout", "wait", followedTag)
+	candidate := s.pushImage("app:candidate", fileSizes{"candidate": 100})
+	s.runAdmin("rollout", "pin", "app:candidate", followedTag, "--site", "depot")
+	s.runAdmin("rollout", "start", "app:candidate", followedTag, "--stage", "site=harbor")
+
+	for _, current := range []*testRobot{robot, canary} {
+		current.pullImage(followedTag) // It stores the latest record.
+		require.Empty(t, current.waitForActivationResult(candidate))
+		imageStore, err := store.OpenExisting(current.directory)
+		require.NoError(t, err)
+		statuses, err := imageStore.ListReferences()
+		require.NoError(t, err)
+		require.Equal(t, current == canary, statuses[followedTag].IsSoaking)
+	}
+}

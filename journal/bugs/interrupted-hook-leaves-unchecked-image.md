@@ -10,7 +10,7 @@
 The change of the agent's own reference is the supervisor's last step. Exempting every hook after its change was rejected, because a slow engine would then restart a robot that has left its dock.
 
 An independent model's test found that the first version reverted a reference that the shared hook of another had already restarted, so a withdrawn image kept running. Another reference's hook now counts as a boot does,
-and a reverted image gets its own hook if its successor is rolled back. That version also took a failed activation check for a runtime's delay.
+and a reverted image gets its own hook if its successor is rolled back. That version also took a failed activation check for a runtime's delay, and reverted a change that `wisp pull` had made before the robot had any conditions.
 
 **Cost.** A hook that a reboot has interrupted can run while the activation check fails. A reverted change repeats the registration with the runtimes.
 

@@ -60,7 +60,7 @@ type Activation struct {
 	UnpreparedManifest object.Digest `json:"unprepared_manifest,omitzero"`
 	// HookExemption is that of the change to Active, until its hook has succeeded.
 	HookExemption Exemption `json:"hook_exemption,omitempty"`
-	// Replaced is set from a change of a healthy image until the first step of Active begins.
+	// Replaced is set from a change of a healthy image that has Conditions until the first step of Active begins.
 	Replaced replacedImage `json:"replaced,omitzero"`
 	// IsOnTrial is set from the start of the first step of Active until PhaseHealthy.
 	IsOnTrial bool `json:"is_on_trial,omitempty"`

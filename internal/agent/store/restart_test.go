@@ -211,3 +211,15 @@ func TestBootBeforeARuntimeHasTheImageBeginsNoRestart(t *testing.T) {
 	require.True(t, r.getStatus().CanRevertChange)
 	require.True(t, r.getStatus().StepConditions.NeedsCheck)
 }
+
+func TestChangeWithoutConditionsIsNotReverted(t *testing.T) {
+	t.Parallel()
+	r := newGuardedRobot(t)
+	r.installVersion("first")
+	r.superviseUntilIdle()
+	r.installVersion("second")
+	require.Equal(t, "second", r.getActiveName())
+
+	require.NoError(t, r.store.SetActivationCheck(true))
+	require.False(t, r.getStatus().CanRevertChange)
+}

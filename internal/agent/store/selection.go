@@ -77,7 +77,8 @@ func (s *state) setActive(p *Pointer, image Image, present preconditions) error 
 	}
 
 	exemption := s.selectExemption(*p, image)
-	if err := s.checkRestart(image, s.listChangeConditions(image, exemption), present); err != nil {
+	conditions := s.listChangeConditions(image, exemption)
+	if err := s.checkRestart(image, conditions, present); err != nil {
 		return err
 	}
 	p.HookExemption, p.DeferralReason, p.IsOnTrial, p.UnpreparedManifest = exemption, "", false, object.Digest{}
@@ -85,7 +86,10 @@ func (s *state) setActive(p *Pointer, image Image, present preconditions) error 
 		p.Fallback = p.Active
 	}
 	s.recordReplacement(p, image)
-	replaced := s.describeReplacement(*p)
+	var replaced replacedImage
+	if !conditions.IsEmpty() { // Otherwise any process may make the change, long before the hook.
+		replaced = s.describeReplacement(*p)
+	}
 	p.restartSteps()
 	p.Active, p.Replaced = image, replaced
 	return nil

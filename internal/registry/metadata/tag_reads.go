@@ -67,7 +67,7 @@ func (s *TagStore) buildResolution(ctx context.Context, state tagState, site str
 	if err != nil {
 		return protocol.Resolution{}, err
 	}
-	if plan := state.Event.StagePlan; record.Site != "" && plan.IsRunning() {
+	if plan := state.Event.StagePlan; record.Site != "" && plan.IsRunning() && state.rollouts.HasCandidate(site) {
 		record.Soaking, record.SoakSeconds = protocol.FormatVersionPrefix(plan.Candidate), plan.SoakSeconds*int64(len(plan.Stages))
 		record.StageSoakSeconds = plan.SoakSeconds
 	}

@@ -80,6 +80,13 @@ func (s *State) HasRobotOverride(site string) bool {
 	return slices.ContainsFunc(s.getSite(s.findSite(site)).robots, func(robot SiteIndex) bool { return s.getAssignment(robot).source != sourceTag })
 }
 
+// HasCandidate reports whether the rollout, and no pin, decides the version of site or of one of its robots.
+func (s *State) HasCandidate(site string) bool {
+	index := s.findSite(site)
+	isSelected := func(scope SiteIndex) bool { return s.getAssignment(scope).source == sourceCandidate }
+	return isSelected(index) || slices.ContainsFunc(s.getSite(index).robots, isSelected)
+}
+
 // findSharedWithdrawals returns the versions that are withdrawn from a robot of site, and that none of its other robots
 // may start or return to. The site's own list has them, so that a failed canary leaves no entry of its own in every later record.
 func (s *State) findSharedWithdrawals(site SiteIndex) (shared IndexSet[VersionIndex]) {
