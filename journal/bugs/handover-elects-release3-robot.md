@@ -7,7 +7,8 @@
 **Cause.** Release 3 ignores `HasUnmeteredUplink`, so that robot also ranked itself first.
 
 **Fix.** The robot that is to get the lease also publishes a `RegistryDelay`, which release 3 ranks first. Its interface has passed a test, so the statement is true. An outage of the leader clears it.
+That alone failed 1 of 5 runs on a loaded machine, probably because the yield overtook that state. The leader now waits 2 s first.
 
-**Cost.** None. A robot of release 3 can still win another election, and then ignores the limit, as documented.
+**Cost.** Those 2 s, at a site with a robot of release 3. A robot of release 3 can still win another election, and then ignores the limit, as documented.
 
-**Test.** `TestUnmeteredRobotReportsRegistryContactForAHandover`.
+**Test.** `TestUnmeteredRobotReportsRegistryContactForAHandover`, `TestHandoverBesideRelease3WaitsUntilTheSuccessorsStateHasSpread`.

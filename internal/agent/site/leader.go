@@ -34,6 +34,8 @@ type leader struct {
 	wasRefused bool
 	// peerContactTime, unless zero, is since when only a peer reaches the registry.
 	peerContactTime time.Duration
+	// handoverDeadline, unless zero, ends the handoverPropagationDelay.
+	handoverDeadline time.Duration
 
 	// group has this robot and the peers that have confirmed its lease, and groupNames their names.
 	group      View
@@ -95,7 +97,7 @@ func (l *leader) checkLeaderEligibility() {
 		l.HandleFailure(cmp.Or(self.DiskFailure, self.ReadFailure, fmt.Sprintf("robot %s sends invalid data", self.Name)))
 	case l.isOnlyRobotDisconnected():
 		l.HandleFailure(fmt.Sprintf("robot %s does not reach the registry", self.Name))
-	case l.needsHandover() && !l.hasRunningCredit():
+	case l.isHandoverDue() && !l.hasRunningCredit():
 		l.handOverLease()
 	case l.canYieldToBaseHolder():
 		l.yieldToBaseHolder()

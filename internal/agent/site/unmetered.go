@@ -1,6 +1,10 @@
 package site
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 const (
 	// unmeteredFailureDelay is how long a robot that has failed as leader is not preferred for its unmetered uplink.
@@ -10,6 +14,8 @@ const (
 	// handoverRegistryDelay is the LeaseState.RegistryDelay of a robot that is to get the lease for its unmetered uplink. Agents of
 	// release 3 ignore HasUnmeteredUplink, but rank such a robot first.
 	handoverRegistryDelay = time.Millisecond
+	// handoverPropagationDelay lets that value reach them before the yield does.
+	handoverPropagationDelay = 2 * time.Second
 )
 
 // uplinkPreference is the state by which the lease moves to a robot with an unmetered uplink. It affects only which robot leads.
@@ -54,6 +60,17 @@ func (l *leader) needsHandover() bool {
 		}
 	}
 	return false
+}
+
+// isHandoverDue is needsHandover, after handoverPropagationDelay if a follower is to get the lease beside an agent of release 3.
+func (l *leader) isHandoverDue() bool {
+	if !l.needsHandover() {
+		l.handoverDeadline = 0
+		return false
+	}
+	l.handoverDeadline = cmp.Or(l.handoverDeadline, l.now+handoverPropagationDelay)
+	isRelease3 := func(peer Member) bool { return peer.Agent.FeatureLevel == 0 && !peer.Lease.HasUnmeteredUplink }
+	return l.lease.HasUnmeteredUplink || !slices.ContainsFunc(l.view[1:], isRelease3) || l.isDue(l.handoverDeadline)
 }
 
 func (l *leader) handOverLease() {

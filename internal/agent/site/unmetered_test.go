@@ -73,6 +73,17 @@ func TestUnmeteredRobotReportsRegistryContactForAHandover(t *testing.T) {
 	require.Positive(t, decision.Lease.RegistryDelay)
 }
 
+func TestHandoverBesideRelease3WaitsUntilTheSuccessorsStateHasSpread(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, site.Member{Name: "a"}, site.Member{Name: "release3"}, site.Member{Name: "unmetered"})
+	m.IsConnectionMetered = true
+	m.stepAt(time.Minute)
+	m.View[2].Lease.HasUnmeteredUplink = true
+	decision := m.stepAt(time.Minute)
+	require.Equal(t, site.RoleLeader, decision.Lease.Role)
+	require.Equal(t, site.RoleFollower, m.stepAt(decision.Deadline).Lease.Role)
+}
+
 func TestRobotTestsItsInterfaceWhenALeaderOrChallengerLosesItsOwn(t *testing.T) {
 	t.Parallel()
 	for role, expected := range map[site.Role]bool{site.RoleLeader: true, site.RoleChallenger: true, site.RoleFollower: false} {
