@@ -137,7 +137,8 @@ func TestHookRunsForARevertedImageWhoseSuccessorIsRolledBack(t *testing.T) {
 	require.Equal(t, 2, strings.Count(r.readFile("log"), "activate"))
 }
 
-func TestHookOfOneReferenceBeginsTheRestartOfAnotherThatHasChanged(t *testing.T) {
+// newRobotUndockedBetweenHooks has changed two references, and has left its dock during the hook of the other one.
+func newRobotUndockedBetweenHooks(t *testing.T) (_ *testRobot, first, second store.Image) {
 	t.Parallel()
 	r, camera := newTestRobot(t), protocol.Reference{Repository: "camera", Tag: "stable"}
 	setDocked := r.addActivationCheck()
@@ -146,12 +147,28 @@ func TestHookOfOneReferenceBeginsTheRestartOfAnotherThatHasChanged(t *testing.T)
 	r.supervisor.ReferenceActions = map[string]Actions{camera.String(): {ActivationHook: "rm -f " + filepath.Join(r.directory, "docked")}}
 	require.NoError(t, r.supervisor.ConfigureStore())
 	storetest.NewImage("old camera").MakeReady(t, r.store, camera.String(), 1)
-	r.requireRunning(r.releaseImage("first"))
+	first = r.releaseImage("first")
+	r.requireRunning(first)
 
 	storetest.NewImage("new camera").MakeReady(t, r.store, camera.String(), 2)
-	second := r.releaseImage("second")
+	second = r.releaseImage("second")
 	r.runSteps(10)
 	setDocked(true)
-	r.requireRunning(second)
+	r.runSteps(20)
 	require.NoFileExists(t, filepath.Join(r.directory, "docked"))
+	return r, first, second
+}
+
+func TestChangeThatAnotherHookMayHaveStartedWaitsAndIsNotReverted(t *testing.T) {
+	r, first, second := newRobotUndockedBetweenHooks(t)
+	require.Equal(t, first.Version.String(), r.readFile("running"))
+	require.Equal(t, second, r.getStatus().Active)
+	require.True(t, r.getStatus().IsDeferred())
+	require.False(t, r.getStatus().IsRestarting())
+}
+
+func TestKnownIssueHookOfAnotherReferenceLeavesAnUncheckedImageActive(t *testing.T) {
+	r, first, _ := newRobotUndockedBetweenHooks(t)
+	status := r.getStatus()
+	testenv.ExpectFailure(t, status.StartImage == first || status.Phase == store.PhaseHealthy, "starts use an image whose hook waits because", status.DeferralReason)
 }

@@ -116,7 +116,7 @@ func (s *state) isUnpublishedFirstImage(p Pointer) bool {
 }
 
 // getStepExemption returns that of the step of a.Phase. Only the activation hook restarts the application. After an interrupted
-// attempt, a boot or another reference's hook, the application may run the unchecked image, so its restart has begun.
+// attempt or a boot, the application may run the unchecked image, so its restart has begun.
 func (a *Activation) getStepExemption() Exemption {
 	switch {
 	case a.Phase != PhaseApplying:
@@ -135,6 +135,11 @@ func (r TagRecord) getPolicyRevision() uint64 {
 	return max(resolution.PolicyRevision, r.decodeSigned().PolicyRevision)
 }
 
+// mayLackPolicy reports whether the stored policy may be older than the record of reference.
+func (s *state) mayLackPolicy(reference string) bool {
+	return s.Tags[reference].getPolicyRevision() > s.getPolicy().Revision || s.hasRecordOfOtherSite(reference)
+}
+
 func (s *state) getPolicy() protocol.ActivationPolicy {
 	policy, _ := s.ActivationPolicy.Signed.DecodeUnverified() // It is absent, or was verified before it was stored.
 	return policy
@@ -145,10 +150,9 @@ func (s *state) listConditions(reference string, exemption Exemption) Conditions
 		return Conditions{}
 	}
 	policy := s.getPolicy()
-	mayLackPolicy := s.Tags[reference].getPolicyRevision() > policy.Revision || s.hasRecordOfOtherSite(reference)
 	return Conditions{
 		Reference: reference, Policy: policy,
-		NeedsPolicy:   exemption < ExemptFromCheck && mayLackPolicy,
+		NeedsPolicy:   exemption < ExemptFromCheck && s.mayLackPolicy(reference),
 		NeedsWindow:   exemption < ExemptFromWindow && len(policy.Windows) > 0,
 		NeedsCheck:    exemption < ExemptFromCheck && s.HasActivationCheck,
 		NeedsSlot:     policy.MaxConcurrent > 0,
@@ -197,13 +201,14 @@ type replacedImage struct {
 	BootID string `json:"boot_id,omitempty"`
 	// IsStillRegistered means that a container runtime had not accepted the successor at the last attempt of that boot.
 	IsStillRegistered bool `json:"is_still_registered,omitempty"`
-	// HasOtherHookBegun is set by the hook of another reference, which may restart all applications.
+	// HasOtherHookBegun is set by the hook of another reference, which may restart all applications. It prevents
+	// RevertChange, but is no exemption, because that hook may as well have restarted only its own.
 	HasOtherHookBegun bool `json:"has_other_hook_begun,omitempty"`
 }
 
 // mayHaveStartedSuccessor reports whether the application may have started since the change, and not with r.Image.
 func (r replacedImage) mayHaveStartedSuccessor() bool {
-	return r.BootID != "" && (r.BootID != readBootID() || r.HasOtherHookBegun) && !r.IsStillRegistered
+	return r.BootID != "" && r.BootID != readBootID() && !r.IsStillRegistered
 }
 
 // setWaitReason also updates a.Replaced. The verification precedes the registration with the runtimes, and the Conditions and the
@@ -239,7 +244,8 @@ func (s *state) describeReplacement(p Pointer) replacedImage {
 // canRevertChange reports whether the application still runs p.Replaced, and starts may use that again. Manual activation
 // would not select p.Active again.
 func (s *state) canRevertChange(p Pointer) bool {
-	return p.getStepExemption() < ExemptFromCheck && !s.IsActivationManual && s.isUsableFallback(&p, p.Replaced.Image)
+	mayRunSuccessor := p.getStepExemption() >= ExemptFromCheck || (p.Replaced.HasOtherHookBegun && !p.Replaced.IsStillRegistered)
+	return !mayRunSuccessor && !s.IsActivationManual && s.isUsableFallback(&p, p.Replaced.Image)
 }
 
 // RevertChange makes the replaced image active again, without a restart, because the hook of step has to wait for reason. Starts

@@ -199,7 +199,7 @@ func (s *state) needsExtensionForActivation() bool {
 		return true
 	}
 	for reference, p := range s.Pointers {
-		if _, hasDirectory := s.Directories[reference]; hasDirectory || s.hasRecordOfOtherSite(reference) {
+		if _, hasDirectory := s.Directories[reference]; hasDirectory || s.mayLackPolicy(reference) {
 			return true
 		}
 		if s.Tags[reference].decodeSigned().Site != "" { // A robot's pin is absent from the record until the tag leaves its version.

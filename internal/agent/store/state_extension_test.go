@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/base/testenv"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/publisher"
 	"github.com/wisp-registry/wisp/internal/publisher/publishertest"
 )
@@ -67,4 +68,15 @@ func TestRollbackKeepsItsExemptionAndSlotAfterAWriteOfRelease3(t *testing.T) {
 	actual, err := r.store.GetRestartSlot()
 	require.NoError(t, err)
 	require.Equal(t, slot, actual)
+}
+
+func TestRelease3ActivatesNoVersionThatWaitsForAPolicy(t *testing.T) {
+	t.Parallel()
+	r := newGuardedRobot(t)
+	r.installVersion("first")
+	r.releaseVersion("second")
+	r.modifyLatestRecord(func(record *protocol.TagRecord) { record.PolicyRevision = 1 })
+	require.NoError(t, r.installRecord(1))
+	r.rewriteStateWithRelease3()
+	require.Equal(t, "first", r.getActiveName())
 }
