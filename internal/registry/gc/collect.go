@@ -124,7 +124,6 @@ func (c *collection) deleteLayerListings(ctx context.Context) error {
 }
 
 func (c *collection) collectPacks(ctx context.Context) error {
-	ctx = packstore.AcceptDiskErrors(ctx)
 	// Packs are listed before the first mark, so that the packs of later pushes are not taken for garbage.
 	uploading, readable, err := c.listUnheldPacks(ctx)
 	if err != nil {

@@ -32,7 +32,7 @@ type repackSink struct {
 	service     *Service
 	pending     map[object.Digest]markset.Flags
 	copiedBytes int64
-	// hasLostObject reports that an object with flagRequired has no intact copy.
+	// hasLostObject reports that an object with flagRequired has no intact copy, or that a marked one may be only temporarily unreadable.
 	hasLostObject bool
 }
 
@@ -52,7 +52,7 @@ func (s *repackSink) repackPending(ctx context.Context) error {
 	}
 	s.copiedBytes += result.CopiedBytes
 	for _, digest := range result.Lost {
-		s.hasLostObject = s.hasLostObject || s.pending[digest]&flagRequired != 0
+		s.hasLostObject = s.hasLostObject || result.HasDiskError || s.pending[digest]&flagRequired != 0
 	}
 	clear(s.pending)
 	return nil

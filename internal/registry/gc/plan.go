@@ -137,7 +137,7 @@ type packTable struct {
 func (c *collection) visitTables(ctx context.Context, records []catalog.Record, visit func(catalog.Record, packTable) error) error {
 	for batch := range slices.Chunk(records, tableBatchLength) {
 		tables := make([]packTable, len(batch))
-		reads, ctx := errgroup.WithContext(ctx)
+		reads, ctx := errgroup.WithContext(packstore.AcceptDiskErrors(ctx))
 		reads.SetLimit(maxConcurrentTableReads)
 		for index, record := range batch {
 			reads.Go(func() error {

@@ -134,7 +134,8 @@ func (c *collection) removePacks(ctx context.Context, batch []candidate) error {
 
 // repackResult divides condemned packs.
 type repackResult struct {
-	// The required objects of removable all have a copy in another pack. Each of damaged has one that is lost.
+	// The required objects of removable all have a copy in another pack. Each of damaged has one that is lost, or a marked object
+	// that may be only temporarily unreadable.
 	removable, damaged []catalog.Record
 	// lostTables may contain any object.
 	lostTables  []catalog.Record
@@ -170,18 +171,20 @@ func (c *collection) countDamagedPacks(ctx context.Context, records []catalog.Re
 // markedEntries has the marked objects of some packs, in the order of their tables.
 type markedEntries struct {
 	digests []object.Digest
-	// requiredByPack has the digests with flagRequired for the key of each pack, unless its table is lost.
-	requiredByPack map[string][]object.Digest
+	// byPack has the digests for the key of each pack, unless its table is lost.
+	byPack map[string][]object.Digest
+	// isRequired reports whether a digest has flagRequired.
+	isRequired map[object.Digest]bool
 }
 
 func (c *collection) listMarkedEntries(ctx context.Context, records []catalog.Record) (markedEntries, error) {
-	marked := markedEntries{requiredByPack: map[string][]object.Digest{}}
+	marked := markedEntries{byPack: map[string][]object.Digest{}, isRequired: map[object.Digest]bool{}}
 	var digests []object.Digest
 	var keys []markset.Key
 	var packKeys []string
 	err := c.visitTables(ctx, records, func(record catalog.Record, table packTable) error {
 		if !table.isLost {
-			marked.requiredByPack[record.Key] = nil
+			marked.byPack[record.Key] = nil
 		}
 		for _, entry := range table.entries {
 			digests, keys, packKeys = append(digests, entry.Digest), append(keys, c.marks.ComputeKey(entry.Digest)), append(packKeys, record.Key)
@@ -192,9 +195,8 @@ func (c *collection) listMarkedEntries(ctx context.Context, records []catalog.Re
 	for index, digest := range digests {
 		if flags[index] != 0 {
 			marked.digests = append(marked.digests, digest)
-		}
-		if flags[index]&flagRequired != 0 {
-			marked.requiredByPack[packKeys[index]] = append(marked.requiredByPack[packKeys[index]], digest)
+			marked.byPack[packKeys[index]] = append(marked.byPack[packKeys[index]], digest)
+			marked.isRequired[digest] = flags[index]&flagRequired != 0
 		}
 	}
 	return marked, cmp.Or(err, lookupErr)
@@ -206,17 +208,17 @@ func (c *collection) repackMarkedObjects(ctx context.Context, records []catalog.
 		return result, err
 	}
 	repacked, err := c.packs.RepackObjects(ctx, marked.digests)
-	isLost := map[object.Digest]bool{}
+	keepsPack := map[object.Digest]bool{}
 	for _, digest := range repacked.Lost {
-		isLost[digest] = true
+		keepsPack[digest] = repacked.HasDiskError || marked.isRequired[digest]
 	}
 
 	result.copiedBytes = repacked.CopiedBytes
 	for _, record := range records {
-		switch required, hasTable := marked.requiredByPack[record.Key]; {
+		switch digests, hasTable := marked.byPack[record.Key]; {
 		case !hasTable:
 			result.lostTables = append(result.lostTables, record)
-		case slices.ContainsFunc(required, func(digest object.Digest) bool { return isLost[digest] }):
+		case slices.ContainsFunc(digests, func(digest object.Digest) bool { return keepsPack[digest] }):
 			result.damaged = append(result.damaged, record)
 		default:
 			result.removable = append(result.removable, record)

@@ -17,7 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
-// readTimeoutPenalty is how long a node is read last after a read from it timed out.
+// readTimeoutPenalty is how long a node is read last after a read from it timed out, or lost against a hedged one.
 const readTimeoutPenalty = 10 * time.Minute
 
 // loadedObject is an entry with its verified content, unless the entry is a chunk list.

@@ -11,9 +11,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 )
 
-// readHedgeDelay is how long a disk may take before other nodes are read. It counts as hung only much later. Another node
-// reads a whole range before it answers, so the delay ends with its first byte, and a slow link repeats no read.
-const readHedgeDelay = 2 * time.Second
+const (
+	// readHedgeDelay is how long a disk may take before other nodes are read. It counts as hung only much later. Another node
+	// reads a whole range before it answers, so the delay ends with its first byte.
+	readHedgeDelay = 2 * time.Second
+	// slowReadDelay is how long a transfer may take before other nodes are read beside it. It is also the timeout of each of those
+	// reads, which bounds the repeated bytes if this node's own link is the slow one.
+	slowReadDelay = 15 * time.Second
+)
 
 type readAttempt struct {
 	listed catalog.Replica
@@ -23,50 +28,96 @@ type readAttempt struct {
 
 type readReplicaFunc func(context.Context, catalog.Replica) ([]byte, error)
 
-// readReplicas yields the result of read for each of ranked, in order. A replica comes last while its disk is overdue.
+// pendingRead is a running call of a readReplicaFunc.
+type pendingRead struct {
+	node string
+	// answered is closed at the first byte of the response, or at the end of the call.
+	answered <-chan struct{}
+	result   <-chan readAttempt
+	cancel   context.CancelFunc
+}
+
+func launchRead(ctx context.Context, listed catalog.Replica, read readReplicaFunc) pendingRead {
+	ctx, cancel := context.WithCancel(ctx)
+	answered, result := make(chan struct{}), make(chan readAttempt, 1)
+	markAnswered := sync.OnceFunc(func() { close(answered) })
+	go func() {
+		defer cancel()
+		stored, err := read(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: markAnswered}), listed)
+		markAnswered()
+		result <- readAttempt{listed: listed, stored: stored, err: err}
+	}()
+	return pendingRead{node: listed.Node, answered: answered, result: result, cancel: cancel}
+}
+
+// readReplicas yields the result of read for each of ranked, in order. A replica comes last while its disk is overdue. During a slow
+// transfer it also yields the successful reads of the others, so a replica can occur more than once.
 func (c *cluster) readReplicas(ctx context.Context, ranked []catalog.Replica, read readReplicaFunc) iter.Seq[readAttempt] {
 	return func(yield func(readAttempt) bool) {
-		var deferred []func() readAttempt
+		var deferred []func() pendingRead
 		for _, listed := range ranked {
-			if getResult, isOverdue := c.startRead(ctx, listed, read); isOverdue {
-				deferred = append(deferred, getResult)
-			} else if !yield(getResult()) {
+			if getRead, isOverdue := c.startRead(ctx, listed, read); isOverdue {
+				deferred = append(deferred, getRead)
+			} else if !c.finishRead(ctx, getRead(), ranked, read, yield) {
 				return
 			}
 		}
-		for _, getResult := range deferred {
-			if !yield(getResult()) {
+		for _, getRead := range deferred {
+			if !c.finishRead(ctx, getRead(), ranked, read, yield) {
 				return
 			}
 		}
 	}
 }
 
-// startRead waits up to readHedgeDelay for an answer. If another read from that node is overdue, only getResult calls read.
-// getResult may be called once.
-func (c *cluster) startRead(ctx context.Context, listed catalog.Replica, read readReplicaFunc) (getResult func() readAttempt, isOverdue bool) {
-	answered := make(chan struct{})
-	markAnswered := sync.OnceFunc(func() { close(answered) })
-	runRead := func() readAttempt {
-		defer markAnswered()
-		stored, err := read(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: markAnswered}), listed)
-		return readAttempt{listed: listed, stored: stored, err: err}
-	}
+// startRead waits up to readHedgeDelay for an answer. If another read from that node is overdue, only getRead calls read.
+// getRead may be called once.
+func (c *cluster) startRead(ctx context.Context, listed catalog.Replica, read readReplicaFunc) (getRead func() pendingRead, isOverdue bool) {
 	counter, _ := c.overdueReadCounts.LoadOrStore(listed.Node, new(atomic.Int32))
 	overdueCount := counter.(*atomic.Int32)
 	if overdueCount.Load() > 0 {
-		return runRead, true
+		return func() pendingRead { return launchRead(ctx, listed, read) }, true
 	}
 
-	result := make(chan readAttempt, 1)
-	getResult = func() readAttempt { return <-result }
-	go func() { result <- runRead() }()
+	pending := launchRead(ctx, listed, read)
+	getRead = func() pendingRead { return pending }
 	select {
-	case <-answered:
-		return getResult, false
+	case <-pending.answered:
+		return getRead, false
 	case <-time.After(readHedgeDelay):
 		overdueCount.Add(1)
-		go func() { <-answered; overdueCount.Add(-1) }()
-		return getResult, true
+		go func() { <-pending.answered; overdueCount.Add(-1) }()
+		return getRead, true
 	}
+}
+
+// finishRead yields the result of pending, and returns false once yield has. After slowReadDelay it reads the other nodes of ranked
+// beside pending, one at a time. If yield accepts one of those, it cancels pending, and applies readTimeoutPenalty to its node.
+func (c *cluster) finishRead(ctx context.Context, pending pendingRead, ranked []catalog.Replica, read readReplicaFunc, yield func(readAttempt) bool) bool {
+	select {
+	case attempt := <-pending.result:
+		return yield(attempt)
+	case <-time.After(slowReadDelay):
+	}
+
+	for _, listed := range ranked {
+		if listed.Node == pending.node {
+			continue
+		}
+		hedge := launchRead(ctx, listed, read)
+		select {
+		case attempt := <-pending.result:
+			hedge.cancel()
+			return yield(attempt)
+		case attempt := <-hedge.result:
+			if attempt.err == nil && !yield(attempt) {
+				pending.cancel()
+				c.readTimeouts.Store(pending.node, time.Now())
+				return false
+			}
+		case <-time.After(slowReadDelay):
+			hedge.cancel()
+		}
+	}
+	return yield(<-pending.result)
 }

@@ -38,6 +38,8 @@ type RepackResult struct {
 	CopiedBytes int64
 	// Lost lists the objects of which no node has an intact copy.
 	Lost []object.Digest
+	// HasDiskError reports that a replica was unreadable, so any of Lost may become readable again.
+	HasDiskError bool
 }
 
 // repacker is the state of one RepackObjects call. It reads on one goroutine and writes one pack at a time, which limits
@@ -73,6 +75,7 @@ func (s *Store) RepackObjects(ctx context.Context, digests []object.Digest) (Rep
 	}
 	r := s.newRepacker()
 	defer r.holder.Close()
+	ctx = AcceptDiskErrors(ctx)
 	confirmContext, endBarrier := s.metadata.KV.WithBarrier(ctx)
 	confirmation, err := s.confirmObjects(confirmContext, digests, confirmationMethod{locate: r.locateObjects, readsContent: true})
 	endBarrier()
@@ -87,7 +90,7 @@ func (s *Store) RepackObjects(ctx context.Context, digests []object.Digest) (Rep
 func (s *Store) MergeObjects(ctx context.Context, digests []object.Digest) (RepackResult, error) {
 	r := s.newRepacker()
 	defer r.holder.Close()
-	r.isMerge = true
+	ctx, r.isMerge = AcceptDiskErrors(ctx), true
 	if _, err := s.locateCurrent(ctx, digests, r.locateObjects); err != nil {
 		return RepackResult{}, err
 	}
@@ -120,6 +123,7 @@ func (r *repacker) copyObjects(ctx context.Context, digests []object.Digest, isC
 			return result, err
 		}
 	}
+	result.HasDiskError = hasAcceptedDiskError(ctx)
 	return result, r.uploadOutput(ctx)
 }
 

@@ -38,6 +38,8 @@ type Filesystem struct {
 	root       *node
 	// syncDelay is a time.Duration.
 	syncDelay atomic.Int64
+	// readableOffset is zero, or as in SetReadableOffset.
+	readableOffset atomic.Int64
 
 	mutex        sync.Mutex
 	failing      Access
@@ -104,6 +106,9 @@ func (f *Filesystem) StopFailing() (failureCount int) {
 // SetSyncDelay adds delay to every later sync.
 func (f *Filesystem) SetSyncDelay(delay time.Duration) { f.syncDelay.Store(int64(delay)) }
 
+// SetReadableOffset exempts the reads that start at or after offset, which must be positive, from StartFailing.
+func (f *Filesystem) SetReadableOffset(offset int64) { f.readableOffset.Store(offset) }
+
 // DropCache makes open files and mappings read from the backing directory again.
 func (f *Filesystem) DropCache() { dropCachedPages(&f.root.Inode) }
 
@@ -158,6 +163,9 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 
 // Read implements fs.NodeReader.
 func (n *node) Read(ctx context.Context, file fs.FileHandle, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+	if readableOffset := n.filesystem.readableOffset.Load(); readableOffset > 0 && offset >= readableOffset {
+		return file.(fs.FileReader).Read(ctx, buffer, offset)
+	}
 	if shouldFail, _ := n.recordAccess(Read); shouldFail {
 		return nil, unix.EIO
 	}
