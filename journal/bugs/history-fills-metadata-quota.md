@@ -10,4 +10,4 @@
 
 **Cost.** `wisp tag history` then lacks those events. After a later restore, the withdrawals in a robot's record of a deleted event count for all sites. Logs and deleted tags still grow, by a few hundred bytes each.
 
-**Test.** `TestPruningDeletesOnlyTheEventsOfDeletedVersions`.
+**Test.** `TestPruningDeletesOnlyTheEventsOfDeletedVersions`, `TestOnlyACollectionAtTheQuotaPrunesTheHistoryOfDeletedVersions`.

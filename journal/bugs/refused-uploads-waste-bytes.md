@@ -8,6 +8,6 @@
 
 **Fix.** After its first repeated request, a push sends `Expect: 100-continue`, and the body only once the node reads it. The four pushes were not measured again.
 
-**Cost.** One round trip for each later batch of that push. An edge answers the header itself, so it saves nothing there.
+**Cost.** One round trip for each later batch of that push. An edge answers the header itself, so it saves nothing there: Go's HTTP/2 server removes the header, and the edge's transport to core nodes cannot wait for status 100.
 
-**Test.** `TestRepeatedUploadSendsItsBodyOnlyOnceItIsAdmitted`.
+**Test.** `TestRepeatedUploadSendsItsBodyOnlyOnceItIsAdmitted`; for edges, `TestKnownIssueEdgeRequestsTheDeferredBodyOfARefusedUpload`.

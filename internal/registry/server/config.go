@@ -51,6 +51,8 @@ type Config struct {
 	MarkerDirectories []string `toml:"-"`
 	// MemoryLimit is as in planner.Config.
 	MemoryLimit int64 `toml:"-"`
+	// QuotaBytes is as in cluster.Config.
+	QuotaBytes int64 `toml:"-"`
 	// HandleFatalError is as in cluster.Config.
 	HandleFatalError func() `toml:"-"`
 

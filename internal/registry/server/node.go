@@ -176,6 +176,7 @@ func (n *Node) createMember(router *access.Router, isFormerMember bool) (err err
 		Logger:    n.logger,
 
 		IsFormerMember:   isFormerMember,
+		QuotaBytes:       n.config.QuotaBytes,
 		HandleFatalError: n.config.HandleFatalError,
 	}
 	for _, node := range n.config.listNodes().ListVoters() {
