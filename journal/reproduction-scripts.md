@@ -60,3 +60,14 @@ A model that had written none of them compared all 28 with their originals. It r
 ## The reported bugs without a script
 
 Each was compared with the known issues, the changelog, the journal and the commits that replaced its expected-failure test. Each is fixed or is a known issue. That was judged by reading.
+
+## Copies for the limits of storage and connections
+
+A model that had written none of these four compared them with their originals, and ran each on release 4 and on the fixed code.
+
+| Script | Change | Verdict | Evidence |
+|---|---|---|---|
+| `large-pack-blocks-gc-on-full-disk` | The original requires a pack above 100 MiB, which collections no longer write on small disks, so its set-up fails | **Weaker; repaired** | The first copy passed on release 4: it also kept the files of smaller packs. The copy now omits only the minimum size. Release 4 fails with the reported message and a pack of 244 files; the fixed code passes with one of 36. A large pack that exists already remains a known issue |
+| `nearly-full-node-blocks-repair` | For the same reason, it creates the pack on larger filesystems, and then shrinks them | As strict | It still requires the large pack and the 80 MiB. On release 4 the drain times out and the node receives 2,556 MiB; the fixed code takes 4 s and sends it nothing |
+| `vanished-http1-clients-keep-connections` | It waits until the connections have ended | Stricter, after a repair | The original now passes within 5 s with all 222 connections open, and the first copy would have too, after its timeout. It now requires that none remains, which takes 129 s. Release 4 has 222 after 459 s, and refuses new clients |
+| The collection with a distant Raft leader | It has no original | Only a measurement | It asserts nothing. 80 packs take 45 s on release 4, and 19 s now |

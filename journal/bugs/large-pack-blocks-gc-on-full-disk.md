@@ -8,7 +8,7 @@
 
 **Fix.** Packs and groups have at most an eighth of the smallest reserve. A pack whose live objects do not fit is not condemned; it is tried again after the others have freed their space.
 
-The reproduction requires a pack above 100 MiB. Its adapted copy runs the same pushes and collections without that requirement.
+The reproduction requires a pack above 100 MiB. Its [adapted copy](../reproduction-scripts.md#copies-for-the-limits-of-storage-and-connections) omits that requirement.
 
 **Cost.** Filesystems below 5 GiB have more packs. A large pack that exists already still needs space for its live objects, because its file is freed only as a whole.
 
