@@ -100,13 +100,17 @@ func buildLZ4(t *testing.T, plain []byte, _ bundle.Limits) []byte {
 }
 
 func buildPNG(t *testing.T, plain []byte, _ bundle.Limits) []byte {
+	return buildChunkedPNG(t, plain, 8<<10)
+}
+
+func buildChunkedPNG(t *testing.T, plain []byte, chunkSize int) []byte {
 	file := []byte("\x89PNG\r\n\x1a\n")
 	appendChunk := func(chunkType string, content []byte) {
 		file = append(append(binary.BigEndian.AppendUint32(file, uint32(len(content))), chunkType...), content...)
 		file = binary.BigEndian.AppendUint32(file, crc32.ChecksumIEEE(file[len(file)-len(content)-len(chunkType):]))
 	}
 	appendChunk("IHDR", make([]byte, 13))
-	for content := range slices.Chunk(archivetest.Compress(t, zlib.NewWriterLevel, 4, plain), 8<<10) {
+	for content := range slices.Chunk(archivetest.Compress(t, zlib.NewWriterLevel, 4, plain), chunkSize) {
 		appendChunk("IDAT", content)
 	}
 	appendChunk("IEND", nil)
@@ -237,4 +241,17 @@ func TestEditsAtEverySizeLimit(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The ranges of a PNG file with one IDAT chunk have no separators, so they need no bundle.OptionLargeStreams.
+func TestSingleChunkPNGIsDividedWithPortableCodecs(t *testing.T) {
+	t.Parallel()
+	limits := bundle.ScaleLimits(64)
+	plain := archivetest.GenerateText(1, 2*int(limits.GetMaxExpandedSize(0, false)))
+	base, target := buildChunkedPNG(t, plain, len(plain)), buildChunkedPNG(t, editPlain(rand.New(rand.NewPCG(1, 1)), plain), len(plain))
+	require.Greater(t, int64(len(target)), limits.MaxWholeSize)
+
+	update := encodeLimitedUpdate(t, "map.png", target, base, limits, bundle.ListPortableCodecs())
+	require.Less(t, update.downloadSize, len(target)/25)
+	require.Empty(t, update.fallbacks)
 }

@@ -95,7 +95,7 @@ func (s splitter) canExpandPieces(current *file, base, target *container.Index) 
 	switch maxSize := s.Limits.GetMaxExpandedSize(0, false); {
 	case target.MaxFrameSize() > maxSize:
 		s.ReportFallback(fmt.Errorf("file %q has a frame of %d plain bytes, beyond the limit of %d bytes", current.Path, target.MaxFrameSize(), maxSize))
-	case (base.IsImage() || target.IsImage()) && !s.hasLargeStreams:
+	case (base.HasSeparators() || target.HasSeparators()) && !s.hasLargeStreams:
 		s.ReportFallback(fmt.Errorf("file %q needs the option %s, which an agent lacks", current.Path, bundle.OptionLargeStreams))
 	default:
 		return true
@@ -154,7 +154,7 @@ func (s splitter) expandCutStreams(ctx context.Context, current *file, alignment
 		return plain
 	}
 	base, target, err := s.loadIndexes(ctx, current)
-	if err != nil || (target.IsImage() && !s.canExpandPieces(current, base, target)) {
+	if err != nil || ((base.HasSeparators() || target.HasSeparators()) && !s.canExpandPieces(current, base, target)) {
 		return plain
 	}
 

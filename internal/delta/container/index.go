@@ -45,8 +45,11 @@ type Index struct {
 	separators   separatorList
 }
 
-// IsImage reports whether i is that of a PNG file, whose ranges need Options.HasImageRanges. i may be nil.
+// IsImage reports whether i is that of a PNG file. i may be nil.
 func (i *Index) IsImage() bool { return i != nil && i.isImage }
+
+// HasSeparators reports whether i is that of a PNG file with several IDAT chunks, whose ranges need Options.HasImageRanges.
+func (i *Index) HasSeparators() bool { return len(i.getSeparators()) > 0 }
 
 func (i *Index) getSeparators() separatorList {
 	if i == nil {
