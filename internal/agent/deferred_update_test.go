@@ -156,18 +156,23 @@ func TestUrgentRollbackOfTheTagIncludesAWithdrawnCandidate(t *testing.T) {
 	s.waitUntil("the robot has returned", func() bool { return robot.getActiveDigest() == first })
 }
 
-func TestStagesAtAnotherSiteStartNoSoakOfAPinnedVersion(t *testing.T) {
+func TestStagesStartNoSoakOfAPinnedVersion(t *testing.T) {
 	s := startSite(t)
 	s.pushImage(followedTag, fileSizes{"first": 100})
 	robot, canary := s.newRobot().startAgent("--follow", followedTag), s.newRobot()
 	canary.token = s.createToken("--site", "harbor")
 	canary.startAgent("--follow", followedTag, "--health-check", "true")
+	neighbor := s.newRobot()
+	neighbor.token = canary.token
+	neighbor.startAgent("--name", "neighbor", "--follow", followedTag, "--health-check", "true", canary.formatPeersFlag())
+	s.waitUntil("the registry lists the neighbor", func() bool { return strings.Contains(s.runAdmin("fleet", "status", "--json"), "neighbor") })
 	s.runAdmin("rollout", "wait", followedTag)
 	candidate := s.pushImage("app:candidate", fileSizes{"candidate": 100})
 	s.runAdmin("rollout", "pin", "app:candidate", followedTag, "--site", "depot")
+	s.runAdmin("rollout", "pin", "app:candidate", followedTag, "--site", "harbor", "--robot", "neighbor")
 	s.runAdmin("rollout", "start", "app:candidate", followedTag, "--stage", "site=harbor")
 
-	for _, current := range []*testRobot{robot, canary} {
+	for _, current := range []*testRobot{robot, neighbor, canary} {
 		current.pullImage(followedTag) // It stores the latest record.
 		require.Empty(t, current.waitForActivationResult(candidate))
 		imageStore, err := store.OpenExisting(current.directory)

@@ -83,9 +83,11 @@ type RobotOverride struct {
 	Released  VersionPrefixes `cbor:"5,keyasint,omitempty"`
 	// Truncation, unless nil, replaces TagRecord.UnlistedWithdrawalSequence and OmittedWithdrawalSequence.
 	Truncation *[2]uint64 `cbor:"6,keyasint,omitempty"`
+	// IsPinnedToCandidate clears TagRecord.Soaking, because no rollout has given the robots that version. Release 4 ignores it.
+	IsPinnedToCandidate bool `cbor:"7,keyasint,omitempty"`
 }
 
-// NewRobotOverride returns the override, without Keys and Version, that makes site into robot.
+// NewRobotOverride returns the override, without Keys, Version and IsPinnedToCandidate, that makes site into robot.
 func NewRobotOverride(site, robot TagRecord) (override RobotOverride) {
 	if robot.RetrySequence != site.RetrySequence {
 		override.RetrySequence = &robot.RetrySequence
@@ -101,7 +103,7 @@ func NewRobotOverride(site, robot TagRecord) (override RobotOverride) {
 
 // HasEffect reports whether o changes a record.
 func (o RobotOverride) HasEffect() bool {
-	return len(o.Version) > 0 || o.RetrySequence != nil || o.Withdrawn != "" || o.Released != "" || o.Truncation != nil
+	return len(o.Version) > 0 || o.RetrySequence != nil || o.Withdrawn != "" || o.Released != "" || o.Truncation != nil || o.IsPinnedToCandidate
 }
 
 func (r TagRecord) getTruncation() [2]uint64 {
@@ -129,6 +131,9 @@ func (r TagRecord) ApplyOverride(key RobotKey) (_ TagRecord, encodedVersion []by
 	}
 	if override.Truncation != nil {
 		r.UnlistedWithdrawalSequence, r.OmittedWithdrawalSequence = override.Truncation[0], override.Truncation[1]
+	}
+	if override.IsPinnedToCandidate {
+		r.Soaking = ""
 	}
 	r.Withdrawn = r.Withdrawn.RemoveVersions(override.Released).AppendMissing(override.Withdrawn)
 	return r, encodedVersion

@@ -122,6 +122,7 @@ func BuildSiteRecord(event protocol.TagEvent, site string, getContent func(proto
 	var overrides protocol.RobotOverrides
 	indexesByEncoding, siteIndex := map[string]int{}, state.findSite(site)
 	shared := state.findSharedWithdrawals(siteIndex)
+	hasSoak := event.StagePlan.IsRunning() && state.HasCandidate(site)
 	for _, robot := range state.getSite(siteIndex).robots {
 		robotID := state.directory.names[robot]
 		own := event.GetSiteRecord(robotID).WithWithdrawals(state.listWithdrawals(robot, shared))
@@ -129,6 +130,7 @@ func BuildSiteRecord(event protocol.TagEvent, site string, getContent func(proto
 		record.RollbackSequence = max(record.RollbackSequence, own.RollbackSequence)
 
 		override := protocol.NewRobotOverride(record, own)
+		override.IsPinnedToCandidate = hasSoak && state.getAssignment(robot).source == sourcePin && own.Version == event.StagePlan.Candidate
 		if own.Version != record.Version {
 			var err error
 			if override.Version, err = getContent(own); err != nil {
