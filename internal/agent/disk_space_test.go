@@ -204,6 +204,23 @@ func TestBuildGetsTheSpaceOfTheSegmentsAndTheFilesOfACancelledOne(t *testing.T) 
 	s.waitUntil("the build is ready", func() bool { return robot.hasImage(digest) })
 }
 
+func TestLeaderKeepsTheLeaseIfAnEvictionFreesEnoughSpace(t *testing.T) {
+	s := startSite(t)
+	leader := s.startSmallRobot(18*mebibyte, "--follow", followedTag)
+	s.requireImage(followedTag, s.pushImage(followedTag, fileSizes{"base": 1}), fileSizes{"base": 1}, leader)
+	canary := s.newRobot().startAgent("--follow", followedTag, leader.formatPeersFlag())
+	s.waitUntil("the canary has the first image", func() bool { return len(canary.getStatus().Images) == 1 })
+	s.runAdmin("robot", "label", canary.getStatus().Name, "--site", "depot", "ring=canary")
+
+	for _, prefix := range []string{"model", "video"} {
+		candidate := s.pushImage("app:candidate", generateLargeBuild(prefix, 12*mebibyte))
+		s.requireVersionAt(s.changeRollout("start", "app:candidate", followedTag, "--selector", "ring=canary"), candidate, canary)
+		require.True(t, leader.getStatus().IsSiteLeader, prefix)
+		s.changeRollout("rollback", followedTag)
+	}
+	leader.waitForLogText("deleting a stored download")
+}
+
 func TestArchiveGetsTheSpaceOfACancelledDownload(t *testing.T) {
 	s := startSite(t)
 	robot, _ := s.startRolledBackRobot()

@@ -167,7 +167,7 @@ func (d *download) runJob(ctx context.Context, operation any, result *site.Resul
 // runInBackground reports the result of perform, unless the agent is stopping.
 func (e *executor) runInBackground(ctx context.Context, action site.Action, perform func(*site.Result) error) {
 	e.running.Go(func() {
-		result := site.Result{ID: action.ID}
+		result, evictedPlanCount := site.Result{ID: action.ID}, e.evictedPlanCount.Load()
 		err := perform(&result)
 		if errors.Is(err, protocol.ErrBadSignature) && e.config.RefreshTrust != nil { // The keys may have been rotated.
 			if err = e.config.RefreshTrust(ctx); err == nil {
@@ -184,7 +184,10 @@ func (e *executor) runInBackground(ctx context.Context, action site.Action, perf
 		switch result.Outcome {
 		case site.DiskFull:
 			e.evictPlans(ctx, action.Manifest, cmp.Or(e.checkRequestedUpdateSpace(action.Manifest), err))
-			e.publishDiskFailure(result.Failure)
+			// A DiskFailure makes a leader yield. If an eviction, also for a concurrent action, has freed the space, the machine only retries.
+			if e.evictedPlanCount.Load() == evictedPlanCount || e.ensureDownloadSpace(ctx, e.coordinator.Snapshot().View) != nil {
+				e.publishDiskFailure(result.Failure)
+			}
 		case site.ContentMissing, site.PlanExpired:
 			e.config.Logger.Warn("plan is unusable", "manifest", action.Manifest, "error", err)
 		case site.Succeeded:

@@ -18,10 +18,13 @@ import (
 
 // evictWhile deletes plans, which are sorted newest first, from the oldest on for as long as needsSpace accepts the remaining ones.
 func (u *Updater) evictWhile(plans []site.Plan, cause any, needsSpace func(remaining []site.Plan) bool) (planCount int) {
+	u.evictionMutex.Lock()
+	defer u.evictionMutex.Unlock()
 	for ; len(plans) > 0 && needsSpace(plans); plans = plans[:len(plans)-1] {
 		planID := plans[len(plans)-1].ID
 		u.config.Logger.Info("deleting a stored download to free disk space", "plan", planID, "cause", cause)
 		u.removePlan(planID)
+		u.evictedPlanCount.Add(1)
 		planCount++
 	}
 	return planCount

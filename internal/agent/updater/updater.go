@@ -87,6 +87,9 @@ type Updater struct {
 	inventoryMutex sync.Mutex
 	partialImages  partialImages
 	candidates     candidateList
+	// evictionMutex makes a caller of evictWhile wait for a concurrent eviction. evictedPlanCount counts the deleted plans.
+	evictionMutex    sync.Mutex
+	evictedPlanCount atomic.Int64
 
 	// downloadedBytes counts the stored segments from the registry, and repeatedBytes a subset of them.
 	downloadedBytes, repeatedBytes atomic.Int64
