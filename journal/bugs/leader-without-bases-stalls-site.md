@@ -14,5 +14,5 @@ Two attempts were removed: [a yield without that test](base-copy-moves-update-to
 **Cost.** The site waits for up to 30 s and a takeover. The test and the takeover cost two handshakes. If no holder of the bases has a suitable uplink, the site waits for the copy.
 
 **Test.** `TestSimulatedLeaderThatCopiesBasesSlowlyYieldsToAHolderWithAnUplink`, `TestLeaderYieldsDuringItsCopyOnlyToASuitableHolderOfTheBases`, `TestSimulatedLeaderRequestsNoBundleWhileItCopiesBases`.
-The random schedules with copies no longer count a leader's copy as idle time: without the overlap it adds to a takeover, as in release 4. Further ones have copies of up to 2 minutes.
+The random schedules have copies of up to 5 s and of up to 2 minutes ([how they count idle time](successor-without-bases-idles-uplink.md)).
 On real processes with a LAN of 8 Mbit/s and 52 MiB of bases, their holder was ready after 48 s, and the former leader after 142 s, without repeating its copy.

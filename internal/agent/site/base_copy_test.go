@@ -27,7 +27,8 @@ func (s *simulation) continueBaseCopies(r *robot) {
 	if len(r.baseCopies) == 0 {
 		return
 	}
-	if r.machine.IsLeader() { // No bundle may precede the copy, so its duration adds to that of a takeover.
+	base := decodePlan(r.baseCopies[0].Operation.(site.OpenPlan).Plan).base
+	if s.countsOnlyAvoidableCopies && r.machine.IsLeader() && !slices.Contains(r.takeoverBases, base) {
 		s.activityTime = min(s.activityTime+tickDuration, s.now)
 	}
 	if r.baseCopyDuration -= tickDuration; r.baseCopyDuration > 0 {
@@ -37,6 +38,22 @@ func (s *simulation) continueBaseCopies(r *robot) {
 		s.openPlan(r, decodePlan(action.Operation.(site.OpenPlan).Plan), site.Result{ID: action.ID})
 	}
 	r.baseCopies = nil
+}
+
+// listTakeoverBases returns the bases of leaderDownloads that a peer of challenger with an uplink holds. It omits the peers
+// whose FailureCount exceeds the penalty for missing bases, as in TestKnownIssueSuccessorWithoutBasesIdlesTheUplink.
+func (s *simulation) listTakeoverBases(challenger *robot) (bases []int) {
+	for _, peer := range s.robots {
+		if !challenger.canReach(peer) || !peer.canReach(challenger) || peer.hasFailedUplink || peer.isDiskFull || peer.published.Lease.FailureCount > 1 {
+			continue
+		}
+		for _, download := range challenger.leaderDownloads {
+			if base := decodePlan(download.Plan).base; slices.Contains(peer.ready, base) {
+				bases = append(bases, base)
+			}
+		}
+	}
+	return bases
 }
 
 // removeInitialImage gives r another image instead, which keeps its rank in the election.
@@ -95,6 +112,103 @@ func TestSimulatedLeaderThatCopiesBasesSlowlyYieldsToAHolderWithAnUplink(t *test
 	}
 }
 
+func TestSimulatedLeaderYieldsAgainIfAHolderOfTheBasesFails(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		for _, kind := range []faultKind{fullDisk, powerLoss} {
+			s := newSimulation(seed, 3, site.DefaultHolderTimeout)
+			s.robots[0].removeInitialImage(time.Hour)
+			s.failAsLeader(s.robots[2]) // It now ranks after the robot without the bases.
+			s.releaseTimes[firstImage] = s.now
+			for s.findLeader() != s.robots[1] {
+				s.advanceTime()
+				require.Less(t, s.now, 2*time.Minute, "seed %d", seed)
+			}
+			s.injectFault(kind, s.robots[1:2], forever)
+			require.Less(t, s.advanceUntilReady(t, s.robots[2]), 2*time.Minute, "seed %d", seed)
+		}
+	}
+}
+
+func TestSimulatedLeaderYieldsForBasesAtMostThreeTimesInTenMinutes(t *testing.T) {
+	t.Parallel()
+	s := startDownloadWithoutBases(0, time.Hour)
+	var yieldCount int
+	for s.now < 10*time.Minute {
+		s.advanceTime()
+		if holder := s.findLeader(); holder != nil && holder != s.robots[0] && holder.process != nil && holder.machine.IsLeader() {
+			s.injectFault(crash, s.robots[1:], func() time.Duration { return 15 * time.Second })
+			yieldCount++
+			s.advanceBy(20 * time.Second)
+		}
+	}
+	require.Equal(t, 3, yieldCount)
+}
+
+// failAsLeader raises the FailureCount of r, and lets the first robot of a new simulation get the lease.
+func (s *simulation) failAsLeader(r *robot) {
+	s.injectFault(pause, slices.DeleteFunc(slices.Clone(s.robots), func(other *robot) bool { return other == r }), func() time.Duration { return 5 * time.Second })
+	s.advanceBy(4 * time.Second)
+	s.injectFault(fullDisk, []*robot{r}, func() time.Duration { return 10 * time.Second })
+	s.advanceBy(30 * time.Second)
+}
+
+// measureTakeoverWithBases cuts the power of the first of three robots, failureDelay after a release. Only the second lacks the bases.
+func measureTakeoverWithBases(t *testing.T, seed uint64, failureDelay time.Duration, prepare func(*simulation)) time.Duration {
+	t.Helper()
+	s := newSimulation(seed, 3, site.DefaultHolderTimeout)
+	s.robots[1].removeInitialImage(25 * time.Second)
+	s.advanceTime()
+	prepare(s)
+	s.advanceBy(15 * time.Second)
+	s.releaseTimes[firstImage] = s.now
+	s.advanceBy(failureDelay)
+	require.Same(t, s.robots[0], s.findLeader())
+	s.injectFault(powerLoss, s.robots[:1], forever)
+	s.advanceUntilReady(t, s.robots[2])
+	return s.longestIdleTime
+}
+
+func TestSimulatedElectionPrefersARobotWithTheBases(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		require.LessOrEqual(t, measureTakeoverWithBases(t, seed, 6*time.Second, func(*simulation) {}), maxIdleDuration, "seed %d", seed)
+	}
+}
+
+func TestKnownIssueSuccessorWithoutBasesIdlesTheUplink(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		failureDelay time.Duration
+		prepare      func(*simulation)
+	}{
+		"the holder has no uplink":        {6 * time.Second, func(s *simulation) { s.injectFault(uplinkFailure, s.robots[2:], forever) }},
+		"the holder has failed as leader": {6 * time.Second, func(s *simulation) { s.failAsLeader(s.robots[2]) }},
+		"the leader has no plan yet":      {0, func(*simulation) {}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			duration := measureTakeoverWithBases(t, 0, test.failureDelay, test.prepare)
+			testenv.ExpectFailure(t, duration <= maxIdleDuration, "the uplink was idle for", duration)
+		})
+	}
+}
+
+// Agents of releases 3 and 4 rank their peers by FailureCount, and ignore DownloadBases.
+func TestFollowerPublishesItsMissingBasesInItsFailureCount(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(0, 3, site.DefaultHolderTimeout)
+	s.robots[1].removeInitialImage(time.Hour)
+	s.advanceBy(15 * time.Second)
+	s.releaseTimes[firstImage] = s.now
+	s.advanceBy(6 * time.Second)
+	require.Greater(t, s.robots[1].published.Lease.FailureCount, s.robots[2].published.Lease.FailureCount)
+
+	s.advanceUntilReady(t, s.robots...)
+	s.advanceBy(time.Second)
+	require.Zero(t, s.robots[1].published.Lease.FailureCount)
+}
+
 func TestKnownIssueSlowLeaderYieldsToNoRobotThatMustCopyTheBasesToo(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(0, 3, site.DefaultHolderTimeout)
@@ -108,11 +222,13 @@ func TestKnownIssueSlowLeaderYieldsToNoRobotThatMustCopyTheBasesToo(t *testing.T
 	testenv.ExpectFailure(t, slices.Contains(holder.ready, firstImage), holder.published.StallReason)
 }
 
-// runSchedulesWithBaseCopies applies the limits of the other schedules, but does not count a leader's copy as idle time.
+// runSchedulesWithBaseCopies applies the limits of the other schedules. A copy that exceeds maxIdleDuration by itself counts as idle
+// time only if the election could have avoided it: the other cases are known issues, or end with a yield after 30 s.
 func runSchedulesWithBaseCopies(t *testing.T, maxCopyDuration time.Duration) {
 	t.Helper()
 	runSchedules(t, func(seed uint64) error {
 		s := newRandomSimulation(seed, site.DefaultHolderTimeout)
+		s.countsOnlyAvoidableCopies = maxCopyDuration > maxIdleDuration
 		for _, r := range s.robots[:s.random.IntN(len(s.robots))] {
 			r.removeInitialImage(s.drawDuration(maxCopyDuration))
 		}

@@ -312,6 +312,7 @@ func (l *leader) publishDownloads() {
 		}
 		if d.progress != nil && !d.progress.isProvisional() && l.isPlanInUse(d) {
 			l.lease.Downloads = append(l.lease.Downloads, Download{Manifest: d.target.Manifest, Plan: d.planID})
+			l.lease.DownloadBases = appendBaseImages(l.lease.DownloadBases, d.progress.state.Plan)
 			if d.lacksInputs() || (!d.isOpen && l.view.lacksBase(d.progress.state.Plan)) {
 				l.lease.UnopenedPlans = append(l.lease.UnopenedPlans, d.planID)
 			}
@@ -320,7 +321,7 @@ func (l *leader) publishDownloads() {
 }
 
 func (s *LeaseState) clearDownloads() {
-	s.UnopenedPlans, s.RequiredBases = nil, nil
+	s.UnopenedPlans, s.RequiredBases, s.DownloadBases = nil, nil, nil
 	s.Downloads, s.DroppedPlans, s.AcceptedManifests, s.ObsoleteManifests, s.FoundManifests, s.Stalls = nil, nil, nil, nil, nil, nil
 	s.TagHoldReason = ""
 }

@@ -22,6 +22,9 @@ const (
 	maxRefusalBackoff = time.Minute
 	// reconnectDelay is how long a leader with a working uplink may need to start a new connection.
 	reconnectDelay = 3 * time.Second
+	// missingBasePenalty is part of LeaseState.FailureCount, so that agents of releases 3 and 4 compute the same order.
+	// failurePenalty exceeds it, because a robot that has failed may have no uplink.
+	missingBasePenalty, failurePenalty = 1, 2
 )
 
 // election is the state by which a robot decides when to request the lease.
@@ -47,8 +50,14 @@ type election struct {
 	checkID   uint64
 	// slowEndTime ends LeaseState.WasSlow, and failureYieldTime allows the next yield for a RobotFailed.
 	slowEndTime, failureYieldTime time.Duration
-	// baseYieldTime allows the next yield to a follower with the bases of a download.
-	baseYieldTime time.Duration
+	// baseYieldCount counts the yields to followers with the bases of a download, until baseYieldResetTime.
+	baseYieldCount     int
+	baseYieldResetTime time.Duration
+
+	// failureCount is LeaseState.FailureCount without the missingBasePenalty.
+	failureCount int
+	// downloadBases is the latest LeaseState.DownloadBases of a leader with a download. It is nil once all requests have ended.
+	downloadBases []object.Digest
 }
 
 // BuildLeaseRequest returns the request that opens a session. A leader requests no segments until it is answered.
@@ -119,9 +128,10 @@ func (m *Machine) HandleFailure(failure string) {
 // recordFailure ranks this robot after its peers, however often they have failed before.
 func (m *Machine) recordFailure() {
 	for index := range m.view {
-		m.lease.FailureCount = max(m.lease.FailureCount, m.view[index].Lease.FailureCount)
+		m.election.failureCount = max(m.election.failureCount, m.view[index].Lease.FailureCount)
 	}
-	m.lease.FailureCount++
+	m.election.failureCount += failurePenalty
+	m.lease.FailureCount = m.election.failureCount
 	m.lease.HasUnmeteredUplink, m.preference.preferenceTime = false, m.now+unmeteredFailureDelay
 }
 
@@ -160,6 +170,7 @@ func (m *Machine) stepLease() {
 
 	leader, hasLeader := m.view.FindLeader()
 	m.lease.Leader, m.lease.Epoch, m.lease.IsIsolated = leader.Name, leader.Lease.Epoch, leader.Lease.IsIsolated
+	m.updateMissingBasePenalty(leader)
 	m.view[0].Lease = m.lease
 	if m.election.hadLeader {
 		m.election.startTime = m.now

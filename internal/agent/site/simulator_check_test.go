@@ -32,6 +32,8 @@ type checker struct {
 	longestIdleTime time.Duration
 	splitEndTime    time.Duration
 	hasNodeFailed   bool
+	// countsOnlyAvoidableCopies limits the idle time during a leader's copy of bases to that for its takeoverBases.
+	countsOnlyAvoidableCopies bool
 	// hasRegrouped reports that a fault has ended since the latest takeover, or that the size of the groups had no
 	// part in that takeover.
 	hasRegrouped bool

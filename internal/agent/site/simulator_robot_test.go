@@ -42,6 +42,10 @@ type process struct {
 	session      *session
 	// baseCopies has the OpenPlan actions that wait for baseCopyDuration.
 	baseCopies []site.Action
+	// leaderDownloads is the latest nonempty LeaseState.Downloads of a leader.
+	leaderDownloads []site.Download
+	// takeoverBases is the result of listTakeoverBases at the start of the latest lease request.
+	takeoverBases []int
 }
 
 type contact struct {
@@ -95,6 +99,12 @@ func (s *simulation) stepMachine(r *robot, input site.Input) []site.Action {
 	decision := r.machine.Step(s.now-r.startTime, input)
 	if *hasTrace && (decision.Lease.Role != r.published.Lease.Role || decision.StallReason != r.published.StallReason) {
 		s.tracef("%s has role %d, and stall reason %q", r.name, decision.Lease.Role, decision.StallReason)
+	}
+	if leader, _ := input.View.FindLeader(); len(leader.Lease.Downloads) > 0 {
+		r.leaderDownloads = leader.Lease.Downloads
+	}
+	if decision.Lease.Role == site.RoleChallenger && r.published.Lease.Role != site.RoleChallenger {
+		r.takeoverBases = s.listTakeoverBases(r)
 	}
 	r.view, r.published, r.installations = input.View, input.View[0], decision.Installations
 

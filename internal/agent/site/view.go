@@ -105,6 +105,7 @@ type LeaseState struct {
 	// RegistryDelay, unless zero, is how long a follower of such a leader, or of one with RequiredBases, needed to reach the registry.
 	RegistryDelay time.Duration `cbor:"10,keyasint,omitempty"`
 	// FailureCount rises above that of every peer when the robot fails as leader. Robots with a lower one request the lease first.
+	// It includes the missingBasePenalty.
 	FailureCount int `cbor:"3,keyasint,omitempty"`
 	// WasSlow reports that the robot recently yielded because its download was slow.
 	WasSlow bool `cbor:"11,keyasint,omitempty"`
@@ -127,6 +128,8 @@ type LeaseState struct {
 	// RequiredBases are the base images of a download that has waited for the leader's copy of them. The followers that hold them
 	// test their uplinks, and report the result in RegistryDelay.
 	RequiredBases []object.Digest `cbor:"120,keyasint,omitempty"`
+	// DownloadBases are the base images of the plans in Downloads.
+	DownloadBases []object.Digest `cbor:"121,keyasint,omitempty"`
 	// Stalls lists the requested manifests that a leader does not download.
 	Stalls []Stall `cbor:"5,keyasint,omitempty"`
 	// TagHoldReason, unless empty, is why the registry sends a leader no tag record.
