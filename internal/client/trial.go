@@ -12,8 +12,6 @@ const (
 	steadyTolerance, minUplinkRate = 0.2, 90e3
 	// A trial costs bytes and seconds, so it needs minTrialTime of download, and is repeated only after trialInterval.
 	minTrialTime, trialInterval = time.Minute, 6 * time.Hour
-	// Below minUplinkRate it repeats few bytes, and needs only minSlowTrialTime: it then ends within the download unless TCP is faster.
-	minSlowTrialTime = 3 * trialPeriod
 	// UDP is tried again after maxChannelRetryDelay, which each consecutive win of TCP doubles, at most maxWinCount times.
 	maxWinCount = 4
 	// minTrialGain is how much faster TCP must be.
@@ -78,7 +76,7 @@ func (t *transportTrial) addSample(sample trialSample) trialDecision {
 	switch {
 	case t.udpRate > 0 && previousRate > 0: // The first period includes the slow start of TCP.
 		return t.finishTrial(rate, sample.time)
-	case sample.isUDP && isSuspectRate(rate, previousRate, sample.isPoliced) && sample.isWorthATrialAt(rate) && sample.time.After(t.nextTrialTime):
+	case sample.isUDP && isSuspectRate(rate, previousRate, sample.isPoliced) && sample.isLongAt(rate) && sample.time.After(t.nextTrialTime):
 		t.udpRate, t.previousRate, t.retestTime = max(rate, previousRate), 0, time.Time{}
 		return switchToTCP
 	case !sample.isUDP && !t.retestTime.IsZero() && sample.time.After(t.retestTime) && sample.isLongAt(t.throttledRate):
@@ -101,10 +99,6 @@ func isSuspectRate(rate, previousRate float64, isPoliced bool) bool {
 // isLongAt reports whether the rest of the download takes minTrialTime at rate.
 func (s trialSample) isLongAt(rate float64) bool {
 	return float64(s.remainingBytes) > rate*minTrialTime.Seconds()
-}
-
-func (s trialSample) isWorthATrialAt(rate float64) bool {
-	return s.isLongAt(rate) || (rate < minUplinkRate && float64(s.remainingBytes) > rate*minSlowTrialTime.Seconds())
 }
 
 // getRetryDelay returns how long UDP stays unused after switchToTCP, unless the trial decides otherwise.
