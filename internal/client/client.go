@@ -78,6 +78,7 @@ type Client struct {
 	needsInterfaceTest atomic.Bool
 	// unavailability has the refusals that have closed a connection since the latest successful call.
 	unavailability notify.ProportionalBackoff
+	standbyHistory standbyHistory
 
 	mutex   sync.Mutex
 	current *connection

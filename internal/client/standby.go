@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/base/notify"
@@ -28,11 +29,28 @@ const (
 )
 
 var (
-	errNodeFailed = errors.New("another node has reported the failure of this one")
-	errOneAddress = errors.New("the registry has only one address")
-	errSameNode   = errors.New("the standby connection has reached a node that the site already uses")
-	errSameZone   = errors.New("the standby connection is in the zone of the session")
+	errNodeFailed  = errors.New("another node has reported the failure of this one")
+	errOneAddress  = errors.New("the registry has only one address")
+	errSameNode    = errors.New("the standby connection has reached a node that the site already uses")
+	errNoOtherNode = errors.New("the addresses have never led to more nodes than the site already uses")
+	errSameZone    = errors.New("the standby connection is in the zone of the session")
 )
+
+// standbyHistory records the best standby connections that any session of a client has had. Only those are worth a
+// repeated selection, which costs up to maxCandidateCount handshakes: the addresses may lead to one node or zone permanently.
+type standbyHistory struct {
+	maxMemberCount atomic.Int64
+	hasOtherZone   atomic.Bool
+}
+
+func (h *standbyHistory) recordSelection(memberCount int, isInOtherZone bool) {
+	if int64(memberCount) > h.maxMemberCount.Load() {
+		h.maxMemberCount.Store(int64(memberCount))
+	}
+	if isInOtherZone {
+		h.hasOtherZone.Store(true)
+	}
+}
 
 // standbySet has the standby connections of one session. Each is to another node than primary and the others, and to
 // another zone if the addresses lead to one. Only that node's pings keep it open, so a path with a short idle timeout gets none.
@@ -81,7 +99,7 @@ func (s *standbySet) keepMember(ctx context.Context, index int) {
 		if errors.Is(err, errNodeFailed) || time.Since(startTime) > maxStandbyRetryDelay {
 			delay = standbyDelay
 		}
-		if notify.Sleep(ctx, delay) != nil {
+		if errors.Is(err, errNoOtherNode) || notify.Sleep(ctx, delay) != nil {
 			return
 		}
 	}
@@ -114,14 +132,14 @@ func (c *Client) dialOtherNode(ctx context.Context, current *connection, options
 }
 
 // watchNodes holds the member with the given index until its connection fails or ctx ends. It returns the reason,
-// which is errSameZone after zoneDelay in the zone of s.primary.
+// which is errSameZone after zoneDelay in the zone of s.primary, if the client has had a standby connection in another.
 func (s *standbySet) watchNodes(ctx context.Context, index int, zoneDelay time.Duration) (err error) {
 	link, err := s.selectMember(ctx, index)
 	if err != nil {
 		return err
 	}
 	defer link.closeLink()
-	if link.standby.hasSameZone(s.primary) { // The other zones may only be down.
+	if link.standby.hasSameZone(s.primary) && s.client.standbyHistory.hasOtherZone.Load() { // The other zones may only be down.
 		timer := time.AfterFunc(zoneDelay, link.closeStreams)
 		defer func() {
 			if !timer.Stop() {
@@ -167,10 +185,15 @@ func (s *standbySet) selectMember(ctx context.Context, index int) (selected *sta
 			break
 		}
 	}
+	history, memberCount := &s.client.standbyHistory, len(used) // The count includes the new member instead of s.primary.
 	if selected == nil {
+		if errors.Is(err, errSameNode) && int64(memberCount) > history.maxMemberCount.Load() {
+			err = errNoOtherNode
+		}
 		return nil, err
 	}
 	s.members[index] = selected.standby
+	history.recordSelection(memberCount, s.primary.getPlacement().zone != "" && !selected.standby.hasSameZone(s.primary))
 	return selected, nil
 }
 

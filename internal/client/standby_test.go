@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/base/testenv"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -50,43 +52,84 @@ func TestLostStandbyConnectionIsReplacedWithoutBackoff(t *testing.T) {
 	require.Eventually(t, func() bool { return standbyCount.Load() > 1 }, minStandbyRetryDelay, 5*time.Millisecond)
 }
 
-func TestStandbyIsSelectedOnceTheBalancerHasASecondNode(t *testing.T) {
-	t.Parallel()
+// startBalancedSet returns an empty set behind a load balancer, and the number of connections after that of its primary.
+// Those whose number, from 1, is in secondNodeConnections reach a second node, which ends each protocol.WatchNodes stream at once.
+func startBalancedSet(t *testing.T, secondNodeConnections ...int32) (*standbySet, *atomic.Int32) {
 	var connectionCount atomic.Int32
-	var nodesByAddress sync.Map
-	var isWatched atomic.Bool
-	routes := http.NewServeMux()
-	routes.Handle(protocol.OpenSession.Pattern(), protocol.NewRawHandler(serveIdleSession))
-	routes.HandleFunc(protocol.WatchNodes.Pattern(), func(writer http.ResponseWriter, request *http.Request) {
-		if writer.Header().Get(protocol.BalancedNodeHeader) == "returned" {
-			isWatched.Store(true)
-		}
-		if http.NewResponseController(writer).Flush() == nil {
-			<-request.Context().Done()
-		}
-	})
+	connectionCount.Store(-1)
+	var mutex sync.Mutex
+	numbersByAddress := map[string]int32{}
 	client := startClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		node, isKnown := nodesByAddress.LoadOrStore(request.RemoteAddr, "remaining")
-		if !isKnown && connectionCount.Add(1) > 1+maxCandidateCount {
-			node = "returned"
-			nodesByAddress.Store(request.RemoteAddr, node)
+		if request.URL.Path != protocol.WatchNodes.Path {
+			return
 		}
-		writer.Header().Set(protocol.BalancedNodeHeader, node.(string))
-		routes.ServeHTTP(writer, request)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if _, isKnown := numbersByAddress[request.RemoteAddr]; !isKnown {
+			numbersByAddress[request.RemoteAddr] = connectionCount.Add(1)
+		}
+		node := "first"
+		if slices.Contains(secondNodeConnections, numbersByAddress[request.RemoteAddr]) {
+			node = "second"
+		}
+		writer.Header().Set(protocol.BalancedNodeHeader, node)
 	}))
 
-	session, err := client.OpenSession(t.Context(), protocol.LeaseRequest{})
+	primary, err := client.getConnection(t.Context())
 	require.NoError(t, err)
-	defer session.Close()
-	require.Eventually(t, isWatched.Load, 2*minStandbyRetryDelay, 5*time.Millisecond)
+	_, err = primary.openAlerts(t.Context(), protocol.WatchNodesRequest{}) // The response names the node.
+	require.NoError(t, err)
+	return &standbySet{client: client, primary: primary}, &connectionCount
 }
 
-func TestStandbyInTheZoneOfItsSessionIsSelectedAgain(t *testing.T) {
+// keepMemberUntil runs keepMember until it returns, or connectionCount reaches maxCount.
+func keepMemberUntil(t *testing.T, set *standbySet, connectionCount *atomic.Int32, maxCount int32) {
+	var hasReturned atomic.Bool
+	go func() {
+		set.keepMember(t.Context(), 0)
+		hasReturned.Store(true)
+	}()
+	require.Eventually(t, func() bool { return hasReturned.Load() || connectionCount.Load() >= maxCount }, 2*minStandbyRetryDelay, 5*time.Millisecond)
+}
+
+func TestStandbyIsSelectedAgainOnceTheSecondNodeOfABalancerReturns(t *testing.T) {
+	t.Parallel()
+	const returnNumber = 2 + maxCandidateCount
+	previousSet, connectionCount := startBalancedSet(t, 1, returnNumber)
+	link, err := previousSet.selectMember(t.Context(), 0)
+	require.NoError(t, err)
+	link.closeLink()
+
+	keepMemberUntil(t, &standbySet{client: previousSet.client, primary: previousSet.primary}, connectionCount, returnNumber)
+	require.GreaterOrEqual(t, connectionCount.Load(), int32(returnNumber))
+}
+
+func TestAddressThatAlwaysLeadsToOneNodeIsNotDialedAgain(t *testing.T) {
+	t.Parallel()
+	set, connectionCount := startBalancedSet(t)
+	keepMemberUntil(t, set, connectionCount, maxCandidateCount+1)
+	require.EqualValues(t, maxCandidateCount, connectionCount.Load())
+}
+
+func TestKnownIssueClientThatStartsWhileABalancerHasOneNodeGetsNoStandby(t *testing.T) {
+	t.Parallel()
+	const returnNumber = 1 + maxCandidateCount
+	set, connectionCount := startBalancedSet(t, returnNumber)
+	keepMemberUntil(t, set, connectionCount, returnNumber)
+	testenv.ExpectFailure(t, connectionCount.Load() >= returnNumber, "the client has not dialed the returned node")
+}
+
+func TestStandbyInTheZoneOfItsSessionIsSelectedAgainOnlyAfterOneInAnotherZone(t *testing.T) {
 	t.Parallel()
 	client, _ := startAlertNodes(t, "aa", 1)
 	primary, err := client.getConnection(t.Context())
 	require.NoError(t, err)
 	set := &standbySet{client: client, primary: primary}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.NotErrorIs(t, set.watchNodes(ctx, 0, time.Millisecond), errSameZone)
+
+	client.standbyHistory.recordSelection(1, true)
 	require.ErrorIs(t, set.watchNodes(t.Context(), 0, time.Millisecond), errSameZone)
 	require.True(t, primary.isOpen())
 }
