@@ -173,10 +173,14 @@ func newContainerInput(content []byte) container.Input {
 
 // decodeContainer decodes an expanded item in two buffers, each of which it uses twice.
 func (d *decoder) decodeContainer(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer) error {
-	buffers := container.Buffers{Result: make([]byte, 0, header.measureBaseBuffer(item)), Scratch: make([]byte, 0, header.measureScratchBuffer())}
+	buffers := container.Buffers{Result: make([]byte, 0, header.measureBaseBuffer(item)), Scratch: make([]byte, 0, header.measureScratchBuffer(item))}
 	expanded := bytes.NewBuffer(buffers.Scratch)
 	if err := d.decodeExpanded(ctx, stream, item, header, expanded, buffers); err != nil {
 		return err
+	}
+	if buffers.Scratch = nil; header.hasLargeBuffers {
+		resultSize := item.Target.Length + container.MaxTrailingBytes
+		buffers.Result, buffers.Scratch = buffers.Result[:0:resultSize], buffers.Result[resultSize:resultSize]
 	}
 	return d.rebuildContainer(ctx, item, header, output, expanded.Bytes(), buffers)
 }

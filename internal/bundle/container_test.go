@@ -79,25 +79,49 @@ func (c meteredContext) Err() error {
 	return c.Context.Err()
 }
 
+// measureTemporaryFiles returns the temporary bytes that the encoder states for an update from base to target, and those of its decoding.
+func measureTemporaryFiles(t *testing.T, target, base []byte) (statedSize, actualSize int64) {
+	source, directory := &object.MemoryStore{}, t.TempDir()
+	spec := Spec{Items: []Item{NewItem(source.Add(target), source.Add(base))}}
+	var encoded, decoded bytes.Buffer
+	report, err := Encode(t.Context(), &encoded, spec, source, ListCodecs(true))
+	require.NoError(t, err)
+	require.Less(t, encoded.Len(), len(target)/10, "the streams are not expanded: %v", report.Fallbacks)
+
+	ctx := meteredContext{t.Context(), spool.StartMeter(directory), new(atomic.Int64)}
+	defer ctx.meter.Stop()
+	require.NoError(t, Decode(ctx, &decoded, &encoded, spec, source, directory))
+	require.True(t, bytes.Equal(target, decoded.Bytes()))
+	return report.TemporarySize, ctx.maxSize.Load()
+}
+
+// buildNestedArchive returns a .tar.gz file with an xz file of text, and zeroCount zero bytes.
+func buildNestedArchive(t *testing.T, text []byte, zeroCount int) []byte {
+	return archivetest.BuildGzip(t, archivetest.BuildTar(t, archivetest.BuildXZ(t, text), make([]byte, zeroCount)))
+}
+
 func TestReportStatesTheTemporaryFilesOfDecoding(t *testing.T) {
 	t.Parallel()
 	text := archivetest.GenerateText(1, 600<<10)
 	for name, build := range map[string]func(edit string) []byte{
 		"xz": func(edit string) []byte { return archivetest.BuildXZ(t, append([]byte(edit), text...)) },
-		"nested": func(edit string) []byte {
-			return archivetest.BuildGzip(t, archivetest.BuildTar(t, archivetest.BuildXZ(t, append([]byte(edit), text[:50_000]...)), make([]byte, 5<<20)))
+		"nested twice": func(edit string) []byte {
+			return archivetest.BuildGzip(t, archivetest.BuildTar(t, buildNestedArchive(t, append([]byte(edit), text...), 5<<20), make([]byte, 6<<20)))
 		},
 	} {
-		source, directory := &object.MemoryStore{}, t.TempDir()
-		spec := Spec{Items: []Item{NewItem(source.Add(build("second")), source.Add(build("first")))}}
-		var encoded bytes.Buffer
-		report, err := Encode(t.Context(), &encoded, spec, source, ListCodecs(true))
-		require.NoError(t, err)
+		statedSize, actualSize := measureTemporaryFiles(t, build("second"), build("first"))
+		require.Positive(t, actualSize, name)
+		require.InEpsilon(t, actualSize, statedSize, 0.05, name)
+	}
+}
 
-		ctx := meteredContext{t.Context(), spool.StartMeter(directory), new(atomic.Int64)}
-		t.Cleanup(ctx.meter.Stop)
-		require.NoError(t, Decode(ctx, io.Discard, &encoded, spec, source, directory))
-		require.Positive(t, ctx.maxSize.Load(), name)
-		require.InEpsilon(t, ctx.maxSize.Load(), report.TemporarySize, 0.05, name)
+func TestArchiveThatFitsTheDecoderNeedsNoTemporaryFile(t *testing.T) {
+	t.Parallel()
+	text := archivetest.GenerateText(1, 50_000)
+	target := buildNestedArchive(t, text[1:], 5<<20)
+	for name, base := range map[string][]byte{"equal size": buildNestedArchive(t, text, 5<<20), "larger base": buildNestedArchive(t, text, 10<<20)} {
+		statedSize, actualSize := measureTemporaryFiles(t, target, base)
+		require.Zero(t, statedSize, name)
+		require.Zero(t, actualSize, name)
 	}
 }

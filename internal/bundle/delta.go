@@ -37,6 +37,8 @@ type itemHeader struct {
 	memberTable                    []byte
 	// extraMemory is what the codec needs beyond CodecContainer.
 	extraMemory int64
+	// hasLargeBuffers means that the buffers also hold a nested archive and all plain bytes of the base. See selectBuffers.
+	hasLargeBuffers bool
 }
 
 // archiveMemory is the extraMemory of CodecArchive, whose decoder runs these packages one after the other.
@@ -147,7 +149,7 @@ func (e *encoder) encodeDelta(ctx context.Context, items run, level delta.Level)
 			}
 		}
 		result.costs = append(result.costs, ItemCost{Codec: current.getDeltaCodec(), Size: int64(stream.Len() - start), UsesBase: current.base != nil})
-		e.report.TemporarySize = max(e.report.TemporarySize, current.estimateTemporarySize())
+		e.report.TemporarySize = max(e.report.TemporarySize, current.estimateTemporarySize(stream, codec))
 		current.base, current.expansion, current.alignments = nil, nil, nil // No later codec needs their memory.
 	}
 	payload.appendBytes(stream.Finish())
@@ -203,8 +205,8 @@ func (d *decoder) decodeDelta(ctx context.Context, codec Codec, items []Item, ou
 		return err
 	}
 	var memory int64
-	for index, header := range headers {
-		memory = max(memory, header.measureDecoderMemory(stream, items[index])+header.extraMemory)
+	for index := range headers {
+		memory = max(memory, headers[index].selectBuffers(stream.MeasureMemory, items[index]))
 	}
 	if memory > DecoderMemory && len(items) == 1 && headers[0].flags&flagExpanded != 0 {
 		return d.decodeLargeContainer(ctx, stream, items[0], headers[0], output, input)
@@ -220,30 +222,47 @@ func (d *decoder) decodeDelta(ctx context.Context, codec Codec, items []Item, ou
 	return wire.ExpectEOF(input)
 }
 
-func (h itemHeader) measureDecoderMemory(stream *delta.Decoder, item Item) int64 {
-	if h.flags&flagExpanded != 0 {
-		return int64(stream.MeasureMemory(h.expandedBaseSize, h.expandedSize)+h.expandedSize) + measureJoinedBase(item.Base) + h.measureBaseBuffer(item)
+// selectBuffers sets h.hasLargeBuffers if that avoids a temporary file within DecoderMemory, and returns the memory for decoding item.
+func (h *itemHeader) selectBuffers(measureStream func(baseSize, size int) int, item Item) int64 {
+	if h.flags&flagExpanded == 0 {
+		baseSize := selectBase(item, h.flags).Size()
+		return int64(measureStream(int(baseSize), int(item.Target.Length))) + baseSize + h.extraMemory
 	}
-	baseSize := selectBase(item, h.flags).Size()
-	return int64(stream.MeasureMemory(int(baseSize), int(item.Target.Length))) + baseSize
+
+	fixedMemory := int64(measureStream(h.expandedBaseSize, h.expandedSize)) + measureJoinedBase(item.Base) + h.extraMemory
+	h.hasLargeBuffers = h.expandedBaseSize > h.expandedSize+scratch.MaxHeapSize || (h.expandedSize > scratch.MaxHeapSize && container.HasNestedStreams(h.record))
+	if memory := fixedMemory + h.measureBaseBuffer(item) + int64(h.measureScratchBuffer(item)); h.hasLargeBuffers && memory <= DecoderMemory {
+		return memory
+	}
+	h.hasLargeBuffers = false
+	return fixedMemory + h.measureBaseBuffer(item) + int64(h.expandedSize)
 }
 
-// measureBaseBuffer returns the size of the buffer that holds the expanded base and then the rebuilt target.
+// measureBaseBuffer returns the size of the buffer that holds the expanded base and then the rebuilt target. With hasLargeBuffers, a
+// nested archive follows that.
 func (h itemHeader) measureBaseBuffer(item Item) int64 {
-	return max(int64(h.expandedBaseSize), item.Target.Length+container.MaxTrailingBytes)
+	rebuildSize := item.Target.Length + container.MaxTrailingBytes
+	if h.hasLargeBuffers {
+		rebuildSize += int64(h.expandedSize)
+	}
+	return max(int64(h.expandedBaseSize), rebuildSize)
 }
 
 // measureScratchBuffer returns the size of the buffer that holds the plain bytes of the base and then the expanded target. A base that
 // is slightly larger than its target needs no temporary file.
-func (h itemHeader) measureScratchBuffer() int {
+func (h itemHeader) measureScratchBuffer(item Item) int {
+	if h.hasLargeBuffers { // A nested stream is held both compressed and expanded.
+		return max(h.expandedBaseSize+int(selectBase(item, h.flags).Size()), h.expandedSize) + container.ScratchMargin
+	}
 	return min(max(h.expandedBaseSize, h.expandedSize), h.expandedSize+scratch.MaxHeapSize) + container.ScratchMargin
 }
 
-// estimateTemporarySize returns about the most that the temporary files for decoding i occupy at one time.
-func (i *input) estimateTemporarySize() int64 {
-	header := itemHeader{expandedBaseSize: len(i.base), expandedSize: len(i.target)}
+// estimateTemporarySize returns about the most that the temporary files for decoding i occupy at one time. stream and codec are those
+// of its section.
+func (i *input) estimateTemporarySize(stream *delta.Encoder, codec Codec) int64 {
+	header := itemHeader{flags: i.getFlags(), expandedBaseSize: len(i.base), expandedSize: len(i.target)}
 	if i.expansion != nil {
-		header = itemHeader{expandedBaseSize: len(i.expansion.Base), expandedSize: len(i.expansion.Target)}
+		header.expandedBaseSize, header.expandedSize, header.record = len(i.expansion.Base), len(i.expansion.Target), i.expansion.Record
 	}
 	var streamSize int
 	if len(i.memberTable) > 0 { // The bytes outside members, and one member's base.
@@ -251,13 +270,18 @@ func (i *input) estimateTemporarySize() int64 {
 	}
 	if i.expansion == nil {
 		return int64(streamSize)
+	} else if codec == CodecArchive {
+		header.extraMemory = archiveMemory
 	}
 
-	scratchSize := header.measureScratchBuffer()
-	if int64(max(header.expandedSize, header.expandedBaseSize)) > DefaultLimits.GetMaxSharedExpandedSize(0, i.getDeltaCodec() == CodecArchive) {
-		scratchSize, streamSize = 0, streamSize+header.expandedSize // decodeLargeContainer may be needed.
+	memory := header.selectBuffers(stream.MeasureDecoderMemory, i.Item)
+	scratchSize, rebuildSize := header.measureScratchBuffer(i.Item), i.expansion.RebuildSize
+	if memory > DecoderMemory { // See decodeLargeContainer.
+		scratchSize, streamSize = 0, streamSize+header.expandedSize
+	} else if header.hasLargeBuffers {
+		rebuildSize = i.expansion.RebuildSizeWithScratch
 	}
-	return int64(max(i.expansion.MeasureBaseFiles(scratchSize), streamSize, i.expansion.RebuildSize))
+	return int64(max(i.expansion.MeasureBaseFiles(scratchSize), streamSize, rebuildSize))
 }
 
 func (d *decoder) decodeDeltaItem(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer) error {

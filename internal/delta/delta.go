@@ -84,7 +84,16 @@ func NewDecoder(input io.ByteReader) (*Decoder, error) {
 
 // MeasureMemory bounds the memory of d, excluding the base, during one Decode. It is at most DecoderMemory.
 func (d *Decoder) MeasureMemory(baseSize, size int) int {
-	return d.stream.tableMemory + min(baseSize, d.stream.getLabelBudget()) + min(2*size, executable.MaxBufferSize)
+	return d.stream.measureMemory(baseSize, size)
+}
+
+// MeasureDecoderMemory returns Decoder.MeasureMemory for the output of e.
+func (e *Encoder) MeasureDecoderMemory(baseSize, size int) int {
+	return e.stream.measureMemory(baseSize, size)
+}
+
+func (s *stream) measureMemory(baseSize, size int) int {
+	return s.tableMemory + min(baseSize, s.getLabelBudget()) + min(2*size, executable.MaxBufferSize)
 }
 
 // Decode writes the next target, exactly size bytes, to output as it is decoded, or fails.

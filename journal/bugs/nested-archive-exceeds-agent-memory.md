@@ -6,7 +6,7 @@
 
 **Cause.** Each level of nesting, and the plain bytes of a large base, were heap buffers that grew by appending and that no reservation counted.
 
-**Fix.** Above 4 MiB they are temporary files, and a nested level is expanded directly into its parent's output. For agents without `large-streams`, the encoder leaves nested streams compressed above 96 MiB.
+**Fix.** They are temporary files if they [do not fit the decoder's memory](nested-archive-stalls-nearly-full-robot.md), and a nested level is expanded directly into its parent's output. For agents without `large-streams`, the encoder leaves nested streams compressed above 96 MiB.
 
 **Cost.** Temporary space of the archive's size. Older agents get the changed compressed members of such archives whole.
 

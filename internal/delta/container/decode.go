@@ -27,9 +27,10 @@ const (
 )
 
 // Buffers is memory that decoding overwrites instead of allocating. A buffer may be nil or too small. Plain bytes that Scratch cannot
-// hold, and nested archives, are in temporary files in Directory if they are large, so callers need scratch.Guard.
+// hold are in temporary files in Directory if they are large, so callers need scratch.Guard.
 type Buffers struct {
-	// Result holds the result of the latest call. Scratch is used only during ExpandBase.
+	// Result holds the result of the latest call. Scratch holds the plain bytes of the base during ExpandBase, and those of
+	// nested archives during Rebuild. It must not overlap the input of the call.
 	Result, Scratch []byte
 
 	// Rebuild reads a frame of Base, which expands to ExpandedBaseSize bytes, to restore one of an unknown compressor.
@@ -193,8 +194,8 @@ func (r *layoutReader) growScratch(minSize, maxSize int) bool {
 }
 
 // Rebuild returns the size bytes of the target from Expansion.Target, which it does not modify and which has at most
-// maxSize bytes. Whatever record contains, Rebuild holds the result, a temporary file of at most len(expanded) bytes for each level of
-// nested archives, and the memory of deflate.Rebuild or xz.Rebuild. A record has no checksum: callers verify the result.
+// maxSize bytes. Whatever record contains, Rebuild holds the result, at most len(expanded) bytes of Scratch or a temporary file for each
+// level of nested archives, and the memory of deflate.Rebuild or xz.Rebuild. A record has no checksum: callers verify the result.
 func (b Buffers) Rebuild(ctx context.Context, expanded, record []byte, size, maxSize int) ([]byte, error) {
 	if size < 0 || size > len(expanded) || len(expanded) > maxSize {
 		return nil, fmt.Errorf("rebuild target: size %d, expanded size %d and limit %d are not ascending", size, len(expanded), maxSize)
@@ -205,7 +206,7 @@ func (b Buffers) Rebuild(ctx context.Context, expanded, record []byte, size, max
 		return b.rebuildDocument(documentFraming, expanded, size)
 	}
 	_, reader, isImage := splitRecord(record, len(expanded)-size)
-	reader.buffers = b
+	reader.buffers, reader.scratch = b, b.Scratch[:0]
 	historySize, hasTrailingByte := readCountAndFlag(reader.record, len(expanded))
 	fullSize := size + packFlag(0, hasTrailingByte)
 	data := reader.rebuildLayout(ctx, ensureCapacity(b.Result, fullSize), expanded, historySize, fullSize, 0)
@@ -247,12 +248,9 @@ func (r *layoutReader) rebuildLayout(ctx context.Context, output, expanded []byt
 		output, expanded = append(output, expanded[:gapSize]...), expanded[gapSize+len(content):]
 		streamRecord, plain := r.record.ReadRaw(r.record.ReadCount(r.record.Len())), content
 		if arena.Close(); isNested {
-			buffer, err := scratch.Make[byte](&arena, len(content))
-			if err != nil {
-				r.record.SetError(err)
+			if plain = r.rebuildNestedLayout(ctx, &arena, content, depth+1); r.record.Err() != nil {
 				return nil
 			}
-			plain = r.rebuildLayout(ctx, buffer[:0], content, 0, len(content), depth+1)
 		}
 		var extended []byte
 		var err error
@@ -277,4 +275,35 @@ func (r *layoutReader) rebuildLayout(ctx context.Context, output, expanded []byt
 		removeMasks(output, spans)
 	}
 	return output
+}
+
+// rebuildNestedLayout returns the data of the next layout in r.scratch, until the next call, or else in a buffer of arena.
+func (r *layoutReader) rebuildNestedLayout(ctx context.Context, arena *scratch.Arena, expanded []byte, depth int) []byte {
+	buffer, size := r.scratch, len(expanded)
+	if size <= cap(buffer) {
+		r.scratch = buffer[size:size]
+		defer func(unused []byte) { r.scratch = unused }(buffer)
+	} else {
+		var err error
+		if buffer, err = scratch.Make[byte](arena, size); err != nil {
+			r.record.SetError(err)
+			return nil
+		}
+	}
+	return r.rebuildLayout(ctx, buffer[:0:size], expanded, 0, size, depth)
+}
+
+// HasNestedStreams reports whether record expands a stream within another stream of the target. It is false for a PNG range.
+func HasNestedStreams(record []byte) bool {
+	_, reader, _ := splitRecord(record, 0)
+	readCountAndFlag(reader.record, maxHistorySize)
+	for count, _ := reader.readStreamCount(0); count > 0 && reader.record.Err() == nil; count-- {
+		reader.record.ReadCount(maxSkippedSize) // The gap before the stream.
+		if _, isNested := reader.readFraming(); isNested {
+			return true
+		}
+		reader.record.ReadCount(maxSkippedSize) // The expanded size.
+		reader.record.ReadRaw(reader.record.ReadCount(reader.record.Len()))
+	}
+	return false
 }

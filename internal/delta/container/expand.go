@@ -35,8 +35,8 @@ type Expansion struct {
 	DecodeTime time.Duration
 	// XZTime is the part of DecodeTime that compresses xz blocks.
 	XZTime time.Duration
-	// RebuildSize bounds the temporary files of Rebuild.
-	RebuildSize int
+	// RebuildSize bounds the temporary files of Rebuild, and RebuildSizeWithScratch those with a Buffers.Scratch of len(Target) bytes.
+	RebuildSize, RebuildSizeWithScratch int
 	// basePlainSizes has, for each depth, the plain bytes of the base's streams.
 	basePlainSizes [maxDepth]int
 	// IsExtended means that Record needs Options.IsExtended.
@@ -135,7 +135,8 @@ func expandRanges(ctx context.Context, base, target Input, options Options, isSt
 	if short := describeDocuments(&baseSide.root, &targetSide.root); short != nil && !hasTrailingByte {
 		record = short
 	}
-	result.ExceedsMaxSize, result.RebuildSize = targetSide.exceedsMaxSize, targetSide.root.measureRebuildFiles()
+	result.ExceedsMaxSize, result.RebuildSize = targetSide.exceedsMaxSize, targetSide.root.measureRebuildFiles(0)
+	result.RebuildSizeWithScratch = targetSide.root.measureRebuildFiles(targetSide.root.measureExpandedSize())
 	baseSide.root.addPlainSizes(result.basePlainSizes[:])
 	result.Record, result.BaseSeparators, result.Separators = record, baseSide.root.listSeparators(), targetSide.root.listSeparators()
 	parallel.RunTasks(func() { result.Base = baseSide.root.expandInPlace() }, func() { result.Target = targetSide.root.expandInPlace() })

@@ -22,13 +22,17 @@ func (l *layout) addPlainSizes(sizes []int) {
 	}
 }
 
-// measureRebuildFiles bounds the temporary files of rebuildLayout.
-func (l *layout) measureRebuildFiles() (maxSize int) {
+// measureRebuildFiles bounds the temporary files of rebuildLayout, for a Buffers.Scratch of scratchSize bytes.
+func (l *layout) measureRebuildFiles(scratchSize int) (maxSize int) {
 	for index := range l.streams {
 		current := &l.streams[index]
 		size := current.temporarySize
 		if current.content.isNested() {
-			size = scratch.MeasureFileSize(current.content.measureExpandedSize()) + max(size, current.content.measureRebuildFiles())
+			if nestedSize := current.content.measureExpandedSize(); nestedSize <= scratchSize {
+				size = max(size, current.content.measureRebuildFiles(scratchSize-nestedSize))
+			} else {
+				size = scratch.MeasureFileSize(nestedSize) + max(size, current.content.measureRebuildFiles(scratchSize))
+			}
 		}
 		maxSize = max(maxSize, size)
 	}
