@@ -2,6 +2,8 @@ package recipe
 
 import (
 	"context"
+	"maps"
+	"sync"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/container"
@@ -17,6 +19,13 @@ func (s splitter) expandCutFrames(ctx context.Context, matcher streamMatcher, ba
 		return pieces
 	}
 	baseRuns := listChangedFrames(base, alignment.target.alignChunks(alignment.base.chunks))
+	readBaseAnchors := sync.OnceValue(func() streamAnchors {
+		anchors := streamAnchors{}
+		for _, baseRun := range baseRuns {
+			maps.Copy(anchors, matcher.readAnchors(ctx, matcher.base.Digest, baseRun))
+		}
+		return anchors
+	})
 	for runIndex, run := range runs {
 		start, end := run.GetRange()
 		changedSize := measureChangedBytes(alignment.chunks, start, end)
@@ -29,12 +38,26 @@ func (s splitter) expandCutFrames(ctx context.Context, matcher streamMatcher, ba
 		baseOffset := start + alignment.chunks[findChunk(alignment.chunks, start)].shifts[0]
 		baseRun := matcher.selectSimilarStream(ctx, run, listStreamCandidates(baseRuns, run, runIndex, baseOffset))
 		anchors := matcher.readAnchors(ctx, matcher.Digest, run)
-		lackedCount := len(anchors) - anchors.countShared(matcher.readAnchors(ctx, matcher.base.Digest, baseRun))
-		if int64(lackedCount)*(end-start) <= changedSize*int64(len(anchors))*7/8 {
-			pieces = replacePieces(pieces, matcher.listContainerPieces(ctx, baseRun, run))
+		sharedCount := anchors.countShared(matcher.readAnchors(ctx, matcher.base.Digest, baseRun))
+		estimateSize := func(anchorCount int) int64 { return int64(anchorCount) * (end - start) / int64(max(len(anchors), 1)) }
+		lackedSize, cutSize := estimateSize(len(anchors)-sharedCount), s.estimateCutSize(pieces, run)
+		// The base of a window may have several runs, whose content would be lost with baseRun alone.
+		if lackedSize > changedSize*7/8 || (lackedSize > cutSize && estimateSize(anchors.countShared(readBaseAnchors())-sharedCount) > cutSize) {
+			continue
 		}
+		pieces = replacePieces(pieces, matcher.listContainerPieces(ctx, baseRun, run))
 	}
 	return pieces
+}
+
+// estimateCutSize returns about how many compressed bytes of run are in frames that the windows in pieces cannot expand.
+func (s splitter) estimateCutSize(pieces []piece, run *container.Index) int64 {
+	start, end := run.GetRange()
+	cutCount := len(clipPieces(pieces, start, end))
+	if run.MaxFrameSize() <= s.Limits.MinIndexedSize {
+		cutCount--
+	}
+	return int64(cutCount) * (run.MaxFrameSize() * (end - start) / run.ExpandedSize())
 }
 
 // listChangedFrames returns the runs of frames in index that the other side lacks. chunks are those of the file of index.

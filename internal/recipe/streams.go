@@ -1,6 +1,7 @@
 package recipe
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -87,7 +88,42 @@ func (s splitter) splitContainer(ctx context.Context, current *file, prefersWhol
 	if pieces = newStreamMatcher(s.source, current, base, target).listContainerPieces(ctx, base, target); s.isReordered(ctx, current, pieces) {
 		return plain
 	}
-	return pieces
+	return s.copyEqualPrefix(ctx, current, pieces)
+}
+
+// copyEqualPrefix replaces the leading pieces that are equal in the base by one copy, so that nobody expands and recompresses them.
+func (s splitter) copyEqualPrefix(ctx context.Context, current *file, pieces []piece) []piece {
+	var prefixSize int64
+	for _, part := range pieces {
+		if !s.isEqualInBase(ctx, current, part.getExtent()) {
+			break
+		}
+		prefixSize = part.getExtent().End()
+	}
+	if prefixSize == 0 {
+		return pieces
+	}
+
+	item := bundle.NewItem(current.Object(), current.base)
+	item.Kind, item.Target.Length, item.Base.Extents = bundle.KindCopied, prefixSize, []bundle.Extent{{Length: prefixSize}}
+	return replacePieces(pieces, []piece{{Item: item}})
+}
+
+// isEqualInBase reports whether current and its base have the same bytes in extent. It is false if either is unreadable.
+func (s splitter) isEqualInBase(ctx context.Context, current *file, extent bundle.Extent) bool {
+	const blockSize = 1 << 20
+	if extent.End() > current.base.Size {
+		return false
+	}
+	for offset := extent.Offset; offset < extent.End(); offset += blockSize {
+		base, target, err := readBothSides(current, func(digest object.Digest) ([]byte, error) {
+			return bundle.ReadBase(ctx, s.source, bundle.Base{Digest: digest, Extents: []bundle.Extent{{Offset: offset, Length: min(blockSize, extent.End()-offset)}}})
+		})
+		if err != nil || !bytes.Equal(base, target) {
+			return false
+		}
+	}
+	return true
 }
 
 // canExpandPieces reports whether the site decodes expanded pieces of target, an Index of current or of a part of it.
