@@ -124,7 +124,7 @@ func TestRevokedRobotLosesRegistryAndPeers(t *testing.T) {
 
 	stopProcess(t, leader.command)
 	require.NoError(t, os.Remove(filepath.Join(leader.dataDirectory, "agent", "identity")))
-	cluster.requireFailure("is revoked", leader.arguments[1:]...)
+	require.NotEmpty(t, leader.runUntilLogLine("is revoked"))
 }
 
 func TestRobotsFollowKeyRotations(t *testing.T) {

@@ -23,6 +23,13 @@ var fallbackCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "wisp_registry_encoding_fallbacks_total", Help: "Files, sections and jobs that a limit or a failure gave a larger encoding on this node.",
 }, []string{"stage"})
 
+// A series that appeared only with its first fallback would show no increase for that.
+func init() {
+	for _, stage := range []string{fallbackStagePlan, fallbackStageBundle, fallbackStageJob} {
+		fallbackCounter.WithLabelValues(stage)
+	}
+}
+
 // searchSource is encodeFromSource for the packs, with the summaries of earlier searches. A failed temporary file fails the search,
 // because its larger result would be cached.
 func searchSource[T any](ctx context.Context, s *Service, search func(context.Context, object.Source) (T, error)) (T, error) {
