@@ -121,8 +121,8 @@ func newControllerCommand() *cobra.Command {
 	}
 	var controllerOptions scenario.ControllerOptions
 	command.Flags().StringVar(&controllerOptions.ReportPath, "report", "", "JSON file that is replaced with the results after every step")
-	command.Flags().StringVar(&controllerOptions.ProfileDirectory, "profile-dir", "", "directory for the CPU profiles, heap profiles and counters of each step and node")
-	markFlagsRequired(command, "report", "profile-dir")
+	command.Flags().StringVar(&controllerOptions.ProfileDirectory, "profile-dir", "", "directory for the CPU profiles, heap profiles and counters of each step and node; needs a monitor beside each node")
+	markFlagsRequired(command, "report")
 	command.Flags().Uint16Var(&controllerOptions.MonitorPort, "monitor-port", defaultMonitorPort, "port of the monitor on each registry machine")
 	command.Flags().StringVar(&controllerOptions.BeforeStepCommand, "before-step", "", "shell command that runs just before step $WISP_LAB_STEP pushes or moves the tags")
 	command.Flags().StringVar(&controllerOptions.KillCommand, "kill-node", "", "shell command that kills one registry node, or the node, edge or zone in $WISP_LAB_TARGET")

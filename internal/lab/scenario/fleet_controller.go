@@ -32,7 +32,7 @@ type ControllerOptions struct {
 	KillCommand, RestartCommand string
 	// ReportPath is the JSON file that is replaced after every step and after a failure.
 	ReportPath string
-	// ProfileDirectory receives stepNUMBER/NODE, the directory of each monitor.Target.
+	// ProfileDirectory, unless empty, receives stepNUMBER/NODE, the directory of each monitor.Target.
 	ProfileDirectory string
 	// MonitorPort is where monitor.Serve listens on the machine of each node.
 	MonitorPort uint16

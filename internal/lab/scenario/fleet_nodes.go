@@ -65,6 +65,9 @@ func (u NodeUsage) addUsage(other NodeUsage) {
 
 // startRecordings records all nodes into directory. finish returns their results by name, such as core1 or edge2.
 func (c *controller) startRecordings(ctx context.Context, directory string) (finish func(moveTime time.Time) (map[string]NodeResult, error), err error) {
+	if c.ProfileDirectory == "" {
+		return func(time.Time) (map[string]NodeResult, error) { return map[string]NodeResult{}, nil }, nil
+	}
 	endpoints, coreCount := slices.Concat(c.registry.Endpoints, c.registry.EdgeEndpoints), len(c.registry.Endpoints)
 	names, recordings := make([]string, len(endpoints)), make([]*monitor.Recording, len(endpoints))
 	var group errgroup.Group
