@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestLateCreditsDoNotMarkTheNodeAsLimiting`.
+
+The first version read the position of a credit without a lock, which the race detector found in the tests of the container engines.

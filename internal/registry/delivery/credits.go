@@ -228,7 +228,7 @@ func (s *stream) selectSegment(ctx context.Context) (best *credit, segment []byt
 	return best, segment, err
 }
 
-// countUnsentBytes belongs to the sending goroutine. It takes each segment for a full one.
+// countUnsentBytes takes each segment for a full one.
 func (s *stream) countUnsentBytes() (creditedBytes, unrequestedBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

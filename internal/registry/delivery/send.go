@@ -73,7 +73,10 @@ func (s *stream) sendNextSegment(ctx context.Context) (time.Duration, error) {
 		return 0, s.sendError(next, err)
 	}
 
-	if next.nextSegment++; next.nextSegment == next.endSegment {
+	s.mutex.Lock() // The receiving goroutine calls countUnsentBytes too.
+	next.nextSegment++
+	s.mutex.Unlock()
+	if next.nextSegment == next.endSegment {
 		s.removeCredit(next.id)
 	}
 	sentBytesCounter.Add(float64(len(segment)))
