@@ -158,7 +158,6 @@ func TestDamageThatTheAccessVerifierFindsMarksTheOtherMounts(t *testing.T) {
 				filesystem.MakeReadOnly()
 			}
 			runningMount := f.mountImage(t, rootfs.MountOptions{})
-			verifyingMount := f.mountOnAccess(t)
 
 			if isReadOnly {
 				filesystem.CorruptOnDisk(content)
@@ -166,6 +165,7 @@ func TestDamageThatTheAccessVerifierFindsMarksTheOtherMounts(t *testing.T) {
 				f.forgetFingerprints(t)
 				f.corruptFile(t, content)
 			}
+			verifyingMount := f.mountOnAccess(t) // An earlier verifier could reach the intact file in the background.
 			require.Error(t, (<-startRead(t, filepath.Join(verifyingMount, "file"))).err)
 			damaged, err := f.ListDamagedInstances(t.Context())
 			require.NoError(t, err)
