@@ -93,26 +93,3 @@ func TestEncodingFollowsTheUplinkSpeedAndKeepsBegunBundles(t *testing.T) {
 	require.Equal(t, protocol.VerdictKeep, reviewPlan(quick, protocol.UplinkUnmeasured))
 	require.Equal(t, artifactCount, f.countArtifacts(), "the review has computed a plan with inputs")
 }
-
-func TestKnownIssuePlanAfterASearchKeepsTheModelledEncodingOnAFastUplink(t *testing.T) {
-	f := startFixture(t, 1)
-	review := f.pushTwoDeferredBundles()
-	robot := f.cluster.NewClient(f.enrollLimitedRobot("robot").Token)
-	session, err := robot.OpenSession(t.Context(), protocol.LeaseRequest{})
-	require.NoError(t, err)
-	defer session.Close()
-	review.Epoch = session.Decision.Epoch
-
-	searched := review
-	searched.Mode = protocol.PlanContentOnly
-	var modelled protocol.Plan
-	testenv.WaitUntil(t, func() bool {
-		modelled, err = servertest.CallRoute(t, robot, protocol.CreatePlan, searched).Plan.DecodeUnverified()
-		require.NoError(t, err)
-		return !modelled.HasDeferredParts
-	})
-	review.Current, review.IsReview, review.UplinkSpeed = modelled.ID, true, protocol.UplinkFast
-	review.Claims = []protocol.Claim{{Plan: modelled.ID, Received: protocol.NewPartSet(1, modelled.PartCount-1)}}
-	verdict := servertest.CallRoute(t, robot, protocol.CreatePlan, review).Verdict
-	testenv.ExpectFailure(t, verdict == protocol.VerdictReplace, "the review keeps the modelled plan")
-}
